@@ -1,0 +1,1 @@
+"""Serve one language model as a pipeline of stages on machines that fail."""

@@ -1,0 +1,1 @@
+"""Actors with network-transparent addresses, mailboxes, monitors and supervision."""

@@ -1,0 +1,1 @@
+"""A client that resumes a stream on another entry node."""

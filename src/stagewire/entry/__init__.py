@@ -1,0 +1,1 @@
+"""The request log, its replication, admission, routing and generation."""

@@ -1,0 +1,1 @@
+"""SWIM membership with Lifeguard and anti-entropy."""

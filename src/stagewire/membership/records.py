@@ -1,0 +1,46 @@
+"""Member records and their precedence."""
+
+import enum
+
+import msgspec
+
+from stagewire.transport.interface import Address, NodeId
+
+
+class MemberStatus(enum.IntEnum):
+    """In order of precedence within one incarnation."""
+
+    ALIVE = 0
+    SUSPECT = 1
+    DEAD = 2
+    LEFT = 3
+
+
+class Claim(msgspec.Struct, frozen=True, array_like=True):
+    """The owner's claim that its actor `actor_id` holds `name`. `epoch` is the highest that the owner committed."""
+
+    name: str
+    actor_id: str
+    generation: int = 0
+    epoch: int = 0
+
+
+class MemberRecord(msgspec.Struct, frozen=True, array_like=True):
+    """Only the member itself changes `tags` and `claims`, and it raises `incarnation` with each change."""
+
+    node_id: NodeId
+    address: Address
+    role: str
+    site: str = ""
+    incarnation: int = 0
+    status: MemberStatus = MemberStatus.ALIVE
+    tags: dict[str, str] = {}
+    claims: tuple[Claim, ...] = ()
+
+    @property
+    def is_live(self) -> bool:
+        return self.status <= MemberStatus.SUSPECT
+
+    @property
+    def precedence(self) -> tuple[int, MemberStatus]:
+        return self.incarnation, self.status

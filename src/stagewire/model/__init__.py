@@ -1,0 +1,1 @@
+"""The stage model interface, its backends and the single-process reference run."""

@@ -1,0 +1,88 @@
+"""The interface between the runtime and a model backend."""
+
+from collections.abc import Mapping, Sequence
+from typing import Literal, Protocol
+
+import msgspec
+
+BLOCK_POSITIONS = 16  # Positions in one KV block.
+
+FinishReason = Literal["stop", "length"]
+
+
+class SamplingParams(msgspec.Struct, frozen=True, omit_defaults=True):
+    """With the prompt and the model fingerprint, these values determine the output."""
+
+    max_tokens: int
+    min_tokens: int = 0
+    seed: int = 0  # In [0, 2**64).
+    ignore_eos: bool = False
+    temperature: float = 0.0
+    top_p: float = 1.0
+    stop: tuple[str, ...] = ()
+
+
+class KvCache(Protocol):
+    """One sequence's state on one stage."""
+
+    def read_block(self, block_index: int) -> bytes:
+        """Return the rows of `BLOCK_POSITIONS` processed positions, from `block_index * BLOCK_POSITIONS`."""
+
+
+class StageModel(Protocol):
+    """The layers of one stage. Results must not depend on how a sequence is divided into `forward` calls."""
+
+    def create_cache(self, blocks: Sequence[bytes]) -> KvCache:
+        """Return the state after the positions in `blocks`, which are results of `KvCache.read_block`."""
+
+    def embed_tokens(self, token_ids: Sequence[int]) -> memoryview:
+        """On the first stage, return one writable activation for each token, concatenated, as a view of bytes."""
+
+    def forward(self, cache: KvCache, activations: memoryview) -> None:
+        """Transform the activations of the sequence's next positions in place, and append their rows to `cache`."""
+
+    def sample_token(self, activation: memoryview, sampling: SamplingParams, token_index: int) -> int | None:
+        """On the last stage, return output token number `token_index`, or None for the end of the sequence."""
+
+
+class Detokenizer(Protocol):
+    def decode_token(self, token_id: int) -> str:
+        """Return the text that the next output token adds. It is empty while a character is incomplete."""
+
+
+class Tokenizer(Protocol):
+    def encode_text(self, text: str) -> list[int]: ...
+
+    def encode_chat(self, messages: Sequence[Mapping[str, str]]) -> list[int]: ...
+
+    def create_detokenizer(self) -> Detokenizer: ...
+
+
+class ModelBackend(Protocol):
+    """Describes one model. Creating a backend loads no weights."""
+
+    @property
+    def model_id(self) -> str:
+        """The model's id in the HTTP API."""
+
+    @property
+    def fingerprint(self) -> str:
+        """Equal on two nodes only if they compute the same bytes."""
+
+    @property
+    def activation_bytes(self) -> int: ...
+
+    @property
+    def kv_bytes_per_token(self) -> int:
+        """The largest KV row of any stage."""
+
+    @property
+    def max_context_tokens(self) -> int: ...
+
+    @property
+    def is_blocking(self) -> bool:
+        """Whether a forward pass is too slow to run on the event loop."""
+
+    def load_tokenizer(self) -> Tokenizer: ...
+
+    def load_stage(self, stage_index: int) -> StageModel: ...

@@ -1,0 +1,1 @@
+"""Assembles stage nodes and entry nodes from an `Environment`."""

@@ -1,0 +1,1 @@
+"""The stage actor: wiring epochs, scheduling and the KV block store."""

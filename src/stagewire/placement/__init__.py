@@ -1,0 +1,1 @@
+"""Decides which node claims which stage name."""

@@ -1,0 +1,1 @@
+"""The gossiped map from names to actor addresses."""

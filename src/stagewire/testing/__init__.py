@@ -1,0 +1,1 @@
+"""The simulator, load generator, fault injector and history checker."""

@@ -1,0 +1,1 @@
+"""Authenticated, encrypted streams and datagrams, and the clock and network interfaces."""
