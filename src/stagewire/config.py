@@ -1,0 +1,148 @@
+"""The TOML configuration file."""
+
+import difflib
+import json
+import tomllib
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta
+
+from stagewire.errors import UsageError
+
+MAX_ACTIVATION_BYTES = 2**20
+MAX_STAGE_COUNT = 128
+MAX_CONFIG_FILE_CHARACTERS = 2**20
+
+# The upper bounds also exclude TOML's inf and nan.
+Count = Annotated[int, Meta(ge=1, le=2**24)]
+RowBytes = Annotated[int, Meta(ge=4, le=MAX_ACTIVATION_BYTES, multiple_of=4)]
+DelayMilliseconds = Annotated[float, Meta(ge=0, le=60_000)]
+Seconds = Annotated[float, Meta(gt=0, le=10**9)]
+Name = Annotated[str, Meta(min_length=1, max_length=4096)]
+
+
+class ClusterConfig(msgspec.Struct, frozen=True):
+    pipeline_count: Count | None = None
+
+
+class ModelConfig(msgspec.Struct, frozen=True):
+    backend: Name = "synthetic"
+    name: Name | None = None  # The model id in the HTTP API. None selects the backend's default.
+    stage_count: Annotated[int, Meta(ge=1, le=MAX_STAGE_COUNT)] = 8
+    activation_bytes: RowBytes = 65536
+    kv_bytes_per_token: RowBytes = 256
+    max_context_tokens: Annotated[int, Meta(ge=2, le=2**24)] = 32768
+    max_output_tokens: Count = 512
+    source: Name | None = None  # A directory or Hugging Face repository id, for a backend that loads weights.
+    revision: Name | None = None  # A commit, tag or branch of the repository in `source`.
+
+
+class ComputeConfig(msgspec.Struct, frozen=True):
+    delay_ms: DelayMilliseconds = 5.0
+    prefill_delay_ms: DelayMilliseconds = 0.05
+    batch_delay_ms: DelayMilliseconds = 0.0
+    mode: Literal["sleep", "spin"] = "sleep"
+
+
+class EntryConfig(msgspec.Struct, frozen=True):
+    stall_timeout_s: Seconds = 60.0
+    retention_s: Seconds = 3600.0
+    max_streams_per_pipeline: Count | None = None  # None derives the limit.
+
+
+class StageConfig(msgspec.Struct, frozen=True):
+    kv_budget_mib: Annotated[float, Meta(gt=0, le=2**24)] | None = None  # None derives the budget.
+
+
+class Config(msgspec.Struct, frozen=True):
+    cluster: ClusterConfig = ClusterConfig()
+    model: ModelConfig = ModelConfig()
+    compute: ComputeConfig = ComputeConfig()
+    entry: EntryConfig = EntryConfig()
+    stage: StageConfig = StageConfig()
+
+
+_SECTION_TYPES = {field.name: field.type for field in msgspec.structs.fields(Config)}
+_KEY_TYPES = {
+    f"{section}.{field.name}": field.type
+    for section, section_type in _SECTION_TYPES.items()
+    for field in msgspec.structs.fields(section_type)
+}
+
+
+def load_config(path: Path | None) -> Config:
+    """Return the configuration in `path`, or the defaults if `path` is None. Raises `UsageError`."""
+    if path is None:
+        return Config()
+    try:
+        with path.open(encoding="utf-8-sig") as file:
+            text = file.read(MAX_CONFIG_FILE_CHARACTERS + 1)
+        if len(text) > MAX_CONFIG_FILE_CHARACTERS:
+            raise UsageError(f"the configuration is longer than {MAX_CONFIG_FILE_CHARACTERS} characters")
+        return parse_config(text)
+    except OSError as error:
+        raise UsageError(f"cannot read the configuration file {path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise UsageError(f"{path}: the file is not encoded as UTF-8") from error
+    except UsageError as error:
+        raise UsageError(f"{path}: {error}") from error
+
+
+def parse_config(text: str) -> Config:
+    """Return the configuration in the TOML document `text`. Raises `UsageError`."""
+    try:
+        document = tomllib.loads(text)
+    except (ValueError, RecursionError) as error:
+        raise UsageError(f"invalid TOML: {error}") from error
+    config = Config(**{section: _parse_section(section, table) for section, table in document.items()})
+    if config.model.kv_bytes_per_token > config.model.activation_bytes:
+        raise UsageError(
+            f"model.kv_bytes_per_token = {config.model.kv_bytes_per_token} "
+            f"exceeds model.activation_bytes = {config.model.activation_bytes}"
+        )
+    return config
+
+
+def format_config(config: Config) -> str:
+    """Return the TOML document for which `parse_config` returns `config`."""
+    sections = []
+    for section, table in msgspec.to_builtins(config).items():
+        lines = [f"{key} = {_format_value(value)}\n" for key, value in table.items() if value is not None]
+        if lines:
+            sections.append(f"[{section}]\n{''.join(lines)}")
+    return "\n".join(sections)
+
+
+def _parse_section(section: str, table: object) -> Any:
+    if section not in _SECTION_TYPES:
+        raise UsageError(_describe_unknown_key(section))
+    if not isinstance(table, dict):
+        raise UsageError(f"{section} must be a table, written as [{section}]")
+    return _SECTION_TYPES[section](**{key: _parse_value(f"{section}.{key}", value) for key, value in table.items()})
+
+
+def _parse_value(key: str, value: object) -> Any:
+    if key not in _KEY_TYPES:
+        raise UsageError(_describe_unknown_key(key))
+    value_type = _KEY_TYPES[key]
+    try:
+        return msgspec.convert(value, value_type)
+    except msgspec.ValidationError as error:
+        if getattr(value_type, "__origin__", None) is Literal:
+            reason = "expected " + " or ".join(map(_format_value, value_type.__args__))
+        else:
+            reason = str(error).replace(" | null", "").replace("`", "").lower()  # TOML has no null.
+        raise UsageError(f"invalid value {key} = {_format_value(value):.80}: {reason}") from error
+
+
+def _describe_unknown_key(key: str) -> str:
+    known_keys = {known.rpartition(".")[2]: known for known in (*_SECTION_TYPES, *_KEY_TYPES)}
+    matches = difflib.get_close_matches(key.rpartition(".")[2].lower(), known_keys, n=1)
+    suggestion = f"; did you mean {known_keys[matches[0]]!r}?" if matches else ""
+    return f"unknown key {key!r:.80}{suggestion}"
+
+
+def _format_value(value: object) -> str:
+    return json.dumps(value, ensure_ascii=False, default=str)

@@ -1,0 +1,58 @@
+"""The single-process run, which defines the correct output of a cluster."""
+
+from collections.abc import Iterator, Sequence
+
+import msgspec
+
+from stagewire.config import ModelConfig
+from stagewire.model.backends import create_backend
+from stagewire.model.interface import FinishReason, SamplingParams
+from stagewire.model.output_text import OutputText
+
+_CHUNK_BYTES = 2**16  # Small enough for a chunk to stay in the CPU cache from the first stage to the last.
+
+
+class ReferenceOutput(msgspec.Struct, frozen=True):
+    token_ids: list[int]
+    texts: list[str]  # One element per token.
+    text: str  # All of `texts`, then any text that was held back at the end of the sequence.
+    finish_reason: FinishReason
+
+
+class ReferenceModel:
+    """All stages of one model. An instance must not be used by two threads at once."""
+
+    def __init__(self, config: ModelConfig) -> None:
+        self.backend = create_backend(config)
+        self.tokenizer = self.backend.load_tokenizer()
+        self._stages = [self.backend.load_stage(stage_index) for stage_index in range(config.stage_count)]
+
+    def generate(self, prompt_ids: Sequence[int], sampling: SamplingParams) -> ReferenceOutput:
+        output = OutputText(self.tokenizer, sampling)
+        token_ids = []
+        for token_id in self._generate_token_ids(prompt_ids, sampling):
+            token_ids.append(token_id)
+            output.append_token(token_id)
+            if output.is_stopped:
+                break
+        is_truncated = len(token_ids) == sampling.max_tokens and not output.is_stopped
+        text = "".join(output.texts) + output.get_held_text()
+        return ReferenceOutput(token_ids, output.texts, text, "length" if is_truncated else "stop")
+
+    def _generate_token_ids(self, prompt_ids: Sequence[int], sampling: SamplingParams) -> Iterator[int]:
+        if not prompt_ids:
+            raise ValueError("prompt_ids is empty")
+        activation_bytes = self.backend.activation_bytes
+        chunk_positions = max(1, _CHUNK_BYTES // activation_bytes)
+        steps = [(stage.forward, stage.create_cache(())) for stage in self._stages]
+        pending_ids = prompt_ids
+        for token_index in range(sampling.max_tokens):
+            for start in range(0, len(pending_ids), chunk_positions):
+                activations = self._stages[0].embed_tokens(pending_ids[start : start + chunk_positions])
+                for forward, cache in steps:
+                    forward(cache, activations)
+            token_id = self._stages[-1].sample_token(activations[-activation_bytes:], sampling, token_index)
+            if token_id is None:
+                return
+            yield token_id
+            pending_ids = [token_id]
