@@ -1,0 +1,205 @@
+"""One end of a simulated TCP connection, including the authentication handshake."""
+
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
+
+from stagewire.testing.simulation.links import LinkConditions
+from stagewire.transport.interface import MAX_FRAME_BYTES, Address, Buffer, CloseReason, ConnectionHandler, NodeId
+
+if TYPE_CHECKING:
+    from stagewire.testing.simulation.network import Endpoint
+
+HANDSHAKE_ROUND_TRIPS = 3  # TCP, TLS 1.3, and the exchange of node ids.
+HANDSHAKE_TIMEOUT_S = 10.0
+ACKNOWLEDGEMENT_TIMEOUT_S = 10.0
+SOCKET_BUFFER_BYTES = 4 * 2**20
+FRAME_OVERHEAD_BYTES = 76  # IP and TCP headers, length prefix and authentication tag.
+HANDSHAKE_BYTES = 1500  # In each direction.
+_SYN_RETRANSMISSION_S = 1.0
+_MIN_RETRANSMISSION_S = 0.2
+
+_Segment = tuple[int, Callable[..., None], tuple[Any, ...]]  # Size in bytes, the peer's method, its arguments.
+
+
+class SimulatedConnection:
+    """Retransmissions and resets belong to the kernel, so they continue while the process is paused."""
+
+    def __init__(self, endpoint: "Endpoint", peer_address: Address, peer_id: NodeId | None, service: str) -> None:
+        self.peer_id = peer_id
+        self.peer_address = peer_address
+        self.service = service
+        self._endpoint = endpoint
+        self._network = endpoint.network
+        self._scheduler = endpoint.network.scheduler
+        self._handler: ConnectionHandler | None = None
+        self._peer: SimulatedConnection | None = None  # Set once the handshake ends.
+        self._is_closed = False
+        self._unsent_segments: list[_Segment] = []
+        self._unread_bytes = 0
+        self._unacknowledged_since: float | None = None
+        self._link_idle_at = 0.0
+        self._last_arrival_at = 0.0
+        endpoint.connections[self] = None
+
+    def send_frame(self, header: bytes, payload: Buffer | None = None) -> None:
+        if self._is_closed:
+            return
+        size = len(header) + (0 if payload is None else memoryview(payload).nbytes)
+        if size > MAX_FRAME_BYTES:
+            raise ValueError(f"the frame has {size} bytes; the limit is {MAX_FRAME_BYTES}")
+        self._unread_bytes += size
+        # The payload is copied on arrival, so a sender that modifies it too early corrupts the frame.
+        self._send_segment((size, SimulatedConnection._receive_frame, (header, payload, size)))
+
+    def get_buffered_bytes(self) -> int:
+        return self._unread_bytes if self._peer is None else max(0, self._unread_bytes - SOCKET_BUFFER_BYTES)
+
+    def close(self) -> None:
+        if not self._is_closed:
+            self._mark_closed()
+            self._send_segment((0, SimulatedConnection._fail, (CloseReason.RESET,)))
+
+    def abort(self) -> None:
+        if not self._is_closed:
+            self._unsent_segments.clear()
+            self.close()
+
+    def reset(self) -> None:
+        """Break the connection from outside, as a firewall does. Both handlers are told."""
+        for end in (self, self._peer):
+            if end is not None:
+                self._scheduler.schedule(self._scheduler.now, end._endpoint.loop, end._fail, (CloseReason.RESET,))
+
+    def start_handshake(self, handler: ConnectionHandler) -> None:
+        self._handler = handler
+        deadline = self._scheduler.now + HANDSHAKE_TIMEOUT_S
+        self._handshake_timer = self._scheduler.schedule(
+            deadline, self._endpoint.loop, self._fail, (CloseReason.TIMEOUT,)
+        )
+        self._send_syn(_SYN_RETRANSMISSION_S, deadline)
+
+    def _send_syn(self, backoff_s: float, deadline: float) -> None:
+        network, endpoint, now = self._network, self._endpoint, self._scheduler.now
+        if now >= deadline or not endpoint.is_open:
+            return
+        address = network.resolve_address(self.peer_address)
+        host = address.rpartition(":")[0]
+        forward, backward = network.get_conditions(endpoint.host, host), network.get_conditions(host, endpoint.host)
+        is_lost = forward.loss_rate > 0 and network.random.random() < forward.loss_rate
+        if is_lost or forward.blocks_tcp or backward.blocks_tcp or address in network.silent_addresses:
+            self._scheduler.schedule(now + backoff_s, None, self._send_syn, (2 * backoff_s, deadline))
+            return
+        round_trip_s = network.sample_delay(forward) + network.sample_delay(backward)
+        listener = network.endpoints.get(address)
+        if listener is None:
+            self._scheduler.schedule(now + round_trip_s, endpoint.loop, self._fail, (CloseReason.REFUSED,))
+            return
+        endpoint.sent_stream_bytes += HANDSHAKE_BYTES
+        accepted = SimulatedConnection(listener, endpoint.address, endpoint.node_id, self.service)
+        accepted._peer = self
+        hello_arrival_at = now + (HANDSHAKE_ROUND_TRIPS - 0.5) * round_trip_s
+        self._scheduler.schedule(hello_arrival_at, listener.loop, accepted._receive_hello, (self.peer_id, deadline))
+
+    def _receive_hello(self, recipient_id: NodeId | None, deadline: float) -> None:
+        node_id, acceptor = self._endpoint.node_id, self._endpoint.acceptors.get(self.service)
+        if self._is_closed or self._scheduler.now >= deadline:
+            self._mark_closed()
+        elif recipient_id not in (None, node_id):
+            self._reject_handshake(CloseReason.WRONG_RECIPIENT)
+        elif acceptor is None:
+            self._reject_handshake(CloseReason.PROTOCOL_ERROR)
+        else:
+            self._send_segment((HANDSHAKE_BYTES, SimulatedConnection._finish_handshake, (self,)))
+            self._handler = acceptor(self)
+
+    def _reject_handshake(self, reason: CloseReason) -> None:
+        self._mark_closed()
+        self._send_segment((HANDSHAKE_BYTES, SimulatedConnection._fail, (reason,)))
+
+    def _finish_handshake(self, peer: "SimulatedConnection") -> None:
+        self._handshake_timer.cancel()
+        self._peer = peer
+        self.peer_id = peer._endpoint.node_id
+        if self._is_closed and not self._unsent_segments:  # The handshake timed out.
+            self._unsent_segments.append((0, SimulatedConnection._fail, (CloseReason.RESET,)))
+        self._flush_segments()
+
+    def _flush_segments(self) -> None:
+        segments, self._unsent_segments = self._unsent_segments, []
+        for segment in segments:
+            self._send_segment(segment)
+
+    def _send_segment(self, segment: _Segment) -> None:
+        peer, network, now = self._peer, self._network, self._scheduler.now
+        if self._endpoint.is_powered_off:
+            return
+        if peer is None:
+            self._unsent_segments.append(segment)
+            return
+        forward = network.get_conditions(self._endpoint.host, peer._endpoint.host)
+        if self._unacknowledged_since is None:
+            if not forward.blocks_tcp and self._can_acknowledge(peer):
+                self._transmit_segment(peer, forward, segment)
+                return
+            self._unacknowledged_since = now
+            backoff_s = _MIN_RETRANSMISSION_S + 2 * forward.delay_s
+            self._scheduler.schedule(now + backoff_s, None, self._retransmit_segments, (peer, now, backoff_s))
+        # If only the acknowledgements are lost, data still arrives until the first retransmission timeout.
+        is_retransmitting = now > self._unacknowledged_since + _MIN_RETRANSMISSION_S
+        if forward.blocks_tcp or peer._endpoint.is_powered_off or self._unsent_segments or is_retransmitting:
+            self._unsent_segments.append(segment)
+        else:
+            self._transmit_segment(peer, forward, segment)
+
+    def _can_acknowledge(self, peer: "SimulatedConnection") -> bool:
+        network, remote = self._network, peer._endpoint
+        return not (
+            network.get_conditions(remote.host, self._endpoint.host).blocks_tcp
+            or remote.address in network.silent_addresses
+        )
+
+    def _retransmit_segments(self, peer: "SimulatedConnection", first_sent_at: float, backoff_s: float) -> None:
+        now, deadline = self._scheduler.now, first_sent_at + ACKNOWLEDGEMENT_TIMEOUT_S
+        forward = self._network.get_conditions(self._endpoint.host, peer._endpoint.host)
+        if now >= deadline:
+            self._scheduler.schedule(now, self._endpoint.loop, self._fail, (CloseReason.TIMEOUT,))
+        elif not forward.blocks_tcp and self._can_acknowledge(peer):
+            self._unacknowledged_since = None
+            self._flush_segments()
+        else:
+            retry_at = min(now + 2 * backoff_s, deadline)
+            self._scheduler.schedule(retry_at, None, self._retransmit_segments, (peer, first_sent_at, 2 * backoff_s))
+
+    def _transmit_segment(self, peer: "SimulatedConnection", link: LinkConditions, segment: _Segment) -> None:
+        size, method, arguments = segment
+        network, scheduler = self._network, self._scheduler
+        self._endpoint.sent_stream_bytes += size + FRAME_OVERHEAD_BYTES
+        self._link_idle_at = max(self._link_idle_at, scheduler.now) + size / link.bytes_per_s
+        arrival_at = self._link_idle_at + network.sample_delay(link)
+        if link.loss_rate and network.random.random() < link.loss_rate:
+            arrival_at += _MIN_RETRANSMISSION_S + 2 * link.delay_s
+        self._last_arrival_at = arrival_at = max(arrival_at, self._last_arrival_at)
+        if peer._is_closed and (peer._peer is not None or not peer._endpoint.is_open):
+            reset_at = max(arrival_at + link.delay_s, peer._last_arrival_at)
+            scheduler.schedule(reset_at, self._endpoint.loop, self._fail, (CloseReason.RESET,))
+        else:
+            scheduler.schedule(arrival_at, peer._endpoint.loop, method.__get__(peer), arguments)
+
+    def _receive_frame(self, header: bytes, payload: Buffer | None, size: int) -> None:
+        if self._is_closed:
+            return
+        assert self._peer is not None and self._handler is not None
+        self._peer._unread_bytes -= size
+        self._endpoint.received_bytes += size + FRAME_OVERHEAD_BYTES
+        self._handler.handle_frame(header, memoryview(bytearray(payload)) if payload else None)
+
+    def _fail(self, reason: CloseReason) -> None:
+        self._unsent_segments.clear()
+        if not self._is_closed:
+            self._mark_closed()
+            if self._handler is not None:
+                self._handler.handle_close(reason)
+
+    def _mark_closed(self) -> None:
+        self._is_closed = True
+        self._endpoint.connections.pop(self, None)

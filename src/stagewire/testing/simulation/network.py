@@ -1,0 +1,116 @@
+"""The simulated network, and each process's endpoint on it."""
+
+from random import Random
+
+from stagewire.testing.simulation.connection import SimulatedConnection
+from stagewire.testing.simulation.links import LinkConditions, LinkTable
+from stagewire.testing.simulation.scheduler import Scheduler, VirtualEventLoop
+from stagewire.transport.interface import (
+    MAX_DATAGRAM_PAYLOAD_BYTES,
+    Address,
+    Connection,
+    ConnectionAcceptor,
+    ConnectionHandler,
+    DatagramHandler,
+    NodeId,
+)
+
+DATAGRAM_OVERHEAD_BYTES = 90  # IP and UDP headers, sender, nonce and authentication tag.
+_RECEIVE_BUFFER_DATAGRAMS = 256
+
+
+class SimulatedNetwork(LinkTable):
+    def __init__(self, scheduler: Scheduler, random: Random) -> None:
+        super().__init__()
+        self.scheduler = scheduler
+        self.random = random
+        self.endpoints: dict[Address, Endpoint] = {}
+        self.silent_addresses: set[Address] = set()  # Machines that are switched off, and so send no reset.
+        self.dns_records: dict[Address, Address] = {}
+
+    def resolve_address(self, address: Address) -> Address:
+        return self.dns_records.get(address, address)
+
+    def sample_delay(self, link: LinkConditions) -> float:
+        return link.delay_s + link.jitter_s * self.random.random()
+
+
+class Endpoint:
+    """One process's `Network`. The byte counters include the headers that a real network adds."""
+
+    def __init__(self, network: SimulatedNetwork, loop: VirtualEventLoop, node_id: NodeId, host: str, port: int):
+        self.address = f"{host}:{port}"
+        if self.address in network.endpoints:
+            raise ValueError(f"a process already listens at {self.address}")
+        self.network = network
+        self.loop = loop
+        self.node_id = node_id
+        self.host = host
+        self.is_open = True
+        self.is_powered_off = False
+        self.acceptors: dict[str, ConnectionAcceptor] = {}
+        self.connections: dict[SimulatedConnection, None] = {}
+        self.sent_datagram_count = 0
+        self.sent_datagram_bytes = 0
+        self.sent_stream_bytes = 0
+        self.received_bytes = 0
+        self._datagram_handler: DatagramHandler | None = None
+        self._buffered_datagram_count = 0
+        network.endpoints[self.address] = self
+        network.silent_addresses.discard(self.address)
+
+    @property
+    def sent_bytes(self) -> int:
+        return self.sent_datagram_bytes + self.sent_stream_bytes
+
+    def set_datagram_handler(self, handler: DatagramHandler) -> None:
+        self._datagram_handler = handler
+
+    def send_datagram(self, address: Address, payload: bytes) -> None:
+        if len(payload) > MAX_DATAGRAM_PAYLOAD_BYTES:
+            raise ValueError(f"the datagram has {len(payload)} bytes; the limit is {MAX_DATAGRAM_PAYLOAD_BYTES}")
+        if not self.is_open:
+            return
+        self.sent_datagram_count += 1
+        self.sent_datagram_bytes += len(payload) + DATAGRAM_OVERHEAD_BYTES
+        network = self.network
+        recipient = network.endpoints.get(network.resolve_address(address))
+        if recipient is None:
+            return
+        link = network.get_conditions(self.host, recipient.host)
+        if link.blocks_udp or (link.loss_rate and network.random.random() < link.loss_rate):
+            return
+        if not recipient.loop.is_runnable:
+            recipient._buffered_datagram_count += 1
+            if recipient._buffered_datagram_count > _RECEIVE_BUFFER_DATAGRAMS:
+                return
+        is_duplicated = link.duplication_rate and network.random.random() < link.duplication_rate
+        for _ in range(2 if is_duplicated else 1):
+            arrival_at = network.scheduler.now + network.sample_delay(link)
+            network.scheduler.schedule(arrival_at, recipient.loop, recipient._receive_datagram, (self, payload))
+
+    def register_service(self, service: str, acceptor: ConnectionAcceptor) -> None:
+        self.acceptors[service] = acceptor
+
+    def connect(
+        self, address: Address, recipient_id: NodeId | None, service: str, handler: ConnectionHandler
+    ) -> Connection:
+        connection = SimulatedConnection(self, address, recipient_id, service)
+        connection.start_handshake(handler)
+        return connection
+
+    def close(self, *, silent: bool) -> None:
+        """Stop listening and reset every connection. If `silent`, peers get no answer until the address is reused."""
+        self.is_open = False
+        self.is_powered_off = silent
+        del self.network.endpoints[self.address]
+        if silent:
+            self.network.silent_addresses.add(self.address)
+        for connection in list(self.connections):
+            connection.abort()
+
+    def _receive_datagram(self, sender: "Endpoint", payload: bytes) -> None:
+        self._buffered_datagram_count = 0
+        self.received_bytes += len(payload) + DATAGRAM_OVERHEAD_BYTES
+        if self._datagram_handler is not None:
+            self._datagram_handler(sender.node_id, sender.address, payload)
