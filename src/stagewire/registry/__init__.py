@@ -1,1 +1,5 @@
-"""The gossiped map from names to actor addresses."""
+"""Names to actor addresses, gossiped in member records."""
+
+from stagewire.registry.registry import Registry
+
+__all__ = ["Registry"]
