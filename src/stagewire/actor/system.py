@@ -105,3 +105,6 @@ class ActorSystem:
         self.calls.fail_all_calls("system_stopped")
         self._peers.close()
         self._log.flush()
+
+    def _create_frame_handler(self, inbound: InboundLane, lane: int) -> FrameHandler:
+        return FrameReceiver(self, inbound.node_id, lane, inbound.send_loss_notice).handle_frame
