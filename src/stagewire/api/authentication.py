@@ -1,0 +1,78 @@
+"""API keys, the request ids derived from them, and the browser checks that replace them on loopback."""
+
+import hashlib
+import hmac
+import ipaddress
+import secrets
+from collections.abc import Sequence
+from urllib.parse import urlsplit
+
+from aiohttp import web
+
+from stagewire.api.errors import ApiError
+from stagewire.api.parsing import Endpoint
+
+REQUEST_ID_PREFIXES: dict[Endpoint, str] = {"chat": "chatcmpl-", "completions": "cmpl-", "responses": "resp_"}
+REQUEST_ID_BYTES = 16
+
+
+class Caller:
+    """The holder of one API key. `principal` identifies the key in the request log, which never stores the key."""
+
+    def __init__(self, api_key: str) -> None:
+        self._api_key = _encode_header(api_key)
+        self.principal = hmac.digest(self._api_key, b"principal", "sha256")[:16].hex()
+
+    def create_request_id(self, endpoint: Endpoint, idempotency_key: str | None, body: bytes) -> str:
+        """Return a random id, or with an `idempotency_key` the id that every entry node derives for this request."""
+        if not idempotency_key:
+            return REQUEST_ID_PREFIXES[endpoint] + secrets.token_hex(REQUEST_ID_BYTES)
+        code = hmac.new(self._api_key, _hash_header(idempotency_key), "sha256")
+        code.update(body)
+        return REQUEST_ID_PREFIXES[endpoint] + code.digest()[:REQUEST_ID_BYTES].hex()
+
+
+class Authenticator:
+    def __init__(self, api_keys: Sequence[str]) -> None:
+        self._callers = [(_hash_header(api_key), Caller(api_key)) for api_key in api_keys]
+        self._anonymous_caller = Caller("")
+
+    def identify_caller(self, request: web.Request) -> Caller:
+        """Return the caller, or raise `ApiError`. The comparison time does not depend on the configured keys."""
+        if not self._callers:
+            check_local_origin(request)
+            return self._anonymous_caller
+        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+        digest = _hash_header(token.strip())
+        matches = [caller for expected, caller in self._callers if hmac.compare_digest(expected, digest)]
+        if not matches or scheme.lower() != "bearer":
+            message = "The API key is missing or invalid. Send the header `Authorization: Bearer KEY`."
+            raise ApiError(401, "invalid_api_key", message, headers={"WWW-Authenticate": "Bearer"})
+        return matches[0]
+
+
+def check_local_origin(request: web.Request) -> None:
+    """Refuse a request that a browser sent for another site, directly or through DNS rebinding."""
+    host = request.headers.get("Host", "localhost")
+    if not _is_loopback_host(host):
+        raise ApiError(403, "forbidden_host", "Without an API key, `Host` must be localhost or a loopback address.")
+    origin = request.headers.get("Origin")
+    is_same_origin = origin is None or origin.partition("://")[2] == host
+    if not is_same_origin or request.headers.get("Sec-Fetch-Site") in ("cross-site", "same-site"):
+        raise ApiError(403, "forbidden_origin", "Without an API key, cross-origin requests are refused.")
+
+
+def _is_loopback_host(host: str) -> bool:
+    try:
+        hostname = urlsplit(f"//{host}").hostname or ""
+        return hostname == "localhost" or ipaddress.ip_address(hostname).is_loopback
+    except ValueError:
+        return False
+
+
+def _encode_header(value: str) -> bytes:
+    return value.encode(errors="surrogateescape")
+
+
+def _hash_header(value: str) -> bytes:
+    return hashlib.sha256(_encode_header(value)).digest()

@@ -1,0 +1,102 @@
+"""One HTTP connection, with limits on a request head that never finishes."""
+
+import asyncio
+import contextlib
+import logging
+import socket
+import struct
+
+from aiohttp import web
+
+MAX_HEAD_BYTES = 32 * 2**10
+HEAD_TIMEOUT_S = 10.0
+IDLE_TIMEOUT_S = 620.0  # Above the idle timeouts of load balancers and client pools, so that they close first.
+_HEAD_TERMINATOR = b"\r\n\r\n"
+
+# aiohttp's messages quote malformed requests, which may contain keys, and are not JSON Lines.
+_DISABLED_LOGGER = logging.Logger("stagewire.http", level=logging.CRITICAL + 1)
+
+
+class HttpConnection(web.RequestHandler):
+    """Keeps itself in `connections` while open, and in `idle_connections` while it serves no request."""
+
+    def __init__(
+        self, server: web.Server, connections: set["HttpConnection"], idle_connections: dict["HttpConnection", None]
+    ) -> None:
+        super().__init__(
+            server,
+            loop=asyncio.get_running_loop(),
+            keepalive_timeout=IDLE_TIMEOUT_S,
+            logger=_DISABLED_LOGGER,
+            access_log=None,  # type: ignore[arg-type]
+            auto_decompress=False,
+            max_headers=64,
+            lingering_time=5.0,
+            read_bufsize=2**16,
+        )
+        self._connections = connections
+        self._idle_connections = idle_connections
+        self._head_timer: asyncio.TimerHandle | None = None
+        self._head_bytes: int | None = 0  # None from the end of a head until the end of its response.
+        self._head_suffix = b""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._connections.add(self)
+        self._idle_connections[self] = None
+        self._start_head_timer()
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        self._stop_head_timer()
+        self._unregister_connection()
+        super().connection_lost(exc)
+
+    def data_received(self, data: bytes) -> None:
+        if self._head_bytes is not None and data:
+            self._start_head_timer()
+            head = (self._head_suffix + data[: MAX_HEAD_BYTES - self._head_bytes]).lstrip(b"\r\n")
+            self._head_bytes += len(data)
+            self._head_suffix = head[-len(_HEAD_TERMINATOR) :]
+            if _HEAD_TERMINATOR in head:
+                self._head_bytes = None
+            elif self._head_bytes >= MAX_HEAD_BYTES:
+                self.abort_connection()
+                return
+        super().data_received(data)
+
+    def start_request(self) -> None:
+        self._stop_head_timer()
+        self._head_bytes = None
+        self._idle_connections.pop(self, None)
+
+    def finish_request(self, *, is_body_complete: bool) -> None:
+        if self in self._connections:
+            self._idle_connections[self] = None
+        if is_body_complete:
+            self._head_bytes, self._head_suffix = 0, b""
+
+    def abort_connection(self) -> None:
+        self._unregister_connection()
+        reset_transport(self.transport)
+
+    def _unregister_connection(self) -> None:
+        self._connections.discard(self)
+        self._idle_connections.pop(self, None)
+
+    def _start_head_timer(self) -> None:
+        if self._head_timer is None:
+            self._head_timer = asyncio.get_running_loop().call_later(HEAD_TIMEOUT_S, self.force_close)
+
+    def _stop_head_timer(self) -> None:
+        if self._head_timer is not None:
+            self._head_timer.cancel()
+            self._head_timer = None
+
+
+def reset_transport(transport: asyncio.Transport | None) -> None:
+    """Close with a TCP reset, which no client can mistake for the end of a response."""
+    if transport is None or transport.is_closing():
+        return
+    with contextlib.suppress(OSError):
+        transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    transport.abort()

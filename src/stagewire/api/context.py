@@ -1,0 +1,24 @@
+"""The parts of an entry node that the HTTP API serves."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from stagewire.config import Config
+from stagewire.entry.dispatcher import Dispatcher
+from stagewire.entry.service import EntryService
+from stagewire.membership import Membership
+from stagewire.model.interface import ModelBackend, Tokenizer
+from stagewire.registry import Registry
+
+
+@dataclass(frozen=True)
+class ApiContext:
+    service: EntryService
+    dispatcher: Dispatcher
+    membership: Membership
+    registry: Registry
+    backend: ModelBackend
+    tokenizer: Tokenizer
+    config: Config
+    api_keys: Sequence[str] = field(repr=False)
+    get_statistics: Callable[[], dict[str, float]]

@@ -1,0 +1,38 @@
+"""Errors that reach a client as an HTTP status and OpenAI's error body."""
+
+from collections.abc import Mapping
+
+import msgspec
+
+RETRY_HEADERS = {"Retry-After": "1"}
+_ERROR_TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
+
+
+class ApiError(Exception):
+    """`parameter` is the request field or header that caused the error."""
+
+    def __init__(
+        self,
+        status: int,
+        code: str,
+        message: str,
+        *,
+        parameter: str | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> None:
+        super().__init__(message)
+        self.status = status
+        self.code = code
+        self.message = message
+        self.parameter = parameter
+        self.headers = headers or {}
+
+    def render_body(self) -> bytes:
+        error_type = "server_error" if self.status >= 500 else _ERROR_TYPES.get(self.status, "invalid_request_error")
+        error = {"message": self.message, "type": error_type, "param": self.parameter, "code": self.code}
+        return msgspec.json.encode({"error": error})
+
+
+class InvalidRequestError(ApiError):
+    def __init__(self, parameter: str | None, message: str, code: str = "invalid_value") -> None:
+        super().__init__(400, code, message, parameter=parameter)

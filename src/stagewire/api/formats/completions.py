@@ -1,0 +1,72 @@
+"""OpenAI's chat completion and text completion formats."""
+
+from msgspec.json import encode
+
+from stagewire.api.formats.interface import get_error
+from stagewire.api.parsing import Presentation
+from stagewire.api.sse import DONE_FRAME, render_data_frame, render_error_frames
+from stagewire.entry.records import Outcome
+from stagewire.entry.request_state import RequestState
+
+_TOKEN_TEMPLATE = b"id: %d\ndata: %b%b%b}\n\n"
+_USAGE_TEMPLATE = b',"usage":{"prompt_tokens":%d,"completion_tokens":%d,"total_tokens":%d}'
+
+
+class CompletionFormat:
+    def __init__(self, state: RequestState, presentation: Presentation) -> None:
+        self._state = state
+        self._presentation = presentation
+        self._is_chat = presentation.endpoint == "chat"
+        self._prompt_token_count = len(state.record.prompt_ids)
+        self._envelope: dict[str, object] = {
+            "id": state.record.request_id,
+            "object": "chat.completion.chunk" if self._is_chat else "text_completion",
+            "created": int(state.record.created_at),
+            "model": presentation.model,
+        }
+        choice_prefix = encode(self._envelope)[:-1] + b',"choices":[{"index":0,"logprobs":null,"finish_reason":null,'
+        self._token_prefix = choice_prefix + (b'"delta":{"content":' if self._is_chat else b'"text":')
+        self._token_suffix = b"}}]" if self._is_chat else b"}]"
+        self._first_token_suffix = b',"role":"assistant"}}]' if self._is_chat else b"}]"
+
+    def render_opening(self) -> bytes:
+        return b""  # The role is sent with token 0, so that load generators measure the true time to first token.
+
+    def render_token(self, index: int, text: str) -> bytes:
+        suffix = self._token_suffix if index else self._first_token_suffix
+        if self._presentation.continuous_usage:
+            suffix += _USAGE_TEMPLATE % (self._prompt_token_count, index + 1, self._prompt_token_count + index + 1)
+        return _TOKEN_TEMPLATE % (index, self._token_prefix, encode(text), suffix)
+
+    def render_ending(self, outcome: Outcome) -> bytes:
+        if outcome.status != "completed":
+            return render_error_frames(*get_error(outcome))
+        text = self._state.final_text
+        delta = {"content": text} if text else {}
+        if not self._state.texts:
+            delta = {"role": "assistant", "content": text}
+        choice = self._build_choice({"delta": delta} if self._is_chat else {"text": text})
+        frames = render_data_frame({**self._envelope, "choices": [choice]})
+        if self._presentation.include_usage:
+            frames += render_data_frame({**self._envelope, "choices": [], "usage": self._build_usage()})
+        return frames + DONE_FRAME
+
+    def build_result(self) -> dict[str, object]:
+        text = "".join(self._state.texts) + self._state.final_text
+        result = {**self._envelope, "usage": self._build_usage()}
+        if not self._is_chat:
+            return {**result, "choices": [self._build_choice({"text": text})]}
+        message = {"role": "assistant", "content": text, "refusal": None}
+        return {**result, "object": "chat.completion", "choices": [self._build_choice({"message": message})]}
+
+    def _build_choice(self, content: dict[str, object]) -> dict[str, object]:
+        outcome = self._state.outcome
+        return {"index": 0, "logprobs": None, "finish_reason": outcome and outcome.finish_reason, **content}
+
+    def _build_usage(self) -> dict[str, object]:
+        return {
+            "prompt_tokens": self._prompt_token_count,
+            "completion_tokens": len(self._state.texts),
+            "total_tokens": self._prompt_token_count + len(self._state.texts),
+            "prompt_tokens_details": {"cached_tokens": self._state.cached_token_count},
+        }

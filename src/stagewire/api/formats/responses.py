@@ -1,0 +1,130 @@
+"""OpenAI's Responses format. An event's sequence number is a function of its position, so every node agrees on it."""
+
+from msgspec.json import encode
+
+from stagewire.api.formats.interface import get_error
+from stagewire.api.parsing import Presentation
+from stagewire.api.sse import DONE_FRAME, render_data_frame, render_error_frames
+from stagewire.entry.records import Outcome
+from stagewire.entry.request_state import RequestState
+
+FIRST_TOKEN_SEQUENCE_NUMBER = 4  # The number of opening events.
+
+_TOKEN_TEMPLATE = (
+    b"id: %d\nevent: response.output_text.delta\n"
+    b'data: {"type":"response.output_text.delta","sequence_number":%d,"delta":%b,"logprobs":[],%b\n\n'
+)
+_Event = tuple[str, dict[str, object]]  # The type and the other fields.
+
+
+class ResponseFormat:
+    """Omits the opening and ending events whose sequence number is at most `starting_after`."""
+
+    def __init__(self, state: RequestState, presentation: Presentation, starting_after: int = -1) -> None:
+        self._state = state
+        self._presentation = presentation
+        self._starting_after = starting_after
+        self._item_id = state.record.request_id.replace("resp_", "msg_")
+        self._location: dict[str, object] = {"item_id": self._item_id, "output_index": 0, "content_index": 0}
+        self._token_suffix = encode(self._location)[1:]
+
+    def render_opening(self) -> bytes:
+        initial_status = "queued" if self._presentation.background else "in_progress"
+        events: list[_Event] = [
+            ("response.created", {"response": self._build_response(initial_status)}),
+            ("response.in_progress", {"response": self._build_response("in_progress")}),
+            ("response.output_item.added", {"output_index": 0, "item": self._build_item("in_progress", None)}),
+            ("response.content_part.added", {**self._location, "part": _build_part("")}),
+        ]
+        return self._render_events(events, 0)
+
+    def render_token(self, index: int, text: str) -> bytes:
+        return _TOKEN_TEMPLATE % (index, index + FIRST_TOKEN_SEQUENCE_NUMBER, encode(text), self._token_suffix)
+
+    def render_ending(self, outcome: Outcome) -> bytes:
+        sequence_number = FIRST_TOKEN_SEQUENCE_NUMBER + len(self._state.texts)
+        response = self.build_result()
+        if outcome.status != "completed":
+            code, message = get_error(outcome)
+            fields = {"type": "error", "sequence_number": sequence_number + 1, "code": code, "message": message}
+            failure = self._render_events([("response.failed", {"response": response})], sequence_number)
+            return failure + render_error_frames(code, message, fields)
+        final_text = self._state.final_text
+        text = "".join(self._state.texts) + final_text
+        status = _get_final_status(outcome)
+        events: list[_Event] = [
+            ("response.output_text.done", {**self._location, "text": text, "logprobs": []}),
+            ("response.content_part.done", {**self._location, "part": _build_part(text)}),
+            ("response.output_item.done", {"output_index": 0, "item": self._build_item(status, text)}),
+            (f"response.{status}", {"response": response}),
+        ]
+        if final_text:
+            events.insert(0, ("response.output_text.delta", {**self._location, "delta": final_text, "logprobs": []}))
+        return self._render_events(events, sequence_number) + DONE_FRAME
+
+    def build_result(self) -> dict[str, object]:
+        state, outcome = self._state, self._state.outcome
+        if outcome is None:
+            return self._build_response("in_progress" if state.texts or state.status == "running" else "queued")
+        status = _get_final_status(outcome)
+        item_status = "completed" if status == "completed" else "incomplete"
+        response = self._build_response(status)
+        response["output"] = [self._build_item(item_status, "".join(state.texts) + state.final_text)]
+        response["usage"] = {
+            "input_tokens": len(state.record.prompt_ids),
+            "input_tokens_details": {"cached_tokens": outcome.cached_token_count, "cache_write_tokens": 0},
+            "output_tokens": len(state.texts),
+            "output_tokens_details": {"reasoning_tokens": 0},
+            "total_tokens": len(state.record.prompt_ids) + len(state.texts),
+        }
+        if status == "completed":
+            response["completed_at"] = int(outcome.finished_at)
+        elif status == "incomplete":
+            response["incomplete_details"] = {"reason": "max_output_tokens"}
+        elif status == "failed":
+            code, message = get_error(outcome)
+            response["error"] = {"code": code, "message": message}
+        return response
+
+    def _render_events(self, events: list[_Event], first_sequence_number: int) -> bytes:
+        return b"".join(
+            b"event: %b\n" % name.encode() + render_data_frame({"type": name, "sequence_number": number, **fields})
+            for number, (name, fields) in enumerate(events, first_sequence_number)
+            if number > self._starting_after
+        )
+
+    def _build_response(self, status: str) -> dict[str, object]:
+        record = self._state.record
+        return {
+            "id": record.request_id,
+            "object": "response",
+            "created_at": int(record.created_at),
+            "status": status,
+            "model": self._presentation.model,
+            "background": self._presentation.background,
+            "metadata": self._presentation.metadata,
+            "output": [],
+            "usage": None,
+            "error": None,
+            "incomplete_details": None,
+            "instructions": None,
+            "max_output_tokens": record.sampling.max_tokens,
+            "temperature": record.sampling.temperature,
+            "top_p": record.sampling.top_p,
+            "text": {"format": {"type": "text"}},
+            "tools": [],
+            "tool_choice": "auto",
+            "parallel_tool_calls": False,
+        }
+
+    def _build_item(self, status: str, text: str | None) -> dict[str, object]:
+        content = [] if text is None else [_build_part(text)]
+        return {"id": self._item_id, "type": "message", "role": "assistant", "status": status, "content": content}
+
+
+def _build_part(text: str) -> dict[str, object]:
+    return {"type": "output_text", "text": text, "annotations": [], "logprobs": []}
+
+
+def _get_final_status(outcome: Outcome) -> str:
+    return "incomplete" if outcome.status == "completed" and outcome.finish_reason == "length" else outcome.status

@@ -1,0 +1,189 @@
+"""The routes that submit, read, resume and cancel requests.
+
+aiohttp cancels a handler when its client disconnects, so calls that change the request log are shielded.
+"""
+
+import asyncio
+import functools
+import re
+from concurrent.futures import Executor
+from time import monotonic
+
+import msgspec
+from aiohttp import web
+
+from stagewire.api.authentication import REQUEST_ID_BYTES, REQUEST_ID_PREFIXES, Authenticator, Caller
+from stagewire.api.body_reader import SMALL_BODY_BYTES, BodyReader
+from stagewire.api.context import ApiContext
+from stagewire.api.errors import ApiError, InvalidRequestError
+from stagewire.api.formats.completions import CompletionFormat
+from stagewire.api.formats.interface import OutputFormat, get_error
+from stagewire.api.formats.responses import FIRST_TOKEN_SEQUENCE_NUMBER, ResponseFormat
+from stagewire.api.latency import LatencyMetrics, RequestTimer
+from stagewire.api.parsing import Endpoint, ParsedRequest, Presentation, parse_generation_request
+from stagewire.api.streaming import TokenStream, wait_for_outcome
+from stagewire.entry.records import RequestRecord
+from stagewire.entry.request_state import RequestState
+
+_REQUEST_ID_PATTERN = re.compile(f"({'|'.join(REQUEST_ID_PREFIXES.values())})[0-9a-f]{{{2 * REQUEST_ID_BYTES}}}")
+_INDEX_PATTERN = re.compile("-1|[0-9]{1,18}")
+_PRESENTATION_DECODER = msgspec.json.Decoder(Presentation)
+
+
+class GenerationRoutes:
+    def __init__(
+        self, context: ApiContext, authenticator: Authenticator, latency: LatencyMetrics, parser_executor: Executor
+    ) -> None:
+        self._context = context
+        self._service = context.service
+        self._authenticator = authenticator
+        self._latency = latency
+        self._parser_executor = parser_executor
+        self._body_reader = BodyReader()
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.post("/v1/chat/completions", functools.partial(self._submit_request, "chat")),
+            web.post("/v1/completions", functools.partial(self._submit_request, "completions")),
+            web.post("/v1/responses", functools.partial(self._submit_request, "responses")),
+            web.get("/v1/responses/{id}", self._get_response, allow_head=False),
+            web.post("/v1/responses/{id}/cancel", self._cancel_response),
+            web.get("/v1/requests/{id}", self._get_request),
+            web.get("/v1/requests/{id}/stream", self._resume_stream, allow_head=False),
+            web.post("/v1/requests/{id}/cancel", self._cancel_request),
+        ]
+
+    async def _submit_request(self, endpoint: Endpoint, request: web.Request) -> web.StreamResponse:
+        arrived_at = monotonic()
+        caller = self._authenticator.identify_caller(request)
+        is_idempotent = bool(request.headers.get("Idempotency-Key"))
+        last_event_id = _read_last_event_id(request)
+        is_resume = last_event_id is not None
+        if is_resume and not is_idempotent:
+            raise InvalidRequestError("Last-Event-ID", "A POST with `Last-Event-ID` requires `Idempotency-Key`.")
+        parsed, record = await self._read_record(request, endpoint, caller)
+        submission = self._service.submit_request(record, is_idempotent=is_idempotent, is_resume=is_resume)
+        state = await asyncio.shield(submission)
+        timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
+        output_format = _create_format(state, _convert_to_sequence_number(last_event_id))
+        if parsed.is_streaming:
+            return await TokenStream(request, state, output_format, last_event_id, timer).send_response()
+        if not parsed.presentation.background:
+            outcome = await wait_for_outcome(state, timer)
+            if outcome.status != "completed":
+                headers = {"X-Request-Id": record.request_id, "x-should-retry": "false"}
+                raise ApiError(503, *get_error(outcome), headers=headers)
+        return _create_response(state, output_format.build_result())
+
+    async def _read_record(
+        self, request: web.Request, endpoint: Endpoint, caller: Caller
+    ) -> tuple[ParsedRequest, RequestRecord]:
+        context = self._context
+        idempotency_key = request.headers.get("Idempotency-Key")
+
+        def parse_body(body: bytes) -> tuple[ParsedRequest, str]:
+            parsed = parse_generation_request(body, endpoint, context.backend, context.tokenizer, context.config)
+            return parsed, caller.create_request_id(endpoint, idempotency_key, body)
+
+        async with self._body_reader.read_body(request) as body:
+            if len(body) <= SMALL_BODY_BYTES:
+                parsed, request_id = parse_body(body)
+            else:
+                loop = asyncio.get_running_loop()
+                parsed, request_id = await loop.run_in_executor(self._parser_executor, parse_body, body)
+        return parsed, RequestRecord(
+            request_id=request_id,
+            principal=caller.principal,
+            user=parsed.user,
+            created_at=context.membership.environment.clock.get_unix_time(),
+            fingerprint=context.backend.fingerprint,
+            prompt_ids=parsed.prompt_ids,
+            sampling=parsed.sampling,
+            presentation=msgspec.json.encode(parsed.presentation),
+        )
+
+    async def _get_request(self, request: web.Request) -> web.Response:
+        state = await asyncio.shield(self._service.find_request(*self._identify_request(request)))
+        return _create_response(state, _describe_request(state))
+
+    async def _cancel_request(self, request: web.Request) -> web.Response:
+        state = await asyncio.shield(self._service.cancel_request(*self._identify_request(request)))
+        return _create_response(state, _describe_request(state))
+
+    async def _get_response(self, request: web.Request) -> web.StreamResponse:
+        if request.query.get("stream", "").lower() in ("true", "1"):
+            return await self._resume_stream(request)
+        state = await asyncio.shield(self._service.find_request(*self._identify_request(request)))
+        return _create_response(state, _create_format(state).build_result())
+
+    async def _cancel_response(self, request: web.Request) -> web.Response:
+        state = await asyncio.shield(self._service.cancel_request(*self._identify_request(request)))
+        return _create_response(state, _create_format(state).build_result())
+
+    async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
+        request_id, principal = self._identify_request(request)
+        last_event_id = _read_last_event_id(request)
+        sequence_number = _convert_to_sequence_number(last_event_id)
+        if request_id.startswith(REQUEST_ID_PREFIXES["responses"]):
+            sequence_number = max(sequence_number, _parse_index("starting_after", request.query.get("starting_after")))
+            if sequence_number >= FIRST_TOKEN_SEQUENCE_NUMBER:
+                last_event_id = sequence_number - FIRST_TOKEN_SEQUENCE_NUMBER
+        state = await asyncio.shield(self._service.resume_request(request_id, principal))
+        timer = RequestTimer(self._latency, state, None)
+        output_format = _create_format(state, sequence_number)
+        return await TokenStream(request, state, output_format, last_event_id, timer).send_response()
+
+    def _identify_request(self, request: web.Request) -> tuple[str, str]:
+        """Return the request id in the path, and the caller's principal."""
+        principal = self._authenticator.identify_caller(request).principal
+        request_id = request.match_info["id"]
+        expected_prefix = REQUEST_ID_PREFIXES["responses"] if request.path.startswith("/v1/responses/") else ""
+        if not _REQUEST_ID_PATTERN.fullmatch(request_id) or not request_id.startswith(expected_prefix):
+            raise ApiError(404, "request_not_found", f"No request has the id {request_id[:64]!r}.")
+        return request_id, principal
+
+
+def _parse_index(name: str, value: str | None) -> int:
+    """Return -1, the index before the first, if `value` is absent."""
+    if value and not _INDEX_PATTERN.fullmatch(value):
+        raise InvalidRequestError(name, f"`{name}` must be a non-negative integer, not {value[:32]!r}.")
+    return int(value or -1)
+
+
+def _read_last_event_id(request: web.Request) -> int | None:
+    index = _parse_index("Last-Event-ID", request.headers.get("Last-Event-ID"))
+    return None if index < 0 else index
+
+
+def _convert_to_sequence_number(token_index: int | None) -> int:
+    return -1 if token_index is None else token_index + FIRST_TOKEN_SEQUENCE_NUMBER
+
+
+def _create_format(state: RequestState, starting_after: int = -1) -> OutputFormat:
+    presentation = _PRESENTATION_DECODER.decode(state.record.presentation)
+    if presentation.endpoint == "responses":
+        return ResponseFormat(state, presentation, starting_after)
+    return CompletionFormat(state, presentation)
+
+
+def _create_response(state: RequestState, payload: object) -> web.Response:
+    headers = {"X-Request-Id": state.record.request_id, "Cache-Control": "no-store"}
+    return web.json_response(body=msgspec.json.encode(payload), headers=headers)
+
+
+def _describe_request(state: RequestState) -> dict[str, object]:
+    outcome = state.outcome
+    error = None
+    if outcome is not None and outcome.status != "completed":
+        code, message = get_error(outcome)
+        error = {"message": message, "type": "server_error", "code": code}
+    return {
+        "id": state.record.request_id,
+        "status": state.status,
+        "text": "".join(state.texts) + state.final_text,
+        "token_count": len(state.texts),
+        "finish_reason": outcome and outcome.finish_reason,
+        "error": error,
+        "recorded_on": state.recorded_on,
+        "pipeline": state.pipeline,
+    }

@@ -1,0 +1,140 @@
+"""Serves aiohttp routes: accepts a bounded number of connections, and renders errors as OpenAI's error body."""
+
+import asyncio
+import contextlib
+import resource
+import socket
+import ssl
+from collections.abc import AsyncIterator, Callable, Iterable
+from typing import cast
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from stagewire.api.connection import HEAD_TIMEOUT_S, HttpConnection
+from stagewire.api.errors import ApiError
+from stagewire.api.sockets import open_listening_socket
+
+MAX_CONNECTIONS = 8192
+_ACCEPT_BATCH_SIZE = 128
+_ACCEPT_RETRY_DELAY_S = 0.1
+_SHUTDOWN_TIMEOUT_S = 0.2
+
+ErrorTranslator = Callable[[Exception], ApiError]
+
+
+class _Listener:
+    """Accepts in batches. uvloop's server accepts one connection per loop iteration, which starves them under load."""
+
+    def __init__(self, listening_socket: socket.socket, server: web.Server, ssl_context: ssl.SSLContext | None) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._socket = listening_socket
+        self._server = server
+        self._ssl_context = ssl_context
+        self._connections: set[HttpConnection] = set()
+        self._idle_connections: dict[HttpConnection, None] = {}  # Longest idle first.
+        self._handshakes: set[asyncio.Task[None]] = set()
+        # A quarter of the file descriptors stays available for the request log and for connections between nodes.
+        descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._max_connections = min(MAX_CONNECTIONS, descriptor_limit * 3 // 4)
+        self._retry_timer: asyncio.TimerHandle | None = None
+
+    def start_accepting(self) -> None:
+        self._loop.add_reader(self._socket.fileno(), self._accept_connections)
+
+    def stop_accepting(self) -> None:
+        self._loop.remove_reader(self._socket.fileno())
+        self._socket.close()
+        if self._retry_timer is not None:
+            self._retry_timer.cancel()
+        for handshake in self._handshakes:
+            handshake.cancel()
+
+    def _accept_connections(self) -> None:
+        for _ in range(_ACCEPT_BATCH_SIZE):
+            try:
+                client_socket = self._socket.accept()[0]
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError:  # No file descriptor or no memory is available.
+                self._loop.remove_reader(self._socket.fileno())
+                self._retry_timer = self._loop.call_later(_ACCEPT_RETRY_DELAY_S, self.start_accepting)
+                return
+            if len(self._connections) + len(self._handshakes) >= self._max_connections:
+                if not self._idle_connections:
+                    client_socket.close()
+                    continue
+                next(iter(self._idle_connections)).abort_connection()
+            handshake = self._loop.create_task(self._open_connection(client_socket))
+            self._handshakes.add(handshake)
+            handshake.add_done_callback(self._handshakes.discard)
+
+    async def _open_connection(self, client_socket: socket.socket) -> None:
+        try:
+            await self._loop.connect_accepted_socket(
+                lambda: HttpConnection(self._server, self._connections, self._idle_connections),
+                client_socket,
+                ssl=self._ssl_context,
+                ssl_handshake_timeout=HEAD_TIMEOUT_S if self._ssl_context else None,
+            )
+        except OSError:
+            client_socket.close()
+
+
+def _render_error(request: web.Request, error: Exception, translate_error: ErrorTranslator) -> web.Response:
+    if isinstance(error, web.HTTPException):
+        headers = {"Allow": error.headers["Allow"]} if "Allow" in error.headers else {}
+        message = f"{error.reason}: {request.method} {request.path!r}."
+        error = ApiError(error.status, "unknown_route", message, headers=headers)
+    elif not isinstance(error, ApiError):
+        error = translate_error(error)
+    return web.Response(
+        status=error.status, body=error.render_body(), headers=error.headers, content_type="application/json"
+    )
+
+
+@contextlib.asynccontextmanager
+async def serve_routes(
+    routes: Iterable[web.RouteDef],
+    address: str,
+    translate_error: ErrorTranslator,
+    ssl_context: ssl.SSLContext | None = None,
+) -> AsyncIterator[int]:
+    """Serve until the block exits, and yield the port. `translate_error` maps exceptions other than `ApiError`."""
+
+    @web.middleware
+    async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+        connection = cast(HttpConnection, request.protocol)
+        connection.start_request()
+        try:
+            response = await handler(request)
+        except asyncio.CancelledError:
+            connection.abort_connection()
+            raise
+        except ConnectionError:
+            connection.abort_connection()
+            return web.Response()
+        except Exception as error:
+            response = _render_error(request, error, translate_error)
+            error.__traceback__ = error.__context__ = None  # Frees the body without waiting for the cycle collector.
+            if request.writer.output_size:
+                connection.abort_connection()
+        is_body_complete = request.content.is_eof()
+        connection.finish_request(is_body_complete=is_body_complete)
+        if not is_body_complete:
+            response.force_close()
+        return response
+
+    application = web.Application(middlewares=[handle_request])
+    application.add_routes(routes)
+    runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=_SHUTDOWN_TIMEOUT_S)
+    with open_listening_socket(address) as listening_socket:
+        await runner.setup()
+        assert runner.server is not None
+        listener = _Listener(listening_socket, runner.server, ssl_context)
+        listener.start_accepting()
+        try:
+            yield listening_socket.getsockname()[1]
+        finally:
+            listener.stop_accepting()
+            await runner.cleanup()

@@ -1,0 +1,115 @@
+"""The routes that describe the node and the cluster: models, health, the cluster view, metrics and the dashboard."""
+
+import functools
+import mimetypes
+from importlib import resources
+from time import monotonic
+
+import msgspec
+from aiohttp import web
+
+from stagewire.api.authentication import Authenticator
+from stagewire.api.cluster_view import ClusterView
+from stagewire.api.context import ApiContext
+from stagewire.api.errors import RETRY_HEADERS, ApiError
+from stagewire.api.latency import BUCKET_BOUNDS_S, LatencyMetrics
+from stagewire.api.metrics import METRICS_CONTENT_TYPE, render_metrics
+from stagewire.api.parsing import check_model_id
+
+_DASHBOARD_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Cache-Control": "no-cache",
+}
+
+
+class NodeRoutes:
+    def __init__(self, context: ApiContext, authenticator: Authenticator, latency: LatencyMetrics) -> None:
+        self._context = context
+        self._authenticator = authenticator
+        self._latency = latency
+        self._cluster_view = ClusterView(context)
+        self._started_at = int(context.membership.environment.clock.get_unix_time())
+        asset_directory = resources.files("stagewire.api") / "dashboard"
+        self._assets = {path.name: path.read_bytes() for path in asset_directory.iterdir()}
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/models", self._list_models),
+            web.get("/v1/models/{id:.+}", self._get_model),
+            web.get("/v1/cluster", self._get_cluster),
+            web.get("/v1/cluster/activity", self._get_activity),
+            web.get("/metrics", self._get_metrics),
+            web.get("/health", self._check_health),
+            web.get("/live", self._check_liveness),
+            web.get("/", self._get_dashboard),
+            *(web.get(f"/dashboard/{name}", functools.partial(self._get_asset, name)) for name in self._assets),
+        ]
+
+    async def _list_models(self, request: web.Request) -> web.Response:
+        self._authenticator.identify_caller(request)
+        return _create_response({"object": "list", "data": [self._describe_model()]})
+
+    async def _get_model(self, request: web.Request) -> web.Response:
+        self._authenticator.identify_caller(request)
+        check_model_id(request.match_info["id"], self._context.backend)
+        return _create_response(self._describe_model())
+
+    async def _get_cluster(self, request: web.Request) -> web.Response:
+        self._authenticator.identify_caller(request)
+        return _create_response(self._cluster_view.describe_cluster())
+
+    async def _get_activity(self, request: web.Request) -> web.Response:
+        self._authenticator.identify_caller(request)
+        activity = {
+            "monotonic_time": monotonic(),
+            "token_count": self._latency.token_count,
+            "bucket_bounds_s": BUCKET_BOUNDS_S,
+            "histograms": {histogram.name: histogram.bucket_counts for histogram in self._latency.histograms},
+            "events": self._cluster_view.list_recent_events(),
+        }
+        return _create_response(activity)
+
+    async def _get_metrics(self, request: web.Request) -> web.Response:
+        self._authenticator.identify_caller(request)
+        histograms = [histogram.build_metric() for histogram in self._latency.histograms]
+        body = render_metrics(self._context.get_statistics(), histograms)
+        return web.Response(body=body, headers={"Content-Type": METRICS_CONTENT_TYPE})
+
+    async def _check_health(self, request: web.Request) -> web.Response:
+        if reason := self._context.service.check_health():
+            return web.json_response({"status": "unavailable", "reason": reason}, status=503, headers=RETRY_HEADERS)
+        return _create_response({"status": "ok"})
+
+    async def _check_liveness(self, request: web.Request) -> web.Response:
+        return _create_response({"status": "ok"})
+
+    async def _get_dashboard(self, request: web.Request) -> web.Response:
+        """The page holds no data. It is also the body of the 401, where it prompts for the API key."""
+        response = await self._get_asset("index.html", request)
+        try:
+            self._authenticator.identify_caller(request)
+        except ApiError as error:
+            response.set_status(error.status)
+            response.headers.update(error.headers)
+        return response
+
+    async def _get_asset(self, name: str, request: web.Request) -> web.Response:
+        content_type = mimetypes.guess_type(name)[0]
+        body = self._assets[name]
+        return web.Response(body=body, content_type=content_type, charset="utf-8", headers=_DASHBOARD_HEADERS)
+
+    def _describe_model(self) -> dict[str, object]:
+        backend = self._context.backend
+        return {
+            "id": backend.model_id,
+            "object": "model",
+            "created": self._started_at,
+            "owned_by": "stagewire",
+            "max_model_len": backend.max_context_tokens,
+            "max_output_tokens": self._context.config.model.max_output_tokens,
+        }
+
+
+def _create_response(payload: object) -> web.Response:
+    return web.json_response(body=msgspec.json.encode(payload))

@@ -1,0 +1,122 @@
+"""Delivers a request's output to one client, as an event stream or when the request ends."""
+
+import asyncio
+from itertools import starmap
+from time import monotonic
+
+from aiohttp import HttpVersion11, web
+
+from stagewire.api.formats.interface import OutputFormat
+from stagewire.api.latency import RequestTimer
+from stagewire.api.sse import KEEP_ALIVE_FRAME, KEEP_ALIVE_INTERVAL_S, SSE_HEADERS
+from stagewire.entry.records import Outcome
+from stagewire.entry.request_state import RequestState, StreamCursor
+
+WRITE_TIMEOUT_S = 300.0
+
+
+class RequestDetachedError(ConnectionError):
+    """This node stopped serving the request. The connection is reset, so that the client resumes on another node."""
+
+
+class TokenStream:
+    """Writes tokens to the socket from the request's change callback, with no task switch.
+
+    The handler's task wakes only for keep-alives, back-pressure and the ending. There is no queue: the cursor of a
+    slow reader stops advancing until the transport's buffer drains.
+    """
+
+    def __init__(
+        self,
+        request: web.Request,
+        state: RequestState,
+        output_format: OutputFormat,
+        last_event_id: int | None,
+        timer: RequestTimer,
+    ) -> None:
+        if request.transport is None:
+            raise ConnectionResetError("The client disconnected")
+        self._request = request
+        self._transport = request.transport
+        self._protocol = request.protocol
+        self._is_chunked = request.version >= HttpVersion11
+        self._state = state
+        self._format = output_format
+        self._render_token = output_format.render_token
+        self._cursor = StreamCursor(state, last_event_id)
+        self._timer = timer
+        self._wakeup = asyncio.Event()
+        self._written_at = monotonic()
+
+    async def send_response(self) -> web.StreamResponse:
+        response = web.StreamResponse(headers={**SSE_HEADERS, "X-Request-Id": self._state.record.request_id})
+        if self._is_chunked:
+            response.enable_chunked_encoding()
+        else:
+            response.force_close()
+        await response.prepare(self._request)
+        self._write_frames(self._format.render_opening(), monotonic())
+        self._state.subscribe(self._handle_change)
+        try:
+            outcome = await self._stream_until_outcome()
+        finally:
+            self._state.unsubscribe(self._handle_change)
+        async with asyncio.timeout(WRITE_TIMEOUT_S):
+            await response.write_eof(self._render_new_tokens() + self._format.render_ending(outcome))
+        return response
+
+    async def _stream_until_outcome(self) -> Outcome:
+        loop = asyncio.get_running_loop()
+        while True:
+            self._wakeup.clear()
+            self._handle_change()
+            if self._state.outcome is not None:
+                return self._state.outcome
+            if self._state.is_detached:
+                raise RequestDetachedError
+            if self._protocol.writing_paused:
+                async with asyncio.timeout(WRITE_TIMEOUT_S):
+                    await self._request.writer.drain()
+            elif (remaining_s := self._written_at + KEEP_ALIVE_INTERVAL_S - monotonic()) <= 0:
+                self._write_frames(KEEP_ALIVE_FRAME, monotonic())
+            else:
+                keep_alive_timer = loop.call_later(remaining_s, self._wakeup.set)
+                await self._wakeup.wait()
+                keep_alive_timer.cancel()
+            if self._transport.is_closing():
+                raise ConnectionResetError("The client disconnected")
+
+    def _handle_change(self) -> None:
+        now = monotonic()
+        self._timer.record_progress(now)
+        if self._state.outcome is not None or self._state.is_detached or self._protocol.writing_paused:
+            self._wakeup.set()
+        else:
+            self._write_frames(self._render_new_tokens(), now)
+
+    def _render_new_tokens(self) -> bytes:
+        return b"".join(starmap(self._render_token, self._cursor.read_tokens()))
+
+    def _write_frames(self, frames: bytes, now: float) -> None:
+        if frames and not self._transport.is_closing():
+            self._transport.write(b"%x\r\n%b\r\n" % (len(frames), frames) if self._is_chunked else frames)
+            self._written_at = now
+
+
+async def wait_for_outcome(state: RequestState, timer: RequestTimer) -> Outcome:
+    has_ended = asyncio.Event()
+
+    def handle_change() -> None:
+        timer.record_progress(monotonic())
+        if state.outcome is not None or state.is_detached:
+            has_ended.set()
+
+    state.subscribe(handle_change)
+    try:
+        handle_change()
+        await has_ended.wait()
+    finally:
+        state.unsubscribe(handle_change)
+    if state.outcome is None:
+        raise RequestDetachedError
+    return state.outcome
