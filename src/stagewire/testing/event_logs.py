@@ -1,0 +1,44 @@
+"""Read JSON Lines files, plain or gzipped, and the nodes' event logs among them."""
+
+import gzip
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from stagewire.errors import UsageError
+
+Event = dict[str, Any]
+
+_LOG_SUFFIXES = (".log", ".jsonl", ".gz")
+
+
+def read_lines(path: Path) -> Iterator[tuple[int, str]]:
+    """Yield each non-blank line with its number."""
+    open_file = gzip.open if path.suffix == ".gz" else open
+    try:
+        with open_file(path, "rt", encoding="utf-8-sig") as file:
+            yield from ((number, line) for number, line in enumerate(file, 1) if line.strip())
+    except (OSError, EOFError, UnicodeDecodeError) as error:
+        raise UsageError(f"cannot read {path}: {error}") from error
+
+
+def read_events(path: Path) -> Iterator[Event]:
+    """Yield the events in a node's standard error, which may also hold tracebacks and a line cut off by a crash."""
+    for _, line in read_lines(path):
+        try:
+            event = msgspec.json.decode(line, type=Event)
+        except msgspec.DecodeError:
+            continue
+        if event.keys() >= {"event", "time", "node_id"}:
+            yield event
+
+
+def load_event_logs(paths: Iterable[Path]) -> list[Event]:
+    """Return, in time order, the events in these files and in the .log, .jsonl and .gz files of these directories."""
+    files: set[Path] = set()
+    for path in paths:
+        found = [file for file in path.rglob("*") if file.suffix in _LOG_SUFFIXES] if path.is_dir() else [path]
+        files.update(file.resolve() for file in found)
+    return sorted((event for file in sorted(files) for event in read_events(file)), key=lambda event: event["time"])

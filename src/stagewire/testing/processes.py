@@ -1,0 +1,80 @@
+"""Child processes that never outlive their parent, and the ports that they listen on."""
+
+import contextlib
+import random
+import resource
+import socket
+import subprocess
+import sys
+from collections.abc import Sequence
+from typing import Any
+
+from stagewire.errors import UsageError
+
+# Below the ephemeral range, so that no outgoing connection takes the port of a node that is not running.
+PORT_RANGE = range(10_000, 32_768)
+_OPEN_FILE_TARGET = 10_240
+
+
+class ProcessGroup:
+    """The group's leader reads a pipe from this process, and kills the group at EOF, which SIGKILL also causes."""
+
+    def __init__(self) -> None:
+        self._leader = subprocess.Popen(
+            ["/bin/sh", "-c", "trap '' HUP INT TERM; read line; kill -s KILL 0"], stdin=subprocess.PIPE, process_group=0
+        )
+        self._processes: list[subprocess.Popen[bytes]] = []
+
+    def start_process(self, command: Sequence[str], **popen_options: Any) -> subprocess.Popen[bytes]:
+        popen_options.setdefault("stdin", subprocess.DEVNULL)
+        process = subprocess.Popen(command, process_group=self._leader.pid, **popen_options)
+        self._processes.append(process)
+        return process
+
+    def close(self) -> None:
+        for process in self._processes:
+            process.kill()
+        if self._leader.returncode is None:
+            self._leader.communicate()
+        for process in self._processes:
+            process.wait()
+
+
+class PortAllocator:
+    def __init__(self) -> None:
+        self._reservations: dict[int, socket.socket] = {}
+
+    def allocate_port(self) -> int:
+        """Return a port that is free for TCP and UDP. On Linux no other allocator returns it until `close`."""
+        for _ in PORT_RANGE:
+            port = random.SystemRandom().choice(PORT_RANGE)
+            if port in self._reservations:
+                continue
+            reservation = socket.socket()
+            try:
+                reservation.bind(("127.0.0.1", port))
+                with socket.socket(type=socket.SOCK_DGRAM) as datagram_socket:
+                    datagram_socket.bind(("127.0.0.1", port))
+            except OSError:
+                reservation.close()
+                continue
+            # A server sets SO_REUSEADDR, so it can bind beside this socket. The bind above does not, so it cannot.
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            if sys.platform != "linux":
+                reservation.close()
+            self._reservations[port] = reservation
+            return port
+        raise UsageError(f"no free port between {PORT_RANGE.start} and {PORT_RANGE.stop}")
+
+    def close(self) -> None:
+        for reservation in self._reservations.values():
+            reservation.close()
+
+
+def raise_open_file_limit() -> None:
+    """Allow hundreds of nodes or streams where the soft limit is 256 or 1,024."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    target = _OPEN_FILE_TARGET if hard_limit == resource.RLIM_INFINITY else min(hard_limit, _OPEN_FILE_TARGET)
+    if 0 <= soft_limit < target:
+        with contextlib.suppress(ValueError, OSError):
+            resource.setrlimit(resource.RLIMIT_NOFILE, (target, hard_limit))
