@@ -1,5 +1,6 @@
 """The registry names of stages, and the roles and actor ids that nodes use to address each other."""
 
+import functools
 import re
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ class StageName(NamedTuple):
         return f"pipeline/{self.pipeline}/stage/{self.stage}"
 
 
+@functools.lru_cache(maxsize=8192)
 def parse_stage_name(name: str) -> StageName | None:
     """Return None if `name` is not the name of a stage."""
     match = _NAME_PATTERN.fullmatch(name)

@@ -1,0 +1,123 @@
+"""One request's token list on the entry node that drives it, and the rules for appending to it (I8, I9)."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Literal, Protocol
+
+import msgspec
+
+from stagewire.entry.pipeline_view import PipelineView
+from stagewire.model.interface import FinishReason, SamplingParams
+
+MAX_FAILURE_COUNT = 5  # Consecutive failed attempts on ready pipelines.
+
+
+class GenerationSpec(msgspec.Struct, frozen=True):
+    request_id: str
+    prompt_ids: list[int]
+    sampling: SamplingParams
+    cache_namespace: str
+    fingerprint: str
+
+
+class RecoveryHint(msgspec.Struct, frozen=True, array_like=True):
+    """What an entry node that takes the request over inherits."""
+
+    pipeline: int | None = None
+    standby: int | None = None
+    stalled_s: float = 0.0
+    cached_token_count: int | None = None
+
+
+class GenerationListener(Protocol):
+    def handle_token(self, token_id: int) -> None: ...
+
+    def handle_finish(self, finish_reason: FinishReason) -> None: ...
+
+    def handle_error(self, code: str, message: str) -> None: ...
+
+
+@dataclass(slots=True, eq=False)
+class Attempt:
+    attempt_id: str
+    generation: "Generation"
+    view: PipelineView
+    token_limit: int
+    progress_at: float
+    is_confirmed: bool = False  # The pipeline has reported it queued or advancing.
+
+
+class Generation:
+    def __init__(
+        self,
+        spec: GenerationSpec,
+        token_ids: Sequence[int],
+        hint: RecoveryHint,
+        listener: GenerationListener,
+        handle_stop: Callable[["Generation"], None],
+    ) -> None:
+        self.spec = spec
+        self.token_ids = list(token_ids)
+        self.attempt: Attempt | None = None
+        self.pipeline = hint.pipeline
+        self.cached_token_count = hint.cached_token_count
+        self.reason = "takeover" if token_ids or hint.pipeline is not None else "new"  # For the next attempt.
+        self.failure_count = 0
+        self.is_stopped = False
+        self._stalled_s = hint.stalled_s
+        self._was_stalled = False
+        self._listener = listener
+        self._handle_stop = handle_stop
+
+    @property
+    def status(self) -> Literal["queued", "running", "paused"]:
+        if self.attempt is None:
+            return "paused"
+        return "running" if self.token_ids else "queued"
+
+    def get_hint(self) -> RecoveryHint:
+        return RecoveryHint(self.pipeline, None, self._stalled_s, self.cached_token_count)
+
+    def stop(self) -> None:
+        if not self.is_stopped:
+            self.is_stopped = True
+            self._handle_stop(self)
+
+    def accept_token(self, index: int, token_id: int | None) -> None:
+        """Append the next token, or compare an earlier one. `token_id` None is the end of the sequence."""
+        if index < len(self.token_ids):
+            if token_id != self.token_ids[index]:
+                self._fail("token_mismatch", f"two attempts produced different tokens at index {index}")
+        elif token_id is None:
+            self._finish("stop")
+        else:
+            self.token_ids.append(token_id)
+            self._stalled_s, self._was_stalled, self.failure_count = 0.0, False, 0
+            self._listener.handle_token(token_id)
+            self.check_length()
+
+    def check_length(self) -> None:
+        if len(self.token_ids) >= self.spec.sampling.max_tokens:
+            self._finish("length")
+
+    def record_failure(self, reason: str) -> None:
+        self.failure_count += 1
+        if self.failure_count >= MAX_FAILURE_COUNT:
+            self._fail("generation_failed", f"{self.failure_count} attempts failed, the last with reason {reason}")
+
+    def advance_stall_timer(self, elapsed_s: float, is_stalled: bool, timeout_s: float) -> None:
+        """Count `elapsed_s` if the request had no usable pipeline at both ends of the interval."""
+        if is_stalled and self._was_stalled:
+            self._stalled_s += elapsed_s
+            if self._stalled_s >= timeout_s:
+                self._fail("stage_unavailable", f"no pipeline had all of its stages available for {timeout_s:g} s")
+        self._was_stalled = is_stalled
+
+    def _finish(self, finish_reason: FinishReason) -> None:
+        if not self.is_stopped:
+            self.stop()
+            self._listener.handle_finish(finish_reason)
+
+    def _fail(self, code: str, message: str) -> None:
+        self.stop()
+        self._listener.handle_error(code, message)

@@ -1,0 +1,192 @@
+"""The messages between the stages of a pipeline, and between its first stage and entry nodes."""
+
+import enum
+import struct
+from collections.abc import Sequence
+
+import msgspec
+
+from stagewire.actor import ActorAddress, Message
+from stagewire.membership.records import MemberRecord
+from stagewire.model.interface import SamplingParams
+from stagewire.transport.interface import NodeId
+
+DECODE_LANE = 1
+PREFILL_LANES = (2, 3)  # A sequence uses one of them, which keeps its chunks in order.
+TOKEN_ID_BYTES = 4
+
+
+def pack_token_ids(token_ids: Sequence[int]) -> bytes:
+    return struct.pack(f"<{len(token_ids)}I", *token_ids)
+
+
+def unpack_token_ids(packed: bytes, start: int, count: int) -> tuple[int, ...]:
+    return struct.unpack_from(f"<{count}I", packed, start * TOKEN_ID_BYTES)
+
+
+class EpochMessage(Message):
+    pipeline: int
+    epoch: int
+
+
+# Wiring
+
+
+class Prepare(EpochMessage):
+    """Travels down the chain. `path` holds the stages that have accepted it."""
+
+    fingerprint: str
+    path: list[ActorAddress]
+    records: list[MemberRecord]
+
+
+class Endorsement(msgspec.Struct, array_like=True):
+    """`node_id` may hold a lease in `epoch` for at most `remaining_s` more seconds."""
+
+    node_id: NodeId
+    epoch: int
+    remaining_s: float
+
+
+class Prepared(EpochMessage):
+    """To the first stage. `releases` maps a node to the highest epoch that it is known to have left."""
+
+    stage: int
+    endorsements: list[Endorsement]
+    releases: dict[NodeId, int]
+    records: list[MemberRecord]
+
+
+class Refused(EpochMessage):
+    reason: str
+    highest_epoch: int
+    records: list[MemberRecord]
+
+
+class Commit(EpochMessage):
+    members: list[ActorAddress]
+
+
+class Heartbeat(EpochMessage):
+    """Travels round the ring. `stamps[i]` is from the clock of stage i, which replaces it on each lap."""
+
+    stamps: list[float | None]
+    interval_s: float  # Until the first stage sends the next heartbeat.
+    lease_count: int = 0
+    is_draining: bool = False
+
+
+class EpochLeft(EpochMessage):
+    """The sender will never again process in `epoch` or below. `unreachable` is the peer whose link it lost."""
+
+    unreachable: NodeId | None
+
+
+# Sequences, between stages
+
+
+class EndReason(enum.StrEnum):
+    NOT_READY = "not_ready"
+    EXPIRED = "expired"
+    GAP = "gap"
+    UNKNOWN_ATTEMPT = "unknown_attempt"
+    MODEL_ERROR = "model_error"
+    STALLED = "stalled"
+
+
+class SequenceSpec(msgspec.Struct, array_like=True):
+    """`packed_token_ids` holds the prompt, then the output tokens of earlier attempts."""
+
+    request_id: str
+    attempt_id: str
+    packed_token_ids: bytes
+    prompt_count: int
+    sampling: SamplingParams
+
+    @property
+    def input_count(self) -> int:
+        return len(self.packed_token_ids) // TOKEN_ID_BYTES
+
+
+class OpenSequence(EpochMessage):
+    spec: SequenceSpec
+
+
+class SequenceOpened(EpochMessage):
+    attempt_id: str
+
+
+class CloseSequence(EpochMessage):
+    attempt_id: str
+
+
+class SequenceFailed(EpochMessage):
+    attempt_id: str
+    reason: EndReason
+
+
+class Activation(EpochMessage, gc=False):
+    """Tags a payload of one activation for each of `token_ids`, from `position` on."""
+
+    request_id: str
+    attempt_id: str
+    position: int
+    token_ids: tuple[int, ...]
+
+
+class ChunkProcessed(EpochMessage):
+    attempt_id: str
+    next_position: int
+
+
+class TokenSampled(EpochMessage, gc=False):
+    attempt_id: str
+    next_position: int
+    token_id: int | None  # None is the end of the sequence.
+
+
+# Attempts, between an entry node and the first stage
+
+
+class OpenAttempt(EpochMessage):
+    fingerprint: str
+    spec: SequenceSpec
+    token_limit: int
+
+
+class Credits(Message):
+    """Renews each listed attempt, and lets it run until it has produced that many output tokens."""
+
+    token_limits: dict[str, int]
+
+
+class CloseAttempt(Message):
+    attempt_id: str
+
+
+class Tokens(Message):
+    tokens: list[tuple[str, int, int | None]]  # Attempt id, token index, token id.
+
+
+class AttemptEnded(Message):
+    attempt_id: str
+    reason: EndReason
+
+
+class PipelineStatus(EpochMessage):
+    is_ready: bool = False
+    is_draining: bool = False
+    interval_s: float = 0.0  # Until the next status is due.
+    ring_time_s: float = 0.0
+    slowdown: float = 1.0  # Measured token time divided by `predict_token_time`.
+    other_sequence_count: int = 0  # Attempts of entry nodes other than the recipient.
+    advancing_attempt_ids: list[str] = msgspec.field(default_factory=list)  # Queued or in prefill.
+    blocked_link: tuple[NodeId, NodeId] | None = None
+    refusal: str | None = None
+
+
+class WiringAnnouncement(EpochMessage):
+    """Precedes the first ready status of an epoch."""
+
+    fingerprint: str
+    members: list[ActorAddress]

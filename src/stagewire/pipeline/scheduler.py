@@ -1,0 +1,59 @@
+"""Chooses a stage's next forward pass: decode first, with a share of device time reserved for prefill."""
+
+from collections import deque
+
+from stagewire.config import Config
+from stagewire.pipeline.sequence import WorkItem
+from stagewire.pipeline.timing import MIN_PASS_TIME_S, choose_batch_size
+
+# While both kinds of work wait, each second of decode earns prefill this many seconds.
+PREFILL_RATIO = 0.6
+
+
+class Scheduler:
+    def __init__(self, config: Config) -> None:
+        self._config = config
+        self._decode_delay_s = config.compute.delay_ms / 1000
+        self._prefill_delay_s = config.compute.prefill_delay_ms / 1000
+        self._batch_delay_s = config.compute.batch_delay_ms / 1000
+        self._batch_size = 1
+        self._decode: deque[WorkItem] = deque()
+        self._prefill: deque[WorkItem] = deque()
+        self._prefill_credit_s = 0.0
+
+    def has_work(self) -> bool:
+        return bool(self._decode or self._prefill)
+
+    def set_sequence_count(self, sequence_count: int) -> None:
+        self._batch_size = choose_batch_size(self._config, sequence_count)
+
+    def add_item(self, item: WorkItem) -> None:
+        (self._decode if item.is_decode else self._prefill).append(item)
+
+    def take_batch(self) -> tuple[list[WorkItem], float]:
+        """Return waiting items of one kind, and the configured duration of their pass in seconds."""
+        decode, prefill = self._decode, self._prefill
+        if decode and not (prefill and self._prefill_credit_s > 0):
+            batch = _take_items(decode, self._batch_size)
+            return batch, self._batch_delay_s + len(batch) * self._decode_delay_s
+        batch = _take_items(prefill, 4 if self._batch_delay_s else 1)
+        position_count = sum(len(item.activation.token_ids) for item in batch)
+        return batch, self._batch_delay_s + position_count * self._prefill_delay_s
+
+    def charge_pass(self, is_decode: bool, elapsed_s: float) -> None:
+        """Account for a finished pass. Only time during which the other kind of work waited counts."""
+        if not self._prefill:
+            self._prefill_credit_s = max(self._prefill_credit_s, MIN_PASS_TIME_S) if is_decode else 0.0
+        elif is_decode:
+            self._prefill_credit_s = min(self._prefill_credit_s, 0.0) + max(elapsed_s, MIN_PASS_TIME_S) * PREFILL_RATIO
+        elif self._decode:
+            self._prefill_credit_s -= max(elapsed_s, MIN_PASS_TIME_S)
+        else:
+            self._prefill_credit_s = 0.0
+
+    def take_all(self) -> list[WorkItem]:
+        return _take_items(self._decode, len(self._decode)) + _take_items(self._prefill, len(self._prefill))
+
+
+def _take_items(queue: deque[WorkItem], max_count: int) -> list[WorkItem]:
+    return [queue.popleft() for _ in range(min(max_count, len(queue)))]

@@ -1,0 +1,245 @@
+"""On the first stage: opens attempts on every stage, feeds their positions into the ring and returns their tokens."""
+
+from collections import Counter, deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from stagewire.actor import MAILBOX_CAPACITY_BYTES, ActorAddress
+from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.pipeline.context import StageContext
+from stagewire.pipeline.fence import Wiring
+from stagewire.pipeline.messages import (
+    Activation,
+    AttemptEnded,
+    ChunkProcessed,
+    CloseAttempt,
+    CloseSequence,
+    Credits,
+    EndReason,
+    EpochMessage,
+    OpenAttempt,
+    OpenSequence,
+    SequenceFailed,
+    SequenceOpened,
+    SequenceSpec,
+    Tokens,
+    TokenSampled,
+    unpack_token_ids,
+)
+from stagewire.pipeline.worker import Worker
+from stagewire.transport.interface import NodeId
+
+# Together the two windows stay below any one mailbox's capacity, so the ring cannot overflow or deadlock.
+PREFILL_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 8
+DECODE_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES // 2
+MAX_WINDOW_CHUNKS = 24
+MAX_RUNNING_ATTEMPTS = 512
+ENTRY_TIMEOUT_S = 5.0
+RING_TIMEOUT_S = 15.0  # Without output for any attempt.
+ATTEMPT_TIMEOUT_S = 60.0  # Without output for one attempt that has positions in flight.
+
+
+@dataclass(slots=True, eq=False)
+class Attempt:
+    spec: SequenceSpec
+    entry: ActorAddress
+    wiring: Wiring
+    token_limit: int
+    renewed_at: float
+    progress_at: float
+    unopened_count: int | None = None  # Stages that have not opened the sequence. None while it is queued.
+    sent_position: int = 0
+    processed_position: int = 0
+    held_token_id: int | None = None  # Sampled, and waiting for credit.
+
+
+class Sequencer:
+    def __init__(self, context: StageContext, worker: Worker, handle_open: Callable[[], None]) -> None:
+        self.attempts: dict[str, Attempt] = {}
+        self._context = context
+        self._actor = context.actor
+        self._clock = context.environment.clock
+        self._worker = worker
+        self._handle_open = handle_open
+        self._queued: deque[Attempt] = deque()
+        self._prefilling: deque[Attempt] = deque()
+        activation_bytes = context.backend.activation_bytes
+        self._window_positions = min(PREFILL_WINDOW_BYTES // activation_bytes, MAX_WINDOW_CHUNKS * BLOCK_POSITIONS)
+        self._max_running_count = min(DECODE_WINDOW_BYTES // activation_bytes, MAX_RUNNING_ATTEMPTS)
+        self._positions_in_flight = 0
+        self._output_at = 0.0
+        self._pending_tokens: dict[ActorAddress, list[tuple[str, int, int | None]]] = {}
+        self._token_time_sum_s = 0.0
+        self._token_count = 0
+
+    def open_attempt(self, entry: ActorAddress, message: OpenAttempt) -> None:
+        wiring = self._context.fence.check_epoch(message)
+        if wiring is None or message.fingerprint != self._context.backend.fingerprint:
+            self._actor.send(entry, AttemptEnded(message.spec.attempt_id, EndReason.NOT_READY))
+            return
+        now = self._clock.now()
+        attempt = self.attempts[message.spec.attempt_id] = Attempt(
+            message.spec, entry, wiring, message.token_limit, now, now
+        )
+        self._queued.append(attempt)
+        self._admit_attempts()
+        self._handle_open()
+
+    def grant_credits(self, entry: ActorAddress, credits: Credits) -> None:
+        now = self._clock.now()
+        for attempt_id, token_limit in credits.token_limits.items():
+            attempt = self.attempts.get(attempt_id)
+            if attempt is None:
+                self._report_end(entry, attempt_id, EndReason.EXPIRED)
+                continue
+            attempt.renewed_at = now
+            if token_limit > attempt.token_limit:
+                attempt.token_limit = token_limit
+                if attempt.held_token_id is not None:
+                    token_id, attempt.held_token_id, attempt.progress_at = attempt.held_token_id, None, now
+                    self._feed_positions(attempt, (token_id,))
+
+    def close_attempt(self, entry: ActorAddress, message: CloseAttempt) -> None:
+        if attempt := self.attempts.get(message.attempt_id):
+            self._remove_attempt(attempt)
+
+    def handle_opened(self, sender: ActorAddress, message: SequenceOpened) -> None:
+        attempt = self.attempts.get(message.attempt_id)
+        if attempt is None or not attempt.unopened_count:
+            return
+        attempt.unopened_count -= 1
+        attempt.progress_at = self._clock.now()
+        if attempt.unopened_count == 0:
+            self._prefilling.append(attempt)
+            self._feed_chunks()
+
+    def handle_failed(self, sender: ActorAddress, message: SequenceFailed) -> None:
+        if attempt := self.attempts.get(message.attempt_id):
+            self._end_attempt(attempt, message.reason)
+
+    def handle_chunk(self, sender: ActorAddress, message: ChunkProcessed) -> None:
+        if attempt := self.attempts.get(message.attempt_id):
+            self._acknowledge_prefill(attempt, message.next_position)
+
+    def handle_token(self, sender: ActorAddress, message: TokenSampled) -> None:
+        attempt = self.attempts.get(message.attempt_id)
+        if attempt is None:
+            return
+        spec, token_id = attempt.spec, message.token_id
+        if message.next_position == spec.input_count:
+            self._acknowledge_prefill(attempt, message.next_position)
+        else:
+            now = self._clock.now()
+            self._token_time_sum_s += now - attempt.progress_at
+            self._token_count += 1
+            attempt.progress_at = self._output_at = now
+        index = message.next_position - spec.prompt_count
+        if not self._pending_tokens:
+            self._clock.call_soon(self._flush_tokens)
+        self._pending_tokens.setdefault(attempt.entry, []).append((spec.attempt_id, index, token_id))
+        if token_id is None or index + 1 >= spec.sampling.max_tokens:
+            self._remove_attempt(attempt)
+        elif index + 1 >= attempt.token_limit:
+            attempt.held_token_id = token_id
+        else:
+            self._feed_positions(attempt, (token_id,))
+
+    def check_deadlines(self) -> None:
+        now = self._clock.now()
+        for attempt in list(self.attempts.values()):
+            if now - attempt.renewed_at > ENTRY_TIMEOUT_S:
+                self._end_attempt(attempt, EndReason.EXPIRED)
+            elif self._is_stalled(attempt, now):
+                self._end_attempt(attempt, EndReason.STALLED)
+
+    def expire_entry(self, entry: ActorAddress) -> None:
+        for attempt in list(self.attempts.values()):
+            if attempt.entry == entry:
+                self._remove_attempt(attempt)
+
+    def discard_attempts(self) -> None:
+        """Forget every attempt at the end of the epoch. The next status tells the entry nodes."""
+        self._flush_tokens()
+        self._queued.clear()
+        self._prefilling.clear()
+        for attempt in list(self.attempts.values()):
+            self._remove_attempt(attempt)
+
+    def summarize_attempts(self) -> tuple[Counter[NodeId], dict[NodeId, list[str]]]:
+        """Return, by entry node, the number of attempts and the ids of those that precede their first token."""
+        advancing_ids: dict[NodeId, list[str]] = {}
+        for attempt_id, attempt in self.attempts.items():
+            if attempt.processed_position < attempt.spec.input_count:
+                advancing_ids.setdefault(attempt.entry.node_id, []).append(attempt_id)
+        return Counter(attempt.entry.node_id for attempt in self.attempts.values()), advancing_ids
+
+    def take_mean_token_time(self) -> float | None:
+        """Return the mean seconds for one decode lap since the previous call."""
+        mean_s = self._token_time_sum_s / self._token_count if self._token_count else None
+        self._token_time_sum_s, self._token_count = 0.0, 0
+        return mean_s
+
+    def _is_stalled(self, attempt: Attempt, now: float) -> bool:
+        if now - max(attempt.progress_at, self._output_at) > RING_TIMEOUT_S:
+            return True
+        is_in_flight = bool(attempt.unopened_count) or attempt.sent_position > attempt.processed_position
+        return is_in_flight and now - attempt.progress_at > ATTEMPT_TIMEOUT_S
+
+    def _admit_attempts(self) -> None:
+        while self._queued and len(self.attempts) - len(self._queued) < self._max_running_count:
+            attempt = self._queued.popleft()
+            wiring = attempt.wiring
+            attempt.unopened_count, attempt.progress_at = len(wiring.members), self._clock.now()
+            self._broadcast(wiring, OpenSequence(wiring.pipeline, wiring.epoch, attempt.spec))
+
+    def _acknowledge_prefill(self, attempt: Attempt, next_position: int) -> None:
+        self._positions_in_flight -= next_position - attempt.processed_position
+        attempt.processed_position = next_position
+        attempt.progress_at = self._output_at = self._clock.now()
+        self._feed_chunks()
+
+    def _feed_chunks(self) -> None:
+        """Fill the prefill window with one chunk of each attempt in turn."""
+        while self._prefilling and self._positions_in_flight + BLOCK_POSITIONS <= self._window_positions:
+            attempt = self._prefilling.popleft()
+            spec = attempt.spec
+            count = min(BLOCK_POSITIONS, spec.input_count - attempt.sent_position)
+            self._positions_in_flight += count
+            self._feed_positions(attempt, unpack_token_ids(spec.packed_token_ids, attempt.sent_position, count))
+            if attempt.sent_position < spec.input_count:
+                self._prefilling.append(attempt)
+
+    def _feed_positions(self, attempt: Attempt, token_ids: tuple[int, ...]) -> None:
+        spec, wiring, position = attempt.spec, attempt.wiring, attempt.sent_position
+        attempt.sent_position += len(token_ids)
+        activation = Activation(wiring.pipeline, wiring.epoch, spec.request_id, spec.attempt_id, position, token_ids)
+        self._worker.accept_activation(wiring.predecessor, activation, None)
+
+    def _flush_tokens(self) -> None:
+        pending, self._pending_tokens = self._pending_tokens, {}
+        for entry, tokens in pending.items():
+            self._actor.send(entry, Tokens(tokens))
+
+    def _end_attempt(self, attempt: Attempt, reason: EndReason) -> None:
+        self._remove_attempt(attempt)
+        self._report_end(attempt.entry, attempt.spec.attempt_id, reason)
+
+    def _report_end(self, entry: ActorAddress, attempt_id: str, reason: EndReason) -> None:
+        self._flush_tokens()
+        self._actor.send(entry, AttemptEnded(attempt_id, reason))
+
+    def _remove_attempt(self, attempt: Attempt) -> None:
+        spec, wiring = attempt.spec, attempt.wiring
+        del self.attempts[spec.attempt_id]
+        for queue in (self._queued, self._prefilling):
+            if attempt in queue:
+                queue.remove(attempt)
+        self._positions_in_flight -= min(attempt.sent_position, spec.input_count) - attempt.processed_position
+        if attempt.unopened_count is not None:
+            self._broadcast(wiring, CloseSequence(wiring.pipeline, wiring.epoch, spec.attempt_id))
+        self._admit_attempts()
+        self._feed_chunks()
+
+    def _broadcast(self, wiring: Wiring, message: EpochMessage) -> None:
+        for member in wiring.members:
+            self._actor.send(member, message)

@@ -1,0 +1,182 @@
+"""The stage actor: follows the node's name in the registry, and passes each message to the part that handles it."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Any
+
+from stagewire.actor import Actor, ActorAddress, ActorSystem, Message
+from stagewire.config import Config
+from stagewire.membership.records import MemberRecord
+from stagewire.model.interface import ModelBackend
+from stagewire.pipeline import messages
+from stagewire.pipeline.context import StageContext
+from stagewire.pipeline.fence import Fence
+from stagewire.pipeline.head import PipelineHead
+from stagewire.pipeline.messages import Activation
+from stagewire.pipeline.names import DISPATCHER_ACTOR_ID, ENTRY_ROLE, STAGE_ACTOR_ID, StageName, parse_stage_name
+from stagewire.pipeline.participant import WiringParticipant
+from stagewire.pipeline.worker import Worker
+from stagewire.registry import Registry
+from stagewire.transport.interface import NodeId
+
+Handlers = dict[type[Message], Callable[[ActorAddress, Any], None]]
+
+
+class StageActor(Actor):
+    message_types = (
+        Activation,
+        messages.TokenSampled,
+        messages.ChunkProcessed,
+        messages.Prepare,
+        messages.Prepared,
+        messages.Refused,
+        messages.Commit,
+        messages.Heartbeat,
+        messages.EpochLeft,
+        messages.OpenSequence,
+        messages.SequenceOpened,
+        messages.CloseSequence,
+        messages.SequenceFailed,
+        messages.OpenAttempt,
+        messages.Credits,
+        messages.CloseAttempt,
+    )
+
+    def __init__(self, system: ActorSystem, registry: Registry, backend: ModelBackend, config: Config) -> None:
+        super().__init__(system, STAGE_ACTOR_ID)
+        self.fence = Fence(system.environment)
+        self._context = StageContext(self, system.environment, system.membership, registry, backend, config, self.fence)
+        self.worker = Worker(self._context)
+        self.participant = WiringParticipant(self._context, self._handle_epoch_end)
+        self.head: PipelineHead | None = None
+        self._loaded_stage_index: int | None = None
+        self._is_retired = False
+        self._dispatchers: dict[NodeId, ActorAddress] = {}
+        self._handlers = self._build_handlers()
+        for record in system.membership.get_members():
+            self._handle_member_change(None, record)
+        system.membership.subscribe(self._handle_member_change)
+        registry.subscribe(self._handle_name_change)
+
+    async def load_model(self, stage_index: int) -> None:
+        """Load the weights of `stage_index`. Call this before claiming a name, while holding none."""
+        if stage_index == self._loaded_stage_index:
+            return
+        backend = self._context.backend
+        if backend.is_blocking:
+            model = await asyncio.to_thread(backend.load_stage, stage_index)
+        else:
+            model = backend.load_stage(stage_index)
+        self.worker.set_model(model, stage_index)
+        self._loaded_stage_index = stage_index
+
+    async def drain(self) -> None:
+        """Leave the pipeline and release the lease."""
+        self._retire()
+
+    def stop(self) -> None:
+        self._retire()
+        self.worker.stop()
+        super().stop()
+
+    def get_statistics(self) -> dict[str, float]:
+        return {
+            "positions_processed_total": self.worker.processed_count,
+            "activations_rejected_total": self.worker.rejected_count,
+            "num_requests_running": len(self.worker.sequences),
+            "has_lease": float(self.fence.check_lease() is not None),
+        }
+
+    def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None:
+        if type(message) is Activation:
+            self.worker.accept_activation(sender, message, payload)
+        elif handler := self._handlers.get(type(message)):
+            handler(sender, message)
+
+    def handle_loss(self, address: ActorAddress, reason: str) -> None:
+        self.participant.handle_loss(address)
+        if self.head:
+            self.head.handle_loss(address)
+
+    def handle_failure(self, error: Exception) -> None:
+        self._serve_name(self.participant.name)
+
+    def _build_handlers(self) -> Handlers:
+        handlers: Handlers = {
+            messages.Prepare: self.participant.handle_prepare,
+            messages.Commit: self.participant.handle_commit,
+            messages.Heartbeat: self._handle_heartbeat,
+            messages.EpochLeft: self._handle_epoch_left,
+            messages.OpenSequence: self.worker.open_sequence,
+            messages.CloseSequence: self.worker.close_sequence,
+        }
+        if self.head:
+            coordinator, sequencer = self.head.coordinator, self.head.sequencer
+            handlers |= {
+                messages.Prepared: coordinator.handle_prepared,
+                messages.Refused: coordinator.handle_refused,
+                messages.OpenAttempt: sequencer.open_attempt,
+                messages.Credits: sequencer.grant_credits,
+                messages.CloseAttempt: sequencer.close_attempt,
+                messages.SequenceOpened: sequencer.handle_opened,
+                messages.SequenceFailed: sequencer.handle_failed,
+                messages.ChunkProcessed: sequencer.handle_chunk,
+                messages.TokenSampled: sequencer.handle_token,
+            }
+        return handlers
+
+    def _handle_heartbeat(self, sender: ActorAddress, heartbeat: messages.Heartbeat) -> None:
+        wiring = self.fence.check_epoch(heartbeat)
+        if wiring is None or sender != wiring.predecessor:
+            return
+        self.participant.accept_heartbeat(wiring, heartbeat)
+        if self.head:
+            self.head.handle_heartbeat(wiring, heartbeat)
+        else:
+            self.participant.forward_heartbeat(wiring, heartbeat)
+        self.worker.run_passes()
+
+    def _handle_epoch_left(self, sender: ActorAddress, message: messages.EpochLeft) -> None:
+        self.participant.endorsements.record_release(sender.node_id, message.epoch)
+        if self.head:
+            self.head.coordinator.handle_epoch_left(sender, message)
+
+    def _handle_epoch_end(self) -> None:
+        if self.head:
+            self.head.handle_epoch_end()
+        self.worker.discard_sequences()
+
+    def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
+        if new is not None and new.role == ENTRY_ROLE and new.is_live:
+            self._dispatchers[new.node_id] = ActorAddress(new.node_id, DISPATCHER_ACTOR_ID)
+        elif old is not None:
+            self._dispatchers.pop(old.node_id, None)
+            if new is None:
+                self.demonitor(
+                    ActorAddress(old.node_id, DISPATCHER_ACTOR_ID if old.role == ENTRY_ROLE else STAGE_ACTOR_ID)
+                )
+
+    def _handle_name_change(self, changed_name: str) -> None:
+        name, own_name = parse_stage_name(changed_name), self.participant.name
+        if name is None or self._is_retired:
+            return
+        if self._context.registry.resolve_name(changed_name) == self.address:
+            if name != own_name and name.stage == self._loaded_stage_index:
+                self._serve_name(name)
+        elif name == own_name:
+            self._serve_name(None)
+        elif self.head and own_name and name.pipeline == own_name.pipeline:
+            self.head.coordinator.handle_name_change()
+
+    def _retire(self) -> None:
+        self._is_retired = True
+        self._serve_name(None)
+
+    def _serve_name(self, name: StageName | None) -> None:
+        self.participant.leave_epoch()
+        if self.head:
+            self.head.stop()
+        self.participant.name, self.head = name, None
+        if name is not None and name.stage == 0:
+            self.head = PipelineHead(self._context, self.participant, self.worker, name.pipeline, self._dispatchers)
+        self._handlers = self._build_handlers()
