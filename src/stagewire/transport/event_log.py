@@ -1,0 +1,97 @@
+"""The event log on standard error, and a rate limiter for events that peers can trigger."""
+
+import json
+import os
+import time
+
+import msgspec
+
+from stagewire.transport.interface import Environment, NodeId, Timer
+
+STDERR_DESCRIPTOR = 2
+RATE_LIMIT_INTERVAL_S = 1.0
+MAX_RATE_LIMITED_KEYS = 256
+
+_EventKey = tuple[str, tuple[tuple[str, object], ...]]
+
+
+def _encode_json(value: object) -> str:
+    # The json module escapes control characters and non-ASCII text, so that no value can break a line.
+    return json.dumps(value, separators=(",", ":"), default=lambda item: msgspec.to_builtins(item, enc_hook=str))
+
+
+def _format_terminal_value(value: object) -> str:
+    if isinstance(value, str) and value and value.isprintable() and " " not in value:
+        return value
+    return _encode_json(value)
+
+
+class StderrEventLog:
+    """Writes one line per event: `key=value` pairs on a terminal, and JSON anywhere else."""
+
+    def __init__(self, node_id: NodeId, descriptor: int = STDERR_DESCRIPTOR) -> None:
+        self._node_id = node_id
+        self._descriptor = descriptor
+        self._is_terminal = os.isatty(descriptor)
+        self._unwritten = b""  # The rest of at most one line, after a failed or partial write.
+
+    def write_event(self, event: str, /, **fields: object) -> None:
+        """Write `event`, or drop it while the descriptor rejects writes, as on a full disk."""
+        if self._is_terminal:
+            pairs = "".join(f" {name}={_format_terminal_value(value)}" for name, value in fields.items())
+            line = f"{time.strftime('%H:%M:%S')} [{self._node_id}] {event}{pairs}"
+        else:
+            line = _encode_json({"event": event, "time": time.time(), "node_id": self._node_id, **fields})
+        if self._flush_line():
+            self._unwritten = f"{line}\n".encode()
+            self._flush_line()
+
+    def _flush_line(self) -> bool:
+        try:
+            while self._unwritten:
+                self._unwritten = self._unwritten[os.write(self._descriptor, self._unwritten) :]
+        except OSError:
+            return False
+        return True
+
+
+class RateLimitedLog:
+    """Writes the first occurrence of an event at once, then at most one line per second with the summed `count`."""
+
+    def __init__(self, environment: Environment) -> None:
+        self._clock = environment.clock
+        self._log = environment.log
+        self._pending_counts: dict[_EventKey, int] = {}
+        self._timers: dict[_EventKey, Timer] = {}
+
+    def count_event(self, event: str, count: int = 1, **fields: object) -> None:
+        """Add `count` occurrences of `event`. The values of `fields` must be hashable.
+
+        Beyond `MAX_RATE_LIMITED_KEYS` active combinations, occurrences are summed by event and `reason` only.
+        """
+        key = (event, tuple(fields.items()))
+        if key not in self._timers and len(self._timers) >= MAX_RATE_LIMITED_KEYS:
+            key = (event, tuple((name, value if name == "reason" else None) for name, value in fields.items()))
+        self._pending_counts[key] = self._pending_counts.get(key, 0) + count
+        if key not in self._timers:
+            self._start_interval(key)
+
+    def flush(self) -> None:
+        """Write the pending counts and cancel the timers."""
+        for key, timer in self._timers.items():
+            timer.cancel()
+            self._write_pending_count(key)
+        self._timers.clear()
+
+    def _start_interval(self, key: _EventKey) -> None:
+        if self._write_pending_count(key):
+            self._timers[key] = self._clock.call_later(RATE_LIMIT_INTERVAL_S, self._start_interval, key)
+        else:
+            self._timers.pop(key, None)
+
+    def _write_pending_count(self, key: _EventKey) -> bool:
+        count = self._pending_counts.pop(key, 0)
+        if count:
+            event, fields = key
+            self._log.write_event(event, **dict(fields), count=count)
+        return count > 0
