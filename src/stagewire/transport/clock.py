@@ -1,0 +1,108 @@
+"""The clock and timers of a real process."""
+
+import asyncio
+import ctypes
+import math
+import os
+import sys
+import time
+from collections.abc import Callable
+from functools import cache
+from typing import Any
+
+from stagewire.transport.interface import Clock, PreciseTimer, Timer
+
+_TFD_TIMER_ABSTIME = 1
+_TimerSpecification = ctypes.c_long * 4  # struct itimerspec: interval, then expiration, in seconds and nanoseconds.
+
+
+class SystemClock:
+    now = staticmethod(time.monotonic)
+    get_unix_time = staticmethod(time.time)
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+
+    def call_soon(self, callback: Callable[..., object], /, *arguments: Any) -> Timer:
+        return self._loop.call_soon(callback, *arguments)
+
+    def call_later(self, delay_s: float, callback: Callable[..., object], /, *arguments: Any) -> Timer:
+        # uvloop rounds the delay to the nearest millisecond and truncates the current time, which together would be
+        # up to 1.5 ms early. The offset makes it round up.
+        return self._loop.call_later(delay_s + 0.000499, callback, *arguments)
+
+    def create_precise_timer(self, callback: Callable[[], None]) -> PreciseTimer:
+        return DescriptorTimer(callback) if sys.platform == "linux" else RearmingTimer(self, callback)
+
+
+@cache
+def _load_libc() -> ctypes.PyDLL:
+    return ctypes.PyDLL(None, use_errno=True)  # PyDLL keeps the GIL, since the timerfd calls never block.
+
+
+def _check_result(result: int) -> int:
+    if result < 0:
+        error_number = ctypes.get_errno()
+        raise OSError(error_number, os.strerror(error_number))
+    return result
+
+
+class DescriptorTimer:
+    """A precise timer on Linux's timerfd."""
+
+    def __init__(self, callback: Callable[[], None]) -> None:
+        libc = _load_libc()
+        self._callback = callback
+        self._loop = asyncio.get_running_loop()
+        self._set_time = libc.timerfd_settime
+        self._specification = _TimerSpecification()
+        self._descriptor = _check_result(libc.timerfd_create(time.CLOCK_MONOTONIC, os.O_NONBLOCK | os.O_CLOEXEC))
+        self._is_closed = False
+        self._loop.add_reader(self._descriptor, self._handle_expiration)
+
+    def start(self, deadline: float) -> None:
+        if self._is_closed:
+            return
+        deadline_ns = max(math.ceil(deadline * 1e9), 0) + 1  # An expiration of 0 would disarm the timer.
+        self._specification[2], self._specification[3] = divmod(deadline_ns, 10**9)
+        _check_result(self._set_time(self._descriptor, _TFD_TIMER_ABSTIME, self._specification, None))
+
+    def close(self) -> None:
+        if not self._is_closed:
+            self._is_closed = True
+            self._loop.remove_reader(self._descriptor)
+            os.close(self._descriptor)
+
+    def _handle_expiration(self) -> None:
+        try:
+            os.read(self._descriptor, 8)
+        except BlockingIOError:
+            return  # `start` replaced the deadline after the event loop polled the descriptor.
+        self._callback()
+
+
+class RearmingTimer:
+    """The portable precise timer. It re-arms an event loop timer that fired early, so it can be 2 ms late."""
+
+    def __init__(self, clock: Clock, callback: Callable[[], None]) -> None:
+        self._clock = clock
+        self._callback = callback
+        self._timer: Timer | None = None
+        self._is_closed = False
+
+    def start(self, deadline: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        if not self._is_closed:
+            self._timer = self._clock.call_later(deadline - self._clock.now(), self._check_deadline, deadline)
+
+    def close(self) -> None:
+        self._is_closed = True
+        if self._timer is not None:
+            self._timer.cancel()
+
+    def _check_deadline(self, deadline: float) -> None:
+        if self._clock.now() < deadline:
+            self.start(deadline)
+        else:
+            self._callback()

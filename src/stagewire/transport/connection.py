@@ -1,0 +1,219 @@
+"""The life cycle of one TCP connection, as far as it is the same for both ends."""
+
+import asyncio
+import ssl
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import cast
+
+from stagewire.transport.frames import HEADER_FRAME, HELLO_FRAME, PAYLOAD_FRAME, FrameDecoder, encode_frame_start
+from stagewire.transport.interface import (
+    MAX_FRAME_BYTES,
+    Address,
+    Buffer,
+    CloseReason,
+    ConnectionAcceptor,
+    ConnectionHandler,
+    NodeId,
+)
+from stagewire.transport.protocol import ProtocolError, RejectionReason
+from stagewire.transport.sockets import configure_stream_socket
+from stagewire.transport.tls import TlsRecordLayer
+
+HANDSHAKE_TIMEOUT_S = 6.0  # Three round trips of 400 ms, and time for several retransmissions.
+LINGER_TIMEOUT_S = 10.0
+MAX_HELLO_BYTES = 1024
+
+_RECEIVE_BUFFER_BYTES = 256 * 2**10
+_CLOSE_REASONS = {
+    RejectionReason.WRONG_RECIPIENT: CloseReason.WRONG_RECIPIENT,
+    RejectionReason.UNKNOWN_SERVICE: CloseReason.REFUSED,
+}
+
+
+@dataclass(slots=True)
+class StreamEndpoint:
+    """The state that all connections of one node share."""
+
+    node_id: NodeId
+    address: Address
+    count_event: Callable[..., None]
+    acceptors: dict[str, ConnectionAcceptor] = field(default_factory=dict)
+    connections: dict["StreamConnection", None] = field(default_factory=dict)
+    unauthenticated_connections: dict["StreamConnection", None] = field(default_factory=dict)  # Inbound, oldest first.
+    receive_buffer: memoryview = field(default_factory=lambda: memoryview(bytearray(_RECEIVE_BUFFER_BYTES)))
+
+
+class StreamConnection(asyncio.BufferedProtocol, ABC):
+    """Implements `Connection`. The subclasses implement the two sides of the hello exchange."""
+
+    def __init__(self, endpoint: StreamEndpoint, tls_context: ssl.SSLContext) -> None:
+        self.peer_id: NodeId | None = None
+        self.peer_address: Address = ""
+        self._endpoint = endpoint
+        self._loop = asyncio.get_running_loop()
+        self._handler: ConnectionHandler | None = None
+        self._transport: asyncio.Transport | None = None
+        # None once the connection neither encrypts nor decrypts any further frame.
+        self._record_layer: TlsRecordLayer | None = TlsRecordLayer(tls_context, self._write_ciphertext)
+        self._decoder = FrameDecoder(self._handle_first_frame, MAX_HELLO_BYTES)
+        self._queued_frames: list[tuple[bytes, memoryview | None]] = []  # Frames that wait for the local hello.
+        self._queued_bytes = 0
+        self._is_hello_sent = False
+        self._is_closed = False
+        self._timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self._fail, CloseReason.TIMEOUT)
+        endpoint.connections[self] = None
+
+    def send_frame(self, header: bytes, payload: Buffer | None = None) -> None:
+        if self._is_closed or self._record_layer is None:
+            return
+        if payload is None:
+            frame_start = encode_frame_start(HEADER_FRAME, header)
+        else:
+            payload = memoryview(payload)
+            payload = payload.cast("B") if payload.nbytes else memoryview(b"")
+            frame_start = encode_frame_start(PAYLOAD_FRAME, header, len(payload))
+        if self._is_hello_sent:
+            self._record_layer.write_frame(frame_start, payload)
+        else:
+            self._queued_frames.append((frame_start, payload))
+            self._queued_bytes += len(frame_start) + len(payload or b"")
+
+    def get_buffered_bytes(self) -> int:
+        return self._queued_bytes + (0 if self._transport is None else self._transport.get_write_buffer_size())
+
+    def close(self) -> None:
+        if self._is_closed:
+            return
+        self._is_closed = True
+        self._handler = None
+        if self._is_hello_sent:
+            self._shut_down()
+        elif not self._queued_frames:
+            self.abort()
+
+    def abort(self) -> None:
+        self._is_closed = True
+        self._handler = None
+        self._release_buffers()
+        self._timer.cancel()
+        self._endpoint.connections.pop(self, None)
+        self._endpoint.unauthenticated_connections.pop(self, None)
+        if self._transport is not None:
+            self._transport.abort()
+            self._transport = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        if self._record_layer is None:
+            self.abort()
+        else:
+            configure_stream_socket(transport.get_extra_info("socket"))
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._endpoint.receive_buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        record_layer = self._record_layer
+        if record_layer is None:
+            return
+        record_layer.feed_ciphertext(self._endpoint.receive_buffer[:nbytes])
+        try:
+            if not record_layer.is_established:
+                record_layer.advance_handshake()
+                if not record_layer.is_established:
+                    return
+                self._handle_tls_established()
+            record_layer.read_frames(self._decoder)
+        except ProtocolError as error:
+            if self._record_layer is not None:
+                self._reject_peer(error)
+
+    def eof_received(self) -> None:
+        self._fail(CloseReason.RESET)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport = None
+        is_unreachable = isinstance(exc, OSError) and not isinstance(exc, ConnectionError)
+        self._fail(CloseReason.TIMEOUT if is_unreachable else CloseReason.RESET)
+
+    @abstractmethod
+    def _handle_tls_established(self) -> None: ...
+
+    @abstractmethod
+    def _handle_hello(self, encoded_hello: memoryview) -> None:
+        """Process the peer's first frame. Raises `ProtocolError` to reject the connection."""
+
+    def _send_hello(self, encoded_hello: bytes) -> None:
+        assert self._record_layer is not None
+        self._record_layer.write_frame(encode_frame_start(HELLO_FRAME, encoded_hello), None)
+        self._is_hello_sent = True
+        for frame_start, payload in self._queued_frames:
+            self._record_layer.write_frame(frame_start, payload)
+        self._queued_frames.clear()
+        self._queued_bytes = 0
+        if self._is_closed:
+            self._shut_down()
+
+    def _handle_first_frame(self, frame_type: int, header: memoryview, payload: memoryview | None) -> None:
+        if frame_type != HELLO_FRAME:
+            raise ProtocolError(RejectionReason.MALFORMED, "the first frame is not a hello")
+        self._timer.cancel()
+        self._decoder.callback = self._handle_frame
+        self._decoder.max_frame_bytes = MAX_FRAME_BYTES
+        self._handle_hello(header)
+
+    def _handle_frame(self, frame_type: int, header: memoryview, payload: memoryview | None) -> None:
+        if frame_type == HELLO_FRAME:
+            raise ProtocolError(RejectionReason.MALFORMED, "the peer sent a second hello")
+        if self._handler is not None:
+            self._handler.handle_frame(header, payload)
+
+    def _write_ciphertext(self, ciphertext: bytes) -> None:
+        if self._transport is not None and not self._transport.is_closing():
+            self._transport.write(ciphertext)
+
+    def _fail(self, reason: CloseReason) -> None:
+        handler = self._handler
+        self.abort()
+        if handler is not None:
+            handler.handle_close(reason)
+
+    def _log_rejection(self, reason: RejectionReason, detail: str) -> None:
+        self._endpoint.count_event("connection_rejected", reason=reason, peer=self.peer_address, detail=detail)
+
+    def _reject_peer(self, error: ProtocolError) -> None:
+        self._log_rejection(error.reason, error.detail)
+        handler, self._handler = self._handler, None
+        self._is_closed = True
+        self._shut_down()
+        if handler is not None:
+            handler.handle_close(_CLOSE_REASONS.get(error.reason, CloseReason.PROTOCOL_ERROR))
+
+    def _shut_down(self) -> None:
+        """Send FIN after the written bytes, and discard input until the peer closes.
+
+        Closing a socket that has unread input sends a reset, which would destroy the bytes still in transit.
+        """
+        self._release_buffers()
+        self._start_linger_timer()
+        if self._transport is not None and not self._transport.is_closing():
+            self._transport.write_eof()
+
+    def _start_linger_timer(self) -> None:
+        self._timer.cancel()
+        self._timer = self._loop.call_later(LINGER_TIMEOUT_S, self._check_linger_progress, self.get_buffered_bytes())
+
+    def _check_linger_progress(self, previous_buffered_bytes: int) -> None:
+        if self.get_buffered_bytes() < previous_buffered_bytes:
+            self._start_linger_timer()
+        else:
+            self.abort()
+
+    def _release_buffers(self) -> None:
+        """Drop the queued frames, and break the reference cycles so that no buffer waits for the garbage collector."""
+        self._record_layer = None
+        self._decoder.callback = lambda frame_type, header, payload: None
+        self._queued_frames.clear()
+        self._queued_bytes = 0

@@ -1,0 +1,86 @@
+"""Assembles the `Environment` of a real process."""
+
+import asyncio
+import os
+import secrets
+import traceback
+from collections.abc import AsyncIterator, Coroutine, Mapping
+from contextlib import AsyncExitStack, asynccontextmanager
+from random import Random
+from typing import Any, TypeVar
+
+import uvloop
+
+from stagewire.errors import UsageError
+from stagewire.transport.address import format_address
+from stagewire.transport.clock import SystemClock
+from stagewire.transport.event_log import RateLimitedLog, StderrEventLog
+from stagewire.transport.interface import Address, Environment
+from stagewire.transport.keys import ClusterKeys, load_cluster_keys
+from stagewire.transport.network import SocketNetwork
+from stagewire.transport.self_probe import check_advertised_address
+from stagewire.transport.sockets import bind_sockets, choose_advertised_address, raise_descriptor_limit
+
+_Result = TypeVar("_Result")
+
+
+def run_event_loop(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
+    return uvloop.run(coroutine)
+
+
+@asynccontextmanager
+async def open_environment(
+    listen: Address, advertise: Address | None = None, keys: ClusterKeys | None = None
+) -> AsyncIterator[Environment]:
+    """Listen on `listen` with a new node id. `keys` defaults to those in the process environment.
+
+    Raises `UsageError` for missing or invalid keys and for an unusable address.
+    """
+    keys = keys or load_cluster_keys()
+    node_id = secrets.token_hex(8)
+    raise_descriptor_limit()
+
+    def count_event(event: str, **fields: Any) -> None:
+        rate_limited_log.count_event(event, **fields)
+
+    async with AsyncExitStack() as cleanup:
+        stream_socket, datagram_socket = await bind_sockets(listen)
+        cleanup.enter_context(stream_socket)
+        cleanup.enter_context(datagram_socket)
+        bound_host, bound_port = stream_socket.getsockname()[:2]
+        address = choose_advertised_address(listen, advertise, bound_port)
+        network = SocketNetwork(node_id, address, keys, stream_socket, datagram_socket, count_event)
+        environment = Environment(node_id, SystemClock(), Random(), network, StderrEventLog(node_id))
+        rate_limited_log = RateLimitedLog(environment)
+        cleanup.callback(rate_limited_log.flush)
+        cleanup.push_async_callback(network.close)
+        await network.start()
+        if address != format_address(bound_host, bound_port):
+            cleanup.callback(asyncio.create_task(check_advertised_address(node_id, network, environment.log)).cancel)
+        yield environment
+
+
+def reload_cluster_keys(environment: Environment, environ: Mapping[str, str] = os.environ) -> None:
+    """Read the cluster keys again for an environment from `open_environment`. Invalid keys change nothing."""
+    assert isinstance(environment.network, SocketNetwork)
+    try:
+        keys = load_cluster_keys(environ)
+    except UsageError as error:
+        environment.log.write_event("cluster_keys_reload_failed", detail=str(error))
+        return
+    environment.network.set_keys(keys)
+    environment.log.write_event("cluster_keys_reloaded", key_count=len(keys.accepted_keys))
+
+
+def log_unhandled_exceptions(environment: Environment) -> None:
+    """Report the running loop's unhandled exceptions as events, without their messages, which may quote a prompt."""
+
+    def handle_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        error = context.get("exception")
+        if error is None:
+            environment.log.write_event("event_loop_warning", detail=context["message"])
+            return
+        locations = [f"{frame.filename}:{frame.lineno}" for frame in traceback.extract_tb(error.__traceback__)]
+        environment.log.write_event("unhandled_exception", error_type=type(error).__name__, traceback=locations)
+
+    asyncio.get_running_loop().set_exception_handler(handle_exception)

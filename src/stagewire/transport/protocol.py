@@ -1,0 +1,35 @@
+"""The version of the wire protocol, and the reasons for which a node rejects a connection or a datagram."""
+
+import enum
+
+PROTOCOL_VERSION = 1
+
+
+class RejectionReason(enum.StrEnum):
+    """The `reason` field of the `connection_rejected` and `datagram_rejected` events."""
+
+    WRONG_CLUSTER_KEY = "wrong_cluster_key"
+    WRONG_PROTOCOL_VERSION = "wrong_protocol_version"
+    WRONG_RECIPIENT = "wrong_recipient"
+    UNKNOWN_SERVICE = "unknown_service"
+    TOO_MANY_HANDSHAKES = "too_many_handshakes"
+    FRAME_TOO_LARGE = "frame_too_large"
+    TLS_ERROR = "tls_error"
+    MALFORMED = "malformed"
+
+
+class ProtocolError(Exception):
+    """Received bytes are unacceptable. `detail` is logged, so it never quotes them."""
+
+    def __init__(self, reason: RejectionReason, detail: str) -> None:
+        super().__init__(f"{reason}: {detail}")
+        self.reason = reason
+        self.detail = detail
+
+
+class VersionError(ProtocolError):
+    def __init__(self, peer_version: int) -> None:
+        super().__init__(
+            RejectionReason.WRONG_PROTOCOL_VERSION,
+            f"the peer uses protocol version {peer_version} and this node uses version {PROTOCOL_VERSION}",
+        )

@@ -1,0 +1,94 @@
+"""Non-blocking DNS resolution with a short-lived cache."""
+
+import asyncio
+import math
+import socket
+import time
+from collections import OrderedDict, deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from stagewire.transport.address import parse_ip_address
+
+CACHE_LIFETIME_S = 2.0
+REFRESH_TIMEOUT_S = 0.1
+MAX_CACHED_NAMES = 8192
+MAX_CALLBACKS_PER_NAME = 16
+
+ResolutionCallback = Callable[[list[str]], None]
+
+
+@dataclass(slots=True)
+class _CacheEntry:
+    ip_addresses: list[str] = field(default_factory=list)
+    expires_at: float = -math.inf
+    lookup: asyncio.Task[None] | None = None
+    callbacks: deque[ResolutionCallback] = field(default_factory=lambda: deque(maxlen=MAX_CALLBACKS_PER_NAME))
+
+
+async def look_up_host(host: str, family: socket.AddressFamily) -> list[str]:
+    """Return the IP addresses of `host`. Raises `OSError`."""
+    try:
+        results = await asyncio.get_running_loop().getaddrinfo(host, 0, family=family, type=socket.SOCK_STREAM)
+    except UnicodeError:
+        raise socket.gaierror(socket.EAI_NONAME, "invalid DNS name") from None
+    return list(dict.fromkeys(str(result[4][0]) for result in results))
+
+
+class Resolver:
+    """Runs one lookup per name at a time. A failed lookup keeps the previous result, to outlast a DNS outage."""
+
+    def __init__(self, family: socket.AddressFamily, count_event: Callable[..., None]) -> None:
+        self._family = family
+        self._count_event = count_event
+        self._entries: OrderedDict[str, _CacheEntry] = OrderedDict()  # Least recently used first.
+
+    async def resolve_host(self, host: str) -> list[str]:
+        """Return the IP addresses of `host`, if any. An expired result is used only if its refresh is slow or fails."""
+        if parse_ip_address(host) is not None:
+            return [host]
+        entry = self._refresh_entry(host)
+        if entry.lookup is not None:
+            await asyncio.wait([entry.lookup], timeout=REFRESH_TIMEOUT_S if entry.ip_addresses else None)
+        return entry.ip_addresses
+
+    def call_when_resolved(self, host: str, callback: ResolutionCallback) -> None:
+        """Pass the last known IP addresses of `host` to `callback`, which may be dropped while there are none."""
+        if parse_ip_address(host) is not None:
+            callback([host])
+            return
+        entry = self._refresh_entry(host)
+        if entry.ip_addresses:
+            callback(entry.ip_addresses)
+        elif entry.lookup is not None:
+            entry.callbacks.append(callback)
+
+    def close(self) -> None:
+        while self._entries:
+            self._evict_entry()
+
+    def _evict_entry(self) -> None:
+        _, entry = self._entries.popitem(last=False)
+        if entry.lookup is not None:
+            entry.lookup.cancel()
+
+    def _refresh_entry(self, host: str) -> _CacheEntry:
+        entry = self._entries.get(host)
+        if entry is None:
+            if len(self._entries) >= MAX_CACHED_NAMES:
+                self._evict_entry()
+            entry = self._entries[host] = _CacheEntry()
+        self._entries.move_to_end(host)
+        if entry.lookup is None and time.monotonic() >= entry.expires_at:
+            entry.lookup = asyncio.create_task(self._run_lookup(host, entry))
+        return entry
+
+    async def _run_lookup(self, host: str, entry: _CacheEntry) -> None:
+        try:
+            entry.ip_addresses = await look_up_host(host, self._family)
+        except OSError as error:
+            self._count_event("dns_lookup_failed", host=host, reason=error.strerror)
+        entry.lookup = None
+        entry.expires_at = time.monotonic() + CACHE_LIFETIME_S
+        while entry.callbacks:
+            entry.callbacks.popleft()(entry.ip_addresses)

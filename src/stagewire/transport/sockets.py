@@ -1,0 +1,108 @@
+"""Binding and configuring sockets, and choosing the advertised address."""
+
+import errno
+import resource
+import socket
+from contextlib import ExitStack, suppress
+
+from stagewire.errors import UsageError
+from stagewire.transport.address import format_address, is_wildcard_host, parse_address, parse_ip_address
+from stagewire.transport.datagrams import MAX_ADVERTISED_ADDRESS_BYTES
+from stagewire.transport.interface import Address
+from stagewire.transport.resolver import look_up_host
+
+LISTEN_BACKLOG = 4096
+DESCRIPTOR_LIMIT = 65536
+
+_DATAGRAM_BUFFER_BYTES = 2 * 2**20
+_MAX_BIND_ATTEMPTS = 32
+_TCP_OPTIONS = {
+    "TCP_NODELAY": 1,
+    "TCP_USER_TIMEOUT": 10_000,  # Milliseconds for which sent data may remain unacknowledged.
+    "TCP_KEEPIDLE": 5,  # Seconds. TCP_USER_TIMEOUT also ends keepalive probing, so all probes must fit within it.
+    "TCP_KEEPINTVL": 1,
+    "TCP_KEEPCNT": 5,
+}
+
+
+def raise_descriptor_limit() -> None:
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = DESCRIPTOR_LIMIT if hard_limit == resource.RLIM_INFINITY else min(hard_limit, DESCRIPTOR_LIMIT)
+    if soft_limit != resource.RLIM_INFINITY and soft_limit < limit:
+        with suppress(ValueError, OSError):  # macOS can refuse a value below the hard limit.
+            resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
+
+
+def configure_stream_socket(stream_socket: socket.socket) -> None:
+    for name, value in _TCP_OPTIONS.items():
+        if hasattr(socket, name):
+            with suppress(OSError):  # The peer may have reset the connection already. The next read reports that.
+                stream_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+
+
+async def bind_sockets(listen: Address) -> tuple[socket.socket, socket.socket]:
+    """Return a listening TCP socket and a UDP socket with the same port. Port 0 picks one that is free for both."""
+    host, port = parse_address(listen)
+    try:
+        ip_address = min(await look_up_host(host, socket.AF_UNSPEC), key=_get_family)  # IPv4 is preferred.
+        for _ in range(_MAX_BIND_ATTEMPTS if port == 0 else 0):
+            with suppress(OSError):
+                return _bind_socket_pair(ip_address, port)
+        return _bind_socket_pair(ip_address, port)
+    except OSError as error:
+        causes: dict[int | None, str] = {
+            errno.EADDRINUSE: f"port {port} is already in use (a node needs it for both TCP and UDP)",
+            errno.EADDRNOTAVAIL: f"{host} is not an address of this machine",
+        }
+        raise UsageError(f"cannot listen on {listen}: {causes.get(error.errno, error.strerror)}") from None
+
+
+def choose_advertised_address(listen: Address, advertise: Address | None, bound_port: int) -> Address:
+    """Return the address that peers dial. Port 0 stands for `bound_port`."""
+    host, port = parse_address(advertise or listen)
+    if is_wildcard_host(host):
+        if advertise:
+            raise UsageError(f"--advertise {advertise} is a wildcard: pass an address that other nodes can reach")
+        candidates = _list_interface_addresses(_get_family(host))
+        if len(candidates) != 1:
+            raise UsageError(
+                f"--listen {listen} needs --advertise HOST:PORT, because this machine does not have exactly one"
+                f" non-loopback address (found: {', '.join(candidates) or 'none'})"
+            )
+        host = candidates[0]
+    address = format_address(host, port or bound_port)
+    if len(address.encode()) > MAX_ADVERTISED_ADDRESS_BYTES:
+        raise UsageError(f"the advertised address {address} is longer than {MAX_ADVERTISED_ADDRESS_BYTES} bytes")
+    return address
+
+
+def _get_family(ip_address: str) -> socket.AddressFamily:
+    return socket.AF_INET6 if ":" in ip_address else socket.AF_INET
+
+
+def _bind_socket_pair(ip_address: str, port: int) -> tuple[socket.socket, socket.socket]:
+    family = _get_family(ip_address)
+    with ExitStack() as cleanup:
+        stream_socket = cleanup.enter_context(socket.socket(family, socket.SOCK_STREAM))
+        stream_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        stream_socket.bind((ip_address, port))
+        datagram_socket = cleanup.enter_context(socket.socket(family, socket.SOCK_DGRAM))
+        datagram_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _DATAGRAM_BUFFER_BYTES)
+        datagram_socket.bind(stream_socket.getsockname())
+        datagram_socket.setblocking(False)
+        stream_socket.listen(LISTEN_BACKLOG)
+        cleanup.pop_all()
+    return stream_socket, datagram_socket
+
+
+def _list_interface_addresses(family: socket.AddressFamily) -> list[str]:
+    import psutil  # Imported here because only a wildcard listen address needs it.
+
+    active_interfaces = {name for name, status in psutil.net_if_stats().items() if status.isup}
+    ip_addresses = [
+        parse_ip_address(entry.address)
+        for name, entries in psutil.net_if_addrs().items()
+        for entry in entries
+        if name in active_interfaces and entry.family == family
+    ]
+    return sorted({str(ip) for ip in ip_addresses if ip is not None and not ip.is_loopback and not ip.is_link_local})
