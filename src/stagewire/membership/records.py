@@ -44,3 +44,11 @@ class MemberRecord(msgspec.Struct, frozen=True, array_like=True):
     @property
     def precedence(self) -> tuple[int, MemberStatus]:
         return self.incarnation, self.status
+
+    def replace_status(self, status: MemberStatus) -> "MemberRecord":
+        return msgspec.structs.replace(self, status=status)
+
+
+def is_newer_record(candidate: MemberRecord, current: MemberRecord | None) -> bool:
+    """The merge rule. Keeping the newer of two records is commutative, associative and idempotent."""
+    return current is None or candidate.precedence > current.precedence

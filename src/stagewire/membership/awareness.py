@@ -1,0 +1,55 @@
+"""Lifeguard's local health awareness: evidence that this node, and not its peer, is the faulty one."""
+
+import math
+from collections.abc import Callable
+
+from stagewire.membership.settings import MembershipSettings
+from stagewire.transport.interface import Clock
+
+TIMER_TOLERANCE_S = 0.2
+
+
+class Awareness:
+    def __init__(self, clock: Clock, settings: MembershipSettings) -> None:
+        self.clock = clock
+        self._settings = settings
+        self.local_health_multiplier = 1
+        self._last_receive_time = clock.now()
+
+    @property
+    def is_isolated(self) -> bool:
+        return self.clock.now() - self._last_receive_time > self._settings.isolation_timeout_s
+
+    def record_traffic(self) -> None:
+        self._last_receive_time = self.clock.now()
+
+    def adjust_multiplier(self, change: int) -> None:
+        multiplier = self.local_health_multiplier + change
+        self.local_health_multiplier = max(1, min(multiplier, self._settings.max_local_health_multiplier))
+
+    def record_timer_delay(self, delay_s: float) -> bool:
+        """Return whether a timer that fired `delay_s` late makes this node doubt itself."""
+        if delay_s <= TIMER_TOLERANCE_S:
+            return False
+        self.adjust_multiplier(math.ceil(delay_s))
+        return self.local_health_multiplier > 1
+
+
+class ReplyTimer:
+    """A timeout that is extended once if it fires late, because the reply may be unread in the socket's buffer."""
+
+    def __init__(self, awareness: Awareness, timeout_s: float, callback: Callable[[], None]) -> None:
+        self._awareness = awareness
+        self._callback = callback
+        self._deadline = awareness.clock.now() + timeout_s
+        self._timer = awareness.clock.call_later(timeout_s, self._handle_deadline)
+
+    def cancel(self) -> None:
+        self._timer.cancel()
+
+    def _handle_deadline(self) -> None:
+        clock = self._awareness.clock
+        if self._awareness.record_timer_delay(clock.now() - self._deadline):
+            self._timer = clock.call_later(TIMER_TOLERANCE_S, self._callback)
+        else:
+            self._callback()

@@ -1,0 +1,85 @@
+"""Sends and decodes datagrams, matches acks to pings, and measures round trips."""
+
+from collections import Counter
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+
+from stagewire.membership.messages import Ack, Body, Datagram, Ping, RecipientView
+from stagewire.membership.records import MemberRecord
+from stagewire.membership.table import MemberTable
+from stagewire.membership.timeouts import RoundTripEstimate, update_round_trip
+from stagewire.transport.interface import Address, Environment, NodeId
+
+PING_EXPIRY_S = 5.0
+
+AckCallback = Callable[[NodeId, Ack], None]
+
+_DECODER = msgspec.msgpack.Decoder(Datagram)
+
+
+class _PendingPing(NamedTuple):
+    send_time: float
+    callback: AckCallback | None
+
+
+class Channel:
+    def __init__(self, environment: Environment, table: MemberTable, counters: Counter[str]) -> None:
+        self._environment = environment
+        self._table = table
+        self._counters = counters
+        self._sequence = 0
+        self._pending_pings: dict[int, _PendingPing] = {}
+        self.round_trips: dict[NodeId, RoundTripEstimate] = {}
+        self.is_open = False  # Nothing is sent before the node starts or after it stops.
+        table.subscribe(self._handle_change)
+
+    def decode_datagram(self, payload: bytes) -> Datagram | None:
+        try:
+            return _DECODER.decode(payload)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            self._counters["invalid_messages"] += 1
+            return None
+
+    def send_message(self, address: Address, recipient_id: NodeId | None, body: Body) -> None:
+        if not self.is_open:
+            return
+        payload = msgspec.msgpack.encode(Datagram(recipient_id, body))
+        self._counters["sent_datagrams"] += 1
+        self._counters["sent_bytes"] += len(payload)
+        self._environment.network.send_datagram(address, payload)
+
+    def send_ping(self, address: Address, recipient_id: NodeId | None, callback: AckCallback | None = None) -> int:
+        """Return the ping's sequence number. `callback` runs if the ack arrives within `PING_EXPIRY_S`."""
+        self._sequence += 1
+        self._pending_pings[self._sequence] = _PendingPing(self._environment.clock.now(), callback)
+        self.send_message(address, recipient_id, Ping(self._sequence, self._get_view(recipient_id)))
+        return self._sequence
+
+    def send_ack(self, address: Address, recipient_id: NodeId, ping: Ping) -> None:
+        self.send_message(address, recipient_id, Ack(ping.sequence, self._get_view(recipient_id), self._table.digest))
+
+    def handle_ack(self, sender_id: NodeId, ack: Ack) -> None:
+        ping = self._pending_pings.pop(ack.sequence, None)
+        if ping is None:
+            return
+        if self._table.get_live_peer(sender_id):
+            sample_s = self._environment.clock.now() - ping.send_time
+            self.round_trips[sender_id] = update_round_trip(self.round_trips.get(sender_id), sample_s)
+        if ping.callback:
+            ping.callback(sender_id, ack)
+
+    def expire_pings(self) -> None:
+        expiry_time = self._environment.clock.now() - PING_EXPIRY_S
+        self._pending_pings = {
+            sequence: ping for sequence, ping in self._pending_pings.items() if ping.send_time > expiry_time
+        }
+
+    def _get_view(self, node_id: NodeId | None) -> RecipientView:
+        record = self._table.records.get(node_id) if node_id else None
+        return record.precedence if record else None
+
+    def _handle_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
+        if old and new is None:
+            self.round_trips.pop(old.node_id, None)

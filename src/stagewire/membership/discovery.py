@@ -1,0 +1,78 @@
+"""Pings seeds and dead peers for as long as the node runs, so that separated parts of a cluster merge again."""
+
+from collections.abc import Sequence
+from functools import partial
+
+from stagewire.membership.anti_entropy import AntiEntropy
+from stagewire.membership.channel import Channel
+from stagewire.membership.messages import Ack
+from stagewire.membership.records import MemberRecord, MemberStatus
+from stagewire.membership.table import MemberTable
+from stagewire.transport.interface import Address, Environment, NodeId
+
+MAX_DEAD_PEER_COUNT = 256
+MAX_SEED_PING_COUNT = 8
+
+
+class Discovery:
+    def __init__(
+        self,
+        environment: Environment,
+        seeds: Sequence[Address],
+        table: MemberTable,
+        channel: Channel,
+        anti_entropy: AntiEntropy,
+    ) -> None:
+        self._environment = environment
+        self._table = table
+        self._channel = channel
+        self._anti_entropy = anti_entropy
+        self._seeds = [address for address in dict.fromkeys(seeds) if address != environment.network.address]
+        self._seed_ids: dict[Address, NodeId] = {}  # The node that last answered at each seed address.
+        self._dead_peers: dict[NodeId, Address] = {}  # Oldest first. Entries outlive the tombstones.
+        table.subscribe(self._handle_change)
+
+    def ping_seeds(self) -> None:
+        """Ping the seeds that are not known members, and the others rarely: a DNS name can move to another node."""
+        random = self._environment.random
+        should_ping_all = not self._anti_entropy.has_synced or random.random() * len(self._table.live_ids) < 1
+        addresses = [address for address in self._seeds if should_ping_all or not self._is_seed_alive(address)]
+        for address in random.sample(addresses, min(len(addresses), MAX_SEED_PING_COUNT)):
+            self._ping_seed(address)
+
+    def ping_dead_peer(self) -> None:
+        """Ping one dead peer, preferably a recent one. The ping names it, so a recycled address joins nothing."""
+        if self._dead_peers:
+            index = int(len(self._dead_peers) * self._environment.random.random() ** 3)
+            node_id, address = list(self._dead_peers.items())[-1 - index]
+            self._channel.send_ping(address, node_id, partial(self._sync_with_sender, address))
+
+    def handle_wrong_recipient(self, expected_id: NodeId, address: Address) -> None:
+        self._dead_peers.pop(expected_id, None)
+        if address in self._seeds:
+            self._ping_seed(address)
+
+    def _is_seed_alive(self, address: Address) -> bool:
+        record = self._table.records.get(self._seed_ids.get(address, ""))
+        return record is not None and record.status is MemberStatus.ALIVE
+
+    def _ping_seed(self, address: Address) -> None:
+        self._channel.send_ping(address, None, partial(self._handle_seed_ack, address))
+
+    def _handle_seed_ack(self, address: Address, sender_id: NodeId, ack: Ack) -> None:
+        self._seed_ids[address] = sender_id
+        is_joined = self._anti_entropy.has_synced and self._table.get_live_peer(sender_id)
+        if sender_id != self._environment.node_id and not is_joined:
+            self._sync_with_sender(address, sender_id, ack)
+
+    def _sync_with_sender(self, address: Address, sender_id: NodeId, _ack: Ack) -> None:
+        self._anti_entropy.start_sync(address, sender_id)
+
+    def _handle_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
+        if new is None:
+            return
+        self._dead_peers.pop(new.node_id, None)
+        if new.status is MemberStatus.DEAD:
+            self._dead_peers[new.node_id] = new.address
+            if len(self._dead_peers) > MAX_DEAD_PEER_COUNT:
+                del self._dead_peers[next(iter(self._dead_peers))]

@@ -1,0 +1,270 @@
+"""The public interface of membership. It connects the mechanisms, and dispatches timers and datagrams to them."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Collection, Iterable, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from stagewire.membership import messages
+from stagewire.membership.anti_entropy import SYNC_TIMEOUT_S, AntiEntropy
+from stagewire.membership.awareness import Awareness
+from stagewire.membership.broadcast import BroadcastQueue, measure_rumour_bytes
+from stagewire.membership.channel import Channel
+from stagewire.membership.contacts import RecentContacts
+from stagewire.membership.discovery import Discovery
+from stagewire.membership.merge import RecordMerger
+from stagewire.membership.probe import Prober
+from stagewire.membership.records import Claim, MemberRecord, MemberStatus
+from stagewire.membership.settings import MembershipSettings
+from stagewire.membership.table import ChangeCallback, MemberTable
+from stagewire.transport.interface import Address, CloseReason, Environment, NodeId, Timer
+
+MAX_RECORD_BYTES = 1100  # A record fits in one datagram at any incarnation.
+JOIN_RETRY_INTERVAL_S = 0.25
+LEAVE_REPEAT_DELAY_S = 0.05
+
+_DEFAULT_SETTINGS = MembershipSettings()
+_COUNTER_NAMES = (
+    "sent_datagrams",
+    "sent_bytes",
+    "invalid_messages",
+    "dropped_rumours",
+    "syncs",
+    "suspicions",
+    "refutations",
+    "declared_deaths",
+)
+
+
+def _check_record_size(record: MemberRecord) -> MemberRecord:
+    size_bytes = measure_rumour_bytes(messages.Announcement(record))
+    if size_bytes > MAX_RECORD_BYTES:
+        raise ValueError(
+            f"the member record (site, tags and claims) takes {size_bytes} bytes; the limit is {MAX_RECORD_BYTES}"
+        )
+    return record
+
+
+class Membership:
+    def __init__(
+        self,
+        environment: Environment,
+        *,
+        role: str,
+        seeds: Sequence[Address],
+        site: str = "",
+        tags: Mapping[str, str] = {},
+        settings: MembershipSettings = _DEFAULT_SETTINGS,
+    ) -> None:
+        self.environment = environment
+        self._settings = settings
+        record = MemberRecord(environment.node_id, environment.network.address, role, site, tags=dict(tags))
+        counters = self._counters = Counter(dict.fromkeys(_COUNTER_NAMES, 0))
+        table = self._table = MemberTable(environment, settings, _check_record_size(record))
+        awareness = self._awareness = Awareness(environment.clock, settings)
+        channel = self._channel = Channel(environment, table, counters)
+        contacts = self._contacts = RecentContacts(table, 2 * settings.gossip_fanout)
+        self._broadcasts = BroadcastQueue(environment, settings, channel, contacts, counters)
+        self._merger = RecordMerger(environment, settings, table, channel, self._broadcasts, awareness, counters)
+        self._anti_entropy = AntiEntropy(environment, table, self._merger, contacts, counters, self._handle_first_sync)
+        self._discovery = Discovery(environment, seeds, table, channel, self._anti_entropy)
+        self._prober = Prober(
+            environment,
+            settings,
+            table,
+            channel,
+            contacts,
+            awareness,
+            on_ack=self._handle_probe_ack,
+            on_failure=self._merger.suspect_member,
+        )
+        self._synced_event = asyncio.Event()
+        self._period_timer: Timer | None = None
+        self._join_timer: Timer | None = None
+        self._next_period_time = self._next_reconnect_time = environment.clock.now()
+
+    @property
+    def local_record(self) -> MemberRecord:
+        return self._table.local_record
+
+    @property
+    def is_synced(self) -> bool:
+        return self._synced_event.is_set()
+
+    def start(self) -> None:
+        self._channel.is_open = True
+        self.environment.network.set_datagram_handler(self._handle_datagram)
+        self._anti_entropy.start()
+        self._retry_join(self.environment.clock.now())
+        self._schedule_period(self.environment.random.random() * self._settings.probe_interval_s)
+
+    async def wait_until_synced(self) -> None:
+        """Return after the first state exchange, or after `join_timeout_s` if no seed answers."""
+        await self._synced_event.wait()
+
+    async def leave(self) -> None:
+        """Announce the status LEFT, twice in case of loss, and stop."""
+        self._table.store_record(self.local_record.replace_status(MemberStatus.LEFT))
+        peer_ids = [peer.node_id for peer in self._contacts.select_peers(self._settings.gossip_fanout)]
+        try:
+            self.push_local_record(peer_ids)
+            await asyncio.sleep(LEAVE_REPEAT_DELAY_S)
+            self.push_local_record(peer_ids)
+        finally:
+            self.stop()
+
+    def stop(self) -> None:
+        self._channel.is_open = False
+        for timer in (self._period_timer, self._join_timer):
+            if timer:
+                timer.cancel()
+        for component in (self._prober, self._merger.suspicions, self._broadcasts, self._anti_entropy):
+            component.stop()
+
+    def get_member(self, node_id: NodeId) -> MemberRecord | None:
+        return self._table.records.get(node_id)
+
+    def get_members(self) -> Collection[MemberRecord]:
+        """Return a view of all records, which includes this node and the retained tombstones."""
+        return self._table.records.values()
+
+    def get_round_trip_s(self, node_id: NodeId) -> float | None:
+        """Return None until a ping to the member was answered. Each peer is probed about once in N periods."""
+        estimate = self._channel.round_trips.get(node_id)
+        return estimate.baseline_s if estimate else None
+
+    def subscribe(self, callback: ChangeCallback) -> None:
+        """Call `callback(old, new)` synchronously after each change. `new` is None for a collected tombstone."""
+        self._table.subscribe(callback)
+
+    def update_local_record(
+        self, *, tags: Mapping[str, str] | None = None, claims: Iterable[Claim] | None = None
+    ) -> None:
+        """Replace the given fields. Raise ValueError, and change nothing, if the record exceeds `MAX_RECORD_BYTES`."""
+        current = self.local_record
+        record = replace(
+            current,
+            incarnation=current.incarnation + 1,
+            tags=current.tags if tags is None else dict(tags),
+            claims=current.claims if claims is None else tuple(claims),
+        )
+        self._merger.publish_local_record(_check_record_size(record))
+
+    def merge_records(self, records: Iterable[MemberRecord]) -> None:
+        """Merge records from another protocol's message. The death of a member seen alive becomes a suspicion."""
+        for record in records:
+            if record.is_live or record.node_id in self._table.records:
+                self._merger.merge_record(record)
+            else:  # The tombstone's age is unknown, and it may have been collected here already.
+                self._merger.merge_record(record, should_gossip=False, age_s=self._merger.max_copied_age_s)
+
+    def push_local_record(self, node_ids: Iterable[NodeId]) -> None:
+        for node_id in node_ids:
+            if node_id != self.environment.node_id and (record := self.get_member(node_id)):
+                self._send_local_record(record.address, node_id)
+
+    def report_connection_failure(self, node_id: NodeId, reason: CloseReason) -> None:
+        record = self._table.get_live_peer(node_id)
+        if record is None or not self._channel.is_open:
+            return
+        if reason is CloseReason.WRONG_RECIPIENT:
+            self._handle_wrong_recipient(node_id, record.address)
+        else:
+            self._prober.probe_member(record)
+
+    def get_statistics(self) -> dict[str, float]:
+        return {
+            "membership_live_members": len(self._table.live_ids),
+            "membership_suspect_members": len(self._merger.suspicions),
+            "membership_tombstones": len(self._table.records) - len(self._table.live_ids),
+            "membership_queued_rumours": len(self._broadcasts),
+            "membership_local_health_multiplier": self._awareness.local_health_multiplier,
+            **{f"membership_{name}_total": count for name, count in self._counters.items()},
+        }
+
+    def _retry_join(self, start_time: float) -> None:
+        if self.is_synced:
+            return
+        timeout_s = SYNC_TIMEOUT_S if self._anti_entropy.is_syncing else self._settings.join_timeout_s
+        if self.environment.clock.now() - start_time >= timeout_s - JOIN_RETRY_INTERVAL_S / 2:
+            self._synced_event.set()
+            return
+        self._discovery.ping_seeds()
+        self._join_timer = self.environment.clock.call_later(JOIN_RETRY_INTERVAL_S, self._retry_join, start_time)
+
+    def _handle_first_sync(self) -> None:
+        self._broadcasts.add_rumour(self.environment.node_id, messages.Announcement(self.local_record))
+        self._synced_event.set()
+
+    def _schedule_period(self, delay_s: float) -> None:
+        self._next_period_time = self.environment.clock.now() + delay_s
+        self._period_timer = self.environment.clock.call_later(delay_s, self._run_period)
+
+    def _run_period(self) -> None:
+        now = self.environment.clock.now()
+        timer_delay_s = now - self._next_period_time
+        self._schedule_period(self._settings.probe_interval_s)
+        self._awareness.record_timer_delay(timer_delay_s)
+        if timer_delay_s > self._merger.max_copied_age_s:
+            self._merger.discard_peers()
+        self._table.collect_tombstones()
+        self._channel.expire_pings()
+        self._prober.start_period()
+        if now >= self._next_reconnect_time or not self._anti_entropy.has_synced:
+            self._next_reconnect_time = now + self._settings.reconnect_interval_s - self._settings.probe_interval_s / 2
+            self._discovery.ping_seeds()
+            self._discovery.ping_dead_peer()
+
+    def _handle_datagram(self, sender_id: NodeId, sender_address: Address, payload: bytes) -> None:
+        datagram = self._channel.decode_datagram(payload)
+        if datagram is None or not self._channel.is_open:
+            return
+        recipient_id, body = datagram.recipient_id, datagram.body
+        if recipient_id is not None and recipient_id != self.environment.node_id:
+            if isinstance(body, messages.Ping):
+                self._channel.send_message(sender_address, sender_id, messages.WrongRecipient(recipient_id))
+            return
+        if sender_id != self.environment.node_id:
+            self._awareness.record_traffic()
+        self._prober.complete_probe(sender_id)
+        match body:
+            case messages.Gossip():
+                for rumour in body.rumours:
+                    if isinstance(rumour, messages.Announcement):
+                        self._merger.merge_record(rumour.record)
+                    else:
+                        self._merger.merge_accusation(rumour)
+            case messages.Ping():
+                if recipient_id is not None:
+                    self._contacts.add_contact(sender_id)
+                    self._correct_view(sender_id, sender_address, body.recipient_view)
+                self._channel.send_ack(sender_address, sender_id, body)
+            case messages.Ack():
+                if self._table.get_live_peer(sender_id) or body.recipient_view:
+                    self._correct_view(sender_id, sender_address, body.recipient_view)
+                self._channel.handle_ack(sender_id, body)
+            case messages.PingRequest():
+                self._prober.handle_ping_request(sender_id, sender_address, body)
+            case messages.IndirectAck() | messages.Nack():
+                self._prober.handle_relay_reply(body)
+            case messages.WrongRecipient():
+                self._handle_wrong_recipient(body.expected_id, sender_address)
+
+    def _handle_probe_ack(self, sender_id: NodeId, ack: messages.Ack) -> None:
+        if peer := self._table.get_live_peer(sender_id):
+            self._contacts.add_contact(sender_id)
+            self._anti_entropy.compare_digest(peer, ack.digest)
+
+    def _handle_wrong_recipient(self, expected_id: NodeId, address: Address) -> None:
+        self._merger.mark_replaced(expected_id)
+        self._discovery.handle_wrong_recipient(expected_id, address)
+
+    def _correct_view(self, peer_id: NodeId, peer_address: Address, view: messages.RecipientView) -> None:
+        if view != self.local_record.precedence:
+            if view:
+                self._merger.refute_status(*view)
+            self._send_local_record(peer_address, peer_id)
+
+    def _send_local_record(self, address: Address, node_id: NodeId) -> None:
+        self._channel.send_message(address, node_id, messages.Gossip([messages.Announcement(self.local_record)]))

@@ -1,0 +1,151 @@
+"""Every transition of a member record: which evidence changes the table, and what is gossiped as a result."""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from stagewire.membership.awareness import Awareness
+from stagewire.membership.broadcast import BroadcastQueue
+from stagewire.membership.channel import Channel
+from stagewire.membership.messages import Accusation, Announcement, Verdict
+from stagewire.membership.records import MemberRecord, MemberStatus, is_newer_record
+from stagewire.membership.settings import MembershipSettings
+from stagewire.membership.suspicion import SuspicionTimers
+from stagewire.membership.table import MemberTable, Tombstone
+from stagewire.transport.interface import Environment, NodeId
+
+# Anti-entropy spreads a difference of at least this many records. Gossip spreads a smaller one.
+BULK_RECORD_COUNT = 8
+
+
+class RecordMerger:
+    def __init__(
+        self,
+        environment: Environment,
+        settings: MembershipSettings,
+        table: MemberTable,
+        channel: Channel,
+        broadcasts: BroadcastQueue,
+        awareness: Awareness,
+        counters: Counter[str],
+    ) -> None:
+        self._environment = environment
+        self._settings = settings
+        self._table = table
+        self._broadcasts = broadcasts
+        self._awareness = awareness
+        self._counters = counters
+        # An older tombstone is not copied to a node that lacks it, so it cannot return after its collection there.
+        self.max_copied_age_s = settings.tombstone_retention_s / 2
+        self.suspicions = SuspicionTimers(settings, table, channel, awareness, self._declare_death)
+
+    def publish_local_record(self, record: MemberRecord) -> None:
+        self._broadcasts.add_rumour(record.node_id, Announcement(record))
+        self._table.store_record(record)
+
+    def refute_status(self, incarnation: int, status: MemberStatus) -> None:
+        """Raise the local incarnation if a peer's view of this node outranks the local record."""
+        local_record = self._table.local_record
+        if local_record.is_live and (incarnation, status) > local_record.precedence:
+            self._counters["refutations"] += 1
+            self.publish_local_record(replace(local_record, incarnation=incarnation + 1))
+
+    def merge_record(self, record: MemberRecord, *, should_gossip: bool = True, age_s: float = 0.0) -> None:
+        node_id = record.node_id
+        current = self._table.records.get(node_id)
+        if not is_newer_record(record, current):
+            return
+        if node_id == self._environment.node_id:
+            self.refute_status(*record.precedence)
+        elif current is None and record.is_live and record.address == self._table.local_record.address:
+            self._store_death(record, Verdict.REPLACED)
+        elif record.status is MemberStatus.DEAD and current and current.is_live:
+            # The death may have been declared across a partition, so the member gets the time to refute it.
+            if is_newer_record(record.replace_status(MemberStatus.SUSPECT), current):
+                self._store_suspicion(record, ())
+        else:
+            if should_gossip:
+                self._broadcasts.add_rumour(node_id, Announcement(record))
+            self._table.store_record(record, age_s=age_s)
+
+    def merge_state(self, live_records: Iterable[MemberRecord], tombstones: Iterable[Tombstone]) -> int:
+        """Merge a peer's anti-entropy state. Return the number of differences that concern live members."""
+        table = self._table
+        new_records = []
+        for record in live_records:
+            current = table.records.get(record.node_id)
+            if current is None or is_newer_record(record, current):
+                new_records.append(record)
+            elif table.is_provisional(record.node_id) and record.incarnation == current.incarnation:
+                table.store_record(record)  # Retract a death that was declared in isolation.
+        for record in new_records:
+            self.merge_record(record, should_gossip=len(new_records) < BULK_RECORD_COUNT)
+        return len(new_records) + sum(self._merge_tombstone(tombstone) for tombstone in tombstones)
+
+    def merge_accusation(self, accusation: Accusation) -> None:
+        if accusation.node_id == self._environment.node_id:
+            self.refute_status(accusation.incarnation, MemberStatus.SUSPECT)
+            return
+        record = self._table.get_live_peer(accusation.node_id)
+        if record is None or record.incarnation != accusation.incarnation:
+            return
+        is_corroborated = self.suspicions.get_age_s(record.node_id) >= self._settings.min_corroboration_s
+        if accusation.verdict is Verdict.REPLACED or (accusation.verdict is Verdict.TIMED_OUT and is_corroborated):
+            self._store_death(record, accusation.verdict)
+        elif record.status is MemberStatus.ALIVE:
+            self._store_suspicion(record, accusation.accuser_ids)
+        elif self.suspicions.add_accusers(record.node_id, accusation.accuser_ids):
+            self._gossip_verdict(record, Verdict.SUSPECTED, self.suspicions.get_accuser_ids(record.node_id))
+
+    def suspect_member(self, record: MemberRecord) -> None:
+        """Handle the failure of this node's own probe, which started when `record` was current."""
+        if self._table.records.get(record.node_id) == record and record.status is MemberStatus.ALIVE:
+            self._counters["suspicions"] += 1
+            self._environment.log.write_event("member_suspected", member_id=record.node_id)
+        accuser_ids = (self._environment.node_id,)
+        self.merge_accusation(Accusation(record.node_id, record.incarnation, Verdict.SUSPECTED, accuser_ids))
+
+    def mark_replaced(self, node_id: NodeId) -> None:
+        if record := self._table.get_live_peer(node_id):
+            self._store_death(record, Verdict.REPLACED)
+
+    def discard_peers(self) -> None:
+        """Drop a view so old that other nodes may have collected the tombstones that would correct it."""
+        for node_id in list(self._table.live_ids):
+            if record := self._table.get_live_peer(node_id):
+                age_s = self._settings.tombstone_retention_s
+                self._table.store_record(record.replace_status(MemberStatus.DEAD), age_s=age_s)
+        self._table.collect_tombstones()
+
+    def _merge_tombstone(self, tombstone: Tombstone) -> bool:
+        """Return whether the record of a live member changed."""
+        record = tombstone.record
+        current = self._table.records.get(record.node_id)
+        if current is None:
+            if tombstone.age_s < self.max_copied_age_s:
+                self._table.store_record(record, age_s=tombstone.age_s, is_provisional=tombstone.is_provisional)
+            return False
+        if not tombstone.is_provisional:
+            self.merge_record(record, should_gossip=False, age_s=tombstone.age_s)
+        return current.is_live and self._table.records[record.node_id] is not current
+
+    def _declare_death(self, record: MemberRecord) -> None:
+        self._counters["declared_deaths"] += 1
+        self._environment.log.write_event("member_dead", member_id=record.node_id)
+        self._store_death(record, Verdict.TIMED_OUT)
+
+    def _store_suspicion(self, record: MemberRecord, accuser_ids: tuple[NodeId, ...]) -> None:
+        self._gossip_verdict(record, Verdict.SUSPECTED, accuser_ids)
+        self._table.store_record(record.replace_status(MemberStatus.SUSPECT))
+        self.suspicions.add_accusers(record.node_id, accuser_ids)
+
+    def _store_death(self, record: MemberRecord, verdict: Verdict) -> None:
+        self._gossip_verdict(record, verdict, ())
+        is_provisional = verdict is Verdict.TIMED_OUT and self._awareness.is_isolated
+        self._table.store_record(record.replace_status(MemberStatus.DEAD), is_provisional=is_provisional)
+
+    def _gossip_verdict(self, record: MemberRecord, verdict: Verdict, accuser_ids: tuple[NodeId, ...]) -> None:
+        if not self._awareness.is_isolated:
+            accusation = Accusation(record.node_id, record.incarnation, verdict, accuser_ids)
+            self._broadcasts.add_rumour(record.node_id, accusation)

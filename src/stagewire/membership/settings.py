@@ -1,0 +1,40 @@
+"""The constants of the membership protocol. journal/membership-*.md has the measurements behind them."""
+
+import msgspec
+
+
+class MembershipSettings(msgspec.Struct, frozen=True, kw_only=True):
+    probe_interval_s: float = 1.0
+    # Bounds of the direct probe's timeout, which follows the target's measured round trip.
+    min_probe_timeout_s: float = 0.5
+    max_probe_timeout_s: float = 2.0
+    # Bounds of the indirect probe's timeout, which follows the round trips to the target and to the relays.
+    min_indirect_timeout_s: float = 1.5
+    max_indirect_timeout_s: float = 4.0
+    indirect_probe_count: int = 3
+
+    # The suspicion timeout falls from the maximum to the minimum as independent confirmations arrive.
+    min_suspicion_timeout_s: float = 4.0
+    max_suspicion_timeout_s: float = 12.0
+    expected_confirmation_count: int = 2
+    # Each node pings a suspect itself during the last part of the suspicion timeout.
+    verification_ping_count: int = 2
+    verification_interval_s: float = 0.75
+    # Another node's declaration of a death is accepted only for a member that was a suspect here for this long.
+    min_corroboration_s: float = 2.0
+
+    # Self-doubt multiplies timeouts by at most this value.
+    max_local_health_multiplier: int = 5
+    max_stretched_suspicion_timeout_s: float = 20.0
+    # A node that receives no datagram for this long is isolated.
+    isolation_timeout_s: float = 3.0
+
+    gossip_interval_s: float = 0.1
+    gossip_fanout: int = 8
+    max_gossip_batches_per_interval: int = 2
+    max_queued_rumour_count: int = 256
+
+    join_timeout_s: float = 2.0
+    reconnect_interval_s: float = 2.0
+    tombstone_retention_s: float = 1200.0
+    max_tombstone_count: int = 4096

@@ -1,0 +1,55 @@
+"""The timeout formulas, as pure functions."""
+
+import math
+from typing import NamedTuple
+
+from stagewire.membership.settings import MembershipSettings
+
+
+class RoundTripEstimate(NamedTuple):
+    smoothed_s: float
+    deviation_s: float
+    # Follows a lower sample at once and a higher one slowly, so it excludes queueing and path setup.
+    baseline_s: float
+
+
+def update_round_trip(estimate: RoundTripEstimate | None, sample_s: float) -> RoundTripEstimate:
+    """Apply TCP's estimator (RFC 6298) to `sample_s`."""
+    if estimate is None:
+        return RoundTripEstimate(sample_s, sample_s / 2, sample_s)
+    error_s = sample_s - estimate.smoothed_s
+    return RoundTripEstimate(
+        estimate.smoothed_s + error_s / 8,
+        estimate.deviation_s + (abs(error_s) - estimate.deviation_s) / 4,
+        min(sample_s, estimate.baseline_s + (sample_s - estimate.baseline_s) / 4),
+    )
+
+
+def compute_probe_timeout(settings: MembershipSettings, estimate: RoundTripEstimate | None, multiplier: int) -> float:
+    expected_s = estimate.smoothed_s + 4 * estimate.deviation_s if estimate else 0.0
+    return min(max(expected_s, settings.min_probe_timeout_s) * multiplier, settings.max_probe_timeout_s)
+
+
+def compute_indirect_timeout(settings: MembershipSettings, target_timeout_s: float, relay_timeout_s: float) -> float:
+    """Allow one round trip to the relay, and one from there to the target that is as long as both direct ones."""
+    expected_s = 2 * relay_timeout_s + target_timeout_s
+    return min(max(expected_s, settings.min_indirect_timeout_s), settings.max_indirect_timeout_s)
+
+
+def compute_suspicion_timeout(
+    settings: MembershipSettings, confirmation_count: int, alive_peer_count: int, multiplier: int
+) -> float:
+    """Lifeguard's logarithmic decay. At most `alive_peer_count` confirmations are expected."""
+    expected_count = min(settings.expected_confirmation_count, alive_peer_count)
+    progress = 1.0 if confirmation_count >= expected_count else math.log(confirmation_count + 1, expected_count + 1)
+    range_s = settings.max_suspicion_timeout_s - settings.min_suspicion_timeout_s
+    timeout_s = settings.max_suspicion_timeout_s - range_s * progress
+    return max(timeout_s, min(timeout_s * multiplier, settings.max_stretched_suspicion_timeout_s))
+
+
+def compute_doubt_multiplier(
+    settings: MembershipSettings, local_health_multiplier: int, suspect_count: int, peer_count: int
+) -> int:
+    """Suspecting over a quarter of the peers, and at least 3, indicates a partition and not independent crashes."""
+    is_mass_suspicion = suspect_count >= 3 and suspect_count * 4 > peer_count
+    return min(local_health_multiplier + (2 if is_mass_suspicion else 0), settings.max_local_health_multiplier)
