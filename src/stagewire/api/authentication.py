@@ -11,6 +11,7 @@ from aiohttp import web
 
 from stagewire.api.errors import ApiError
 from stagewire.api.parsing import Endpoint
+from stagewire.errors import UsageError
 
 REQUEST_ID_PREFIXES: dict[Endpoint, str] = {"chat": "chatcmpl-", "completions": "cmpl-", "responses": "resp_"}
 REQUEST_ID_BYTES = 16
@@ -34,6 +35,8 @@ class Caller:
 
 class Authenticator:
     def __init__(self, api_keys: Sequence[str]) -> None:
+        if not all(api_keys):
+            raise UsageError("an API key must not be empty")
         self._callers = [(_hash_header(api_key), Caller(api_key)) for api_key in api_keys]
         self._anonymous_caller = Caller("")
 
@@ -42,13 +45,17 @@ class Authenticator:
         if not self._callers:
             check_local_origin(request)
             return self._anonymous_caller
-        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-        digest = _hash_header(token.strip())
+        digest = _hash_header(read_bearer_token(request))
         matches = [caller for expected, caller in self._callers if hmac.compare_digest(expected, digest)]
-        if not matches or scheme.lower() != "bearer":
+        if not matches:
             message = "The API key is missing or invalid. Send the header `Authorization: Bearer KEY`."
             raise ApiError(401, "invalid_api_key", message, headers={"WWW-Authenticate": "Bearer"})
         return matches[0]
+
+
+def read_bearer_token(request: web.Request) -> str:
+    scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    return token.strip() if scheme.lower() == "bearer" else ""
 
 
 def check_local_origin(request: web.Request) -> None:

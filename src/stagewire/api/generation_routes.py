@@ -21,12 +21,12 @@ from stagewire.api.formats.interface import OutputFormat, get_error
 from stagewire.api.formats.responses import FIRST_TOKEN_SEQUENCE_NUMBER, ResponseFormat
 from stagewire.api.latency import LatencyMetrics, RequestTimer
 from stagewire.api.parsing import Endpoint, ParsedRequest, Presentation, parse_generation_request
+from stagewire.api.sse import parse_index, read_last_event_id
 from stagewire.api.streaming import TokenStream, wait_for_outcome
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_state import RequestState
 
 _REQUEST_ID_PATTERN = re.compile(f"({'|'.join(REQUEST_ID_PREFIXES.values())})[0-9a-f]{{{2 * REQUEST_ID_BYTES}}}")
-_INDEX_PATTERN = re.compile("-1|[0-9]{1,18}")
 _PRESENTATION_DECODER = msgspec.json.Decoder(Presentation)
 
 
@@ -57,7 +57,7 @@ class GenerationRoutes:
         arrived_at = monotonic()
         caller = self._authenticator.identify_caller(request)
         is_idempotent = bool(request.headers.get("Idempotency-Key"))
-        last_event_id = _read_last_event_id(request)
+        last_event_id = read_last_event_id(request.headers)
         is_resume = last_event_id is not None
         if is_resume and not is_idempotent:
             raise InvalidRequestError("Last-Event-ID", "A POST with `Last-Event-ID` requires `Idempotency-Key`.")
@@ -122,10 +122,10 @@ class GenerationRoutes:
 
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
         request_id, principal = self._identify_request(request)
-        last_event_id = _read_last_event_id(request)
+        last_event_id = read_last_event_id(request.headers)
         sequence_number = _convert_to_sequence_number(last_event_id)
         if request_id.startswith(REQUEST_ID_PREFIXES["responses"]):
-            sequence_number = max(sequence_number, _parse_index("starting_after", request.query.get("starting_after")))
+            sequence_number = max(sequence_number, parse_index("starting_after", request.query.get("starting_after")))
             if sequence_number >= FIRST_TOKEN_SEQUENCE_NUMBER:
                 last_event_id = sequence_number - FIRST_TOKEN_SEQUENCE_NUMBER
         state = await asyncio.shield(self._service.resume_request(request_id, principal))
@@ -141,18 +141,6 @@ class GenerationRoutes:
         if not _REQUEST_ID_PATTERN.fullmatch(request_id) or not request_id.startswith(expected_prefix):
             raise ApiError(404, "request_not_found", f"No request has the id {request_id[:64]!r}.")
         return request_id, principal
-
-
-def _parse_index(name: str, value: str | None) -> int:
-    """Return -1, the index before the first, if `value` is absent."""
-    if value and not _INDEX_PATTERN.fullmatch(value):
-        raise InvalidRequestError(name, f"`{name}` must be a non-negative integer, not {value[:32]!r}.")
-    return int(value or -1)
-
-
-def _read_last_event_id(request: web.Request) -> int | None:
-    index = _parse_index("Last-Event-ID", request.headers.get("Last-Event-ID"))
-    return None if index < 0 else index
 
 
 def _convert_to_sequence_number(token_index: int | None) -> int:

@@ -88,9 +88,8 @@ def _render_error(request: web.Request, error: Exception, translate_error: Error
         error = ApiError(error.status, "unknown_route", message, headers=headers)
     elif not isinstance(error, ApiError):
         error = translate_error(error)
-    return web.Response(
-        status=error.status, body=error.render_body(), headers=error.headers, content_type="application/json"
-    )
+    headers = {"Content-Type": "application/json", **error.headers}
+    return web.Response(status=error.status, body=error.render_body(), headers=headers)
 
 
 @contextlib.asynccontextmanager

@@ -1,8 +1,11 @@
-"""Server-sent event frames."""
+"""Server-sent event frames, and the index at which a stream resumes."""
 
+import re
 from collections.abc import Mapping
 
 import msgspec
+
+from stagewire.api.errors import InvalidRequestError
 
 SSE_HEADERS = {
     "Content-Type": "text/event-stream; charset=utf-8",
@@ -12,6 +15,9 @@ SSE_HEADERS = {
 DONE_FRAME = b"data: [DONE]\n\n"
 KEEP_ALIVE_FRAME = b": keep-alive\n"  # A blank line would make the openai SDK decode an event with empty data.
 KEEP_ALIVE_INTERVAL_S = 5.0
+WRITE_TIMEOUT_S = 300.0
+
+_INDEX_PATTERN = re.compile("-1|[0-9]{1,18}")
 
 
 def render_data_frame(payload: object) -> bytes:
@@ -23,3 +29,15 @@ def render_error_frames(code: str, message: str, extra_fields: Mapping[str, obje
     payload = {"error": {"message": message, "type": "server_error", "code": code}, **(extra_fields or {})}
     comment = " ".join(message.splitlines()).encode()
     return b"event: error\n: %b\n%b%b" % (comment, render_data_frame(payload), DONE_FRAME)
+
+
+def parse_index(name: str, value: str | None) -> int:
+    """Return -1, the index before the first, if `value` is absent."""
+    if value and not _INDEX_PATTERN.fullmatch(value):
+        raise InvalidRequestError(name, f"`{name}` must be a non-negative integer, not {value[:32]!r}.")
+    return int(value or -1)
+
+
+def read_last_event_id(headers: Mapping[str, str]) -> int | None:
+    index = parse_index("Last-Event-ID", headers.get("Last-Event-ID"))
+    return None if index < 0 else index

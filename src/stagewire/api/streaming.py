@@ -8,11 +8,9 @@ from aiohttp import HttpVersion11, web
 
 from stagewire.api.formats.interface import OutputFormat
 from stagewire.api.latency import RequestTimer
-from stagewire.api.sse import KEEP_ALIVE_FRAME, KEEP_ALIVE_INTERVAL_S, SSE_HEADERS
+from stagewire.api.sse import KEEP_ALIVE_FRAME, KEEP_ALIVE_INTERVAL_S, SSE_HEADERS, WRITE_TIMEOUT_S
 from stagewire.entry.records import Outcome
 from stagewire.entry.request_state import RequestState, StreamCursor
-
-WRITE_TIMEOUT_S = 300.0
 
 
 class RequestDetachedError(ConnectionError):

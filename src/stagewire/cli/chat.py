@@ -1,0 +1,91 @@
+"""`stagewire chat`: a conversation in the terminal."""
+
+import contextlib
+import importlib
+import re
+import sys
+from typing import Annotated
+
+import typer
+
+from stagewire.client import Client, ClientError, GenerationOptions, StatusError
+from stagewire.errors import UsageError
+from stagewire.transport.keys import read_secret
+
+# Generated text must not send escape sequences to the terminal.
+_CONTROL_CHARACTERS = re.compile("[\x00-\x08\x0b-\x1f\x7f-\x9f]")
+
+Messages = list[dict[str, str]]
+
+
+def run_chat(
+    prompt: Annotated[str | None, typer.Argument(help="Answer this prompt and exit. Default: standard input.")] = None,
+    entries: Annotated[
+        str, typer.Option(metavar="URL,...", help="The entry nodes' HTTP addresses.")
+    ] = "http://127.0.0.1:8000",
+    system: Annotated[str | None, typer.Option(help="The system prompt.")] = None,
+    max_tokens: Annotated[int | None, typer.Option(min=1, help="The token limit of each answer.")] = None,
+    temperature: Annotated[float, typer.Option(min=0, max=2, help="0 selects greedy decoding.")] = 0.0,
+    seed: Annotated[int, typer.Option(help="The sampling seed.")] = 0,
+) -> None:
+    """Chat with a running cluster. The API key is read from STAGEWIRE_API_KEY."""
+    options = GenerationOptions(temperature=temperature, seed=seed)
+    if max_tokens is not None:
+        options["max_tokens"] = max_tokens
+    initial_messages = [{"role": "system", "content": system}] if system else []
+    try:
+        with Client(entries, read_secret("STAGEWIRE_API_KEY")) as client:
+            if prompt is None and sys.stdin.isatty():
+                _run_conversation(client, initial_messages, options)
+            else:
+                content = sys.stdin.buffer.read().decode("utf-8-sig") if prompt is None else prompt
+                _print_answer(client, [*initial_messages, {"role": "user", "content": content}], options)
+    except UnicodeError as error:
+        raise UsageError(f"the prompt is not valid UTF-8: {error}") from None
+    except ClientError as error:
+        if isinstance(error, StatusError) and error.status == 401:
+            raise UsageError("the entry nodes require a valid API key in STAGEWIRE_API_KEY") from None
+        raise UsageError(str(error)) from None
+
+
+def _run_conversation(client: Client, initial_messages: Messages, options: GenerationOptions) -> None:
+    with contextlib.suppress(ImportError):
+        importlib.import_module("readline")  # Gives `input` line editing and history.
+    print(f"Connected to {client.get_cluster()['model']}. /clear starts over, Ctrl-C cancels an answer, Ctrl-D exits.")
+    history = initial_messages
+    while (line := _read_line()) != "/exit":
+        if line == "/clear":
+            history = initial_messages
+        elif line:
+            messages = [*history, {"role": "user", "content": line}]
+            try:
+                history = [*messages, {"role": "assistant", "content": _print_answer(client, messages, options)}]
+            except KeyboardInterrupt:
+                print("Cancelled.", file=sys.stderr)
+            except (ClientError, UnicodeError) as error:
+                print(f"error: {error}", file=sys.stderr)
+
+
+def _read_line() -> str:
+    try:
+        return input("> ").strip()
+    except (EOFError, KeyboardInterrupt):
+        print()
+        return "/exit"
+
+
+def _print_answer(client: Client, messages: Messages, options: GenerationOptions) -> str:
+    """Print the answer as it arrives, and return it."""
+    texts = []
+    with client.stream_chat(messages, **options) as stream:
+        try:
+            for text in stream:
+                texts.append(text)
+                print(_CONTROL_CHARACTERS.sub("", text) if sys.stdout.isatty() else text, end="", flush=True)
+        except (KeyboardInterrupt, BrokenPipeError):
+            with contextlib.suppress(ClientError):
+                client.cancel_request(stream.request_id or "")
+            raise
+        finally:
+            print()
+    return "".join(texts)

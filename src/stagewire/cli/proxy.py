@@ -1,0 +1,30 @@
+"""`stagewire proxy`: a sidecar that resumes streams on another entry node."""
+
+import asyncio
+import signal
+from typing import Annotated
+
+import typer
+
+from stagewire.client import AsyncClient
+from stagewire.client.proxy import serve_proxy
+from stagewire.testing.processes import raise_open_file_limit
+from stagewire.transport.environment import run_event_loop
+
+
+def run_proxy(
+    entries: Annotated[str, typer.Option(metavar="URL,...", help="The entry nodes' HTTP addresses.")],
+    http: Annotated[str, typer.Option(metavar="HOST:PORT", help="The address to serve.")] = "127.0.0.1:8080",
+) -> None:
+    """Run a local proxy through which any OpenAI client survives the loss of an entry node."""
+    raise_open_file_limit()
+    run_event_loop(_serve_until_signal(AsyncClient(entries), http))
+
+
+async def _serve_until_signal(client: AsyncClient, http_address: str) -> None:
+    stop_requested = asyncio.Event()
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
+    async with client, serve_proxy(client, http_address):
+        print(f"Serving http://{http_address}/v1 for {', '.join(client.entry_urls)}", flush=True)
+        await stop_requested.wait()

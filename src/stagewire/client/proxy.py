@@ -1,0 +1,167 @@
+"""A stateless HTTP proxy that gives an unmodified OpenAI client the failover of `AsyncClient`."""
+
+import asyncio
+import contextlib
+import ipaddress
+import ssl
+from collections.abc import AsyncIterator, Mapping
+from time import monotonic
+
+import msgspec
+from aiohttp import web
+
+from stagewire.api.authentication import check_local_origin, read_bearer_token
+from stagewire.api.body_reader import BodyReader
+from stagewire.api.errors import RETRY_HEADERS, ApiError
+from stagewire.api.listener import serve_routes
+from stagewire.api.sse import (
+    KEEP_ALIVE_FRAME,
+    KEEP_ALIVE_INTERVAL_S,
+    SSE_HEADERS,
+    WRITE_TIMEOUT_S,
+    read_last_event_id,
+    render_error_frames,
+)
+from stagewire.client.async_client import AsyncClient
+from stagewire.client.errors import ClientError, StatusError, UnreachableError
+from stagewire.client.event_stream import EventStream
+
+_FORWARDED_HEADERS = ("Content-Type", "X-Request-Id", "Retry-After", "x-should-retry", "WWW-Authenticate", "Allow")
+_KEY_CHECK_INTERVAL_S = 5.0
+
+
+class _StreamFlag(msgspec.Struct):
+    stream: bool | None = None
+
+
+class _Proxy:
+    def __init__(self, client: AsyncClient) -> None:
+        self._client = client
+        self._body_reader = BodyReader()
+        self._key_check_expires_at = 0.0
+
+    async def forward_request(self, request: web.Request) -> web.StreamResponse:
+        await self._check_access(request)
+        path = str(request.rel_url)
+        api_key = read_bearer_token(request)
+        idempotency_key = request.headers.get("Idempotency-Key")
+        async with contextlib.AsyncExitStack() as exit_stack:
+            async with self._body_reader.read_body(request) as content:
+                body = content if request.method == "POST" else None
+                if not _is_streaming(request, content):
+                    result = await self._client.send_request(
+                        request.method, path, body, api_key=api_key, idempotency_key=idempotency_key
+                    )
+                    return web.Response(status=result.status, body=result.body, headers=_select_headers(result.headers))
+                last_event_id = read_last_event_id(request.headers)
+                stream = self._client.stream_events(
+                    path, body, api_key=api_key, idempotency_key=idempotency_key, last_event_id=last_event_id
+                )
+                await exit_stack.enter_async_context(stream)
+            del content, body
+            return await _relay_stream(request, stream)
+
+    async def check_liveness(self, request: web.Request) -> web.Response:
+        return web.json_response({"status": "ok"})
+
+    async def _check_access(self, request: web.Request) -> None:
+        """Entry nodes without API keys trust every local process, so the proxy must apply their restrictions."""
+        try:
+            if not ipaddress.ip_address(request.remote or "0.0.0.0").is_loopback:
+                raise ApiError(403, "forbidden_host", "Entry nodes without API keys serve loopback clients only.")
+            check_local_origin(request)
+        except ApiError:
+            if request.path != "/health" and not await self._is_api_key_required():
+                raise
+
+    async def _is_api_key_required(self) -> bool:
+        if monotonic() < self._key_check_expires_at:
+            return True
+        try:
+            await self._client.send_request("GET", "/v1/models")
+        except StatusError as error:
+            if error.status != 401:
+                raise
+            self._key_check_expires_at = monotonic() + _KEY_CHECK_INTERVAL_S
+            return True
+        return False
+
+
+class _ForwardedError(ApiError):
+    """An entry node's error response, unchanged."""
+
+    def __init__(self, error: StatusError) -> None:
+        super().__init__(error.status, "", "", headers=_select_headers(error.headers))
+        self._body = error.body
+
+    def render_body(self) -> bytes:
+        return self._body
+
+
+@contextlib.asynccontextmanager
+async def serve_proxy(
+    client: AsyncClient, http_address: str, *, ssl_context: ssl.SSLContext | None = None
+) -> AsyncIterator[int]:
+    """Serve until the block exits, and yield the port. `client` must have no API key of its own."""
+    proxy = _Proxy(client)
+    routes = [
+        web.get("/v1/{path:.+}", proxy.forward_request, allow_head=False),
+        web.post("/v1/{path:.+}", proxy.forward_request),
+        web.get("/health", proxy.forward_request),
+        web.get("/live", proxy.check_liveness),
+    ]
+    async with serve_routes(routes, http_address, _translate_error, ssl_context) as port:
+        yield port
+
+
+async def _relay_stream(request: web.Request, stream: EventStream) -> web.StreamResponse:
+    response = web.StreamResponse(headers={**SSE_HEADERS, **_select_headers(stream.response_headers)})
+    await response.prepare(request)
+    written_at = monotonic()
+
+    async def write_frames(frames: bytes) -> None:
+        nonlocal written_at
+        written_at = monotonic()
+        async with asyncio.timeout(WRITE_TIMEOUT_S):
+            await response.write(frames)
+
+    async def send_keep_alives() -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                await asyncio.sleep(written_at + KEEP_ALIVE_INTERVAL_S - monotonic())
+                if monotonic() >= written_at + KEEP_ALIVE_INTERVAL_S:
+                    await write_frames(KEEP_ALIVE_FRAME)
+
+    keep_alive_task = asyncio.create_task(send_keep_alives())
+    try:
+        while events := await stream.read_events():
+            await write_frames(b"".join([event.raw for event in events]))
+    except ClientError as error:
+        failure = _translate_error(error)
+        await write_frames(render_error_frames(failure.code, failure.message))
+    finally:
+        keep_alive_task.cancel()
+    return response
+
+
+def _is_streaming(request: web.Request, body: bytes) -> bool:
+    if request.method != "POST":
+        return request.path.endswith("/stream") or request.query.get("stream", "").lower() in ("true", "1")
+    try:
+        return bool(msgspec.json.decode(body.decode("utf-8-sig"), type=_StreamFlag).stream)
+    except (UnicodeError, msgspec.DecodeError, RecursionError):
+        return False  # The entry node reports the cause.
+
+
+def _select_headers(headers: Mapping[str, str]) -> dict[str, str]:
+    return {name: headers[name] for name in _FORWARDED_HEADERS if name in headers}
+
+
+def _translate_error(error: Exception) -> ApiError:
+    if isinstance(error, StatusError):
+        return _ForwardedError(error)
+    if isinstance(error, UnreachableError):
+        return ApiError(503, "entry_unreachable", str(error), headers=RETRY_HEADERS)
+    if isinstance(error, ClientError):
+        return ApiError(502, "invalid_entry_response", str(error))
+    return ApiError(500, "internal_error", f"The proxy failed with {type(error).__name__}.")
