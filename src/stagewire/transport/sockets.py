@@ -34,9 +34,10 @@ def raise_descriptor_limit() -> None:
 
 
 def configure_stream_socket(stream_socket: socket.socket) -> None:
-    for name, value in _TCP_OPTIONS.items():
-        if hasattr(socket, name):
-            with suppress(OSError):  # The peer may have reset the connection already. The next read reports that.
+    with suppress(OSError):  # The peer may have reset the connection already. The next read reports that.
+        stream_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for name, value in _TCP_OPTIONS.items():
+            if hasattr(socket, name):
                 stream_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
 

@@ -57,7 +57,7 @@ class TlsRecordLayer:
                     size = len(plaintext)
                     decoder.feed_bytes(memoryview(plaintext))
                 else:
-                    size = session.read(len(unfilled), unfilled)  # type: ignore[arg-type, assignment]
+                    size = session.read(len(unfilled), unfilled)  # type: ignore[assignment]
                     decoder.commit_bytes(size)
                 if not size:
                     raise ProtocolError(RejectionReason.TLS_ERROR, "unexpected close_notify alert")
