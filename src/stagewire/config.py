@@ -29,14 +29,13 @@ class ClusterConfig(msgspec.Struct, frozen=True):
 
 class ModelConfig(msgspec.Struct, frozen=True):
     backend: Name = "synthetic"
-    name: Name | None = None  # The model id in the HTTP API. None selects the backend's default.
+    name: Name | None = None  # The model id in the HTTP API. For `transformers`, a hub id or a directory.
     stage_count: Annotated[int, Meta(ge=1, le=MAX_STAGE_COUNT)] = 8
     activation_bytes: RowBytes = 65536
     kv_bytes_per_token: RowBytes = 256
     max_context_tokens: Annotated[int, Meta(ge=2, le=2**24)] = 32768
     max_output_tokens: Count = 512
-    source: Name | None = None  # A directory or Hugging Face repository id, for a backend that loads weights.
-    revision: Name | None = None  # A commit, tag or branch of the repository in `source`.
+    revision: Name | None = None  # A commit, tag or branch of the Hugging Face repository `name`.
 
 
 class ComputeConfig(msgspec.Struct, frozen=True):

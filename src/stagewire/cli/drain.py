@@ -1,0 +1,67 @@
+"""`stagewire drain`: drains a node from any machine that has the cluster key."""
+
+from typing import Annotated
+
+import typer
+
+from stagewire.cli.options import SeedsOption, parse_seeds
+from stagewire.errors import UsageError
+from stagewire.membership.records import MemberRecord
+from stagewire.node.control import ControlError, DrainFinished, FindMember, FoundMember, StartDrain, call_node
+from stagewire.transport.address import parse_address
+from stagewire.transport.environment import open_environment, run_event_loop
+from stagewire.transport.interface import Address, Network
+
+LOOKUP_TIMEOUT_S = 5.0
+EXIT_TIMEOUT_S = 30.0
+
+
+def run_drain(
+    target: Annotated[
+        str, typer.Argument(help="A node's --listen address, a node id, or a name such as pipeline/17/stage/3.")
+    ],
+    seeds: SeedsOption = None,
+) -> None:
+    """Move a node's work elsewhere, and wait until it has stopped. Requires STAGEWIRE_CLUSTER_KEY.
+
+    A node id or a name is looked up through --seeds.
+    """
+    seed_addresses = parse_seeds(seeds)
+    if _is_address(target):
+        parse_address(target)
+    elif not seed_addresses:
+        raise UsageError(f"{target!r} is not HOST:PORT, so --seeds is required to look it up")
+    try:
+        run_event_loop(_drain_node(target, seed_addresses))
+    except ControlError as error:
+        raise SystemExit(f"error: {error}") from error
+
+
+def _is_address(target: str) -> bool:
+    return ":" in target
+
+
+async def _drain_node(target: str, seeds: list[Address]) -> None:
+    async with open_environment("127.0.0.1:0") as environment:
+        address, node_id = target, None
+        if not _is_address(target):
+            member = await _find_member(environment.network, target, seeds)
+            address, node_id = member.address, member.node_id
+        reply = await call_node(environment.network, address, node_id, StartDrain(), EXIT_TIMEOUT_S)
+    assert isinstance(reply, DrainFinished)
+    print(f"Node {reply.node_id} at {address} has drained and stopped.")
+
+
+async def _find_member(network: Network, target: str, seeds: list[Address]) -> MemberRecord:
+    errors = []
+    for seed in seeds:
+        try:
+            reply = await call_node(network, seed, None, FindMember(target), LOOKUP_TIMEOUT_S)
+        except ControlError as error:
+            errors.append(error)
+            continue
+        if isinstance(reply, FoundMember) and reply.member is not None:
+            return reply.member
+    if len(errors) == len(seeds):
+        raise errors[0]
+    raise UsageError(f"no live node has the id or name {target!r}: see `stagewire status`")

@@ -1,0 +1,112 @@
+"""`stagewire reference`: the single-process run."""
+
+import itertools
+import json
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from stagewire.api.errors import ApiError
+from stagewire.api.parsing import parse_generation_request
+from stagewire.cli.options import ConfigOption
+from stagewire.config import Config, load_config
+from stagewire.errors import UsageError
+from stagewire.model.reference import ReferenceModel
+
+MAX_LINE_CHARACTERS = 8 * 2**20
+
+
+class ReferenceResult(msgspec.Struct):
+    text: str
+    finish_reason: str
+    prompt_tokens: int
+    completion_tokens: int
+
+
+def run_reference(
+    prompt: Annotated[str | None, typer.Argument(help="The prompt, as for /v1/completions.")] = None,
+    requests: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="Request bodies as JSON Lines, or - for standard input. Prints JSON Lines."),
+    ] = None,
+    chat: Annotated[bool, typer.Option("--chat", help="Send PROMPT as a user message.")] = False,
+    max_tokens: Annotated[int | None, typer.Option(help="Default: model.max_output_tokens.")] = None,
+    min_tokens: Annotated[int | None, typer.Option(help="Suppress the end of sequence until then.")] = None,
+    seed: Annotated[int | None, typer.Option(help="The sampling seed. Default: 0.")] = None,
+    temperature: Annotated[float | None, typer.Option(help="0 selects greedy decoding.")] = None,
+    top_p: Annotated[float | None, typer.Option(help="The probability mass for nucleus sampling.")] = None,
+    stop: Annotated[list[str] | None, typer.Option(help="A stop string. May be repeated.")] = None,
+    ignore_eos: Annotated[bool, typer.Option("--ignore-eos", help="Always generate --max-tokens tokens.")] = False,
+    as_json: Annotated[bool, typer.Option("--json", help="Print the result for PROMPT as JSON.")] = False,
+    config_path: ConfigOption = None,
+) -> None:
+    """Generate in a single process the text that a cluster with the same configuration must return."""
+    options = {
+        "max_tokens": max_tokens,
+        "min_tokens": min_tokens,
+        "seed": seed,
+        "temperature": temperature,
+        "top_p": top_p,
+        "stop": stop or None,
+        "ignore_eos": ignore_eos or None,
+    }
+    if (prompt is None) == (requests is None):
+        raise UsageError("give either PROMPT or --requests FILE")
+    if requests is not None and (chat or any(value is not None for value in options.values())):
+        raise UsageError("--chat and the sampling options apply to PROMPT only: set them in each body of --requests")
+    config = load_config(config_path)
+    model = ReferenceModel(config.model)
+    if requests is not None:
+        raise typer.Exit(_answer_requests(requests, model, config))
+    prompt_field = {"messages": [{"role": "user", "content": prompt}]} if chat else {"prompt": prompt}
+    try:
+        result = _generate_result(json.dumps({**prompt_field, **options}).encode(), model, config)
+    except ApiError as error:
+        raise UsageError(error.message) from error
+    _write_line(msgspec.json.encode(result) if as_json else result.text.encode())
+
+
+def _answer_requests(path: Path, model: ReferenceModel, config: Config) -> int:
+    """Write one line per request, so that an invalid request does not misalign the rest. Return the exit code."""
+    exit_code = 0
+    for line_number, body in _read_bodies(path):
+        try:
+            _write_line(msgspec.json.encode(_generate_result(body, model, config)))
+        except ApiError as error:
+            _write_line(msgspec.json.encode({"error": error.message}))
+            print(f"error: {path}, line {line_number}: {error.message}", file=sys.stderr)
+            exit_code = 2
+    return exit_code
+
+
+def _read_bodies(path: Path) -> Iterator[tuple[int, bytes]]:
+    """Yield the number and content of each line that is not blank."""
+    try:
+        with open(sys.stdin.fileno() if str(path) == "-" else path, encoding="utf-8-sig") as file:
+            for line_number in itertools.count(1):
+                line = file.readline(MAX_LINE_CHARACTERS + 1)
+                if not line:
+                    return
+                if len(line) > MAX_LINE_CHARACTERS:
+                    raise UsageError(f"{path}, line {line_number}: longer than {MAX_LINE_CHARACTERS} characters")
+                if body := line.strip():
+                    yield line_number, body.encode()
+    except OSError as error:
+        raise UsageError(f"cannot read --requests {path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise UsageError(f"{path}: the file is not encoded as UTF-8") from error
+
+
+def _generate_result(body: bytes, model: ReferenceModel, config: Config) -> ReferenceResult:
+    request = parse_generation_request(body, None, model.backend, model.tokenizer, config)
+    output = model.generate(request.prompt_ids, request.sampling)
+    return ReferenceResult(output.text, output.finish_reason, len(request.prompt_ids), len(output.token_ids))
+
+
+def _write_line(line: bytes) -> None:
+    sys.stdout.buffer.write(line + b"\n")
+    sys.stdout.buffer.flush()

@@ -1,0 +1,59 @@
+"""The runtime that stage nodes and entry nodes have in common."""
+
+import abc
+from collections.abc import Sequence
+
+from stagewire.actor import ActorSystem
+from stagewire.config import Config
+from stagewire.membership import Membership, MembershipSettings
+from stagewire.model.backends import create_backend
+from stagewire.model.interface import ModelBackend
+from stagewire.node.control import ControlServer
+from stagewire.registry import Registry
+from stagewire.transport.interface import Address, Environment
+
+
+class Node(abc.ABC):
+    def __init__(
+        self,
+        environment: Environment,
+        config: Config,
+        role: str,
+        seeds: Sequence[Address],
+        site: str,
+        membership_settings: MembershipSettings | None,
+        backend: ModelBackend | None,
+    ) -> None:
+        self.environment = environment
+        self.config = config
+        self.backend = backend or create_backend(config.model)
+        settings = membership_settings or MembershipSettings()
+        self.membership = Membership(environment, role=role, seeds=seeds, site=site, settings=settings)
+        self.system = ActorSystem(self.membership)
+        self.registry = Registry(self.membership)
+        self.control = ControlServer(self.membership, self.registry)
+
+    @abc.abstractmethod
+    async def start(self) -> None:
+        """Begin to join the cluster. Returns without waiting for any peer."""
+
+    async def drain(self) -> None:
+        """Hand over this node's work, leave the cluster and stop every actor."""
+        try:
+            await self._hand_over_work()
+        finally:
+            await self.stop()
+        self.control.report_drain_finished()
+
+    async def stop(self) -> None:
+        """Leave the cluster and stop every actor, without a handover."""
+        try:
+            await self.membership.leave()
+        finally:
+            self.system.stop()
+
+    def get_statistics(self) -> dict[str, float]:
+        return self.membership.get_statistics() | self.system.get_statistics() | self.registry.get_statistics()
+
+    @abc.abstractmethod
+    async def _hand_over_work(self) -> None: ...

@@ -1,0 +1,127 @@
+"""The operator's protocol. It runs on the node transport, so only holders of the cluster key can use it."""
+
+import asyncio
+
+import msgspec
+
+from stagewire.membership import Membership
+from stagewire.membership.records import MemberRecord
+from stagewire.registry import Registry
+from stagewire.transport.interface import Address, Buffer, CloseReason, Connection, Network, NodeId
+
+CONTROL_SERVICE = "operator"
+MAX_DRAIN_WAITERS = 64
+
+
+class FindMember(msgspec.Struct, tag=True):
+    target: str  # A node id or a registry name.
+
+
+class FoundMember(msgspec.Struct, tag=True):
+    member: MemberRecord | None
+
+
+class StartDrain(msgspec.Struct, tag=True):
+    pass
+
+
+class DrainFinished(msgspec.Struct, tag=True):
+    node_id: NodeId
+
+
+ControlMessage = FindMember | FoundMember | StartDrain | DrainFinished
+_decoder: msgspec.msgpack.Decoder[ControlMessage] = msgspec.msgpack.Decoder(ControlMessage)
+
+
+class ControlError(Exception):
+    """The connection closed without a reply."""
+
+    def __init__(self, address: Address, reason: CloseReason) -> None:
+        explanation = {
+            CloseReason.REFUSED: "no node listens at this address",
+            CloseReason.RESET: "the connection closed before the reply",
+            CloseReason.TIMEOUT: "no reply before the timeout",
+            CloseReason.WRONG_RECIPIENT: "another node now listens at this address",
+            CloseReason.PROTOCOL_ERROR: "not a node's --listen address, or its cluster key or version differs",
+        }[reason]
+        super().__init__(f"{address}: {explanation}")
+
+
+class ControlServer:
+    """Answers one request per connection."""
+
+    def __init__(self, membership: Membership, registry: Registry) -> None:
+        self.drain_requested = asyncio.Event()
+        self._membership = membership
+        self._registry = registry
+        self._drain_waiters: dict[Connection, None] = {}
+        membership.environment.network.register_service(CONTROL_SERVICE, lambda peer: _RequestHandler(self, peer))
+
+    def handle_request(self, connection: Connection, request: ControlMessage | None) -> None:
+        if isinstance(request, FindMember):
+            holder = self._registry.resolve_name(request.target)
+            member = self._membership.get_member(holder.node_id if holder else request.target)
+            connection.send_frame(msgspec.msgpack.encode(FoundMember(member if member and member.is_live else None)))
+            connection.close()
+        elif isinstance(request, StartDrain) and len(self._drain_waiters) < MAX_DRAIN_WAITERS:
+            self._drain_waiters[connection] = None
+            self.drain_requested.set()
+        else:
+            connection.abort()
+
+    def remove_waiter(self, connection: Connection) -> None:
+        self._drain_waiters.pop(connection, None)
+
+    def report_drain_finished(self) -> None:
+        """Reply to each `StartDrain`. The connections stay open until the node's network closes."""
+        for connection in self._drain_waiters:
+            connection.send_frame(msgspec.msgpack.encode(DrainFinished(self._membership.environment.node_id)))
+
+
+async def call_node(
+    network: Network, address: Address, node_id: NodeId | None, request: ControlMessage, timeout_s: float
+) -> ControlMessage:
+    """Send `request`, and return the reply once the node has closed the connection. Raises `ControlError`."""
+    handler = _ReplyHandler()
+    connection = network.connect(address, node_id, CONTROL_SERVICE, handler)
+    connection.send_frame(msgspec.msgpack.encode(request))
+    try:
+        reason = await asyncio.wait_for(asyncio.shield(handler.closed), timeout_s)
+    except TimeoutError:
+        reason = CloseReason.TIMEOUT
+    finally:
+        connection.abort()
+    if handler.reply is None:
+        raise ControlError(address, reason)
+    return handler.reply
+
+
+class _RequestHandler:
+    def __init__(self, server: ControlServer, connection: Connection) -> None:
+        self._server = server
+        self._connection = connection
+
+    def handle_frame(self, header: Buffer, payload: memoryview | None) -> None:
+        self._server.handle_request(self._connection, _decode_message(header))
+
+    def handle_close(self, reason: CloseReason) -> None:
+        self._server.remove_waiter(self._connection)
+
+
+class _ReplyHandler:
+    def __init__(self) -> None:
+        self.reply: ControlMessage | None = None
+        self.closed: asyncio.Future[CloseReason] = asyncio.get_running_loop().create_future()
+
+    def handle_frame(self, header: Buffer, payload: memoryview | None) -> None:
+        self.reply = _decode_message(header)
+
+    def handle_close(self, reason: CloseReason) -> None:
+        self.closed.set_result(reason)
+
+
+def _decode_message(header: Buffer) -> ControlMessage | None:
+    try:
+        return _decoder.decode(header)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None

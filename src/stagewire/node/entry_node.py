@@ -1,0 +1,57 @@
+"""Assembles an entry node, without its HTTP server."""
+
+from collections.abc import Sequence
+
+from stagewire.config import Config
+from stagewire.entry.disk import Disk
+from stagewire.entry.dispatcher import Dispatcher
+from stagewire.entry.service import EntryService
+from stagewire.membership import MembershipSettings
+from stagewire.model.interface import ModelBackend
+from stagewire.node.base import Node
+from stagewire.pipeline.names import ENTRY_ROLE
+from stagewire.placement.planner import Planner
+from stagewire.transport.interface import Address, Environment
+
+
+class EntryNode(Node):
+    """The caller owns `disk`, and closes it after `drain` or `stop`."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        config: Config,
+        disk: Disk,
+        *,
+        seeds: Sequence[Address],
+        site: str = "",
+        membership_settings: MembershipSettings | None = None,
+        backend: ModelBackend | None = None,
+    ) -> None:
+        super().__init__(environment, config, ENTRY_ROLE, seeds, site, membership_settings, backend)
+        self.tokenizer = self.backend.load_tokenizer()
+        self.dispatcher = Dispatcher(self.system, self.registry, self.backend, config)
+        self.service = EntryService(self.system, self.dispatcher, self.backend, self.tokenizer, disk, config)
+        self.planner = Planner(
+            self.system,
+            self.registry,
+            config,
+            fingerprint=self.backend.fingerprint,
+            describe_pipelines=self.dispatcher.describe_pipelines,
+        )
+
+    async def start(self) -> None:
+        self.membership.start()
+        await self.service.start()
+        self.planner.start()
+
+    def get_statistics(self) -> dict[str, float]:
+        return (
+            super().get_statistics()
+            | self.planner.get_statistics()
+            | self.dispatcher.get_statistics()
+            | self.service.get_statistics()
+        )
+
+    async def _hand_over_work(self) -> None:
+        await self.service.drain()
