@@ -1,0 +1,90 @@
+import socket
+
+import pytest
+
+from stagewire.errors import UsageError
+from stagewire.transport import resolver, self_probe, sockets
+from stagewire.transport.address import format_address, parse_address
+from tests.support.transport import open_proxy, wait_until
+
+
+@pytest.mark.parametrize(("text", "expected"), [("a-1.example:7", ("a-1.example", 7)), ("[::1]:0", ("::1", 0))])
+def test_address_round_trip(text, expected):
+    assert parse_address(text) == expected
+    assert format_address(*expected) == text
+
+
+@pytest.mark.parametrize("text", ["", "host", ":7", "host:", "host:65536", "::1:7", "[x]:7", "http://a:7", "a:7\n"])
+def test_invalid_address_is_rejected(text):
+    with pytest.raises(UsageError, match="invalid address"):
+        parse_address(text)
+
+
+@pytest.mark.parametrize("socket_type", [socket.SOCK_STREAM, socket.SOCK_DGRAM])
+async def test_port_in_use_is_named(start_node, socket_type):
+    with socket.socket(type=socket_type) as occupant:
+        occupant.bind(("127.0.0.1", 0))
+        with pytest.raises(UsageError, match="already in use"):
+            await start_node(format_address(*occupant.getsockname()))
+
+
+def test_wildcard_needs_an_unambiguous_advertised_address(monkeypatch):
+    interface_addresses = ["192.0.2.1"]
+    monkeypatch.setattr(sockets, "_list_interface_addresses", lambda family: interface_addresses)
+    assert sockets.choose_advertised_address("0.0.0.0:0", None, 7) == "192.0.2.1:7"
+    interface_addresses.append("192.0.2.2")
+    assert sockets.choose_advertised_address("0.0.0.0:7", "name:8", 7) == "name:8"
+    with pytest.raises(UsageError, match=r"needs --advertise.*192.0.2.1, 192.0.2.2"):
+        sockets.choose_advertised_address("0.0.0.0:7", None, 7)
+    with pytest.raises(UsageError, match="is a wildcard"):
+        sockets.choose_advertised_address("0.0.0.0:7", "0.0.0.0:7", 7)
+
+
+async def test_first_datagram_and_connection_reach_a_dns_name(start_node):
+    client, server = await start_node(), await start_node("localhost:0")
+    assert server.address.startswith("localhost:")
+    client.network.send_datagram(server.address, b"payload")
+    connection, _ = client.dial_address(server.address)
+    await wait_until(lambda: server.datagrams and connection.peer_id)
+    assert server.datagrams == [(client.node_id, client.address, b"payload")]
+
+
+async def test_resolver_follows_changes_and_keeps_its_result_during_an_outage(monkeypatch):
+    results = iter([None, ["192.0.2.1"], None, ["192.0.2.2"]])
+
+    async def look_up_host(host, family):
+        if result := next(results):
+            return result
+        raise socket.gaierror(socket.EAI_AGAIN, "temporary failure")
+
+    monkeypatch.setattr(resolver, "look_up_host", look_up_host)
+    monkeypatch.setattr(resolver, "CACHE_LIFETIME_S", 0)
+    logged_events = []
+    name_resolver = resolver.Resolver(socket.AF_INET, lambda event, **fields: logged_events.append(event))
+    resolved = [await name_resolver.resolve_host("seed") for _ in range(4)]
+    assert resolved == [[], ["192.0.2.1"], ["192.0.2.1"], ["192.0.2.2"]]
+    assert logged_events == ["dns_lookup_failed"] * 2
+
+
+async def test_reachable_advertised_address_is_not_reported(start_node, events):
+    node = await start_node()
+    await self_probe.check_advertised_address(node.node_id, node.network, node.environment.log)
+    assert events.find_events("advertise_unreachable") == node.datagrams == []
+
+
+async def test_unreachable_advertised_address_is_reported(start_node, events, bound_address):
+    other_node = await start_node()
+    stream_socket, datagram_socket = await sockets.bind_sockets("127.0.0.1:0")
+    forwarded_address = format_address(*stream_socket.getsockname())
+    async with open_proxy(forwarded_address, lambda is_from_dialer, data: data) as proxy_address:
+        stream_socket.close()
+        datagram_socket.close()
+        await start_node(forwarded_address, advertise=proxy_address)
+        await start_node(advertise=bound_address)
+        await start_node(advertise=other_node.address)
+        await wait_until(lambda: len(events.find_events("advertise_unreachable")) == 3)
+    assert {event["address"]: event["reason"] for event in events.find_events("advertise_unreachable")} == {
+        proxy_address: "udp_blocked",
+        bound_address: "refused",
+        other_node.address: "wrong_recipient",
+    }

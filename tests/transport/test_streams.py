@@ -1,0 +1,240 @@
+import asyncio
+import itertools
+import os
+import ssl
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from stagewire.transport import connection as connection_module
+from stagewire.transport import handshake
+from stagewire.transport.address import parse_address
+from stagewire.transport.certificates import create_tls_context
+from stagewire.transport.environment import log_unhandled_exceptions, open_environment
+from stagewire.transport.frames import FRAME_PREFIX, HEADER_FRAME, HELLO_FRAME, encode_frame_start
+from stagewire.transport.interface import MAX_FRAME_BYTES, CloseReason
+from stagewire.transport.keys import ClusterKeys
+from stagewire.transport.protocol import PROTOCOL_VERSION
+from tests.support.transport import RecordingNode, open_proxy, wait_until
+
+
+async def test_frames_arrive_in_order_in_both_directions(start_node):
+    client, server = await start_node(), await start_node()
+    frames = [(b"", None), (b"empty", b""), (os.urandom(100_000), None)]
+    frames += [(b"h", os.urandom(size)) for size in (1, 16_383, 16_384, 65_536, MAX_FRAME_BYTES - 1, 7)]
+    connection, handler = client.dial_address(server.address)
+    assert connection.peer_id is None
+    for frame in frames:
+        connection.send_frame(*frame)
+    assert connection.get_buffered_bytes() > MAX_FRAME_BYTES
+    await wait_until(lambda: len(server.handler.frames) == len(frames))
+    (accepted,) = server.accepted_connections
+    for frame in server.handler.frames:
+        accepted.send_frame(*frame)
+    assert accepted.get_buffered_bytes() > 0
+    await wait_until(lambda: len(handler.frames) == len(frames))
+    assert handler.frames == frames
+    assert connection.get_buffered_bytes() == accepted.get_buffered_bytes() == 0
+    assert (connection.peer_id, connection.peer_address) == (server.node_id, server.address)
+    assert (accepted.peer_id, accepted.peer_address) == (client.node_id, client.address)
+
+
+async def test_array_payload_arrives_writable_and_aligned(start_node):
+    client, server = await start_node(), await start_node()
+    connection, _ = client.dial_address(server.address)
+    with pytest.raises(ValueError, match="exceeds the limit"):
+        connection.send_frame(b"h", bytes(MAX_FRAME_BYTES))
+    connection.send_frame(b"odd", np.arange(12, dtype=np.uint64).reshape(3, 4).data)
+    await wait_until(lambda: server.handler.frames)
+    array = np.frombuffer(server.handler.frames[0][1], np.uint64)
+    assert array.tolist() == list(range(12))
+    assert array.flags.writeable and array.flags.aligned
+
+
+async def test_first_frame_needs_one_round_trip_after_tcp_connects(start_node):
+    client, server = await start_node(), await start_node()
+    chunks = []
+
+    def record_chunk(is_from_dialer, data):
+        if not server.handler.frames:
+            chunks.append((is_from_dialer, data))
+        return data
+
+    async with open_proxy(server.address, record_chunk) as proxy_address:
+        connection, _ = client.dial_address(proxy_address)
+        connection.send_frame(b"confidential")
+        connection.close()
+        await server.handler.wait_for_close()
+    assert server.handler.frames == [(b"confidential", None)]
+    assert [direction for direction, _ in itertools.groupby(chunk[0] for chunk in chunks)] == [True, False, True]
+    assert b"confidential" not in b"".join(data for _, data in chunks)
+
+
+async def test_corrupted_ciphertext_closes_the_connection(start_node):
+    client, server = await start_node(), await start_node()
+
+    def corrupt_chunk(is_from_dialer, data):
+        return data[:-1] + bytes([data[-1] ^ 1]) if is_from_dialer and connection.peer_id else data
+
+    async with open_proxy(server.address, corrupt_chunk) as proxy_address:
+        connection, handler = client.dial_address(proxy_address)
+        await wait_until(lambda: connection.peer_id)
+        connection.send_frame(b"header")
+        assert await server.handler.wait_for_close() == CloseReason.PROTOCOL_ERROR
+        assert await handler.wait_for_close() == CloseReason.RESET
+    assert server.handler.frames == []
+
+
+@pytest.mark.parametrize("is_established", [False, True])
+async def test_close_delivers_queued_frames(start_node, is_established):
+    client, server = await start_node(), await start_node()
+    connection, handler = client.dial_address(server.address)
+    if is_established:
+        await wait_until(lambda: connection.peer_id)
+        server.accepted_connections[0].send_frame(b"unread", bytes(2**20))
+    payload = os.urandom(2**24)
+    connection.send_frame(b"before", payload)
+    connection.close()
+    connection.send_frame(b"after")
+    assert await server.handler.wait_for_close() == CloseReason.RESET
+    assert server.handler.frames == [(b"before", payload)]
+    assert handler.frames == handler.close_reasons == []
+
+
+@pytest.mark.parametrize("method", ["close", "abort"])
+async def test_handler_that_closes_receives_no_further_call(start_node, method):
+    client, server = await start_node(), await start_node()
+    headers = []
+
+    def handle_frame(header, payload):
+        headers.append(bytes(header))
+        getattr(server.accepted_connections[0], method)()
+
+    server.handler.handle_frame = handle_frame
+    connection, handler = client.dial_address(server.address)
+    connection.send_frame(b"first")
+    connection.send_frame(b"second")
+    assert await handler.wait_for_close() == CloseReason.RESET
+    assert (headers, server.handler.close_reasons) == ([b"first"], [])
+
+
+async def test_abort_at_any_handshake_step_releases_the_sockets(start_node, events):
+    client, server = await start_node(), await start_node()
+    log_unhandled_exceptions(client.environment)
+    descriptor_count = len(os.listdir("/dev/fd"))
+    handlers = []
+    for iteration_count in range(20):
+        connection, handler = client.dial_address(server.address)
+        handlers.append(handler)
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+        connection.abort()
+    await wait_until(lambda: len(os.listdir("/dev/fd")) <= descriptor_count)
+    assert not any(handler.close_reasons for handler in handlers)
+    assert events.find_events("unhandled_exception") == []
+
+
+async def test_handler_exception_closes_the_connection_and_its_message_is_not_logged(start_node, events):
+    client, server = await start_node(), await start_node()
+    log_unhandled_exceptions(server.environment)
+    server.handler.handle_frame = lambda header, payload: int(bytes(header))
+    client.dial_address(server.address)[0].send_frame(b"confidential")
+    assert await server.handler.wait_for_close() == CloseReason.RESET
+    (event,) = events.find_events("unhandled_exception", error_type="ValueError")
+    assert "confidential" not in str(event)
+
+
+async def test_restarted_node_reuses_the_port_and_rejects_frames_for_its_predecessor(start_node, cluster_keys, events):
+    peer = await start_node()
+    async with open_environment("127.0.0.1:0", keys=cluster_keys) as environment:
+        predecessor = RecordingNode(environment)
+        _, handler = peer.dial_address(predecessor.address)
+        await wait_until(lambda: predecessor.accepted_connections)
+        predecessor.accepted_connections[0].send_frame(b"last")
+    assert await handler.wait_for_close() == CloseReason.RESET
+    assert handler.frames == [(b"last", None)]
+    successor = await start_node(predecessor.address)
+    connection, handler = peer.dial_address(predecessor.address, predecessor.node_id)
+    connection.send_frame(b"stale", bytes(2**23))
+    assert await handler.wait_for_close() == CloseReason.WRONG_RECIPIENT
+    assert successor.accepted_connections == []
+    for node in (peer, successor):
+        assert events.find_events("connection_rejected", node_id=node.node_id, reason="wrong_recipient")
+
+
+async def test_failure_reasons(start_node, bound_socket, bound_address, monkeypatch):
+    node = await start_node()
+    assert await node.dial_address(bound_address)[1].wait_for_close() == CloseReason.REFUSED
+    assert await node.dial_address(node.address, service="unknown")[1].wait_for_close() == CloseReason.REFUSED
+    assert await node.dial_address("no port")[1].wait_for_close() == CloseReason.TIMEOUT
+    monkeypatch.setattr(connection_module, "HANDSHAKE_TIMEOUT_S", 0.05)
+    bound_socket.listen()
+    assert await node.dial_address(bound_address)[1].wait_for_close() == CloseReason.TIMEOUT
+
+
+@pytest.mark.parametrize(
+    ("first_frame", "expected_reason"),
+    [
+        (FRAME_PREFIX.pack(PROTOCOL_VERSION + 1, HELLO_FRAME, 0, 0), "wrong_protocol_version"),
+        (FRAME_PREFIX.pack(PROTOCOL_VERSION, HELLO_FRAME, 2**20, 0), "frame_too_large"),
+        (encode_frame_start(HELLO_FRAME, b"\xc1"), "malformed"),
+        (encode_frame_start(HEADER_FRAME, b""), "malformed"),
+    ],
+)
+async def test_invalid_hello_is_logged_and_answered(start_node, cluster_keys, events, first_frame, expected_reason):
+    server = await start_node()
+    context = create_tls_context(cluster_keys, is_server=False)
+    reader, writer = await asyncio.open_connection(*parse_address(server.address), ssl=context)
+    writer.write(first_frame)
+    assert expected_reason.encode() in await reader.read()
+    writer.close()
+    assert events.find_events("connection_rejected", reason=expected_reason)
+    assert server.accepted_connections == []
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+async def test_client_without_a_certificate_is_rejected(start_node, events, uses_tls):
+    server = await start_node()
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    _, writer = await asyncio.open_connection(*parse_address(server.address), ssl=context if uses_tls else None)
+    writer.write(b"GET / HTTP/1.1\r\n\r\n")
+    expected_detail = "PEER_DID_NOT_RETURN_A_CERTIFICATE" if uses_tls else "HTTP_REQUEST"
+    await wait_until(lambda: events.find_events("connection_rejected", reason="tls_error", detail=expected_detail))
+    writer.close()
+    assert server.accepted_connections == []
+
+
+async def test_idle_unauthenticated_connections_do_not_exclude_a_peer(start_node, events, monkeypatch):
+    monkeypatch.setattr(handshake, "MAX_UNAUTHENTICATED_CONNECTIONS", 2)
+    client, server = await start_node(), await start_node()
+    idle_streams = [await asyncio.open_connection(*parse_address(server.address)) for _ in range(2)]
+    connection, _ = client.dial_address(server.address)
+    await wait_until(lambda: connection.peer_id)
+    assert events.find_events("connection_rejected", reason="too_many_handshakes")
+    assert [reader.at_eof() for reader, _ in idle_streams] == [True, False]
+    for _, writer in idle_streams:
+        writer.close()
+
+
+async def check_half_open_connections():
+    """Runs in its own network namespace, where it disables the loopback interface."""
+    assert os.readlink("/proc/self/ns/net") != sys.argv[1]
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    async with open_environment("127.0.0.1:0", keys=ClusterKeys((os.urandom(32),))) as environment:
+        node = RecordingNode(environment)
+        (idle, idle_handler), (active, active_handler) = (node.dial_address(node.address) for _ in range(2))
+        await wait_until(lambda: idle.peer_id and active.peer_id)
+        subprocess.run(["ip", "link", "set", "lo", "down"], check=True)
+        active.send_frame(b"unacknowledged")
+        assert await idle_handler.wait_for_close() == await active_handler.wait_for_close() == CloseReason.TIMEOUT
+
+
+@pytest.mark.extended
+def test_half_open_connections_time_out(pytestconfig):
+    script = "import uvloop, tests.transport.test_streams as module; uvloop.run(module.check_half_open_connections())"
+    command = ["unshare", "--net", sys.executable, "-c", script, os.readlink("/proc/self/ns/net")]
+    assert subprocess.run(command, cwd=pytestconfig.rootpath).returncode == 0
