@@ -1,0 +1,20 @@
+"""Errors that the entry service reports to a client."""
+
+
+class EntryError(Exception):
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(message)
+        self.code = code
+        self.message = message
+
+
+class OverloadedError(EntryError):
+    """Admission refused the request before it was recorded (HTTP 429)."""
+
+
+class UnavailableError(EntryError):
+    """This entry node cannot answer now. A retry, or another entry node, may succeed (HTTP 503)."""
+
+
+class RequestNotFoundError(EntryError):
+    """The request is unknown, has expired or belongs to another API key (HTTP 404)."""

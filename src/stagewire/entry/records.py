@@ -1,0 +1,29 @@
+"""The input and the outcome of a request. Both are part of the request log's format."""
+
+from typing import Literal
+
+import msgspec
+
+from stagewire.model.interface import FinishReason, SamplingParams
+
+OutcomeStatus = Literal["completed", "failed", "cancelled"]
+
+
+class RequestRecord(msgspec.Struct, frozen=True):
+    request_id: str
+    principal: str  # A hash of the API key.
+    user: str
+    created_at: float  # Unix seconds.
+    fingerprint: str
+    prompt_ids: list[int]
+    sampling: SamplingParams
+    presentation: bytes = b""  # JSON that only the API reads.
+
+
+class Outcome(msgspec.Struct, frozen=True, omit_defaults=True):
+    status: OutcomeStatus
+    finish_reason: FinishReason | None = None
+    error_code: str | None = None
+    error_message: str | None = None
+    finished_at: float = 0.0  # Unix seconds.
+    cached_token_count: int = 0

@@ -1,0 +1,72 @@
+"""A request as its clients see it."""
+
+from collections.abc import Callable, Iterable
+
+from stagewire.entry.records import Outcome, RequestRecord
+from stagewire.model.interface import Tokenizer
+from stagewire.model.output_text import OutputText
+
+
+class RequestState:
+    """`token_ids` and `texts` are append-only and have the same length. `outcome` is set at most once."""
+
+    def __init__(self, record: RequestRecord, tokenizer: Tokenizer, token_ids: Iterable[int] = ()) -> None:
+        self.record = record
+        self.output_text = OutputText(tokenizer, record.sampling)
+        self.token_ids: list[int] = []
+        self.texts = self.output_text.texts
+        self.final_text = ""  # Held back as a possible stop string, and released by the finish chunk.
+        self.outcome: Outcome | None = None
+        self.status = "queued"
+        self.pipeline: int | None = None
+        self.recorded_on: list[str] = []
+        self.cached_token_count = 0
+        self.is_detached = False  # This node stopped serving the request. Its clients must resume.
+        self.subscribers: tuple[Callable[[], None], ...] = ()
+        self.append_tokens(token_ids)
+
+    def subscribe(self, callback: Callable[[], None]) -> None:
+        """Attach a client. `callback` runs synchronously after each change."""
+        self.subscribers = (*self.subscribers, callback)
+
+    def unsubscribe(self, callback: Callable[[], None]) -> None:
+        self.subscribers = tuple(subscriber for subscriber in self.subscribers if subscriber != callback)
+
+    def append_token(self, token_id: int) -> None:
+        self.token_ids.append(token_id)
+        self.output_text.append_token(token_id)
+        self._notify_subscribers()
+
+    def append_tokens(self, token_ids: Iterable[int]) -> None:
+        for token_id in token_ids:
+            self.append_token(token_id)
+
+    def set_outcome(self, outcome: Outcome) -> None:
+        self.outcome = outcome
+        self.status = outcome.status
+        self.cached_token_count = outcome.cached_token_count
+        if outcome.status == "completed":
+            self.final_text = self.output_text.get_held_text()
+        self._notify_subscribers()
+
+    def detach_clients(self) -> None:
+        self.is_detached = True
+        self._notify_subscribers()
+
+    def _notify_subscribers(self) -> None:
+        for callback in self.subscribers:
+            callback()
+
+
+class StreamCursor:
+    """One client's index into `state.texts`. After a takeover it may be ahead, until the tokens are recomputed."""
+
+    def __init__(self, state: RequestState, last_event_id: int | None) -> None:
+        self._texts = state.texts
+        self.next_index = 0 if last_event_id is None else last_event_id + 1
+
+    def read_tokens(self) -> list[tuple[int, str]]:
+        """Return the index and the text of each token that the client has not received."""
+        tokens = list(enumerate(self._texts[self.next_index :], self.next_index))
+        self.next_index += len(tokens)
+        return tokens
