@@ -3,15 +3,12 @@
 import itertools
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING
 
 from stagewire.actor.lanes import ACTOR_SERVICE, FrameHandler, InboundLane, LaneHello, OutboundLane
 from stagewire.actor.messages import LANE_COUNT
+from stagewire.membership import Membership
 from stagewire.membership.records import MemberRecord
 from stagewire.transport.interface import Address, CloseReason, Connection, NodeId
-
-if TYPE_CHECKING:
-    from stagewire.membership import Membership
 
 COLLECTION_INTERVAL_S = 10.0
 PEER_RETENTION_S = 600.0  # Far above the handshake timeout, so no superseded connection outlives its dial number.
@@ -34,7 +31,7 @@ class PeerTable:
 
     def __init__(
         self,
-        membership: "Membership",
+        membership: Membership,
         create_frame_handler: Callable[[InboundLane, int], FrameHandler],
         report_loss: LossHandler,
     ) -> None:

@@ -11,18 +11,18 @@ from stagewire.actor.mailbox import LocalLane
 from stagewire.actor.messages import CONTROL_LANE, check_actor_id
 from stagewire.actor.peers import PeerTable
 from stagewire.actor.receiver import FrameReceiver
+from stagewire.membership import Membership
 from stagewire.transport.event_log import RateLimitedLog
 from stagewire.transport.interface import Buffer, NodeId
 
 if TYPE_CHECKING:
     from stagewire.actor.actor import Actor
-    from stagewire.membership import Membership
 
 
 class ActorSystem:
     """`failure` raises `ActorFailureError` once supervision cannot recover an actor."""
 
-    def __init__(self, membership: "Membership") -> None:
+    def __init__(self, membership: Membership) -> None:
         self.membership = membership
         self.environment = membership.environment
         self.failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()

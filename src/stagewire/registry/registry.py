@@ -3,16 +3,14 @@
 import asyncio
 from collections import OrderedDict
 from collections.abc import Callable, Mapping
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
 from stagewire.actor import ActorAddress
+from stagewire.membership import Membership
 from stagewire.membership.records import Claim, MemberRecord
 from stagewire.transport.interface import NodeId
-
-if TYPE_CHECKING:
-    from stagewire.membership import Membership
 
 MAX_REMEMBERED_NAMES = 65536
 
@@ -28,7 +26,7 @@ _NEVER_CLAIMED = _HighWaterMark(generation=-1, epoch=0)
 class Registry:
     """A name resolves to the highest (generation, epoch, node id) among the claims of live members."""
 
-    def __init__(self, membership: "Membership") -> None:
+    def __init__(self, membership: Membership) -> None:
         self._membership = membership
         self._environment = membership.environment
         self._claims: dict[str, dict[NodeId, tuple[Claim, MemberRecord]]] = {}

@@ -1,0 +1,56 @@
+"""What a node publishes about its placement, in the tags of its member record."""
+
+import hashlib
+from collections.abc import Mapping
+
+import msgspec
+
+from stagewire.membership import Membership
+from stagewire.pipeline.names import StageName
+
+
+class Advertisement(msgspec.Struct, frozen=True, omit_defaults=True):
+    model_digest: str = msgspec.field(name="model")
+    required_stage: int | None = msgspec.field(name="stage", default=None)
+    required_pipeline: int | None = msgspec.field(name="pipeline", default=None)
+    loaded_stage: int | None = msgspec.field(name="loaded", default=None)
+    # A suggested name that the node has accepted and not yet claimed.
+    target_pipeline: int | None = None
+    target_stage: int | None = None
+    unavailable_reason: str | None = msgspec.field(name="unavailable", default=None)
+
+    @property
+    def pinned_name(self) -> StageName | None:
+        return _build_name(self.required_pipeline, self.required_stage)
+
+    @property
+    def target_name(self) -> StageName | None:
+        return _build_name(self.target_pipeline, self.target_stage)
+
+
+_TAG_NAMES = frozenset(field.encode_name for field in msgspec.structs.fields(Advertisement))
+
+
+def compute_model_digest(fingerprint: str) -> str:
+    """Shorten `fingerprint`, because every rumour about a node carries its tags."""
+    return hashlib.blake2b(fingerprint.encode(), digest_size=5).hexdigest()
+
+
+def parse_advertisement(tags: Mapping[str, str]) -> Advertisement | None:
+    """Return None if the node takes no part in placement."""
+    try:
+        return msgspec.convert(tags, Advertisement, strict=False)
+    except msgspec.ValidationError:
+        return None
+
+
+def publish_advertisement(membership: Membership, advertisement: Advertisement) -> None:
+    current_tags = membership.local_record.tags
+    tags = {key: value for key, value in current_tags.items() if key not in _TAG_NAMES}
+    tags |= {key: str(value) for key, value in msgspec.to_builtins(advertisement).items()}
+    if tags != current_tags:
+        membership.update_local_record(tags=tags)
+
+
+def _build_name(pipeline: int | None, stage: int | None) -> StageName | None:
+    return None if pipeline is None or stage is None else StageName(pipeline, stage)
