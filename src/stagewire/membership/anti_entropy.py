@@ -27,7 +27,6 @@ FOLLOW_UP_DELAY_S = 0.25
 
 class SyncRequest(msgspec.Struct, array_like=True, tag=0):
     bucket_digests: Annotated[list[int], msgspec.Meta(min_length=BUCKET_COUNT, max_length=BUCKET_COUNT)]
-    is_join: bool  # Requests every bucket, because the digests do not cover the tombstones and their claims.
 
 
 class SyncState(msgspec.Struct, array_like=True, tag=1):
@@ -108,7 +107,7 @@ class AntiEntropy:
         exchange = _Exchange(self, self._environment)
         self._outbound[exchange] = None
         exchange.connection = self._environment.network.connect(address, node_id, SYNC_SERVICE, exchange)
-        self._send_message(exchange, SyncRequest(self._table.bucket_digests, not self.has_synced))
+        self._send_message(exchange, SyncRequest(self._table.bucket_digests))
 
     def handle_message(self, exchange: _Exchange, payload: Buffer) -> None:
         if self._is_stopped:
@@ -139,8 +138,11 @@ class AntiEntropy:
     def _handle_request(self, exchange: _Exchange, request: SyncRequest) -> None:
         digests = self._table.bucket_digests
         indexes = [index for index, digest in enumerate(request.bucket_digests) if digest != digests[index]]
-        records = self._table.get_bucket_records(range(BUCKET_COUNT) if request.is_join else indexes)
-        self._send_state(exchange, indexes, records)
+        match_count = sum(0 != digest == digests[index] for index, digest in enumerate(request.bucket_digests))
+        if len(indexes) >= match_count:
+            # A join or a merge also needs the claims in the tombstones, which the digests do not cover.
+            indexes = list(range(BUCKET_COUNT))
+        self._send_state(exchange, indexes, self._table.get_bucket_records(indexes))
 
     def _handle_state(self, exchange: _Exchange, state: SyncState) -> None:
         difference_count = self._merger.merge_state(state.live_records, state.tombstones)

@@ -18,7 +18,11 @@ class Awareness:
 
     @property
     def is_isolated(self) -> bool:
-        return self.clock.now() - self._last_receive_time > self._settings.isolation_timeout_s
+        return self.get_silence_s() > self._settings.isolation_timeout_s
+
+    def get_silence_s(self) -> float:
+        """Return the time since the last datagram from any peer."""
+        return self.clock.now() - self._last_receive_time
 
     def record_traffic(self) -> None:
         self._last_receive_time = self.clock.now()

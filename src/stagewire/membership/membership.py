@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -134,6 +134,13 @@ class Membership:
         estimate = self._channel.round_trips.get(node_id)
         return estimate.baseline_s if estimate else None
 
+    def measure_round_trip(self, node_id: NodeId, callback: Callable[[float], None]) -> None:
+        """Ping a live peer once, and pass the round trip in seconds to `callback`. A lost ping has no effect."""
+        if peer := self._table.get_live_peer(node_id):
+            clock = self.environment.clock
+            send_time = clock.now()
+            self._channel.send_ping(peer.address, node_id, lambda _sender_id, _ack: callback(clock.now() - send_time))
+
     def subscribe(self, callback: ChangeCallback) -> None:
         """Call `callback(old, new)` synchronously after each change. `new` is None for a collected tombstone."""
         self._table.subscribe(callback)
@@ -206,7 +213,7 @@ class Membership:
         timer_delay_s = now - self._next_period_time
         self._schedule_period(self._settings.probe_interval_s)
         self._awareness.record_timer_delay(timer_delay_s)
-        if timer_delay_s > self._merger.max_copied_age_s:
+        if max(timer_delay_s, self._awareness.get_silence_s()) > self._merger.max_copied_age_s:
             self._merger.discard_peers()
         self._table.collect_tombstones()
         self._channel.expire_pings()

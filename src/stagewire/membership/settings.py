@@ -38,3 +38,20 @@ class MembershipSettings(msgspec.Struct, frozen=True, kw_only=True):
     reconnect_interval_s: float = 2.0
     tombstone_retention_s: float = 1200.0
     max_tombstone_count: int = 4096
+
+
+# SWIM as first published, for comparison in benchmarks: a probe fits in one period, every timeout is fixed, and a
+# declared death is accepted at once. It declares live nodes dead on slow links (journal/membership-detection.md).
+PLAIN_SWIM_SETTINGS = MembershipSettings(
+    min_probe_timeout_s=0.5,
+    max_probe_timeout_s=0.5,
+    min_indirect_timeout_s=0.5,
+    max_indirect_timeout_s=0.5,
+    min_suspicion_timeout_s=4.0,
+    max_suspicion_timeout_s=4.0,
+    expected_confirmation_count=0,
+    verification_ping_count=0,
+    min_corroboration_s=0.0,
+    max_local_health_multiplier=1,
+    isolation_timeout_s=float("inf"),
+)
