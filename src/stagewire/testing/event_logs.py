@@ -3,7 +3,7 @@
 import gzip
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import IO, Any, cast
 
 import msgspec
 
@@ -14,11 +14,15 @@ Event = dict[str, Any]
 _LOG_SUFFIXES = (".log", ".jsonl", ".gz")
 
 
-def read_lines(path: Path) -> Iterator[tuple[int, str]]:
+def open_file(path: Path, mode: str, **options: Any) -> IO[Any]:
+    """Open `path`, through gzip if its name ends with .gz."""
+    return cast(IO[Any], gzip.open(path, mode, 1, **options) if path.suffix == ".gz" else path.open(mode, **options))
+
+
+def read_lines(path: Path, errors: str = "strict") -> Iterator[tuple[int, str]]:
     """Yield each non-blank line with its number."""
-    open_file = gzip.open if path.suffix == ".gz" else open
     try:
-        with open_file(path, "rt", encoding="utf-8-sig") as file:
+        with open_file(path, "rt", encoding="utf-8-sig", errors=errors) as file:
             yield from ((number, line) for number, line in enumerate(file, 1) if line.strip())
     except (OSError, EOFError, UnicodeDecodeError) as error:
         raise UsageError(f"cannot read {path}: {error}") from error
@@ -26,7 +30,7 @@ def read_lines(path: Path) -> Iterator[tuple[int, str]]:
 
 def read_events(path: Path) -> Iterator[Event]:
     """Yield the events in a node's standard error, which may also hold tracebacks and a line cut off by a crash."""
-    for _, line in read_lines(path):
+    for _, line in read_lines(path, errors="replace"):
         try:
             event = msgspec.json.decode(line, type=Event)
         except msgspec.DecodeError:
@@ -42,3 +46,7 @@ def load_event_logs(paths: Iterable[Path]) -> list[Event]:
         found = [file for file in path.rglob("*") if file.suffix in _LOG_SUFFIXES] if path.is_dir() else [path]
         files.update(file.resolve() for file in found)
     return sorted((event for file in sorted(files) for event in read_events(file)), key=lambda event: event["time"])
+
+
+def select_events(events: Iterable[Event], *names: str) -> list[Event]:
+    return [event for event in events if event["event"] in names]

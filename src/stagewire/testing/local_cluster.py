@@ -58,7 +58,7 @@ class LocalCluster:
     node_command: Sequence[str] = DEFAULT_NODE_COMMAND
     environment: Mapping[str, str] = dataclasses.field(default_factory=dict)  # Added to that of each node.
     create_host: Callable[[], Host] = Host  # Default: loopback. See `NamespaceNetwork.create_host`.
-    ready_timeout_s: float = 120.0
+    ready_timeout_s: float | None = None  # Default: 2 minutes, or an hour for a model that may download weights.
 
     def __post_init__(self) -> None:
         self.nodes: list[NodeProcess] = []  # Every process that was started, exited ones too.
@@ -96,6 +96,12 @@ class LocalCluster:
     @property
     def entry_urls(self) -> list[str]:
         return sorted(node.url for node in self.entries)
+
+    def describe_shape(self) -> str:
+        stage_count = self.config.model.stage_count
+        process_count = self.pipeline_count * stage_count + self.entry_count + self.spare_count
+        spares = f", {self.spare_count} spare" if self.spare_count else ""
+        return f"{process_count} processes: {self.pipeline_count} x {stage_count} stages{spares}, {self.entry_count} entry nodes"
 
     def start(self) -> None:
         """Start every node, without waiting for any."""
@@ -229,7 +235,8 @@ class LocalCluster:
 
     def wait_until(self, get_value: Callable[[], T | None], description: str, timeout_s: float | None = None) -> T:
         """Poll until `get_value` returns a true value. Raise `ClusterError` on timeout or if a node exits by itself."""
-        timeout_s = self.ready_timeout_s if timeout_s is None else timeout_s
+        if timeout_s is None:
+            timeout_s = self.ready_timeout_s or (120.0 if self.config.model.backend == "synthetic" else 3600.0)
         deadline = time.monotonic() + timeout_s
         while not (value := get_value()):
             if exits := self.find_unexpected_exits():

@@ -1,6 +1,7 @@
 """Child processes that never outlive their parent, and the ports that they listen on."""
 
 import contextlib
+import os
 import random
 import resource
 import socket
@@ -27,7 +28,10 @@ class ProcessGroup:
 
     def start_process(self, command: Sequence[str], **popen_options: Any) -> subprocess.Popen[bytes]:
         popen_options.setdefault("stdin", subprocess.DEVNULL)
-        process = subprocess.Popen(command, process_group=self._leader.pid, **popen_options)
+        try:
+            process = subprocess.Popen(command, process_group=self._leader.pid, **popen_options)
+        except OSError as error:
+            raise UsageError(f"cannot run {command[0]}: {error.strerror}") from error
         self._processes.append(process)
         return process
 
@@ -78,3 +82,7 @@ def raise_open_file_limit() -> None:
     if 0 <= soft_limit < target:
         with contextlib.suppress(ValueError, OSError):
             resource.setrlimit(resource.RLIMIT_NOFILE, (target, hard_limit))
+
+
+def get_core_count() -> int:
+    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1

@@ -1,0 +1,143 @@
+"""Pure checks over recorded streams and events. Each `find_*` function returns one message for each violation."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+from stagewire.model.reference import ReferenceOutput
+from stagewire.testing.event_logs import Event, select_events
+from stagewire.testing.history import StreamRecord
+
+Interval = tuple[float, float]
+
+REQUIRED_COPY_COUNT = 2
+RESUME_DEADLINE_S = 10.0 + 30.0  # All stages reachable for 10 s, then 30 s to resume.
+EARLY_REFUSAL_TOLERANCE_S = 0.5  # The client receives the last token later than the entry node starts its timer.
+LATE_REFUSAL_TOLERANCE_S = 2.0
+
+
+def find_durability_violations(streams: Iterable[StreamRecord]) -> list[str]:
+    """Find accepted requests that have too few copies, vanished, or reached no outcome."""
+    messages = []
+    for stream in streams:
+        if stream.accepted_at is None:
+            continue
+        if stream.recorded_on is not None and len(set(stream.recorded_on)) < REQUIRED_COPY_COUNT:
+            messages.append(f"{stream.request_id} was accepted, but recorded only on {stream.recorded_on}")
+        if stream.not_found_at is not None:
+            messages.append(
+                f"{stream.request_id} was 404 {stream.not_found_at - stream.accepted_at:.1f} s after its 200"
+            )
+        if stream.outcome not in ("completed", "failed"):
+            cause = f": {stream.error_message}" if stream.error_message else ""
+            messages.append(f"{stream.request_id} is {stream.outcome} after {len(stream.texts)} tokens{cause}")
+        elif any(connection.is_truncated for connection in stream.connections):
+            messages.append(f"{stream.request_id}: a response ended cleanly without an outcome")
+    return messages
+
+
+def find_order_violations(streams: Iterable[StreamRecord]) -> list[str]:
+    """Find the first gap or duplicate in each stream."""
+    messages = []
+    for stream in streams:
+        if stream.outcome == "protocol_error":
+            messages.append(f"{stream.request_id}: {stream.error_message}")
+        for expected_index, token_index in enumerate(stream.token_indexes):
+            if token_index != expected_index:
+                messages.append(f"{stream.request_id}: received token {token_index}, expected {expected_index}")
+                break
+    return messages
+
+
+def describe_mismatch(stream: StreamRecord, expected: ReferenceOutput) -> str | None:
+    """Compare a completed stream with the reference, and any other with a prefix of it."""
+    for index, (text, expected_text) in enumerate(zip(stream.texts, expected.texts, strict=False)):
+        if text != expected_text:
+            return f"{stream.request_id}: token {index} is {text!r}, expected {expected_text!r}"
+    is_completed = stream.outcome == "completed"
+    if len(stream.texts) > len(expected.texts) or (is_completed and len(stream.texts) < len(expected.texts)):
+        return f"{stream.request_id}: {len(stream.texts)} tokens, expected {len(expected.texts)}"
+    if is_completed and "".join(stream.texts) + stream.final_text != expected.text:
+        return f"{stream.request_id}: the text after the last token, {stream.final_text!r}, differs from the reference"
+    if is_completed and stream.finish_reason != expected.finish_reason:
+        return f"{stream.request_id}: finish_reason is {stream.finish_reason!r}, expected {expected.finish_reason!r}"
+    if stream.stored_text not in (None, expected.text):
+        return f"{stream.request_id}: the text in the request log differs from the reference"
+    return None
+
+
+def find_epoch_violations(events: Sequence[Event], clock_skew_s: float = 0.0) -> list[str]:
+    """Find processing outside a started epoch, or after a higher epoch with a common member started."""
+    messages = {}
+    first_starts: dict[int, dict[int, Event]] = defaultdict(dict)  # By pipeline and epoch.
+    joined_members: dict[tuple[str, int, int], set[str]] = {}
+    for start in sorted(select_events(events, "epoch_started"), key=lambda event: event["time"]):
+        key = start["node_id"], start["pipeline"], start["epoch"]
+        joined_members[key] = set(start["members"])
+        if first_starts[start["pipeline"]].setdefault(start["epoch"], start)["members"] != start["members"]:
+            messages[key] = f"pipeline {start['pipeline']} epoch {start['epoch']} has two different wirings"
+    for report in select_events(events, "epoch_progress", "epoch_ended"):
+        if not report["processed_count"]:
+            continue
+        key = report["node_id"], report["pipeline"], report["epoch"]
+        subject = f"pipeline {report['pipeline']} stage {report['stage']} processed in epoch {report['epoch']}"
+        if key not in joined_members or report["last_processed_at"] is None:
+            messages[key] = f"{subject}, but logged no epoch_started or no last_processed_at"
+            continue
+        for epoch, start in first_starts[report["pipeline"]].items():
+            lateness_s = report["last_processed_at"] - start["time"]
+            if epoch > report["epoch"] and lateness_s > clock_skew_s and joined_members[key] & set(start["members"]):
+                messages[key] = f"{subject} {lateness_s:.6f} s after epoch {epoch} superseded it"
+                break
+    return list(messages.values())
+
+
+def find_refusal_violations(
+    streams: Iterable[StreamRecord], outages: Sequence[Interval], stall_timeout_s: float
+) -> list[str]:
+    """Find refusals before or after the stall timeout. In `outages`, no pipeline was ready."""
+    messages = []
+    long_outages = _select_longer(outages, stall_timeout_s)
+    for stream in streams:
+        waited_s = stream.ended_at - (stream.token_times[-1] if stream.token_times else stream.sent_at)
+        is_in_outage = any(start <= stream.ended_at <= end for start, end in outages)
+        is_refused = stream.error_code == "stage_unavailable" or (is_in_outage and stream.error_code != "cancelled")
+        if stream.outcome == "failed" and is_refused and waited_s < stall_timeout_s - EARLY_REFUSAL_TOLERANCE_S:
+            messages.append(
+                f"{stream.request_id} failed with {stream.error_code} after a pause of only {waited_s:.1f} s"
+            )
+        if (paused_s := get_longest_wait(stream, long_outages)) > stall_timeout_s + LATE_REFUSAL_TOLERANCE_S:
+            messages.append(f"{stream.request_id} was not refused after {paused_s:.1f} s without a pipeline")
+    return messages
+
+
+def find_resume_violations(streams: Iterable[StreamRecord], available: Sequence[Interval]) -> list[str]:
+    """Find streams that stayed stalled. In `available`, all stages of some pipeline were alive and reachable."""
+    available = _select_longer(available, RESUME_DEADLINE_S)
+    return [
+        f"{stream.request_id} received nothing for {stalled_s:.1f} s while all stages were reachable"
+        for stream in streams
+        if stream.ended_at - stream.sent_at > RESUME_DEADLINE_S
+        and (stalled_s := get_longest_wait(stream, available)) > RESUME_DEADLINE_S
+    ]
+
+
+def get_longest_wait(stream: StreamRecord, intervals: Sequence[Interval]) -> float:
+    """Return the longest time inside one of `intervals` for which `stream` was open and received nothing."""
+    overlapping = [(start, end) for start, end in intervals if start < stream.ended_at and stream.sent_at < end]
+    pairs = itertools.product(overlapping, stream.get_waits() if overlapping else ())
+    return max([0.0, *(min(interval[1], wait[1]) - max(interval[0], wait[0]) for interval, wait in pairs)])
+
+
+def merge_intervals(intervals: Iterable[Interval]) -> list[Interval]:
+    merged: list[Interval] = []
+    for start, end in sorted(intervals):
+        if merged and start <= merged[-1][1]:
+            merged[-1] = merged[-1][0], max(merged[-1][1], end)
+        else:
+            merged.append((start, end))
+    return merged
+
+
+def _select_longer(intervals: Iterable[Interval], duration_s: float) -> list[Interval]:
+    return [(start, end) for start, end in intervals if end - start > duration_s]

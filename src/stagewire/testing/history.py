@@ -1,0 +1,189 @@
+"""The history of a run: JSON Lines with what clients sent and received. Times are Unix seconds."""
+
+import dataclasses
+import itertools
+import threading
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+
+from stagewire.client.event_stream import ConnectionRecord
+from stagewire.config import Config
+from stagewire.errors import UsageError
+from stagewire.testing.event_logs import open_file, read_lines
+from stagewire.testing.workloads import WorkloadSpec
+
+# failed: an explicit error after acceptance. lost: a resume was refused. unfinished: the client stopped waiting.
+StreamOutcome = Literal["completed", "failed", "rejected", "lost", "protocol_error", "unfinished"]
+
+
+class StreamRecord(msgspec.Struct, tag="stream", omit_defaults=True):
+    body: dict[str, Any]
+    sent_at: float
+    outcome: StreamOutcome = "unfinished"
+    ended_at: float = 0.0
+    request_id: str | None = None
+    accepted_at: float | None = None
+    token_indexes: list[int] = []
+    token_times: list[float] = []
+    texts: list[str] = []
+    final_text: str = ""
+    finish_reason: str | None = None
+    http_status: int | None = None
+    error_code: str | None = None
+    error_message: str | None = None
+    prompt_tokens: int = 0
+    cached_tokens: int = 0
+    connections: list[ConnectionRecord] = []
+    recorded_on: list[str] | None = None  # From a lookup directly after acceptance.
+    pipelines: list[tuple[float, int]] = []  # From lookups: when the request was seen on which pipeline.
+    stored_text: str | None = None  # From a lookup at the end of the run, if the status was `completed`.
+    not_found_at: float | None = None  # A lookup within the retention period returned 404.
+
+    def get_token_gaps(self) -> list[float]:
+        return [later - earlier for earlier, later in itertools.pairwise(self.token_times)]
+
+    def get_waits(self) -> Iterator[tuple[float, float]]:
+        """Return the intervals between acceptance, each token and the end."""
+        times = [] if self.accepted_at is None else [self.accepted_at, *self.token_times, self.ended_at]
+        return itertools.pairwise(times)
+
+
+class FaultRecord(msgspec.Struct, tag="fault", omit_defaults=True):
+    time: float
+    kind: str
+    node: str | list[str]  # Each is a node id, a HOST:PORT, a host or an entry node's URL.
+    ended_at: float | None = None  # When the fault was undone, or the replacement started.
+    description: str = ""
+
+    @property
+    def nodes(self) -> list[str]:
+        return [self.node] if isinstance(self.node, str) else self.node
+
+
+class Hardware(msgspec.Struct, frozen=True):
+    """The inputs of the roofline. A bound whose input is None is left out."""
+
+    core_count: int | None = None
+    link_bytes_per_s: float | None = None
+    floor_cpu_s_per_hop: float | None = None
+
+
+class RunStart(msgspec.Struct, tag="run_start"):
+    time: float
+    workload: WorkloadSpec
+    config: Config
+    warmup_s: float = 0.0
+    hardware: Hardware = Hardware()
+    is_fault_list_complete: bool = False  # Outside the recorded faults, every node was alive and reachable.
+
+
+class RunEnd(msgspec.Struct, tag="run_end"):
+    time: float  # No request was sent after this time.
+    request_count: int
+    max_worker_utilization: float = 0.0  # The busiest load generator's share of one core.
+
+
+class PipelineView(msgspec.Struct):
+    pipeline: int
+    ready: bool
+    stages: list[str | None]
+
+
+class ClusterSample(msgspec.Struct, tag="cluster", omit_defaults=True):
+    time: float
+    ready_count: int
+    pipelines: list[PipelineView] = []  # Those that changed since the previous sample.
+    addresses: dict[str, str] = {}  # By node id, of the members that no earlier sample lists.
+
+
+class ResourceSample(msgspec.Struct, tag="resources"):
+    time: float
+    cpu_seconds: float  # Of all node processes so far.
+    max_stage_rss_bytes: int
+    max_entry_rss_bytes: int
+
+
+HistoryRecord = StreamRecord | FaultRecord | RunStart | RunEnd | ClusterSample | ResourceSample
+
+
+@dataclasses.dataclass
+class History:
+    starts: list[RunStart] = dataclasses.field(default_factory=list)  # One for each merged history.
+    ends: list[RunEnd] = dataclasses.field(default_factory=list)
+    streams: list[StreamRecord] = dataclasses.field(default_factory=list)
+    faults: list[FaultRecord] = dataclasses.field(default_factory=list)
+    cluster_samples: list[ClusterSample] = dataclasses.field(default_factory=list)
+    resource_samples: list[ResourceSample] = dataclasses.field(default_factory=list)
+
+    @property
+    def config(self) -> Config:
+        return self.starts[0].config
+
+    @property
+    def accepted_streams(self) -> list[StreamRecord]:
+        return [stream for stream in self.streams if stream.accepted_at is not None]
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether every request that was sent has a record."""
+        return len(self.ends) == len(self.starts) and sum(end.request_count for end in self.ends) == len(self.streams)
+
+
+class HistoryWriter:
+    """Several threads may write at once."""
+
+    def __init__(self, path: Path) -> None:
+        try:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            self._file = open_file(path, "xb")
+        except OSError as error:
+            raise UsageError(f"cannot create {path}: {error.strerror}") from error
+        self._lock = threading.Lock()
+
+    def write_record(self, record: HistoryRecord) -> None:
+        line = msgspec.json.encode(record) + b"\n"
+        with self._lock:
+            self._file.write(line)
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def load_history(paths: Iterable[Path], fault_paths: Iterable[Path] = ()) -> History:
+    """Merge the histories of one run's client machines, and the fault lists of an external injector."""
+    records: list[HistoryRecord] = []
+    for path in dict.fromkeys(paths):
+        file_records = _decode_lines(path, HistoryRecord)
+        if not any(isinstance(record, RunStart) for record in file_records):
+            raise UsageError(f"{path} is not a history: it has no run_start record")
+        records += file_records
+    for path in dict.fromkeys(fault_paths):
+        records += _decode_lines(path, FaultRecord)
+    history = History()
+    lists: dict[type, list[Any]] = {
+        RunStart: history.starts,
+        RunEnd: history.ends,
+        StreamRecord: history.streams,
+        FaultRecord: history.faults,
+        ClusterSample: history.cluster_samples,
+        ResourceSample: history.resource_samples,
+    }
+    for record in sorted(records, key=lambda item: item.sent_at if isinstance(item, StreamRecord) else item.time):
+        lists[type(record)].append(record)
+    if any(start.config != history.config for start in history.starts):
+        raise UsageError("the histories were recorded with different configurations")
+    return history
+
+
+def _decode_lines(path: Path, record_type: Any) -> list[HistoryRecord]:
+    decoder = msgspec.json.Decoder(record_type)
+    records = []
+    for number, line in read_lines(path):
+        try:
+            records.append(decoder.decode(line))
+        except msgspec.DecodeError as error:
+            raise UsageError(f"{path}:{number}: {error}") from error
+    return records

@@ -1,0 +1,168 @@
+"""One load generator process.
+
+Standard input carries a `WorkerPlan`, then the start time, then EOF to stop sending requests.
+Standard output carries `WorkerProgress` and `StreamRecord` lines.
+"""
+
+import asyncio
+import contextlib
+import gc
+import random
+import sys
+import time
+from collections import deque
+
+import msgspec
+import uvloop
+
+from stagewire.client import AsyncClient
+from stagewire.config import Config
+from stagewire.testing.history import StreamRecord
+from stagewire.testing.recording import look_up_request, record_stream
+from stagewire.testing.workloads import Workload, WorkloadSpec
+
+PROGRESS_INTERVAL_S = 0.5
+REJECTION_BACKOFF_S = 1.0
+PIPELINE_POLL_INTERVAL_S = 2.0
+STALL_GRACE_S = 60.0  # A stream is abandoned after this much silence beyond the stall timeout.
+MAX_OPEN_STREAMS = 4000
+MAX_UNAUDITED_STREAMS = 5000
+AUDIT_CONCURRENCY = 8
+
+
+class WorkerPlan(msgspec.Struct):
+    entry_urls: list[str]
+    api_key: str | None
+    workload: WorkloadSpec
+    config: Config
+    model_id: str
+    worker_index: int
+    worker_count: int
+    ramp_s: float
+    should_poll_pipelines: bool
+
+
+class WorkerProgress(msgspec.Struct, tag="progress"):
+    request_count: int = 0
+    token_count: int = 0
+    open_stream_count: int = 0
+    utilization: float = 0.0
+
+
+class LoadWorker:
+    def __init__(self, plan: WorkerPlan) -> None:
+        self._plan = plan
+        self._workload = Workload(plan.workload, plan.config.model, plan.worker_index, plan.worker_count)
+        self._client = AsyncClient(plan.entry_urls, plan.api_key)
+        self._stop_requested = asyncio.Event()
+        self._tasks = asyncio.TaskGroup()
+        self._open_streams: dict[asyncio.Timeout, StreamRecord] = {}
+        self._unaudited: deque[StreamRecord] = deque()
+        self._ended_token_count = 0
+        self._progress = WorkerProgress()
+
+    async def run(self, started_at: float) -> None:
+        plan = self._plan
+        cpu_started_s = time.process_time()
+        monitor = asyncio.create_task(self._monitor_streams())
+        async with self._client:
+            async with self._tasks:
+                if plan.workload.requests_per_s:
+                    self._tasks.create_task(self._run_open_loop(started_at))
+                else:
+                    for _ in range(plan.worker_index, plan.workload.stream_count or 0, plan.worker_count):
+                        self._tasks.create_task(self._run_closed_loop())
+                await asyncio.to_thread(sys.stdin.buffer.read)
+                self._stop_requested.set()
+                self._progress.utilization = (time.process_time() - cpu_started_s) / (time.time() - started_at)
+            await asyncio.gather(*(self._audit_streams(0) for _ in range(AUDIT_CONCURRENCY)))
+        monitor.cancel()
+        self.report_progress()
+
+    def report_progress(self) -> None:
+        self._progress.open_stream_count = len(self._open_streams)
+        open_token_count = sum(len(record.texts) for record in self._open_streams.values())
+        self._progress.token_count = self._ended_token_count + open_token_count
+        _write_line(self._progress)
+
+    async def _run_closed_loop(self) -> None:
+        await self._sleep_unless_stopped(random.uniform(0, self._plan.ramp_s))
+        while not self._stop_requested.is_set():
+            if (await self._send_request()).outcome != "completed":
+                await self._sleep_unless_stopped(REJECTION_BACKOFF_S * random.uniform(0.5, 1.5))
+
+    async def _run_open_loop(self, started_at: float) -> None:
+        slots = asyncio.Semaphore(MAX_OPEN_STREAMS)
+        for offset_s in self._workload.generate_arrival_offsets():
+            await self._sleep_unless_stopped(started_at + offset_s - time.time())
+            await slots.acquire()
+            if self._stop_requested.is_set():
+                return
+            self._tasks.create_task(self._send_request()).add_done_callback(lambda _: slots.release())
+
+    async def _sleep_unless_stopped(self, duration_s: float) -> None:
+        if duration_s > 0:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._stop_requested.wait(), duration_s)
+
+    async def _send_request(self) -> StreamRecord:
+        record = StreamRecord({"model": self._plan.model_id, **self._workload.create_request()}, time.time())
+        self._progress.request_count += 1
+        answered = asyncio.Event()
+        self._tasks.create_task(self._observe_request(record, answered))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(None) as timeout:
+                self._open_streams[timeout] = record
+                await record_stream(self._client, record, answered)
+        del self._open_streams[timeout]
+        answered.set()
+        self._ended_token_count += len(record.texts)
+        if record.outcome == "completed":
+            self._workload.record_reply(record.body, "".join(record.texts))
+        self._unaudited.append(record)
+        await self._audit_streams(MAX_UNAUDITED_STREAMS)
+        return record
+
+    async def _observe_request(self, record: StreamRecord, answered: asyncio.Event) -> None:
+        await answered.wait()
+        while record.request_id:
+            await look_up_request(self._client, record)
+            if not self._plan.should_poll_pipelines:
+                return
+            await asyncio.sleep(PIPELINE_POLL_INTERVAL_S)
+            if record.ended_at:
+                return
+
+    async def _audit_streams(self, remaining_count: int) -> None:
+        """Look ended requests up once more, as late as possible, to find any that a later fault erased."""
+        while len(self._unaudited) > remaining_count:
+            record = self._unaudited.popleft()
+            if record.request_id and time.time() - record.sent_at < self._plan.config.entry.retention_s / 2:
+                await look_up_request(self._client, record)
+            _write_line(record)
+
+    async def _monitor_streams(self) -> None:
+        while True:
+            await asyncio.sleep(PROGRESS_INTERVAL_S)
+            self.report_progress()
+            oldest_allowed = time.time() - self._plan.config.entry.stall_timeout_s - STALL_GRACE_S
+            for timeout, record in self._open_streams.items():
+                last_progress_at = record.token_times[-1] if record.token_times else record.sent_at
+                if last_progress_at < oldest_allowed and not timeout.expired():
+                    timeout.reschedule(0)
+
+
+def _write_line(record: WorkerProgress | StreamRecord) -> None:
+    sys.stdout.buffer.write(msgspec.json.encode(record) + b"\n")
+    sys.stdout.buffer.flush()
+
+
+def main() -> None:
+    worker = LoadWorker(msgspec.json.decode(sys.stdin.buffer.readline(), type=WorkerPlan))
+    gc.freeze()  # A full collection over the modules and the trace would appear as a gap in every stream.
+    worker.report_progress()
+    uvloop.run(worker.run(float(sys.stdin.buffer.readline())))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,68 @@
+"""Send one request through the client, and record all that comes back."""
+
+import asyncio
+import time
+
+from stagewire.client import AsyncClient, ClientError, ProtocolError, StatusError, StreamError, TokenStream
+from stagewire.testing.history import StreamRecord
+
+LOOKUP_TIMEOUT_S = 10.0
+
+
+async def record_stream(client: AsyncClient, record: StreamRecord, accepted: asyncio.Event | None = None) -> None:
+    """Send `record.body`, and fill in `record` as tokens arrive. Cancellation leaves it `unfinished`."""
+    stream = client.stream_tokens(record.body)
+    record.connections = stream.events.connections
+    try:
+        async with stream:
+            record.accepted_at, record.request_id = time.time(), stream.request_id
+            if accepted:
+                accepted.set()
+            await _record_tokens(stream, record)
+    except ClientError as error:
+        _record_error(error, record)
+    finally:
+        record.ended_at = time.time()
+
+
+async def look_up_request(client: AsyncClient, record: StreamRecord) -> None:
+    """Record what the request log says about an accepted request, if any entry node can tell."""
+    assert record.request_id is not None
+    try:
+        async with asyncio.timeout(LOOKUP_TIMEOUT_S):
+            state = await client.get_request(record.request_id)
+    except (ClientError, TimeoutError) as error:
+        if isinstance(error, StatusError) and error.status == 404:
+            record.not_found_at = time.time()
+        return
+    if record.recorded_on is None:
+        record.recorded_on = state["recorded_on"]
+    if state["pipeline"] is not None and not record.ended_at:
+        record.pipelines.append((time.time(), state["pipeline"]))
+    if state["status"] == "completed":
+        record.stored_text = state["text"]
+
+
+async def _record_tokens(stream: TokenStream, record: StreamRecord) -> None:
+    while tokens := await stream.read_tokens():
+        now = time.time()
+        for token_index, text in tokens:
+            record.token_indexes.append(token_index)
+            record.token_times.append(now)
+            record.texts.append(text)
+    record.outcome, record.finish_reason, record.final_text = "completed", stream.finish_reason, stream.final_text
+    if usage := stream.usage:
+        record.prompt_tokens = usage.prompt_tokens
+        record.cached_tokens = usage.prompt_tokens_details.cached_tokens if usage.prompt_tokens_details else 0
+
+
+def _record_error(error: ClientError, record: StreamRecord) -> None:
+    record.error_message = str(error)
+    if isinstance(error, StreamError):
+        record.outcome, record.error_code = "failed", error.code
+    elif isinstance(error, ProtocolError):
+        record.outcome = "protocol_error"
+    elif isinstance(error, StatusError):
+        record.outcome, record.error_code, record.http_status = "lost", error.code, error.status
+    if record.accepted_at is None:
+        record.outcome = "rejected"

@@ -1,0 +1,46 @@
+"""Compare streams with the single-process run, on all cores."""
+
+import functools
+import multiprocessing
+import signal
+from collections.abc import Iterator, Sequence
+
+import msgspec
+
+from stagewire.api.errors import ApiError
+from stagewire.api.parsing import parse_generation_request
+from stagewire.config import Config
+from stagewire.model.backends import create_backend
+from stagewire.model.reference import ReferenceModel
+from stagewire.testing.checks import describe_mismatch
+from stagewire.testing.history import StreamRecord
+from stagewire.testing.processes import get_core_count
+
+_BYTES_PER_PROCESS = 2**32  # Of activations: about a second of work, which repays the start of a process.
+
+_load_model = functools.lru_cache(maxsize=1)(ReferenceModel)
+
+
+def compare_streams(streams: Sequence[StreamRecord], config: Config) -> Iterator[str | None]:
+    """Yield each stream's difference from the reference, or None. A calling script needs a `__main__` guard."""
+    compare = functools.partial(_compare_stream, config)
+    position_count = sum(stream.prompt_tokens + len(stream.texts) for stream in streams)
+    byte_count = position_count * config.model.stage_count * config.model.activation_bytes
+    process_count = min(get_core_count(), len(streams), byte_count // _BYTES_PER_PROCESS)
+    if process_count < 2 or create_backend(config.model).is_blocking:  # Each process would load all the weights.
+        yield from map(compare, streams)
+        return
+    context = multiprocessing.get_context("spawn")
+    with context.Pool(process_count, signal.signal, (signal.SIGINT, signal.SIG_IGN)) as pool:
+        yield from pool.imap(compare, streams)
+
+
+def _compare_stream(config: Config, stream: StreamRecord) -> str | None:
+    model = _load_model(config.model)
+    try:
+        request = parse_generation_request(
+            msgspec.json.encode(stream.body), None, model.backend, model.tokenizer, config
+        )
+    except ApiError as error:
+        return f"{stream.request_id}: the reference refuses the request, so its configuration differs: {error}"
+    return describe_mismatch(stream, model.generate(request.prompt_ids, request.sampling))

@@ -1,0 +1,229 @@
+"""Compute the figures of a run from its history and, where available, the nodes' event logs."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+
+import msgspec
+import numpy as np
+
+from stagewire.testing.attribution import FaultAttribution
+from stagewire.testing.event_logs import Event, select_events
+from stagewire.testing.history import FaultRecord, History, StreamRecord
+from stagewire.testing.roofline import compute_bounds
+
+# Faults that leave a node running and reachable, so that a declaration of its death is false.
+_SURVIVABLE_FAULT_KINDS = ("delay", "cpu-saturation", "tcp-block")
+_MAX_SUSPICION_S = 30.0
+
+
+class Distribution(msgspec.Struct):
+    """Percentiles by nearest rank, in milliseconds. JSON has null for an infinite value."""
+
+    count: int
+    mean_ms: float
+    p50_ms: float
+    p90_ms: float
+    p99_ms: float
+    max_ms: float
+
+
+class FaultSummary(msgspec.Struct):
+    fault_count: int
+    touched_count: int
+    failed_count: int
+    gap: Distribution | None  # The longest wait between two tokens of each touched stream; infinite if it failed.
+    time_to_first_token: Distribution | None  # Of the streams that were touched before their first token.
+
+
+class EventSummary(msgspec.Struct):
+    attempts_by_reason: dict[str, int]
+    rejected_activations: dict[str, int]
+    rewiring_count: int
+    false_death_count: int
+    death_detection: Distribution | None  # From a fault to the first declaration of its node's death.
+    extra_work_share: float | None  # Positions processed beyond those that the completed streams needed.
+
+
+class Report(msgspec.Struct, kw_only=True):
+    workload: str
+    window_s: float  # After the warm-up, while every client machine was sending.
+    outcomes: dict[str, int]
+    error_codes: dict[str, int]
+    rejected_share: float
+    cached_share: float
+    tokens_per_s: float
+    accepted_per_s: float
+    time_to_first_token: Distribution | None  # This and the next two cover streams that no fault touched.
+    token_time: Distribution | None  # The mean gap of each stream.
+    token_gap: Distribution | None
+    faults: dict[str, FaultSummary]
+    ready_pipelines: float
+    bounds_tokens_per_s: dict[str, float]
+    binding_bound: str | None
+    roofline_share: float | None
+    cpu_us_per_hop: float | None
+    max_stage_rss_mib: float | None
+    max_entry_rss_mib: float | None
+    max_worker_utilization: float
+    events: EventSummary | None
+
+
+def summarize_durations(durations_s: Iterable[float]) -> Distribution | None:
+    values = np.sort(np.fromiter(durations_s, float)) * 1000
+    if not len(values):
+        return None
+    ranked = (float(values[math.ceil(percent * len(values) / 100) - 1]) for percent in (50, 90, 99, 100))
+    return Distribution(len(values), float(values.mean()), *ranked)
+
+
+def get_steady_window(history: History) -> tuple[float, float]:
+    """Return the interval in which every load generator was warm and sending, or else the whole run."""
+    start = max(run.time + run.warmup_s for run in history.starts)
+    last_time = max((stream.ended_at for stream in history.streams), default=start + 1)
+    end = min((run.time for run in history.ends), default=last_time)
+    return (start, end) if start < end else (history.starts[0].time, last_time)
+
+
+def build_report(history: History, events: Sequence[Event] = ()) -> Report:
+    start, end = get_steady_window(history)
+    streams = history.accepted_streams
+    attribution = FaultAttribution(history, events)
+    faults, touched_ids = _summarize_faults(history.faults, attribution)
+    untouched = [stream for stream in streams if stream.request_id not in touched_ids and stream.token_times]
+    gap_arrays = [np.diff(_select_times(stream, start, end)) for stream in untouched]
+    token_count = sum(len(_select_times(stream, start, end)) for stream in streams)
+    prefilled = [stream for stream in streams if stream.token_times and start <= stream.token_times[0] < end]
+    prefill_count = sum(map(_count_prefill_positions, prefilled))
+    ready_counts = [sample.ready_count for sample in history.cluster_samples if start <= sample.time < end]
+    ready_pipelines = float(np.mean(ready_counts)) if ready_counts else 0.0
+    bounds = {}
+    if token_count and ready_pipelines:
+        stream_count = sum(run.workload.stream_count or 0 for run in history.starts)
+        hardware = history.starts[0].hardware
+        bounds = compute_bounds(history.config, hardware, ready_pipelines, stream_count, prefill_count / token_count)
+    hop_count = (token_count + prefill_count) * history.config.model.stage_count
+    samples = history.resource_samples
+    return Report(
+        workload=history.starts[0].workload.name,
+        window_s=end - start,
+        outcomes=dict(Counter[str](stream.outcome for stream in history.streams)),
+        error_codes=dict(Counter(stream.error_code for stream in history.streams if stream.error_code)),
+        rejected_share=(len(history.streams) - len(streams)) / max(1, len(history.streams)),
+        cached_share=sum(item.cached_tokens for item in streams) / max(1, sum(item.prompt_tokens for item in streams)),
+        tokens_per_s=token_count / (end - start),
+        accepted_per_s=sum(start <= (stream.accepted_at or 0) < end for stream in streams) / (end - start),
+        time_to_first_token=summarize_durations(
+            stream.token_times[0] - stream.sent_at for stream in untouched if start <= stream.sent_at < end
+        ),
+        token_time=summarize_durations(gaps.mean() for gaps in gap_arrays if len(gaps)),
+        token_gap=summarize_durations(np.concatenate([np.empty(0), *gap_arrays])),
+        faults=faults,
+        ready_pipelines=ready_pipelines,
+        bounds_tokens_per_s=bounds,
+        binding_bound=min(bounds, key=bounds.__getitem__, default=None),
+        roofline_share=token_count / (end - start) / min(bounds.values()) if bounds else None,
+        cpu_us_per_hop=1e6 * _get_cpu_seconds(history, start, end) / hop_count if samples and hop_count else None,
+        max_stage_rss_mib=max((sample.max_stage_rss_bytes / 2**20 for sample in samples), default=None),
+        max_entry_rss_mib=max((sample.max_entry_rss_bytes / 2**20 for sample in samples), default=None),
+        max_worker_utilization=max((run.max_worker_utilization for run in history.ends), default=0.0),
+        events=_summarize_events(history, events, attribution) if events else None,
+    )
+
+
+def _select_times(stream: StreamRecord, start: float, end: float) -> list[float]:
+    return [time for time in stream.token_times if start <= time < end]
+
+
+def _count_prefill_positions(stream: StreamRecord) -> int:
+    """The last prompt position produces the first token, and is counted with the tokens."""
+    return max(0, stream.prompt_tokens - stream.cached_tokens - 1)
+
+
+def _get_cpu_seconds(history: History, start: float, end: float) -> float:
+    samples = history.resource_samples
+    first, last = np.interp([start, end], [item.time for item in samples], [item.cpu_seconds for item in samples])
+    return float(last - first)
+
+
+def _summarize_faults(
+    faults: Sequence[FaultRecord], attribution: FaultAttribution
+) -> tuple[dict[str, FaultSummary], set[str | None]]:
+    touches: dict[str, dict[str | None, tuple[StreamRecord, float]]] = defaultdict(dict)
+    for fault in faults:
+        for stream, touched_at in attribution.find_touched_streams(fault):
+            touches[fault.kind].setdefault(stream.request_id, (stream, touched_at))
+    summaries = {}
+    for kind, fault_count in sorted(Counter(fault.kind for fault in faults).items()):
+        completed = [(stream, time) for stream, time in touches[kind].values() if stream.outcome == "completed"]
+        failed_count = len(touches[kind]) - len(completed)
+        gaps = [max(stream.get_token_gaps()) for stream, _ in completed if len(stream.token_times) > 1]
+        summaries[kind] = FaultSummary(
+            fault_count,
+            len(touches[kind]),
+            failed_count,
+            summarize_durations(gaps + [math.inf] * failed_count),
+            summarize_durations(
+                stream.token_times[0] - stream.sent_at
+                for stream, touched_at in completed
+                if stream.token_times and touched_at < stream.token_times[0]
+            ),
+        )
+    return summaries, {request_id for streams in touches.values() for request_id in streams}
+
+
+def _summarize_events(history: History, events: Sequence[Event], attribution: FaultAttribution) -> EventSummary:
+    start, end = history.starts[0].time, max((stream.ended_at for stream in history.streams), default=0.0)
+    during_run = [event for event in events if start <= event["time"] <= end]
+    rejections: Counter[str] = Counter()
+    for event in select_events(during_run, "activation_rejected"):
+        rejections[event["reason"]] += event["count"]
+    detection_times, false_death_count = _classify_deaths(history.faults, during_run, attribution)
+    return EventSummary(
+        attempts_by_reason=dict(Counter(event["reason"] for event in select_events(during_run, "attempt_started"))),
+        rejected_activations=dict(rejections),
+        rewiring_count=len({(item["pipeline"], item["epoch"]) for item in select_events(during_run, "epoch_started")}),
+        false_death_count=false_death_count,
+        death_detection=summarize_durations(detection_times),
+        extra_work_share=_compute_extra_work(history, events),
+    )
+
+
+def _classify_deaths(
+    faults: Sequence[FaultRecord], events: Sequence[Event], attribution: FaultAttribution
+) -> tuple[list[float], int]:
+    """Return the detection time of each death that a fault explains, and the number of other members declared dead."""
+    faults_by_node = defaultdict(list)
+    for fault in faults:
+        if fault.kind not in _SURVIVABLE_FAULT_KINDS:
+            for node_id in attribution.resolve_node_ids(fault):
+                faults_by_node[node_id].append(fault)
+
+    def find_fault(node_id: str, time: float) -> FaultRecord | None:
+        recent = reversed(faults_by_node[node_id])
+        return next((item for item in recent if item.time <= time <= (item.ended_at or time) + _MAX_SUSPICION_S), None)
+
+    detection_times: dict[tuple[str, float], float] = {}
+    false_deaths = set()
+    for event in select_events(events, "member_dead"):
+        if cause := find_fault(event["member_id"], event["time"]):
+            detection_times.setdefault((event["member_id"], cause.time), event["time"] - cause.time)
+        elif not find_fault(event["node_id"], event["time"]):  # A partitioned observer is right from its side.
+            false_deaths.add(event["member_id"])
+    return list(detection_times.values()), len(false_deaths)
+
+
+def _compute_extra_work(history: History, events: Sequence[Event]) -> float | None:
+    """Return None if the logs also cover other requests. A killed stage's last second is missing from them."""
+    streams = history.accepted_streams
+    request_ids = {stream.request_id for stream in streams}
+    if any(event["request_id"] not in request_ids for event in select_events(events, "attempt_started")):
+        return None
+    processed_counts = {
+        (event["node_id"], event["pipeline"], event["epoch"]): event["processed_count"]
+        for event in select_events(events, "epoch_progress", "epoch_ended")
+    }
+    position_count = sum(_count_prefill_positions(stream) + len(stream.texts) for stream in streams)
+    if not position_count or not processed_counts:
+        return None
+    return float(sum(processed_counts.values()) / (position_count * history.config.model.stage_count) - 1)

@@ -1,0 +1,79 @@
+"""A local cluster under recorded load: the base of `stagewire chaos` and of scenario scripts."""
+
+import contextlib
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from stagewire.config import Config
+from stagewire.errors import UsageError
+from stagewire.testing.event_logs import Event, load_event_logs
+from stagewire.testing.faults import FaultInjector
+from stagewire.testing.history import History, ResourceSample, load_history
+from stagewire.testing.load import LoadRun
+from stagewire.testing.local_cluster import LocalCluster
+from stagewire.testing.namespace_network import NamespaceNetwork
+from stagewire.testing.roofline import measure_local_hardware
+from stagewire.testing.workloads import WorkloadSpec
+
+HISTORY_FILE_NAME = "history.jsonl"
+
+
+@dataclass
+class Scenario:
+    cluster: LocalCluster
+    injector: FaultInjector
+
+    @contextlib.contextmanager
+    def run_load(
+        self, workload: WorkloadSpec, *, warmup_s: float = 5.0, worker_count: int | None = None
+    ) -> Iterator[LoadRun]:
+        """Send `workload` during the block, and save the history with every fault of `injector`. Use it once."""
+        cluster = self.cluster
+        with LoadRun(
+            cluster.entry_urls,
+            workload,
+            cluster.root_directory / HISTORY_FILE_NAME,
+            config=cluster.config,
+            api_key=cluster.api_key,
+            warmup_s=warmup_s,
+            worker_count=worker_count,
+            hardware=measure_local_hardware(cluster.config.model),
+            is_fault_list_complete=True,
+            sample_resources=self._sample_resources,
+        ) as load:
+            try:
+                yield load
+            finally:
+                for record in self.injector.records:
+                    load.writer.write_record(record)
+
+    def _sample_resources(self) -> ResourceSample:
+        return ResourceSample(
+            time.time(),
+            self.cluster.get_cpu_seconds(),
+            max((node.get_rss_bytes() for node in self.cluster.stages), default=0),
+            max((node.get_rss_bytes() for node in self.cluster.entries), default=0),
+        )
+
+
+@contextlib.contextmanager
+def open_scenario(
+    output_directory: Path, config: Config, *, has_network: bool = False, **cluster_options: Any
+) -> Iterator[Scenario]:
+    """Start a `LocalCluster`. With `has_network`, which needs root, each node has its own network namespace."""
+    if (output_directory / HISTORY_FILE_NAME).exists():
+        raise UsageError(f"{output_directory} already holds a run; choose another output directory")
+    with contextlib.ExitStack() as stack:
+        network = stack.enter_context(NamespaceNetwork()) if has_network else None
+        if network:
+            cluster_options["create_host"] = network.create_host
+        cluster = stack.enter_context(LocalCluster(config, directory=output_directory, **cluster_options))
+        yield Scenario(cluster, FaultInjector(cluster, network))
+
+
+def load_results(output_directory: Path) -> tuple[History, list[Event]]:
+    """Return the arguments of `build_report` and `verify_promises` for a finished scenario."""
+    return load_history([output_directory / HISTORY_FILE_NAME]), load_event_logs([output_directory / "logs"])
