@@ -1,0 +1,75 @@
+"""One store's copy of a request. Copies merge in any order to the same status and tokens."""
+
+from collections.abc import Iterable
+
+import msgspec
+
+from stagewire.entry.records import Outcome, RequestRecord
+
+StoreId = str  # 16 hexadecimal digits, random for each data directory.
+StoreSet = tuple[StoreId, ...]  # Sorted, without duplicates.
+
+REPLICA_COUNT = 3
+QUORUM_SIZE = 2
+TOKEN_MISMATCH = "token_mismatch"
+
+_OUTCOME_RANKS = {"failed": 1, "cancelled": 2, "completed": 3}
+_MISMATCH_RANK = 4
+
+encode_record = msgspec.msgpack.Encoder().encode
+decode_record = msgspec.msgpack.Decoder(RequestRecord).decode
+
+
+class RequestCopy(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    request_id: str
+    record: bytes  # An encoded `RequestRecord`. Only a node that serves the request decodes it.
+    holders: StoreSet  # Stores that must hold a copy.
+    recorded_on: StoreSet = ()  # Stores that are known to have fsynced one.
+    token_ids: list[int] = []
+    outcome: Outcome | None = None
+
+    @property
+    def precedence(self) -> int:
+        """A store must fetch this copy if its own has a lower precedence. Unfinished copies are all equal."""
+        rank = get_outcome_rank(self.outcome)
+        return rank << 32 | (len(self.token_ids) if 0 < rank < _MISMATCH_RANK else 0)
+
+
+def get_outcome_rank(outcome: Outcome | None) -> int:
+    if outcome is None:
+        return 0
+    return _MISMATCH_RANK if outcome.error_code == TOKEN_MISMATCH else _OUTCOME_RANKS[outcome.status]
+
+
+def is_recoverable_failure(outcome: Outcome | None) -> bool:
+    """Whether one driver failed for a reason that need not stop another driver."""
+    return get_outcome_rank(outcome) == _OUTCOME_RANKS["failed"]
+
+
+def merge_store_sets(store_ids: StoreSet, other_ids: Iterable[StoreId]) -> StoreSet:
+    return store_ids if store_ids == other_ids else tuple(sorted({*store_ids, *other_ids}))
+
+
+def has_token_mismatch(token_ids: list[int], other_ids: list[int], start_index: int = 0) -> bool:
+    """Compare the overlap of `token_ids` with `other_ids`, whose first token has the index `start_index`."""
+    overlap = token_ids[start_index : start_index + len(other_ids)]
+    return overlap != other_ids[: len(overlap)]
+
+
+def create_mismatch_outcome(unix_time: float) -> Outcome:
+    return Outcome("failed", None, TOKEN_MISMATCH, "two copies of the request have different tokens", unix_time)
+
+
+def merge_copies(copy: RequestCopy, other: RequestCopy, unix_time: float) -> RequestCopy:
+    """Return the longer token list with the higher outcome, or a failure if the token lists conflict."""
+    winner = other if get_outcome_rank(other.outcome) > get_outcome_rank(copy.outcome) else copy
+    shorter, longer = sorted((copy, other), key=lambda candidate: len(candidate.token_ids))
+    is_shorter_complete = shorter.outcome is not None and shorter.outcome.status == "completed"
+    token_ids, outcome = longer.token_ids, winner.outcome
+    if get_outcome_rank(outcome) == _MISMATCH_RANK:
+        token_ids = []
+    elif has_token_mismatch(token_ids, shorter.token_ids) or (is_shorter_complete and token_ids != shorter.token_ids):
+        token_ids, outcome = [], create_mismatch_outcome(unix_time)
+    holders = merge_store_sets(copy.holders, other.holders)
+    recorded_on = merge_store_sets(copy.recorded_on, other.recorded_on)
+    return RequestCopy(copy.request_id, winner.record, holders, recorded_on, token_ids, outcome)

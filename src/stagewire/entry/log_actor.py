@@ -1,0 +1,217 @@
+"""The actor through which an entry node holds, repairs and takes over requests together with its peers."""
+
+import asyncio
+from contextlib import suppress
+from typing import Any
+
+from msgspec.structs import replace
+
+from stagewire.actor import Actor, ActorAddress, ActorSystem, Message
+from stagewire.config import EntryConfig
+from stagewire.entry.copies import (
+    RequestCopy,
+    create_mismatch_outcome,
+    decode_record,
+    merge_copies,
+    merge_store_sets,
+)
+from stagewire.entry.disk import Disk, DiskError
+from stagewire.entry.dispatcher import Dispatcher
+from stagewire.entry.driver import Driver
+from stagewire.entry.driver_table import DriverTable
+from stagewire.entry.errors import UnavailableError
+from stagewire.entry.log_context import LogContext
+from stagewire.entry.log_messages import (
+    LOG_ACTOR_ID,
+    FetchCopies,
+    FetchReply,
+    LookupReply,
+    LookupRequest,
+    ProgressBatch,
+    ReleaseRequests,
+    ResendTokens,
+    StoreCopy,
+    SyncNotice,
+    SyncRequest,
+)
+from stagewire.entry.lookup import Lookup, LookupMode, LookupResult
+from stagewire.entry.records import RequestRecord
+from stagewire.entry.repair import Repairer
+from stagewire.entry.replicas import Replica, ReplicaTable
+from stagewire.entry.replication import QuorumWrite, store_local_copy
+from stagewire.entry.request_log import RequestLog
+from stagewire.entry.request_state import RequestState
+from stagewire.entry.stores import StoreDirectory
+from stagewire.entry.synchronizer import Synchronizer
+from stagewire.model.interface import Tokenizer
+
+TICK_INTERVAL_S = 0.25
+MAINTENANCE_INTERVAL_S = 1.0
+STARTUP_SYNC_TIMEOUT_S = 10.0  # Then a restarted node serves its unfinished requests even if no peer answers.
+
+
+class LogActor(Actor):
+    message_types = (
+        ProgressBatch,
+        ResendTokens,
+        ReleaseRequests,
+        SyncNotice,
+        StoreCopy,
+        LookupRequest,
+        SyncRequest,
+        FetchCopies,
+    )
+
+    def __init__(
+        self, system: ActorSystem, dispatcher: Dispatcher, tokenizer: Tokenizer, disk: Disk, config: EntryConfig
+    ) -> None:
+        super().__init__(system, LOG_ACTOR_ID)
+        environment = system.environment
+        self.log = RequestLog(disk, environment, config.retention_s)
+        self.stores = StoreDirectory(system.membership, self.log)
+        self.context = LogContext(self, environment, environment.clock, self.log, self.stores, self._handle_copy)
+        self.synchronizer = Synchronizer(self.context)
+        self.repairer = Repairer(self.context, config.retention_s + config.stall_timeout_s)
+        self.replica_table = ReplicaTable(self.context)
+        self.driver_table = DriverTable(self.context, dispatcher, self.replica_table.add_released_request)
+        self.takeover_count = 0
+        self._drivers = self.driver_table.drivers
+        self._tokenizer = tokenizer
+        self._clock = environment.clock
+        self._started_at = self._ticked_at = self._clock.now()
+
+    async def start(self) -> None:
+        await self.log.open()
+        await self.replica_table.load_replicas()
+        self.synchronizer.start()
+        self.repairer.check_stores()
+        self.call_every(TICK_INTERVAL_S, self._handle_tick)
+        self.spawn_task(self._maintain_log())
+
+    def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None:
+        match message:
+            case ProgressBatch():
+                self._handle_progress(sender, message)
+            case ResendTokens():
+                for driver in filter(None, map(self._drivers.get, message.request_ids)):
+                    driver.schedule_heartbeat(resend_tokens=True)
+            case ReleaseRequests():
+                self.replica_table.handle_driver_loss(sender.node_id)
+                self.synchronizer.request_sync(sender.node_id)
+            case SyncNotice():
+                self.synchronizer.request_sync(sender.node_id)
+
+    async def handle_call(self, sender: ActorAddress, message: Any) -> Message:
+        match message:
+            case StoreCopy():
+                return await store_local_copy(self.context, message.copy)
+            case LookupRequest():
+                return await self._answer_lookup(message.request_id)
+            case SyncRequest():
+                return await self.synchronizer.answer_sync(sender.node_id, message, self.repairer.get_status())
+            case _:
+                return FetchReply(*await self.log.read_copies(message.request_ids))
+
+    def handle_loss(self, address: ActorAddress, reason: str) -> None:
+        peer = self.stores.peers.get(address.node_id)
+        if peer is not None and self.stores.responsive_peers.get(peer.store_id) is peer:
+            self.replica_table.handle_driver_loss(address.node_id)
+            peer.sync_requested.set()
+
+    async def look_up_request(self, request_id: str, mode: LookupMode) -> LookupResult:
+        """Raise `UnavailableError` if the result is unfinished only according to a disk that may be old."""
+        result = await Lookup(self.context, request_id, self._answer_lookup).wait_for_result(mode)
+        is_starting = not self.stores.synced_stores and self._clock.now() - self._started_at < STARTUP_SYNC_TIMEOUT_S
+        is_unconfirmed = result.copy and not (result.copy.outcome or result.driver or result.is_conclusive)
+        if is_starting and is_unconfirmed and not self.log.is_new:
+            raise UnavailableError("entry_node_syncing", "this entry node restarted and has not synced its request log")
+        return result
+
+    def take_over_request(self, record: RequestRecord, result: LookupResult, reason: str) -> Driver:
+        """Start driving at once. The write that makes this node a holder follows in the background."""
+        assert result.copy is not None
+        self.replica_table.replicas.pop(record.request_id, None)
+        copy = replace(result.copy, holders=merge_store_sets(result.copy.holders, [self.log.store_id]))
+        driver = self.driver_table.start_driver(
+            RequestState(record, self._tokenizer, copy.token_ids), copy, result.hint
+        )
+        driver.schedule_heartbeat()
+        self.spawn_task(self._replicate_copy(copy))
+        self.takeover_count += 1
+        self.context.environment.log.write_event(
+            "request_taken_over", request_id=record.request_id, token_count=len(copy.token_ids), reason=reason
+        )
+        return driver
+
+    def _handle_copy(self, copy: RequestCopy) -> None:
+        self._drivers.get(copy.request_id, self.replica_table).handle_copy(copy)
+
+    def _handle_progress(self, sender: ActorAddress, batch: ProgressBatch) -> None:
+        incomplete_ids = [
+            progress.request_id
+            for progress in batch.items
+            if not self._drivers.get(progress.request_id, self.replica_table).handle_progress(sender.node_id, progress)
+        ]
+        if incomplete_ids:
+            self.send(sender, ResendTokens(incomplete_ids))
+
+    async def _answer_lookup(self, request_id: str) -> LookupReply:
+        reply = LookupReply(self.log.store_id, self.stores.roster.active_stores, self.stores.list_unsynced_stores())
+        if driver := self._drivers.get(request_id):
+            reply.hint, reply.copy, reply.driver = driver.update_state(), driver.build_copy(), driver.get_status()
+            return reply
+        try:
+            reply.copy = await self.log.read_copy(request_id)
+        except DiskError:
+            reply.store_id = ""  # A failed read is not a denial.
+        replica = self.replica_table.replicas.get(request_id)
+        if reply.copy and replica and reply.copy.outcome is None:
+            progress = replace(reply.copy, recorded_on=replica.recorded_on, token_ids=list(replica.token_ids))
+            reply.copy, reply.hint = merge_copies(reply.copy, progress, self._clock.get_unix_time()), replica.get_hint()
+        return reply
+
+    def _handle_tick(self) -> None:
+        now = self._clock.now()
+        elapsed_s = min(now - self._ticked_at, 2 * TICK_INTERVAL_S)  # Time spent suspended does not count.
+        self._ticked_at = now
+        self.repairer.check_stores()
+        if not self.stores.is_draining and self.replica_table.replicas:
+            has_usable_pipeline = self.driver_table.dispatcher.has_usable_pipeline()
+            for replica in self.replica_table.find_orphans(elapsed_s, has_usable_pipeline):
+                replica.is_takeover_pending = True
+                self.spawn_task(self._recover_orphan(replica))
+
+    async def _recover_orphan(self, replica: Replica) -> None:
+        try:
+            result = await self.look_up_request(replica.request_id, LookupMode.INSPECT)
+        except UnavailableError:
+            return
+        finally:
+            replica.is_takeover_pending = False
+        is_stalled, replica.silence_s, replica.avoidable_stall_s = replica.avoidable_stall_s > 0, 0.0, 0.0
+        if self.replica_table.replicas.get(replica.request_id) is not replica or self.stores.is_draining:
+            return
+        copy = result.copy
+        if copy and replica.has_mismatch:
+            copy = replace(copy, token_ids=[], outcome=create_mismatch_outcome(self._clock.get_unix_time()))
+        if copy is None or copy.outcome is not None:
+            del self.replica_table.replicas[replica.request_id]
+            if copy is not None:
+                await self._replicate_copy(copy)
+        elif result.driver is None or (result.driver.is_stalled and is_stalled):
+            self.take_over_request(decode_record(copy.record), result, "driver_stalled" if result.driver else "orphan")
+
+    async def _replicate_copy(self, copy: RequestCopy) -> None:
+        with suppress(UnavailableError):
+            await QuorumWrite(self.context, copy).wait_for_quorum()
+
+    async def _maintain_log(self) -> None:
+        while True:
+            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+            with suppress(DiskError):
+                await self.log.delete_expired_requests()
+            with suppress(DiskError):
+                if not self.log.is_writable:
+                    await self.log.probe_disk()
+                await self.synchronizer.save_metadata()
+                await self.replica_table.save_checkpoints(self._drivers.values())

@@ -1,0 +1,30 @@
+"""What the components of the entry service share."""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from stagewire.actor import Actor
+from stagewire.entry.copies import RequestCopy
+from stagewire.entry.request_log import RequestLog
+from stagewire.entry.stores import StoreDirectory
+from stagewire.transport.interface import Clock, Environment
+
+
+@dataclass(frozen=True, slots=True)
+class LogContext:
+    actor: Actor
+    environment: Environment
+    clock: Clock
+    log: RequestLog
+    stores: StoreDirectory
+    handle_copy: Callable[[RequestCopy], None]  # Applies a stored copy to the requests in memory.
+
+    async def wait_for_event(self, event: asyncio.Event, timeout_s: float) -> None:
+        """Return once `event` is set or after `timeout_s`, and clear it."""
+        timer = self.clock.call_later(timeout_s, event.set)
+        try:
+            await event.wait()
+        finally:
+            timer.cancel()
+            event.clear()

@@ -1,0 +1,109 @@
+"""Asks every store for a request, and decides whether its absence is proven (I7)."""
+
+import asyncio
+import enum
+from collections.abc import Awaitable, Callable, Collection
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial, reduce
+
+from msgspec.structs import replace
+
+from stagewire.actor import CallError
+from stagewire.entry.copies import QUORUM_SIZE, RequestCopy, StoreId, StoreSet, is_recoverable_failure, merge_copies
+from stagewire.entry.generation import RecoveryHint
+from stagewire.entry.log_context import LogContext
+from stagewire.entry.log_messages import DriverStatus, LookupReply, LookupRequest
+
+STRAGGLER_TIMEOUT_S = 0.1  # For further replies, once the answer no longer depends on them.
+LOOKUP_TIMEOUT_S = 1.0  # Plus two round trips.
+
+
+class LookupMode(enum.Enum):
+    SUBMIT = enum.auto()  # The request is probably new, and missing it only repeats work.
+    RESUME = enum.auto()  # A client is waiting for its next token.
+    INSPECT = enum.auto()  # The result should include the driver's tokens and every holder.
+
+
+@dataclass(frozen=True, slots=True)
+class LookupResult:
+    copy: RequestCopy | None
+    hint: RecoveryHint
+    driver: DriverStatus | None
+    is_conclusive: bool  # The replies include everything that was ever fsynced on two stores.
+
+
+def is_conclusive(roster: StoreSet, replies: Collection[LookupReply]) -> bool:
+    """All stores but one must answer, and each of them must have synced with that one."""
+    store_ids = set(roster).union(*(reply.roster for reply in replies))
+    silent_stores = store_ids.difference(reply.store_id for reply in replies)
+    return (
+        len(store_ids) >= QUORUM_SIZE
+        and len(silent_stores) < QUORUM_SIZE
+        and all(silent_stores.isdisjoint(reply.unsynced_stores) for reply in replies)
+    )
+
+
+class Lookup:
+    def __init__(
+        self, context: LogContext, request_id: str, answer_locally: Callable[[str], Awaitable[LookupReply]]
+    ) -> None:
+        self._context = context
+        self._roster = context.stores.roster.active_stores
+        self._replies: dict[StoreId, LookupReply] = {}
+        self._pending_stores: list[StoreId] = []
+        self._has_changed = asyncio.Event()
+        self._start_query(context.log.store_id, partial(answer_locally, request_id))
+        request = LookupRequest(request_id)
+        for peer in context.stores.peers.values():
+            query = partial(context.actor.call, peer.address, request, LookupReply, peer.timeout_s)
+            self._start_query(peer.store_id, query)
+
+    async def wait_for_result(self, mode: LookupMode) -> LookupResult:
+        stores, clock = self._context.stores, self._context.clock
+        network_time_s = 2 * stores.get_max_round_trip_s(stores.responsive_peers)
+        deadline = clock.now() + network_time_s
+        deadline += STRAGGLER_TIMEOUT_S if mode is LookupMode.SUBMIT else LOOKUP_TIMEOUT_S
+        while self._pending_stores and (remaining_s := deadline - clock.now()) > 0.002:
+            await self._context.wait_for_event(self._has_changed, remaining_s)
+            is_found = any(reply.copy for reply in self._replies.values())
+            if self._has_enough_replies(mode, is_found):
+                break
+            if is_found:
+                straggler_timeout_s = STRAGGLER_TIMEOUT_S + (network_time_s if mode is LookupMode.INSPECT else 0)
+                deadline = min(deadline, clock.now() + straggler_timeout_s)
+        return self._merge_replies()
+
+    def _has_enough_replies(self, mode: LookupMode, is_found: bool) -> bool:
+        responsive_stores = {self._context.log.store_id, *self._context.stores.responsive_peers}
+        if (is_found or mode is LookupMode.SUBMIT) and responsive_stores.isdisjoint(self._pending_stores):
+            return True
+        return not (is_found and mode is LookupMode.INSPECT) and is_conclusive(self._roster, self._replies.values())
+
+    def _start_query(self, store_id: StoreId, query: Callable[[], Awaitable[LookupReply]]) -> None:
+        self._pending_stores.append(store_id)
+        self._context.actor.spawn_task(self._run_query(store_id, query))
+
+    async def _run_query(self, store_id: StoreId, query: Callable[[], Awaitable[LookupReply]]) -> None:
+        with suppress(CallError):
+            reply = await query()
+            if reply.store_id == store_id:
+                self._replies[store_id] = reply
+        self._pending_stores.remove(store_id)
+        self._has_changed.set()
+
+    def _merge_replies(self) -> LookupResult:
+        replies = sorted(self._replies.values(), key=_get_progress, reverse=True)
+        copies = [reply.copy for reply in replies if reply.copy]
+        merge = partial(merge_copies, unix_time=self._context.clock.get_unix_time())
+        copy = reduce(merge, copies) if copies else None
+        hint = next((reply.hint for reply in replies if reply.hint), RecoveryHint())
+        driver = replies[0].driver if replies else None
+        if copy and is_recoverable_failure(copy.outcome) and driver and not driver.is_stalled:
+            copy = replace(copy, outcome=None)
+        return LookupResult(copy, hint, driver, is_conclusive(self._roster, replies))
+
+
+def _get_progress(reply: LookupReply) -> tuple[int, int, float]:
+    driver_rank = 0 if reply.driver is None else 1 if reply.driver.is_stalled else 2
+    return driver_rank, len(reply.copy.token_ids) if reply.copy else 0, reply.hint.stalled_s if reply.hint else 0.0

@@ -1,0 +1,124 @@
+"""Replaces the copies of lost stores, and retires those stores from the roster.
+
+Repair only adds a store to a request's holders. That store then fetches the copy through the change feed.
+"""
+
+import asyncio
+from contextlib import suppress
+
+import xxhash
+
+from stagewire.entry.copies import QUORUM_SIZE, REPLICA_COUNT, StoreId, StoreSet
+from stagewire.entry.disk import DiskError
+from stagewire.entry.log_context import LogContext
+from stagewire.entry.log_messages import StoreStatus, SyncNotice
+
+REPAIR_DELAY_S = 1.5  # A store that is silent for less time is not replaced.
+REPAIR_ROWS_PER_S = 10_000
+
+
+class Repairer:
+    def __init__(self, context: LogContext, retirement_timeout_s: float) -> None:
+        self.repaired_copy_count = 0
+        self._context = context
+        self._log, self._stores = context.log, context.stores
+        self._retirement_timeout_s = retirement_timeout_s
+        self._task: asyncio.Task[None] | None = None
+
+    def check_stores(self) -> None:
+        """Start a repair if a request lacks holders, and retire the stores that are no longer needed."""
+        for holders in self._log.holder_sets:
+            for store_id in holders:
+                self._stores.roster.add_store(store_id)
+        if (self._task is None or self._task.done()) and self._plan_repairs():
+            self._task = self._context.actor.spawn_task(self._repair_copies())
+        self._retire_stores()
+
+    def get_status(self) -> StoreStatus:
+        is_repairing = bool(self._plan_repairs(delay_s=0))
+        replicated_on = () if self._stores.list_unsynced_stores() else self.find_replica_stores()
+        return StoreStatus(self._log.is_writable, self._stores.is_draining, is_repairing, replicated_on)
+
+    def find_replica_stores(self) -> StoreSet:
+        """Return the writable stores if they have fsynced all the copies that this log requires of them, else ()."""
+        writable_stores = self._stores.list_writable_stores()
+        required_count = min(REPLICA_COUNT, len(writable_stores))
+        required_change_number = self._get_required_change_number(writable_stores)
+        current_stores = {self._log.store_id} | {
+            peer.store_id
+            for peer in self._stores.responsive_peers.values()
+            if peer.acknowledged_change_number >= required_change_number
+        }
+        current_stores.intersection_update(writable_stores)
+        if all(len(current_stores.intersection(holders)) >= required_count for holders in self._log.holder_sets):
+            return tuple(writable_stores)
+        return ()
+
+    def _get_required_change_number(self, writable_stores: list[StoreId]) -> int:
+        """Return the last change of a row that names an unavailable store. Under load, peers always trail the rest."""
+        unavailable_stores = set(self._stores.roster.active_stores).difference(writable_stores)
+        holder_sets = self._log.holder_sets.items()
+        return max((number for holders, number in holder_sets if not unavailable_stores.isdisjoint(holders)), default=0)
+
+    def _get_silence_s(self, store_id: StoreId) -> float:
+        if store_id == self._log.store_id or store_id in self._stores.responsive_peers:
+            return 0.0
+        now = self._context.clock.now()
+        return now - self._stores.last_reply_times.setdefault(store_id, now)
+
+    def _list_silent_stores(self) -> list[StoreId]:
+        return [
+            store_id
+            for store_id in self._stores.roster.active_stores
+            if store_id != self._log.store_id and store_id not in self._stores.responsive_peers
+        ]
+
+    def _plan_repairs(self, delay_s: float = REPAIR_DELAY_S) -> dict[StoreSet, list[StoreId]]:
+        """Return the stores to add to each holder set. Holders with the same view choose the same stores."""
+        if not self._log.is_writable:
+            return {}
+        writable_stores = self._stores.list_writable_stores()
+        counted_stores = {
+            store_id for store_id in self._list_silent_stores() if self._get_silence_s(store_id) < delay_s
+        }
+        counted_stores.update(writable_stores)
+        plan = {}
+        for holders in self._log.holder_sets:
+            missing_count = REPLICA_COUNT - len(counted_stores.intersection(holders))
+            if missing_count > 0 and (candidates := _rank_candidates(holders, writable_stores)):
+                plan[holders] = candidates[:missing_count]
+        return plan
+
+    async def _repair_copies(self) -> None:
+        with suppress(DiskError):
+            while plan := self._plan_repairs():
+                for holders, store_ids in plan.items():
+                    row_count = await self._log.add_holders(holders, store_ids)
+                    self.repaired_copy_count += row_count
+                    for peer in filter(None, map(self._stores.responsive_peers.get, store_ids)):
+                        self._context.actor.send(peer.address, SyncNotice())
+                    await asyncio.sleep(row_count / REPAIR_ROWS_PER_S)
+
+    def _retire_stores(self) -> None:
+        """Two silent stores may hold the only copies of a request, so a repair can retire only a single one."""
+        silent_stores = self._list_silent_stores()
+        for store_id in silent_stores:
+            if len(silent_stores) == 1 and self._is_repair_complete(store_id):
+                reason = "repaired"
+            elif self._get_silence_s(store_id) > self._retirement_timeout_s:
+                reason = "retention_elapsed"
+            else:
+                continue
+            self._stores.roster.retire_store(store_id)
+            self._context.environment.log.write_event("store_retired", store_id=store_id, reason=reason)
+
+    def _is_repair_complete(self, store_id: StoreId) -> bool:
+        statuses = [self.get_status(), *(peer.status for peer in self._stores.responsive_peers.values())]
+        return self._get_silence_s(store_id) > REPAIR_DELAY_S and all(
+            len(status.replicated_on) >= QUORUM_SIZE and store_id not in status.replicated_on for status in statuses
+        )
+
+
+def _rank_candidates(holders: StoreSet, store_ids: list[StoreId]) -> list[StoreId]:
+    candidates = [store_id for store_id in store_ids if store_id not in holders]
+    return sorted(candidates, key=lambda store_id: xxhash.xxh3_64_intdigest("".join((*holders, store_id)).encode()))

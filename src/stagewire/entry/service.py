@@ -1,0 +1,230 @@
+"""The operations that an entry node offers to its API: submit, resume, find, cancel and drain."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from stagewire.actor import ActorSystem
+from stagewire.config import Config
+from stagewire.entry.copies import QUORUM_SIZE, RequestCopy, decode_record, encode_record, merge_store_sets
+from stagewire.entry.disk import Disk
+from stagewire.entry.dispatcher import Dispatcher
+from stagewire.entry.driver import Driver
+from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from stagewire.entry.generation import RecoveryHint
+from stagewire.entry.log_actor import LogActor
+from stagewire.entry.log_messages import ReleaseRequests
+from stagewire.entry.lookup import LookupMode, LookupResult
+from stagewire.entry.records import Outcome, RequestRecord
+from stagewire.entry.replication import QuorumWrite, choose_holders, create_quorum_error
+from stagewire.entry.request_state import RequestState
+from stagewire.model.interface import ModelBackend, Tokenizer
+
+DRAIN_TIMEOUT_S = 20.0
+PEER_TIMEOUT_S = 0.2  # For a peer that membership knows, but that has not answered yet.
+POLL_INTERVAL_S = 0.02
+
+
+class EntryService:
+    def __init__(
+        self,
+        system: ActorSystem,
+        dispatcher: Dispatcher,
+        backend: ModelBackend,
+        tokenizer: Tokenizer,
+        disk: Disk,
+        config: Config,
+    ) -> None:
+        self.actor = LogActor(system, dispatcher, tokenizer, disk, config.entry)
+        self._context, self._stores = self.actor.context, self.actor.stores
+        self._drivers = self.actor.driver_table.drivers
+        self._dispatcher = dispatcher
+        self._tokenizer = tokenizer
+        self._accepted_count = 0
+
+    @property
+    def store_id(self) -> str:
+        return self.actor.log.store_id
+
+    async def start(self) -> None:
+        await self.actor.start()
+
+    async def submit_request(
+        self, record: RequestRecord, *, is_idempotent: bool, is_resume: bool = False
+    ) -> RequestState:
+        """Return once two stores have fsynced the request. An id that already exists resumes that request.
+
+        `is_resume` means that the client has received tokens, so the request is never created anew.
+        """
+        if is_resume:
+            return await self.resume_request(record.request_id, record.principal)
+        self._check_serving()
+        if is_idempotent and record.request_id not in self._drivers:
+            result = await self.actor.look_up_request(record.request_id, LookupMode.SUBMIT)
+            if result.copy is not None:
+                return await self._resume_from_lookup(record.request_id, record.principal, result)
+        if record.request_id not in self._drivers:
+            await self._wait_for_writable_stores()
+        if driver := self._drivers.get(record.request_id):
+            return await self._attach_client(driver, record.principal)
+        return await self._accept_request(record, is_idempotent)
+
+    async def resume_request(self, request_id: str, principal: str) -> RequestState:
+        """Return the request's live state. If it is unfinished, this node takes it over at once."""
+        self._check_serving()
+        if driver := self._drivers.get(request_id):
+            return await self._attach_client(driver, principal)
+        result = await self.actor.look_up_request(request_id, LookupMode.RESUME)
+        return await self._resume_from_lookup(request_id, principal, result)
+
+    async def find_request(self, request_id: str, principal: str) -> RequestState:
+        if driver := self._drivers.get(request_id):
+            _check_principal(driver.state.record, principal)
+            driver.update_state()
+            return driver.state
+        result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
+        state = self._create_snapshot(*_get_request(request_id, principal, result))
+        if state.outcome is None:
+            orphan_status = "queued" if self._dispatcher.has_usable_pipeline() else "paused"
+            state.status = result.driver.status if result.driver else orphan_status
+            state.pipeline = result.hint.pipeline
+            state.cached_token_count = result.hint.cached_token_count or 0
+        return state
+
+    async def cancel_request(self, request_id: str, principal: str) -> RequestState:
+        """Return once two stores have fsynced the cancel. A request that has already ended keeps its outcome."""
+        if driver := self._drivers.get(request_id):
+            record, copy = driver.state.record, driver.build_copy(driver.outcome)
+            _check_principal(record, principal)
+        else:
+            result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
+            record, copy = _get_request(request_id, principal, result)
+        if copy.outcome is None:
+            unix_time = self._context.clock.get_unix_time()
+            copy = replace(
+                copy, outcome=Outcome("cancelled", None, "cancelled", "the request was cancelled", unix_time)
+            )
+        if copy.outcome and copy.outcome.status == "cancelled":
+            await self._wait_for_writable_stores()
+            copy = await QuorumWrite(self._context, copy).wait_for_quorum()
+        return self._create_snapshot(record, copy)
+
+    def check_health(self) -> str | None:
+        """Return why this node should receive no prompts, or None."""
+        if self._stores.is_draining:
+            return "draining"
+        if len(self._stores.list_writable_stores()) < QUORUM_SIZE:
+            return "insufficient_entry_nodes"
+        if not self.actor.synchronizer.has_caught_up():
+            return "entry_node_syncing"
+        return None if self._dispatcher.has_usable_pipeline() else "no_pipeline_ready"
+
+    def get_statistics(self) -> dict[str, float]:
+        return self.actor.driver_table.get_statistics() | {
+            "requests_accepted_total": self._accepted_count,
+            "requests_taken_over_total": self.actor.takeover_count,
+            "request_replicas": len(self.actor.replica_table.replicas),
+            "request_copies_repaired_total": self.actor.repairer.repaired_copy_count,
+            "request_copies_fetched_total": self.actor.synchronizer.fetched_copy_count,
+            "stores_in_roster": len(self._stores.roster.active_stores),
+            "stores_writable": len(self._stores.list_writable_stores()),
+        }
+
+    async def drain(self) -> None:
+        """Release every request, and wait until other stores hold this store's copies."""
+        actor, stores, clock = self.actor, self._stores, self._context.clock
+        stores.is_draining = True
+        actor.driver_table.schedule_heartbeats()
+        actor.driver_table.flush_progress()
+        for peer in stores.responsive_peers.values():
+            actor.send(peer.address, ReleaseRequests())
+        for driver in list(self._drivers.values()):
+            driver.release_request()
+        deadline = clock.now() + DRAIN_TIMEOUT_S
+        while clock.now() < deadline:
+            actor.repairer.check_stores()
+            await asyncio.sleep(POLL_INTERVAL_S)
+            if not stores.list_writable_stores():
+                return
+            if not self._drivers and not actor.log.pending_write_count and actor.repairer.find_replica_stores():
+                if len(actor.repairer.get_status().replicated_on) >= QUORUM_SIZE:
+                    stores.roster.retire_store(self.store_id)
+                    actor.synchronizer.publish_store()
+                return
+        self._context.environment.log.write_event("request_log_drain_incomplete", store_id=self.store_id)
+
+    async def _accept_request(self, record: RequestRecord, is_idempotent: bool) -> RequestState:
+        """The generation starts during the write, but no client sees a token before the quorum."""
+        self._check_serving()
+        self.actor.driver_table.admission.check_request(record, *self._dispatcher.get_load())
+        holders = merge_store_sets(choose_holders(self._context), [self.store_id])
+        copy = RequestCopy(record.request_id, encode_record(record), holders)
+        self.actor.replica_table.replicas.pop(record.request_id, None)
+        driver = self.actor.driver_table.start_driver(RequestState(record, self._tokenizer), copy, RecoveryHint())
+        try:
+            state = await self._attach_client(driver, record.principal)
+        except UnavailableError as error:
+            if not is_idempotent and not driver.state.is_detached:  # No client can learn the id.
+                driver.handle_error(error.code, error.message)
+            raise
+        self._accepted_count += 1
+        return state
+
+    async def _attach_client(self, driver: Driver, principal: str) -> RequestState:
+        _check_principal(driver.state.record, principal)
+        if len(driver.recorded_on) < QUORUM_SIZE:
+            driver.expect_client()
+            copy = await QuorumWrite(self._context, driver.build_copy()).wait_for_quorum()
+            driver.state.recorded_on = list(merge_store_sets(driver.recorded_on, copy.recorded_on))
+        driver.expect_client()
+        return driver.state
+
+    async def _resume_from_lookup(self, request_id: str, principal: str, result: LookupResult) -> RequestState:
+        record, copy = _get_request(request_id, principal, result)
+        if copy.outcome is None:
+            self._check_serving()
+            driver = self._drivers.get(request_id) or self.actor.take_over_request(record, result, "resume")
+            return await self._attach_client(driver, principal)
+        if len(copy.recorded_on) < QUORUM_SIZE:
+            copy = await QuorumWrite(self._context, copy).wait_for_quorum()
+        return self._create_snapshot(record, copy)
+
+    def _create_snapshot(self, record: RequestRecord, copy: RequestCopy) -> RequestState:
+        state = RequestState(record, self._tokenizer, copy.token_ids)
+        active_stores = [store_id for store_id in copy.recorded_on if store_id in self._stores.roster.active_stores]
+        state.recorded_on = active_stores if len(active_stores) >= QUORUM_SIZE else list(copy.recorded_on)
+        if copy.outcome is not None:
+            state.set_outcome(copy.outcome)
+        return state
+
+    async def _wait_for_writable_stores(self) -> None:
+        deadline = self._context.clock.now() + PEER_TIMEOUT_S
+        while (store_count := len(self._stores.list_writable_stores())) < QUORUM_SIZE:
+            if len(self._stores.peers) == len(self._stores.responsive_peers) or self._context.clock.now() >= deadline:
+                raise create_quorum_error(store_count)
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    def _check_serving(self) -> None:
+        if self._stores.is_draining:
+            raise UnavailableError("draining", "this entry node is shutting down; use another entry node")
+
+
+def _get_request(request_id: str, principal: str, result: LookupResult) -> tuple[RequestRecord, RequestCopy]:
+    if result.copy is not None:
+        record = decode_record(result.copy.record)
+        _check_principal(record, principal)
+        return record, result.copy
+    if result.is_conclusive:
+        raise _create_not_found_error(request_id)
+    raise UnavailableError(
+        "insufficient_entry_nodes", f"too few entry nodes answered to tell whether request {request_id!r} exists"
+    )
+
+
+def _check_principal(record: RequestRecord, principal: str) -> None:
+    if record.principal != principal:
+        raise _create_not_found_error(record.request_id)
+
+
+def _create_not_found_error(request_id: str) -> RequestNotFoundError:
+    return RequestNotFoundError("request_not_found", f"no request has the id {request_id!r}")
