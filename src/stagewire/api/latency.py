@@ -4,6 +4,7 @@ import itertools
 from bisect import bisect_left
 
 from prometheus_client.core import HistogramMetricFamily, Metric
+from prometheus_client.registry import Collector
 
 from stagewire.api.metrics import METRIC_PREFIX
 from stagewire.entry.request_state import RequestState
@@ -30,13 +31,16 @@ class Histogram:
         return HistogramMetricFamily(METRIC_PREFIX + self.name, self._description, buckets, self._sum_s)
 
 
-class LatencyMetrics:
+class LatencyMetrics(Collector):
     def __init__(self) -> None:
         self.first_token = Histogram("time_to_first_token_seconds", "Time from a prompt's arrival to its first token")
         self.inter_token = Histogram("inter_token_latency_seconds", "Time between two arrivals of tokens")
         self.end_to_end = Histogram("e2e_request_latency_seconds", "Time from a prompt's arrival to its outcome")
         self.histograms = (self.first_token, self.inter_token, self.end_to_end)
         self.token_count = 0
+
+    def collect(self) -> list[Metric]:
+        return [histogram.build_metric() for histogram in self.histograms]
 
 
 class RequestTimer:

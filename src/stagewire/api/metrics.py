@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Callable, Iterable, Mapping
 
-from prometheus_client import ProcessCollector, generate_latest
+from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
@@ -15,6 +15,10 @@ METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 _SCRAPE_TIMEOUT_S = 5.0
 _MAX_CONCURRENT_SCRAPES = 32
 
+# Collectors that every metrics route of this process exports.
+PROCESS_REGISTRY = CollectorRegistry()
+PROCESS_REGISTRY.register(ProcessCollector(registry=None))
+
 
 class _Snapshot(Collector):
     def __init__(self, metrics: Iterable[Metric]) -> None:
@@ -24,9 +28,9 @@ class _Snapshot(Collector):
         return self._metrics
 
 
-def render_metrics(statistics: Mapping[str, float], histograms: Iterable[Metric] = ()) -> bytes:
-    """Render `statistics`, `histograms` and this process's CPU and memory. Names ending in `_total` are counters."""
-    metrics = [*ProcessCollector(registry=None).collect(), *histograms]
+def render_metrics(statistics: Mapping[str, float]) -> bytes:
+    """Render `statistics` and `PROCESS_REGISTRY`. Names ending in `_total` are counters."""
+    metrics = list(PROCESS_REGISTRY.collect())
     for name, value in sorted(statistics.items()):
         family = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
         metrics.append(family(METRIC_PREFIX + name, name.replace("_", " "), value=value))

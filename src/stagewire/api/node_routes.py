@@ -72,8 +72,7 @@ class NodeRoutes:
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         self._authenticator.identify_caller(request)
-        histograms = [histogram.build_metric() for histogram in self._latency.histograms]
-        body = render_metrics(self._context.get_statistics(), histograms)
+        body = render_metrics(self._context.get_statistics())
         return web.Response(body=body, headers={"Content-Type": METRICS_CONTENT_TYPE})
 
     async def _check_health(self, request: web.Request) -> web.Response:

@@ -13,6 +13,7 @@ from stagewire.api.errors import RETRY_HEADERS, ApiError
 from stagewire.api.generation_routes import GenerationRoutes
 from stagewire.api.latency import LatencyMetrics
 from stagewire.api.listener import serve_routes
+from stagewire.api.metrics import PROCESS_REGISTRY
 from stagewire.api.node_routes import NodeRoutes
 from stagewire.api.sockets import is_loopback_address
 from stagewire.entry.errors import EntryError, OverloadedError, RequestNotFoundError
@@ -37,7 +38,11 @@ async def serve_api(
             *NodeRoutes(context, authenticator, latency).list_routes(),
         ]
         async with serve_routes(routes, http_address, translate_error, ssl_context) as port:
-            yield port
+            PROCESS_REGISTRY.register(latency)
+            try:
+                yield port
+            finally:
+                PROCESS_REGISTRY.unregister(latency)
 
 
 def _translate_error(log: EventLog, error: Exception) -> ApiError:

@@ -9,6 +9,7 @@ import typer
 from stagewire.client import AsyncClient
 from stagewire.client.proxy import serve_proxy
 from stagewire.testing.processes import raise_open_file_limit
+from stagewire.transport.address import format_address, parse_address
 from stagewire.transport.environment import run_event_loop
 
 
@@ -25,6 +26,7 @@ async def _serve_until_signal(client: AsyncClient, http_address: str) -> None:
     stop_requested = asyncio.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
-    async with client, serve_proxy(client, http_address):
-        print(f"Serving http://{http_address}/v1 for {', '.join(client.entry_urls)}", flush=True)
+    async with client, serve_proxy(client, http_address) as port:
+        bound_address = format_address(parse_address(http_address)[0], port)
+        print(f"Serving http://{bound_address}/v1 for {', '.join(client.entry_urls)}", flush=True)
         await stop_requested.wait()

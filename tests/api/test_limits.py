@@ -1,0 +1,95 @@
+"""Oversized, malformed and unfinished requests are refused, and other requests are still served."""
+
+import asyncio
+import contextlib
+import gzip
+import json
+
+import pytest
+
+from stagewire.api import body_reader, connection, listener
+from stagewire.entry.records import Outcome
+from tests.support.http_api import API_KEY, serve_scripted_api
+
+HEAD = f"POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {API_KEY}\r\n".encode()
+
+
+async def send_bytes(api, data):
+    """Return the status of the response, or None if the server closes the connection without one."""
+    reader, writer = await asyncio.open_connection("127.0.0.1", api.port)
+    with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+        writer.write(data)
+        status_line = await asyncio.wait_for(reader.readline(), 8)
+        return int(status_line.split()[1]) if status_line else None
+
+
+def build_request(body, declared_length=None, headers=b""):
+    return b"%b%bContent-Length: %d\r\n\r\n%b" % (HEAD, headers, declared_length or len(body), body)
+
+
+def build_padded_body(byte_count):
+    return json.dumps({"prompt": "Hello", "max_tokens": 1}).encode().ljust(byte_count)
+
+
+INVALID_REQUESTS = {
+    "declared-oversized": (lambda: build_request(b"", 8 * 2**20 + 1), 413),
+    "chunked-oversized": (lambda: HEAD + b"Transfer-Encoding: chunked\r\n\r\nf00000\r\n" + b" " * (9 * 2**20), 413),
+    "compressed": (lambda: build_request(gzip.compress(bytes(2**24)), headers=b"Content-Encoding: gzip\r\n"), 400),
+    "nested": (lambda: build_request(b'{"prompt": ' + b"[" * 2**22), 400),
+    "long-prompt": (lambda: build_request(b'{"prompt": "%b"}' % (b"a " * 4_000_000)), 400),
+    "not-http": (lambda: b"\x16\x03\x01\r\n\r\n", 400),
+    "oversized-head": (lambda: HEAD + b"X-Padding: %b\r\n" % (b"a" * 4000) * 10, None),
+}
+
+
+@pytest.mark.parametrize("name", INVALID_REQUESTS)
+async def test_invalid_request_is_refused_while_a_stream_continues(api, name, capfd):
+    build_data, expected_status = INVALID_REQUESTS[name]
+    api.service.is_automatic = False
+    stream = await api.session.post("/v1/completions", json={"prompt": "Hello", "stream": True})
+    assert await send_bytes(api, build_data()) == expected_status
+    [state] = api.service.states.values()
+    state.set_outcome(Outcome("completed", "stop"))
+    assert (await stream.read()).endswith(b"data: [DONE]\n\n")
+    assert (api.events, capfd.readouterr().err) == ([], "")
+
+
+async def test_body_at_the_limit_is_accepted(api):
+    assert await send_bytes(api, build_request(build_padded_body(8 * 2**20))) == 200
+
+
+async def test_unfinished_requests_time_out(api, monkeypatch):
+    monkeypatch.setattr(connection, "HEAD_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(body_reader, "BODY_IDLE_TIMEOUT_S", 0.05)
+    requests = [b"", HEAD, build_request(b"{", 100)]
+    assert await asyncio.gather(*(send_bytes(api, data) for data in requests)) == [None, None, 408]
+
+
+async def test_stalled_uploads_are_evicted_for_a_complete_request(api, monkeypatch):
+    monkeypatch.setattr(body_reader, "BODY_BUDGET_BYTES", 2**20)
+    uploads = [asyncio.create_task(send_bytes(api, build_request(b" " * 2**19, 2**20))) for _ in range(6)]
+    statuses = asyncio.as_completed(uploads)
+    assert [await next(statuses) for _ in range(4)] == [429] * 4
+    for _ in range(8):  # More than the budget in total, so each request must release its bytes.
+        assert await send_bytes(api, build_request(build_padded_body(2**18))) == 200
+    assert await next(statuses) == 429
+    for upload in uploads:
+        upload.cancel()
+
+
+async def test_connection_limit_closes_idle_connections_and_keeps_streams(monkeypatch):
+    monkeypatch.setattr(listener, "MAX_CONNECTIONS", 4)
+    async with serve_scripted_api() as api, contextlib.AsyncExitStack() as exit_stack:
+        api.service.is_automatic = False
+        stream = await api.session.post("/v1/completions", json={"prompt": "Hello", "stream": True})
+        readers = []
+        for _ in range(8):
+            reader, writer = await asyncio.open_connection("127.0.0.1", api.port)
+            exit_stack.callback(writer.close)
+            writer.write(b"GET /live HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            await reader.readuntil(b'"ok"}')
+            readers.append(reader)
+        with pytest.raises(ConnectionResetError):
+            await readers[0].read()
+        (await api.service.submissions.get()).set_outcome(Outcome("completed", "stop"))
+        assert (await stream.read()).endswith(b"data: [DONE]\n\n")

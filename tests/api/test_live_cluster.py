@@ -1,0 +1,148 @@
+"""Unmodified clients against a cluster of real processes."""
+
+import json
+import os
+import pty
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import openai
+import pytest
+
+from tests.support.http_api import API_KEY, OTHER_API_KEY, compute_reference_text, create_cluster, run_proxy
+
+MESSAGES = [{"role": "user", "content": "Hello wörld"}]
+CHAT_REQUEST = {"model": "synthetic", "messages": MESSAGES, "extra_body": {"ignore_eos": True}}
+RESPONSE_REQUEST = {"model": "synthetic", "input": MESSAGES, "extra_body": {"ignore_eos": True}}
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with create_cluster() as cluster:
+        yield cluster
+
+
+def create_sdk_client(url, api_key=API_KEY):
+    return openai.OpenAI(base_url=f"{url}/v1", api_key=api_key, max_retries=0)
+
+
+def join_chunks(chunks):
+    return "".join(chunk.choices[0].delta.content or "" for chunk in chunks)
+
+
+def test_sdk_text_equals_the_reference(cluster):
+    client = create_sdk_client(cluster.entry_urls[0])
+    expected = compute_reference_text(messages=MESSAGES, max_tokens=20, ignore_eos=True)
+    assert join_chunks(client.chat.completions.create(**CHAT_REQUEST, max_tokens=20, stream=True)) == expected
+    assert client.chat.completions.create(**CHAT_REQUEST, max_tokens=20).choices[0].message.content == expected
+    assert client.responses.create(**RESPONSE_REQUEST, max_output_tokens=20).output_text == expected
+    stop = expected[30:40]
+    stopped = client.chat.completions.create(**CHAT_REQUEST, max_tokens=20, stop=stop, stream=True)
+    assert join_chunks(stopped) == expected.partition(stop)[0]
+    chunks = client.completions.create(model="synthetic", prompt="Hello", max_tokens=20, seed=7, stream=True)
+    text = "".join(chunk.choices[0].text for chunk in chunks)
+    assert text == compute_reference_text(prompt="Hello", max_tokens=20, seed=7)
+
+
+def test_sdk_resumes_a_response_on_another_entry_node(cluster):
+    first, second, third = map(create_sdk_client, cluster.entry_urls)
+    with first.responses.create(**RESPONSE_REQUEST, max_output_tokens=60, background=True, stream=True) as stream:
+        events = [next(stream) for _ in range(10)]
+    response_id = events[0].response.id
+    with second.responses.stream(response_id=response_id, starting_after=9) as stream:
+        events += list(stream)
+    assert [event.sequence_number for event in events] == list(range(68))
+    text = "".join(event.delta for event in events if event.type == "response.output_text.delta")
+    assert text == compute_reference_text(messages=MESSAGES, max_tokens=60, ignore_eos=True)
+    assert third.responses.retrieve(response_id).output_text == text
+
+
+def test_only_the_owning_key_can_read_or_cancel(cluster):
+    stream = create_sdk_client(cluster.entry_urls[0]).responses.create(**RESPONSE_REQUEST, stream=True)
+    response_id = next(stream).response.id
+    for url in cluster.entry_urls:
+        responses = create_sdk_client(url, OTHER_API_KEY).responses
+        for is_streaming in (False, True):
+            with pytest.raises(openai.NotFoundError):
+                responses.retrieve(response_id, stream=is_streaming)
+        with pytest.raises(openai.NotFoundError):
+            responses.cancel(response_id)
+    assert create_sdk_client(cluster.entry_urls[1]).responses.cancel(response_id).status == "cancelled"
+    with pytest.raises(openai.APIError) as raised:
+        list(stream)
+    assert raised.value.code == "cancelled"
+
+
+def test_proxy_hides_a_paused_and_a_killed_entry_node():
+    with create_cluster() as cluster, run_proxy(cluster.entry_urls) as proxy_url:
+        client = create_sdk_client(proxy_url)
+        for fault in ("pause", "kill"):
+            stream = client.chat.completions.create(**CHAT_REQUEST, max_tokens=200, stream=True)
+            chunks = [next(stream) for _ in range(5)]
+            node_id = next(
+                event["node_id"] for event in cluster.read_events() if event.get("request_id") == chunks[0].id
+            )
+            entry = next(entry for entry in cluster.entries if entry.node_id == node_id)
+            getattr(entry, fault)()
+            text = join_chunks([*chunks, *stream])
+            assert text == compute_reference_text(messages=MESSAGES, max_tokens=200, ignore_eos=True)
+            if fault == "pause":
+                entry.resume()
+                cluster.wait_until_ready()
+
+
+def start_chat(cluster, stdin, api_key=API_KEY):
+    command = [sys.executable, "-m", "stagewire", "chat", "--entries", cluster.entry_urls[0], "--max-tokens", "100"]
+    environment = {**os.environ, "STAGEWIRE_API_KEY": api_key}
+    return subprocess.Popen(
+        command, env=environment, stdin=stdin, stdout=subprocess.PIPE, stderr=subprocess.PIPE, encoding="utf-8"
+    )
+
+
+def test_chat_reads_a_prompt_from_standard_input(cluster):
+    output, _ = start_chat(cluster, subprocess.PIPE).communicate("\ufeffHello\r\nwörld\r\n")
+    assert output == compute_reference_text(messages=MESSAGES, max_tokens=100) + "\n"
+    process = start_chat(cluster, subprocess.PIPE, api_key="invalid")
+    assert "STAGEWIRE_API_KEY" in process.communicate("Hello")[1]
+    assert process.returncode != 0
+
+
+def test_chat_keeps_history_and_omits_a_cancelled_turn(cluster):
+    first = compute_reference_text(messages=MESSAGES, max_tokens=100)
+    history = [*MESSAGES, {"role": "assistant", "content": first}, {"role": "user", "content": "More"}]
+    primary, secondary = pty.openpty()
+    with open(primary, "wb", buffering=0) as keyboard, open(secondary, "rb") as terminal:
+        process = start_chat(cluster, terminal)
+        process.stdout.readline()
+        keyboard.write("Hello wörld\n".encode())
+        assert process.stdout.read(5) == "> " + first[:3]
+        process.send_signal(signal.SIGINT)
+        assert process.stderr.readline() == "Cancelled.\n"
+        keyboard.write("Hello wörld\nMore\n/exit\n".encode())
+        lines = process.stdout.read().splitlines()
+    assert lines[1:3] == [f"> {first}", f"> {compute_reference_text(messages=history, max_tokens=100)}"]
+    assert process.wait() == 0
+
+
+@pytest.mark.extended
+def test_node_sdk(cluster, tmp_path):
+    subprocess.run(["npm", "install", "--silent", "--prefix", tmp_path, "openai"], check=True)
+    script = shutil.copy(Path(__file__).with_name("openai_client.mjs"), tmp_path)
+    environment = {**os.environ, "OPENAI_API_KEY": API_KEY}
+    result = json.loads(subprocess.check_output(["node", script, *cluster.entry_urls], env=environment))
+    expected = compute_reference_text(messages=MESSAGES, max_tokens=20, ignore_eos=True)
+    assert result == {"streamed": expected, "resumed": expected, "errorCode": "cancelled"}
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("options", [[], ["--http1.0"], ["-H", "Expect: 100-continue"], ["--http2"]])
+def test_curl(cluster, options):
+    body = {"prompt": "Hello", "max_tokens": 5, "stream": True}
+    command = ["curl", "-fsSN", "-H", f"Authorization: Bearer {API_KEY}", "-d", json.dumps(body), *options]
+    output = subprocess.check_output([*command, f"{cluster.entry_urls[0]}/v1/completions"], encoding="utf-8")
+    *chunks, ending = [line.removeprefix("data: ") for line in output.splitlines() if line.startswith("data: ")]
+    assert "".join(json.loads(chunk)["choices"][0]["text"] for chunk in chunks) == compute_reference_text(**body)
+    assert ending == "[DONE]"

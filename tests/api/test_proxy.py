@@ -1,0 +1,87 @@
+import asyncio
+import contextlib
+
+import pytest
+
+from stagewire.client import AsyncClient, proxy
+from stagewire.entry.errors import OverloadedError
+from stagewire.entry.records import Outcome
+from tests.support.http_api import create_session, serve_scripted_api
+
+BODY = {"prompt": "Hello", "max_tokens": 3, "stream": True}
+
+
+@contextlib.asynccontextmanager
+async def open_proxy_session(*urls, **options):
+    async with (
+        AsyncClient(urls, **options) as client,
+        proxy.serve_proxy(client, "127.0.0.1:0") as port,
+        create_session(f"http://127.0.0.1:{port}") as session,
+    ):
+        yield session
+
+
+async def describe_response(response):
+    headers = [response.headers.get(name) for name in ("Content-Type", "X-Request-Id", "Retry-After")]
+    return response.status, headers, await response.read()
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "headers"),
+    [
+        ("/v1/completions", BODY, {}),
+        ("/v1/completions", BODY, {"Last-Event-ID": "1"}),
+        ("/v1/completions", BODY, {"Authorization": "Bearer invalid"}),
+        ("/v1/completions", {**BODY, "stream": False}, {}),
+        ("/v1/completions", {**BODY, "n": 2}, {}),
+        ("/v1/completions", [], {}),
+        ("/v1/responses", {"input": "Hello", "max_output_tokens": 3, "stream": True}, {}),
+    ],
+)
+async def test_proxy_is_transparent(api, path, body, headers):
+    options = {"json": body, "headers": {"Idempotency-Key": "key", **headers}}
+    async with open_proxy_session(api.url) as session:
+        for api.service.error in (None, OverloadedError("overloaded", "Try later.")):
+            expected = await describe_response(await api.session.post(path, **options))
+            assert await describe_response(await session.post(path, **options)) == expected
+
+
+async def test_proxy_forwards_a_paused_response_id_and_sends_keep_alives(api, monkeypatch):
+    monkeypatch.setattr(proxy, "KEEP_ALIVE_INTERVAL_S", 0.01)
+    api.service.is_automatic = False
+    async with open_proxy_session(api.url) as session, asyncio.timeout(4):
+        response = await session.post("/v1/responses", json={"input": "Hello", "stream": True})
+        received = b""
+        while b"response.created" not in received or not received.endswith(b": keep-alive\n: keep-alive\n"):
+            received += await response.content.readline()
+
+
+async def test_non_streaming_request_moves_to_another_entry_node_with_its_id():
+    async with serve_scripted_api() as first, serve_scripted_api() as second:
+        first.service.is_automatic = second.service.is_automatic = False
+        submissions = second.service.submissions = first.service.submissions
+        async with open_proxy_session(first.url, second.url) as session:
+            task = asyncio.ensure_future(session.post("/v1/completions", json={"prompt": "Hello"}))
+            original = await submissions.get()
+            original.detach_clients()
+            (await submissions.get()).set_outcome(Outcome("completed", "stop"))
+            assert (await (await task).json())["id"] == original.record.request_id
+
+
+async def test_stream_ends_with_an_error_when_no_entry_node_resumes_it():
+    async with contextlib.AsyncExitStack() as exit_stack:
+        async with serve_scripted_api() as api:
+            api.service.is_automatic = False
+            session = await exit_stack.enter_async_context(open_proxy_session(api.url, resume_timeout_s=0.05))
+            response = await session.post("/v1/completions", json=BODY)
+        assert (await response.read()).endswith(b'"code":"entry_unreachable"}}\n\ndata: [DONE]\n\n')
+        assert (await session.post("/v1/completions", json=BODY)).status == 503
+
+
+@pytest.mark.parametrize("headers", [{"Host": "other.example"}, {"Origin": "http://other.example"}])
+async def test_foreign_origin_is_forwarded_only_to_entry_nodes_that_check_keys(api, headers):
+    async with open_proxy_session(api.url) as session:
+        assert (await session.get("/v1/models", headers=headers)).status == 200
+    async with serve_scripted_api(api_keys=[]) as keyless_api, open_proxy_session(keyless_api.url) as session:
+        assert (await session.get("/v1/models", headers=headers)).status == 403
+        assert (await session.get("/v1/models")).status == 200

@@ -1,0 +1,114 @@
+"""Servers for the HTTP tests: the API over a service that the test drives, a small real cluster, and the proxy."""
+
+import asyncio
+import contextlib
+import json
+import subprocess
+import sys
+import time
+from types import SimpleNamespace
+
+import aiohttp
+
+from stagewire.api.context import ApiContext
+from stagewire.api.parsing import parse_generation_request
+from stagewire.api.server import serve_api
+from stagewire.config import Config, ModelConfig
+from stagewire.entry.errors import RequestNotFoundError
+from stagewire.entry.records import Outcome
+from stagewire.entry.request_state import RequestState
+from stagewire.model.reference import ReferenceModel
+from stagewire.testing.local_cluster import LocalCluster
+
+API_KEY, OTHER_API_KEY = "first-key", "second-key"
+CONFIG = Config(model=ModelConfig(stage_count=2, activation_bytes=1024))
+MODEL = ReferenceModel(CONFIG.model)
+
+
+def compute_reference_text(**body):
+    parsed = parse_generation_request(json.dumps(body).encode(), None, MODEL.backend, MODEL.tokenizer, CONFIG)
+    return MODEL.generate(parsed.prompt_ids, parsed.sampling).text
+
+
+class ScriptedService:
+    """Accepts every request. With `is_automatic` it also completes it, and otherwise the test appends the tokens."""
+
+    def __init__(self):
+        self.states = {}
+        self.submissions = asyncio.Queue()
+        self.is_automatic = True
+        self.error = None
+        self.health_reason = None
+
+    async def submit_request(self, record, *, is_idempotent, is_resume=False):
+        if self.error:
+            raise self.error
+        if record.request_id not in self.states:
+            state = self.states[record.request_id] = RequestState(record, MODEL.tokenizer)
+            self.submissions.put_nowait(state)
+            if self.is_automatic:
+                output = MODEL.generate(record.prompt_ids, record.sampling)
+                state.append_tokens(output.token_ids)
+                state.set_outcome(Outcome("completed", output.finish_reason))
+        return self.states[record.request_id]
+
+    async def find_request(self, request_id, principal):
+        state = self.states.get(request_id)
+        if state is None or state.record.principal != principal:
+            raise RequestNotFoundError("request_not_found", "No such request.")
+        return state
+
+    resume_request = find_request
+
+    async def cancel_request(self, request_id, principal):
+        state = await self.find_request(request_id, principal)
+        state.set_outcome(state.outcome or Outcome("cancelled"))
+        return state
+
+    def check_health(self):
+        return self.health_reason
+
+
+@contextlib.asynccontextmanager
+async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0.1:0", ssl_context=None):
+    service, events = ScriptedService(), []
+    environment = SimpleNamespace(
+        node_id="0" * 16,
+        clock=SimpleNamespace(get_unix_time=time.time),
+        log=SimpleNamespace(write_event=lambda event, **fields: events.append({"event": event, **fields})),
+    )
+    context = ApiContext(
+        service=service,
+        dispatcher=SimpleNamespace(describe_pipelines=list, recent_failovers=[]),
+        membership=SimpleNamespace(environment=environment, get_members=list, subscribe=lambda callback: None),
+        registry=None,
+        backend=MODEL.backend,
+        tokenizer=MODEL.tokenizer,
+        config=CONFIG,
+        api_keys=api_keys,
+        get_statistics=lambda: {"num_requests_running": 3, "generation_tokens_total": 7},
+    )
+    async with serve_api(context, address, ssl_context=ssl_context) as port:
+        url = f"{'https' if ssl_context else 'http'}://127.0.0.1:{port}"
+        async with create_session(url) as session:
+            yield SimpleNamespace(service=service, events=events, port=port, url=url, session=session)
+
+
+def create_session(url):
+    return aiohttp.ClientSession(url, headers={"Authorization": f"Bearer {API_KEY}"})
+
+
+def create_cluster(pipeline_count=1, **options):
+    return LocalCluster(CONFIG, pipeline_count=pipeline_count, api_keys=[API_KEY, OTHER_API_KEY], **options)
+
+
+@contextlib.contextmanager
+def run_proxy(entry_urls):
+    """Run `stagewire proxy`, and yield its URL."""
+    command = [sys.executable, "-m", "stagewire", "proxy", "--entries", ",".join(entry_urls), "--http", "127.0.0.1:0"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process.stdout.readline().split()[1].removesuffix("/v1")
+        finally:
+            process.terminate()
+    assert process.returncode == 0
