@@ -81,6 +81,14 @@ class Layout:
         if name := self.names.pop(node.node_id, None):
             del self.pipelines[name.pipeline][name.stage]
 
+    def assign_pinned_spares(self) -> bool:
+        """Predict the claims of pinned spares whose names have become vacant. Return whether there was one."""
+        assigned_count = len(self.names)
+        for node in self.list_spares():
+            if node.precedence is Precedence.PINNED and node.name and self.get_member(node.name) is None:
+                self.assign_name(node, node.name)
+        return len(self.names) > assigned_count
+
     def list_whole_pipelines(self) -> list[int]:
         return sorted(pipeline for pipeline, members in self.pipelines.items() if len(members) == self.stage_count)
 

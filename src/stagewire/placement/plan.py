@@ -27,10 +27,10 @@ def plan_placement(
     whole pipelines that span sites, or are in `slow_pipelines` and have a distant member, are regrouped.
     """
     layout = Layout(candidates, stage_count)
-    _prepare_repair(layout, limits).assign_names()
+    _repair_pipelines(layout, limits)
     while substitutions := _find_substitutions(layout, limits):
         layout = _apply_moves(layout, substitutions)
-        _prepare_repair(layout, limits).assign_names()
+        _repair_pipelines(layout, limits)
     _replace_blocked_members(layout, blocked_links)
     if may_rebalance:
         layout = _rebalance_pipelines(layout, limits, slow_pipelines)
@@ -42,6 +42,12 @@ def plan_placement(
         and node.is_available
         and node.precedence is not Precedence.PINNED
     }
+
+
+def _repair_pipelines(layout: Layout, limits: Limits) -> None:
+    _prepare_repair(layout, limits).assign_names()
+    while layout.assign_pinned_spares():
+        _prepare_repair(layout, limits).assign_names()
 
 
 def _prepare_repair(layout: Layout, limits: Limits) -> Assembly:

@@ -1,0 +1,103 @@
+import pytest
+from msgspec.structs import replace
+
+from stagewire.errors import UsageError
+from stagewire.model.backends import create_backend
+from stagewire.pipeline.names import StageName
+from stagewire.placement.messages import Suggestion
+from tests.placement.clusters import (
+    assert_placement_is_stable,
+    delay_model_loads,
+    get_name,
+    open_cluster,
+    wait_for_pipelines,
+)
+
+
+@pytest.fixture
+def cluster():
+    with open_cluster() as cluster:
+        yield cluster
+
+
+def start_foreign_stage(cluster, *constraints):
+    create_default_backend = cluster.create_backend
+    cluster.create_backend = lambda process: create_backend(replace(cluster.config.model, activation_bytes=128))
+    stage = cluster.start_stage(*constraints)
+    cluster.create_backend = create_default_backend
+    return stage
+
+
+def test_pinned_spare_takes_over_without_a_planner(cluster):
+    holder = cluster.start_stage(1, 4)
+    cluster.wait_until(lambda: get_name(holder) == (4, 1), 3)
+    spare = cluster.start_stage(1, 4)
+    cluster.world.run_for(10)
+    assert get_name(spare) is None
+    holder.process.spawn(holder.node.drain())
+    cluster.wait_until(lambda: get_name(spare) == (4, 1), 0.02)
+
+
+def test_displaced_pinned_node_stays_a_spare_until_its_name_is_vacant(cluster):
+    cluster.start(spare_count=1)
+    holder, spare = cluster.find_holder(0, 1), cluster.stages[-1]
+    holder.process.pause()
+    cluster.wait_until(lambda: get_name(spare) == (0, 1), 30)
+    holder.process.resume()
+    cluster.wait_until(lambda: get_name(holder) is None, 5)
+    assert_placement_is_stable(cluster)
+    spare.process.kill()
+    cluster.wait_until(lambda: get_name(holder) == (0, 1), 10)
+
+
+def test_name_is_claimed_only_after_the_model_has_loaded(cluster):
+    stage = cluster.start_stage(0, 0)
+    delay_model_loads(stage, 30)
+    cluster.world.run_for(29)
+    assert get_name(stage) is None
+    cluster.wait_until(lambda: get_name(stage) == (0, 0), 2)
+
+
+def test_failed_load_passes_the_name_to_another_spare(cluster):
+    async def fail_load(stage_index):
+        raise OSError("no weights")
+
+    cluster.start()
+    cluster.start_stage().node.stage.load_model = fail_load
+    cluster.find_holder(0, 1).process.kill()
+    cluster.wait_until(lambda: cluster.world.get_events("model_load_failed", error="OSError: no weights"), 15)
+    cluster.start_stage()
+    wait_for_pipelines(cluster, 1, timeout_s=2)
+
+
+@pytest.mark.parametrize(
+    ("incarnation_offset", "name", "is_accepted"), [(0, (0, 1), True), (-1, (0, 1), False), (0, (0, 2), False)]
+)
+def test_stale_or_unfit_suggestion_is_ignored(cluster, incarnation_offset, name, is_accepted):
+    sender, stage = cluster.start_stage(), cluster.start_stage(1)
+    cluster.world.run_for(3)
+    incarnation = stage.node.membership.local_record.incarnation + incarnation_offset
+    sender.node.claimant.send(stage.node.claimant.address, Suggestion(StageName(*name), incarnation, [], []))
+    cluster.world.run_for(1)
+    assert get_name(stage) == (name if is_accepted else None)
+
+
+@pytest.mark.parametrize("constraints", [(), (1,), (1, 0)])
+def test_node_with_another_fingerprint_is_logged_and_serves_nothing(cluster, constraints):
+    foreign_stage = start_foreign_stage(cluster, *constraints)
+    cluster.start_entry()
+    cluster.world.run_for(3)
+    for arguments in ((0, 0), (2, 0), ()):
+        cluster.start_stage(*arguments)
+    wait_for_pipelines(cluster, 1, timeout_s=10)
+    assert get_name(foreign_stage) is None
+    assert cluster.world.get_events("fingerprint_mismatch", member_id=foreign_stage.process.node_id)
+
+
+@pytest.mark.parametrize(
+    ("constraints", "message"),
+    [((3, None), "--stage must be between 0 and 2"), ((None, 0), "requires --stage"), ((0, -1), "at least 0")],
+)
+def test_invalid_constraints_are_refused(cluster, constraints, message):
+    with pytest.raises(UsageError, match=message):
+        cluster.start_stage(*constraints)
