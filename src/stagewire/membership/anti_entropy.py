@@ -10,6 +10,7 @@ from typing import Annotated
 
 import msgspec
 
+from stagewire.membership.channel import Channel
 from stagewire.membership.contacts import RecentContacts
 from stagewire.membership.merge import BULK_RECORD_COUNT, RecordMerger
 from stagewire.membership.records import MemberRecord, is_newer_record
@@ -61,6 +62,7 @@ class AntiEntropy:
         self,
         environment: Environment,
         table: MemberTable,
+        channel: Channel,
         merger: RecordMerger,
         contacts: RecentContacts,
         counters: Counter[str],
@@ -68,6 +70,7 @@ class AntiEntropy:
     ) -> None:
         self._environment = environment
         self._table = table
+        self._channel = channel
         self._merger = merger
         self._contacts = contacts
         self._counters = counters
@@ -76,7 +79,6 @@ class AntiEntropy:
         self._outbound: dict[_Exchange, None] = {}
         self._mismatch_count = 0
         self._follow_up_timer: Timer | None = None
-        self._is_stopped = False
         self.has_synced = False
 
     @property
@@ -87,7 +89,6 @@ class AntiEntropy:
         self._environment.network.register_service(SYNC_SERVICE, self._accept_connection)
 
     def stop(self) -> None:
-        self._is_stopped = True
         if self._follow_up_timer:
             self._follow_up_timer.cancel()
         for exchange in [*self._inbound, *self._outbound]:
@@ -110,7 +111,7 @@ class AntiEntropy:
         self._send_message(exchange, SyncRequest(self._table.bucket_digests))
 
     def handle_message(self, exchange: _Exchange, payload: Buffer) -> None:
-        if self._is_stopped:
+        if not self._channel.is_open:
             exchange.handle_close(CloseReason.RESET)
             return
         try:

@@ -1,5 +1,6 @@
 """Sends and decodes datagrams, matches acks to pings, and measures round trips."""
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from typing import NamedTuple
@@ -32,8 +33,19 @@ class Channel:
         self._sequence = 0
         self._pending_pings: dict[int, _PendingPing] = {}
         self.round_trips: dict[NodeId, RoundTripEstimate] = {}
-        self.is_open = False  # Nothing is sent before the node starts or after it stops.
+        self._close_time = -math.inf
         table.subscribe(self._handle_change)
+
+    @property
+    def is_open(self) -> bool:
+        """No message is sent or accepted while this is false."""
+        return self._environment.clock.now() < self._close_time
+
+    def keep_open(self, duration_s: float) -> None:
+        self._close_time = self._environment.clock.now() + duration_s
+
+    def close(self) -> None:
+        self._close_time = -math.inf
 
     def decode_datagram(self, payload: bytes) -> Datagram | None:
         try:

@@ -67,7 +67,9 @@ class Membership:
         contacts = self._contacts = RecentContacts(table, 2 * settings.gossip_fanout)
         self._broadcasts = BroadcastQueue(environment, settings, channel, contacts, counters)
         self._merger = RecordMerger(environment, settings, table, channel, self._broadcasts, awareness, counters)
-        self._anti_entropy = AntiEntropy(environment, table, self._merger, contacts, counters, self._handle_first_sync)
+        self._anti_entropy = AntiEntropy(
+            environment, table, channel, self._merger, contacts, counters, self._handle_first_sync
+        )
         self._discovery = Discovery(environment, seeds, table, channel, self._anti_entropy)
         self._prober = Prober(
             environment,
@@ -93,7 +95,7 @@ class Membership:
         return self._synced_event.is_set()
 
     def start(self) -> None:
-        self._channel.is_open = True
+        self._channel.keep_open(self._settings.max_shared_age_s)
         self.environment.network.set_datagram_handler(self._handle_datagram)
         self._anti_entropy.start()
         self._retry_join(self.environment.clock.now())
@@ -115,7 +117,7 @@ class Membership:
             self.stop()
 
     def stop(self) -> None:
-        self._channel.is_open = False
+        self._channel.close()
         for timer in (self._period_timer, self._join_timer):
             if timer:
                 timer.cancel()
@@ -164,7 +166,7 @@ class Membership:
             if record.is_live or record.node_id in self._table.records:
                 self._merger.merge_record(record)
             else:  # The tombstone's age is unknown, and it may have been collected here already.
-                self._merger.merge_record(record, should_gossip=False, age_s=self._merger.max_copied_age_s)
+                self._merger.merge_record(record, should_gossip=False, age_s=self._settings.max_shared_age_s)
 
     def push_local_record(self, node_ids: Iterable[NodeId]) -> None:
         for node_id in node_ids:
@@ -210,11 +212,13 @@ class Membership:
 
     def _run_period(self) -> None:
         now = self.environment.clock.now()
-        timer_delay_s = now - self._next_period_time
+        self._awareness.record_timer_delay(now - self._next_period_time)
         self._schedule_period(self._settings.probe_interval_s)
-        self._awareness.record_timer_delay(timer_delay_s)
-        if max(timer_delay_s, self._awareness.get_silence_s()) > self._merger.max_copied_age_s:
+        is_view_stale = not self._channel.is_open or self._awareness.get_silence_s() > self._settings.max_shared_age_s
+        if is_view_stale and len(self._table.live_ids) > 1:
             self._merger.discard_peers()
+            return  # After a long pause the channel stays closed for one period, which drops the buffered input.
+        self._channel.keep_open(self._settings.max_shared_age_s)
         self._table.collect_tombstones()
         self._channel.expire_pings()
         self._prober.start_period()

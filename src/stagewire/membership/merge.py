@@ -36,8 +36,6 @@ class RecordMerger:
         self._broadcasts = broadcasts
         self._awareness = awareness
         self._counters = counters
-        # An older tombstone is not copied to a node that lacks it, so it cannot return after its collection there.
-        self.max_copied_age_s = settings.tombstone_retention_s / 2
         self.suspicions = SuspicionTimers(settings, table, channel, awareness, self._declare_death)
 
     def publish_local_record(self, record: MemberRecord) -> None:
@@ -123,7 +121,7 @@ class RecordMerger:
         record = tombstone.record
         current = self._table.records.get(record.node_id)
         if current is None:
-            if tombstone.age_s < self.max_copied_age_s:
+            if tombstone.age_s < self._settings.max_shared_age_s:
                 self._table.store_record(record, age_s=tombstone.age_s, is_provisional=tombstone.is_provisional)
             return False
         if not tombstone.is_provisional:

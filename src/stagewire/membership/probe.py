@@ -11,11 +11,14 @@ from stagewire.membership.awareness import Awareness, ReplyTimer
 from stagewire.membership.channel import AckCallback, Channel
 from stagewire.membership.contacts import RecentContacts
 from stagewire.membership.messages import Ack, IndirectAck, Nack, PingRequest
-from stagewire.membership.records import MemberRecord
+from stagewire.membership.records import MemberRecord, MemberStatus
 from stagewire.membership.settings import MembershipSettings
 from stagewire.membership.table import MemberTable
 from stagewire.membership.timeouts import compute_indirect_timeout, compute_probe_timeout
 from stagewire.transport.interface import Address, Environment, NodeId
+
+# A rotation maps no member to itself. An affine map may, but it gives the gossip graph a logarithmic diameter.
+MAX_ROTATED_MEMBER_COUNT = 64
 
 
 def compute_target_index(local_index: int, member_count: int, period_index: int) -> int:
@@ -24,7 +27,10 @@ def compute_target_index(local_index: int, member_count: int, period_index: int)
     Nodes that agree on the members and on the time therefore probe every member once in each period. Nodes that
     disagree choose independent random targets, as in SWIM.
     """
-    factor, offset = divmod(xxhash.xxh3_64_intdigest(str(period_index).encode()), member_count)
+    period_hash = xxhash.xxh3_64_intdigest(str(period_index).encode())
+    if member_count <= MAX_ROTATED_MEMBER_COUNT:
+        return (local_index + 1 + period_hash % (member_count - 1)) % member_count
+    factor, offset = divmod(period_hash, member_count)
     while math.gcd(factor, member_count) != 1:
         factor += 1
     return (factor * local_index + offset) % member_count
@@ -61,6 +67,7 @@ class Prober:
         self._on_failure = on_failure
         self._probes: dict[NodeId, _Probe] = {}
         self._period_target_ids: set[NodeId] = set()
+        table.subscribe(self._confirm_suspicion)
 
     def start_period(self) -> None:
         self._period_target_ids.clear()
@@ -68,7 +75,7 @@ class Prober:
         if len(live_ids) < 2:
             return
         period_index = int(self._environment.clock.get_unix_time() / self._settings.probe_interval_s)
-        local_index = bisect.bisect_left(live_ids, self._environment.node_id)
+        local_index = self._get_index(self._environment.node_id)
         target_id = live_ids[compute_target_index(local_index, len(live_ids), period_index)]
         self.probe_member(self._table.get_live_peer(target_id) or self._table.sample_live_peers(1)[0])
 
@@ -109,6 +116,17 @@ class Prober:
     def stop(self) -> None:
         for probe in self._probes.values():
             probe.timer.cancel()
+
+    def _confirm_suspicion(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
+        """The members that follow a new suspect in id order probe it at once, so that confirmations arrive early."""
+        if new and new.status is MemberStatus.SUSPECT:
+            live_ids = self._table.live_ids
+            distance = self._get_index(self._environment.node_id) - self._get_index(new.node_id)
+            if distance % len(live_ids) <= 2 * self._settings.expected_confirmation_count:
+                self.probe_member(new)
+
+    def _get_index(self, node_id: NodeId) -> int:
+        return bisect.bisect_left(self._table.live_ids, node_id)
 
     def _get_timeout(self, node_id: NodeId) -> float:
         estimate = self._channel.round_trips.get(node_id)

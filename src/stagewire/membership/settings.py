@@ -39,6 +39,11 @@ class MembershipSettings(msgspec.Struct, frozen=True, kw_only=True):
     tombstone_retention_s: float = 1200.0
     max_tombstone_count: int = 4096
 
+    @property
+    def max_shared_age_s(self) -> float:
+        """Older knowledge is not shared, because the recipient may have collected the tombstone that supersedes it."""
+        return self.tombstone_retention_s / 2
+
 
 # SWIM as first published, for comparison in benchmarks: a probe fits in one period, every timeout is fixed, and a
 # declared death is accepted at once. It declares live nodes dead on slow links (journal/membership-detection.md).
@@ -53,5 +58,6 @@ PLAIN_SWIM_SETTINGS = MembershipSettings(
     verification_ping_count=0,
     min_corroboration_s=0.0,
     max_local_health_multiplier=1,
+    max_stretched_suspicion_timeout_s=4.0,
     isolation_timeout_s=float("inf"),
 )

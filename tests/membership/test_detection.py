@@ -1,0 +1,117 @@
+import pytest
+
+from stagewire.membership import MemberStatus
+from stagewire.membership.settings import PLAIN_SWIM_SETTINGS
+from stagewire.transport.interface import CloseReason
+from tests.support.membership import RELAY_LINK, MembershipCluster, get_hosts
+
+
+@pytest.mark.parametrize("node_count", [2, 3, 4, 11, 32])
+def test_a_crash_is_declared_within_10_s(world, cluster, node_count):
+    victim = cluster.start_nodes(node_count)[-1]
+    victim.process.kill(silent=True)
+    cluster.wait_until(lambda: cluster.is_declared_dead([victim]), 10)
+    for event in ("member_suspected", "member_dead"):
+        assert {record["member_id"] for record in world.get_events(event)} == {victim.node_id}
+
+
+def test_a_tenth_of_the_nodes_is_declared_within_12_s(world, cluster):
+    victims = cluster.preload_nodes(80)[::10]
+    for victim in victims:
+        victim.process.kill(silent=True)
+    cluster.wait_until(lambda: cluster.is_declared_dead(victims), 12)
+    assert {event["member_id"] for event in world.get_events("member_dead")} == {node.node_id for node in victims}
+
+
+def test_a_crash_is_declared_although_the_wall_clocks_disagree(world, cluster):
+    nodes = cluster.preload_nodes(32)
+    for node in nodes:
+        node.process.clock.unix_offset_s = world.random.uniform(-3600, 3600)
+    nodes[5].process.kill(silent=True)
+    cluster.wait_until(lambda: cluster.is_declared_dead([nodes[5]]), 20)
+
+
+def test_connection_failures_start_one_probe_at_once_and_prove_nothing(world, cluster):
+    observer, peer, *_ = cluster.preload_nodes(32)
+    start_count = observer.get_statistic("sent_datagrams_total")
+    for _ in range(100):
+        observer.process.run(observer.membership.report_connection_failure, peer.node_id, CloseReason.RESET)
+    assert observer.get_statistic("sent_datagrams_total") <= start_count + 1
+    world.run_for(0.01)
+    assert observer.membership.get_round_trip_s(peer.node_id) is not None
+    world.run_for(10)
+    assert not world.get_events("member_suspected")
+
+
+def test_a_wrong_recipient_proves_a_death_to_every_node(cluster):
+    observer, victim, *_ = cluster.preload_nodes(16)
+    victim.process.kill()
+    observer.process.run(observer.membership.report_connection_failure, victim.node_id, CloseReason.WRONG_RECIPIENT)
+    cluster.wait_until(lambda: cluster.is_declared_dead([victim]), 0.5)
+
+
+@pytest.mark.parametrize("node_count", [2, 16])
+def test_pauses_of_3_s_cause_no_death(world, cluster, node_count):
+    nodes = cluster.start_nodes(node_count)
+    deaths = cluster.record_deaths(nodes)
+    for _ in range(10):
+        node = world.random.choice(nodes)
+        node.process.pause()
+        world.run_for(3)
+        node.process.resume()
+        world.run_for(world.random.uniform(0.1, 3))
+    cluster.wait_until_converged(2)
+    assert not deaths
+
+
+def test_a_node_refutes_its_death_after_a_long_pause_and_accuses_no_other(world, cluster):
+    paused, *others = cluster.preload_nodes(12)
+    claims = paused.membership.local_record.claims
+    paused.process.pause()
+    world.run_for(30)
+    assert cluster.is_declared_dead([paused], others)
+    paused.process.resume()
+    cluster.wait_until_converged(2)
+    world.run_for(30)
+    assert others[0].membership.get_member(paused.node_id).claims == claims
+    assert not world.get_events("member_suspected", node_id=paused.node_id)
+
+
+def test_a_pause_of_every_node_causes_no_suspicion(world, cluster):
+    nodes = cluster.preload_nodes(16)
+    world.network.add_conditions(RELAY_LINK)
+    world.run_for(5)
+    for node in nodes:
+        node.process.pause()
+    world.run_for(30)
+    for node in nodes:
+        node.process.resume()
+    world.run_for(30)
+    assert not world.get_events("member_suspected")
+
+
+def test_indirect_probes_bridge_a_cut_link(world, cluster):
+    first, second, *_ = cluster.start_nodes(4)
+    world.network.cut_links(first.process.host, second.process.host)
+    world.run_for(120)
+    assert not world.get_events("member_suspected")
+
+
+@pytest.mark.parametrize(("settings", "expects_deaths"), [(None, False), (PLAIN_SWIM_SETTINGS, True)])
+def test_relay_links_and_cpu_starvation_cause_false_deaths_only_in_plain_swim(world, settings, expects_deaths):
+    cluster = MembershipCluster(world, settings=settings)
+    nodes = cluster.preload_nodes(32)
+    deaths = cluster.record_deaths(nodes)
+    world.network.add_conditions(RELAY_LINK, get_hosts(nodes[:8]))
+    for node in nodes[4:12]:
+        cluster.starve_node(node, mean_stall_s=1.0, max_stall_s=4.0)
+    assert world.run_until(lambda: deaths, 600, interval_s=1) == expects_deaths
+
+
+def test_delayed_first_packets_cause_no_death_and_little_traffic(world, cluster):
+    nodes = cluster.preload_nodes(100)
+    cluster.delay_idle_paths(mean_delay_s=1.0)
+    start_bytes = nodes[0].process.endpoint.sent_bytes
+    world.run_for(40)
+    assert not world.get_events("member_dead")
+    assert (nodes[0].process.endpoint.sent_bytes - start_bytes) / 40 < 2500

@@ -1,0 +1,83 @@
+import pytest
+
+from stagewire.membership import MembershipSettings
+from stagewire.membership.probe import compute_target_index
+from stagewire.membership.settings import PLAIN_SWIM_SETTINGS
+from stagewire.membership.timeouts import (
+    RoundTripEstimate,
+    compute_doubt_multiplier,
+    compute_indirect_timeout,
+    compute_probe_timeout,
+    compute_suspicion_timeout,
+    update_round_trip,
+)
+
+SETTINGS = MembershipSettings()
+
+
+@pytest.mark.parametrize(
+    ("estimate", "sample_s", "expected"),
+    [
+        (None, 0.4, (0.4, 0.2, 0.4)),
+        (RoundTripEstimate(0.4, 0.2, 0.4), 0.4, (0.4, 0.15, 0.4)),
+        (RoundTripEstimate(0.4, 0.2, 0.4), 1.2, (0.5, 0.35, 0.6)),
+        (RoundTripEstimate(0.4, 0.2, 0.4), 0.0, (0.35, 0.25, 0.0)),
+    ],
+)
+def test_round_trip_estimate(estimate, sample_s, expected):
+    assert update_round_trip(estimate, sample_s) == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    ("round_trip_s", "multiplier", "expected_s"),
+    [(None, 1, 0.5), (0.001, 1, 0.5), (0.3, 1, 0.9), (0.001, 3, 1.5), (0.3, 5, 2.0), (4.0, 1, 2.0)],
+)
+def test_probe_timeout(round_trip_s, multiplier, expected_s):
+    estimate = round_trip_s and update_round_trip(None, round_trip_s)
+    assert compute_probe_timeout(SETTINGS, estimate, multiplier) == pytest.approx(expected_s)
+    assert compute_probe_timeout(PLAIN_SWIM_SETTINGS, estimate, multiplier) == 0.5
+
+
+@pytest.mark.parametrize(("target_s", "relay_s", "expected_s"), [(0.5, 0, 1.5), (0.9, 0.7, 2.3), (2, 2, 4)])
+def test_indirect_timeout(target_s, relay_s, expected_s):
+    assert compute_indirect_timeout(SETTINGS, target_s, relay_s) == pytest.approx(expected_s)
+    assert compute_indirect_timeout(PLAIN_SWIM_SETTINGS, target_s, relay_s) == 0.5
+
+
+@pytest.mark.parametrize(
+    ("confirmation_count", "alive_peer_count", "multiplier", "expected_s"),
+    [
+        (0, 500, 1, 12),
+        (1, 500, 1, 6.95),
+        (2, 500, 1, 4),
+        (9, 500, 1, 4),
+        (0, 0, 1, 4),
+        (0, 1, 1, 12),
+        (1, 1, 1, 4),
+        (2, 500, 3, 12),
+        (0, 500, 5, 20),
+    ],
+)
+def test_suspicion_timeout(confirmation_count, alive_peer_count, multiplier, expected_s):
+    arguments = confirmation_count, alive_peer_count, multiplier
+    assert compute_suspicion_timeout(SETTINGS, *arguments) == pytest.approx(expected_s, abs=0.01)
+    assert compute_suspicion_timeout(PLAIN_SWIM_SETTINGS, *arguments) == 4
+
+
+@pytest.mark.parametrize(
+    ("local_health_multiplier", "suspect_count", "peer_count", "expected"),
+    [(1, 50, 495, 1), (1, 165, 495, 3), (1, 2, 3, 1), (2, 0, 495, 2), (5, 495, 495, 5)],
+)
+def test_doubt_multiplier(local_health_multiplier, suspect_count, peer_count, expected):
+    assert compute_doubt_multiplier(SETTINGS, local_health_multiplier, suspect_count, peer_count) == expected
+
+
+@pytest.mark.parametrize("member_count", [2, 3, 16, 210, 496])
+def test_every_member_is_the_target_of_one_probe_in_each_period(member_count):
+    for period_index in range(20):
+        targets = [compute_target_index(index, member_count, period_index) for index in range(member_count)]
+        assert sorted(targets) == list(range(member_count))
+
+
+def test_a_node_probes_every_member_over_time():
+    assert {compute_target_index(0, 16, period_index) for period_index in range(200)} == set(range(16))
