@@ -1,0 +1,57 @@
+# Transport: the TLS baseline
+
+## Problem
+
+All traffic between nodes must be authenticated and encrypted from one shared key, a wrong key must be named in the
+logs of both nodes, and a new connection must be usable quickly over links with 400 ms round trips.
+
+## Decisions
+
+**`ssl.SSLObject` on a plain TCP transport, instead of uvloop's TLS transport.** This choice came from reading uvloop
+0.24's source; the alternative was not built or timed. uvloop closes after a failed handshake without sending the TLS
+alert, so only one side would learn that the keys differ. It also allocates a read buffer per connection, where one per
+node is enough. `TlsRecordLayer` does no I/O and `FrameDecoder` knows no cipher, so another record layer can replace
+TLS after the handshake.
+
+**Frames follow the hello without waiting for its reply.** The first frame arrives after 2.5 round trips instead of 3.5.
+The acceptor checks the recipient id before it delivers anything. A rejecting side half-closes and discards its input,
+because closing with unread input sends a reset that can destroy the reply.
+
+**The private key reaches OpenSSL through a pipe.** The ssl module loads keys only from paths. A temporary file can
+survive a crash and needs a writable directory, and memfd exists only on Linux.
+
+**Datagram keys are derived per sender.** Random 96-bit nonces under one cluster-wide key allow about 2^32 datagrams,
+which 1,000 nodes at 10 per second send in five days. A counter nonce also gives replay detection.
+
+## Measurements
+
+`python benchmarks/transport.py`, three runs, both ends in one process on loopback, on a shared 32-core machine with
+Python 3.11.7 and OpenSSL 3.0.19.
+
+| Case | Runs |
+|---|---|
+| CPU per 64 B frame, send plus receive | 18, 17, 20 µs |
+| CPU per 64 KiB frame, send plus receive | 112, 109, 117 µs |
+| CPU per connection, both ends | 7.6, 9.7, 9.3 ms |
+| Median lateness of a 2.5 ms timer, timerfd | 162, 162, 185 µs |
+| The same, re-armed event loop timer | 791, 767, 790 µs |
+
+Neither timer fired early in 900 samples. With the interface disabled, an idle connection and one with unacknowledged
+data both timed out within a test that took 11.2 s.
+
+## A wrong guess: the cost of the handshake
+
+A profile put 84% of a connection's cost in `do_handshake`, and the Ed25519 signatures were the suspect. The cause was
+the key exchange: the measuring machine's OpenSSL configuration prefers P-384. Handshakes in memory, both ends:
+
+| Certificate | Key exchange | CPU in ms |
+|---|---|---|
+| Ed25519 | system preference (P-384) | 7.7, 5.8, 6.1 |
+| ECDSA P-256 | system preference (P-384) | 6.8, 6.6, 7.0 |
+| ECDSA P-256 | P-256 | 1.6, 1.2, 1.5 |
+| Ed25519 | P-256 | 1.3, 1.2, 1.4 |
+| Ed25519 | X25519 | 1.2, 0.9, 1.2 |
+
+The group is not pinned. `set_ecdh_curve("X25519")` would save about 5 ms per connection on such a machine, but it would
+override the operator's configuration and exclude the post-quantum groups of newer OpenSSL versions. Connections are
+long-lived. Reconsider this if handshakes show in the fault gap or in the time of a mass start.
