@@ -10,7 +10,7 @@ if TYPE_CHECKING:
     from stagewire.testing.simulation.network import Endpoint
 
 HANDSHAKE_ROUND_TRIPS = 3  # TCP, TLS 1.3, and the exchange of node ids.
-HANDSHAKE_TIMEOUT_S = 10.0
+HANDSHAKE_TIMEOUT_S = 6.0
 ACKNOWLEDGEMENT_TIMEOUT_S = 10.0
 SOCKET_BUFFER_BYTES = 4 * 2**20
 FRAME_OVERHEAD_BYTES = 76  # IP and TCP headers, length prefix and authentication tag.
@@ -69,6 +69,17 @@ class SimulatedConnection:
         for end in (self, self._peer):
             if end is not None:
                 self._scheduler.schedule(self._scheduler.now, end._endpoint.loop, end._fail, (CloseReason.RESET,))
+
+    def check_keepalive(self, is_link_down: Callable[["Endpoint", "Endpoint"], bool]) -> None:
+        """End an idle connection whose keepalive probes all went unanswered, or whose other end is gone."""
+        peer, endpoint = self._peer, self._endpoint
+        if peer is None:
+            return
+        if is_link_down(endpoint, peer._endpoint):
+            self._scheduler.schedule(self._scheduler.now, endpoint.loop, self._fail, (CloseReason.TIMEOUT,))
+        elif peer._is_closed and not peer._unsent_segments:
+            reset_at = max(self._scheduler.now, peer._last_arrival_at)
+            self._scheduler.schedule(reset_at, endpoint.loop, self._fail, (CloseReason.RESET,))
 
     def start_handshake(self, handler: ConnectionHandler) -> None:
         self._handler = handler

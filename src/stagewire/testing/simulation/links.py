@@ -83,7 +83,7 @@ class LinkTable:
     ) -> LinkRule:
         """Apply `conditions` in each direction between `sources` and `destinations` (by default every host)."""
         rule = LinkRule(_create_host_set(sources), _create_host_set(destinations), one_way, conditions)
-        self._set_rules([*self._rules, rule])
+        self._add_rule(rule)
         return rule
 
     def cut_links(
@@ -112,6 +112,9 @@ class LinkTable:
         self._set_rules(
             [rule for rule in self._rules if not (rule.conditions.blocks_tcp or rule.conditions.blocks_udp)]
         )
+
+    def _add_rule(self, rule: LinkRule) -> None:
+        self._set_rules([*self._rules, rule])
 
     def _set_rules(self, rules: list[LinkRule]) -> None:
         self._rules = rules

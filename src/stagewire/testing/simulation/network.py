@@ -1,9 +1,10 @@
 """The simulated network, and each process's endpoint on it."""
 
+from collections.abc import Callable
 from random import Random
 
-from stagewire.testing.simulation.connection import SimulatedConnection
-from stagewire.testing.simulation.links import LinkConditions, LinkTable
+from stagewire.testing.simulation.connection import ACKNOWLEDGEMENT_TIMEOUT_S, SimulatedConnection
+from stagewire.testing.simulation.links import LinkConditions, LinkRule, LinkTable
 from stagewire.testing.simulation.scheduler import Scheduler, VirtualEventLoop
 from stagewire.transport.interface import (
     MAX_DATAGRAM_PAYLOAD_BYTES,
@@ -30,6 +31,26 @@ class SimulatedNetwork(LinkTable):
 
     def resolve_address(self, address: Address) -> Address:
         return self.dns_records.get(address, address)
+
+    def schedule_keepalive_check(self, is_link_down: Callable[["Endpoint", "Endpoint"], bool]) -> None:
+        """Probes are not simulated one by one: each fault causes one check, after the acknowledgement timeout."""
+
+        def check_connections() -> None:
+            for endpoint in self.endpoints.values():
+                for connection in endpoint.connections:
+                    connection.check_keepalive(is_link_down)
+
+        self.scheduler.schedule(self.scheduler.now + ACKNOWLEDGEMENT_TIMEOUT_S, None, check_connections, ())
+
+    def _add_rule(self, rule: LinkRule) -> None:
+        super()._add_rule(rule)
+        if rule.conditions.blocks_tcp:
+            self.schedule_keepalive_check(
+                lambda local, remote: (
+                    rule in self._rules
+                    and (rule.matches_link(local.host, remote.host) or rule.matches_link(remote.host, local.host))
+                )
+            )
 
     def sample_delay(self, link: LinkConditions) -> float:
         return link.delay_s + link.jitter_s * self.random.random()
@@ -106,6 +127,7 @@ class Endpoint:
         del self.network.endpoints[self.address]
         if silent:
             self.network.silent_addresses.add(self.address)
+            self.network.schedule_keepalive_check(lambda local, remote: remote is self)
         for connection in list(self.connections):
             connection.abort()
 

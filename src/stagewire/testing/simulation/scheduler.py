@@ -174,7 +174,8 @@ class VirtualEventLoop(asyncio.BaseEventLoop):
     def resume(self, get_priority: Callable[[Handle], int]) -> None:
         """Run the deferred callbacks in order of priority, and in their original order within one priority."""
         self.is_runnable = not self._is_killed
-        self._scheduler.ready.extendleft(reversed(sorted(self._deferred_handles, key=get_priority)))
+        self._deferred_handles.sort(key=get_priority)
+        self._scheduler.ready.extendleft(reversed(self._deferred_handles))
         self._deferred_handles.clear()
 
     def kill(self) -> None:

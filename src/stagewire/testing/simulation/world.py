@@ -63,6 +63,9 @@ class World:
             self.scheduler.run(min(self.now + interval_s, deadline))
         return True
 
+    def write_event(self, event: str, node_id: str = "", /, **fields: object) -> None:
+        self.events.append({"event": event, "time": START_UNIX_TIME + self.now, "node_id": node_id, **fields})
+
     def get_events(self, event: str, **fields: object) -> list[dict[str, Any]]:
         """Return the events named `event` that have the values in `fields`."""
         return [
@@ -97,8 +100,7 @@ class SimulatedProcess:
 
     def write_event(self, event: str, /, **fields: object) -> None:
         if self.is_alive:
-            time = START_UNIX_TIME + self._world.now
-            self._world.events.append({"event": event, "time": time, "node_id": self.node_id, **fields})
+            self._world.write_event(event, self.node_id, **fields)
 
     def run(self, function: Callable[P, T], /, *arguments: P.args, **keywords: P.kwargs) -> T:
         """Call `function` now, with this process's event loop as the running loop."""

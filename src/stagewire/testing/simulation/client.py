@@ -1,0 +1,152 @@
+"""A resuming client of one request. It calls `EntryService` as the HTTP routes do, and records what it receives."""
+
+import asyncio
+from collections.abc import Callable, Coroutine, Sequence
+from functools import partial
+from typing import Any
+
+from msgspec.structs import replace
+
+from stagewire.entry.errors import EntryError, RequestNotFoundError
+from stagewire.entry.records import RequestRecord
+from stagewire.entry.request_state import RequestState, StreamCursor
+from stagewire.testing.history import StreamRecord
+from stagewire.testing.simulation.machine import EntryMachine
+from stagewire.testing.simulation.world import World
+
+POLL_INTERVAL_S = 0.25
+SILENCE_TIMEOUT_S = 7.0  # An open stream carries a keep-alive every 5 s.
+RESPONSE_TIMEOUT_S = 20.0
+
+Response = RequestState | EntryError
+
+
+async def capture_response(call: Coroutine[Any, Any, RequestState]) -> Response:
+    try:
+        return await call
+    except EntryError as error:
+        return error
+
+
+class SimulatedClient:
+    """It reaches every entry node, also across a partition. The times in `stream` are values of `World.now`."""
+
+    def __init__(self, world: World, record: RequestRecord, get_entries: Callable[[], Sequence[EntryMachine]]) -> None:
+        self.record = record
+        self.stream = StreamRecord(body={}, sent_at=world.now, request_id=record.request_id)
+        self.entry: EntryMachine | None = None  # Of the latest connection.
+        self.error_codes: list[str] = []  # Of the refused connections.
+        self.is_cancel_requested = False
+        self.cancel_acknowledged_at: float | None = None
+        self.handle_acceptance: Callable[[SimulatedClient], None] = lambda client: None
+        self._world = world
+        self._random = world.create_random()
+        self._get_entries = get_entries
+        self._connection_number = 0
+        self._heard_at = 0.0
+        self._unsubscribe: Callable[[], object] | None = None
+
+    @property
+    def is_accepted(self) -> bool:
+        return self.stream.accepted_at is not None
+
+    @property
+    def is_finished(self) -> bool:
+        return self.stream.outcome != "unfinished"
+
+    def connect(self, entry: EntryMachine | None = None) -> None:
+        """Submit or resume the request at `entry`, by default at another entry node than the last one."""
+        self.disconnect()
+        if self.is_finished:
+            return
+        self._world.call_later(POLL_INTERVAL_S, self._poll_connection, self._connection_number)
+        entries = [other for other in self._get_entries() if other.is_started]
+        candidates = [entry] if entry else [other for other in entries if other is not self.entry] or entries
+        if not candidates:
+            self._heard_at = float("-inf")
+            return
+        self.entry, self._heard_at = self._random.choice(candidates), self._world.now
+        self.entry.process.spawn(self._open_stream(self.entry, self._connection_number))
+
+    def disconnect(self) -> None:
+        """Close the connection and stop resuming. The request goes on."""
+        self._connection_number += 1
+        if self._unsubscribe is not None:
+            self._unsubscribe()
+            self._unsubscribe = None
+
+    def cancel(self, entry: EntryMachine) -> None:
+        self.is_cancel_requested = True
+        entry.process.spawn(self._cancel_request(entry))
+
+    def look_up(self, entry: EntryMachine) -> asyncio.Task[Response]:
+        """Read the request's state at `entry`, without a takeover."""
+        return entry.process.spawn(self._call_service(entry.node.service.find_request))
+
+    async def _cancel_request(self, entry: EntryMachine) -> None:
+        if isinstance(await self._call_service(entry.node.service.cancel_request), RequestState):
+            self.cancel_acknowledged_at = self._world.now
+
+    async def _call_service(self, method: Callable[[str, str], Coroutine[Any, Any, RequestState]]) -> Response:
+        was_accepted = self.is_accepted
+        response = await capture_response(method(self.record.request_id, self.record.principal))
+        if was_accepted and isinstance(response, RequestNotFoundError):
+            self.stream.not_found_at = self._world.now
+        return response
+
+    async def _open_stream(self, entry: EntryMachine, connection_number: int) -> None:
+        service, stream = entry.node.service, self.stream
+        last_event_id = stream.token_indexes[-1] if stream.token_indexes else None
+        if self.is_accepted and self._random.random() < 0.5:
+            response = await self._call_service(service.resume_request)
+        else:
+            record = replace(self.record, created_at=entry.process.clock.get_unix_time())
+            call = service.submit_request(record, is_idempotent=True, is_resume=last_event_id is not None)
+            response = await capture_response(call)
+        if connection_number != self._connection_number:
+            return
+        if isinstance(response, EntryError):
+            entry.process.write_event("client_refused", request_id=stream.request_id, code=response.code)
+            self.error_codes.append(response.code)
+            self._heard_at = float("-inf")
+            return
+        entry.process.write_event("client_attached", request_id=stream.request_id, last_event_id=last_event_id)
+        read_stream = partial(self._read_stream, response, StreamCursor(response, last_event_id), connection_number)
+        response.subscribe(read_stream)
+        self._unsubscribe = partial(entry.process.loop.call_soon, response.unsubscribe, read_stream)
+        self._heard_at = self._world.now
+        if not self.is_accepted:
+            stream.accepted_at, stream.recorded_on = self._world.now, list(response.recorded_on)
+            self.handle_acceptance(self)
+        read_stream()
+
+    def _read_stream(self, state: RequestState, cursor: StreamCursor, connection_number: int) -> None:
+        if connection_number != self._connection_number or not (self.entry and self.entry.process.is_alive):
+            return
+        stream, now = self.stream, self._world.now
+        for index, text in cursor.read_tokens():
+            stream.token_indexes.append(index)
+            stream.token_times.append(now)
+            stream.texts.append(text)
+        if outcome := state.outcome:
+            stream.outcome = "completed" if outcome.status == "completed" else "failed"
+            stream.error_code = "cancelled" if outcome.status == "cancelled" else outcome.error_code
+            stream.error_message, stream.finish_reason = outcome.error_message, outcome.finish_reason
+            stream.final_text, stream.cached_tokens, stream.ended_at = state.final_text, state.cached_token_count, now
+            self.entry.process.write_event("client_finished", request_id=stream.request_id, status=outcome.status)
+            self.disconnect()
+        elif state.is_detached:
+            self.connect()
+
+    def _poll_connection(self, connection_number: int) -> None:
+        if connection_number != self._connection_number:
+            return
+        now, is_streaming = self._world.now, self._unsubscribe is not None
+        process = self.entry.process if self.entry else None
+        if process and is_streaming and process.loop.is_runnable:
+            self._heard_at = now
+        is_reset = process is None or not (process.is_alive or process.endpoint.is_powered_off)
+        if is_reset or now - self._heard_at > (SILENCE_TIMEOUT_S if is_streaming else RESPONSE_TIMEOUT_S):
+            self.connect()
+        else:
+            self._world.call_later(POLL_INTERVAL_S, self._poll_connection, connection_number)

@@ -1,0 +1,188 @@
+"""Production stage nodes and entry nodes in one simulated world, with clients whose output can be verified."""
+
+import itertools
+from collections.abc import Callable, Sequence
+from typing import Literal, Self, TypeVar
+
+from stagewire.config import Config, ModelConfig
+from stagewire.entry.records import RequestRecord
+from stagewire.model.interface import ModelBackend, SamplingParams
+from stagewire.model.reference import ReferenceModel
+from stagewire.node.entry_node import EntryNode
+from stagewire.node.stage_node import StageNode
+from stagewire.pipeline.names import StageName
+from stagewire.testing import checks
+from stagewire.testing.simulation.client import SimulatedClient
+from stagewire.testing.simulation.disk import SimulatedDisk
+from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMachine
+from stagewire.testing.simulation.world import SimulatedProcess, World
+
+Placement = Literal["pinned", "stage", "free"]
+M = TypeVar("M", StageMachine, EntryMachine)
+
+SMALL_CONFIG = Config(model=ModelConfig(stage_count=3, activation_bytes=64, kv_bytes_per_token=16))
+
+
+class SimulatedCluster:
+    """Hosts are named entry-0, entry-1, stage-0 and so on. Faults go through `network` and `machine.process`."""
+
+    def __init__(self, seed: int = 0, config: Config = SMALL_CONFIG) -> None:
+        self.world = World(seed)
+        self.network = self.world.network
+        self.config = config
+        self.seeds = ["entry-0:7000", "entry-1:7000", "stage-0:7000"]
+        self.machines: list[Machine] = []  # Including those whose process has ended.
+        self.clients: list[SimulatedClient] = []
+        self.reference = ReferenceModel(config.model)
+        self.create_backend: Callable[[SimulatedProcess], ModelBackend] = lambda process: self.reference.backend
+        self.start_callbacks: list[Callable[[Machine], None]] = []  # Each runs inside a new process, before it starts.
+        self._host_numbers = {"stage": itertools.count(), "entry": itertools.count()}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.world.close()
+
+    @property
+    def live_machines(self) -> list[Machine]:
+        return [machine for machine in self.machines if machine.process.is_alive]
+
+    @property
+    def stages(self) -> list[StageMachine]:
+        return [machine for machine in self.live_machines if isinstance(machine, StageMachine)]
+
+    @property
+    def entries(self) -> list[EntryMachine]:
+        return [machine for machine in self.live_machines if isinstance(machine, EntryMachine)]
+
+    def start(
+        self, pipeline_count: int = 1, entry_count: int = 3, spare_count: int = 0, placement: Placement = "pinned"
+    ) -> Self:
+        """Start the nodes, and run until every entry node is healthy and sees every pipeline ready."""
+        for _ in range(entry_count):
+            self.start_entry()
+        for pipeline, stage_index in itertools.product(range(pipeline_count), range(self.config.model.stage_count)):
+            self.start_stage(None if placement == "free" else stage_index, pipeline if placement == "pinned" else None)
+        self.wait_until(lambda: self.is_ready(pipeline_count))
+        for _ in range(spare_count):
+            self.start_stage()
+        return self
+
+    def start_stage(
+        self, stage_index: int | None = None, pipeline: int | None = None, *, host: str | None = None, site: str = ""
+    ) -> StageMachine:
+        process = self.world.start_process(host or self.allocate_host("stage"))
+        node = process.run(
+            StageNode,
+            process.environment,
+            self.config,
+            seeds=self.seeds,
+            site=site,
+            stage_index=stage_index,
+            pipeline=pipeline,
+            backend=self.create_backend(process),
+        )
+        machine = StageMachine(process=process, node=node, site=site, stage_index=stage_index, pipeline=pipeline)
+        return self._start_machine(machine)
+
+    def start_entry(
+        self, disk: SimulatedDisk | None = None, *, host: str | None = None, site: str = ""
+    ) -> EntryMachine:
+        """Start an entry node on `disk`, by default on an empty one."""
+        process = self.world.start_process(host or self.allocate_host("entry"))
+        disk = disk or SimulatedDisk(self.world)
+        backend = self.create_backend(process)
+        node = process.run(
+            EntryNode,
+            process.environment,
+            self.config,
+            disk.open(process),
+            seeds=self.seeds,
+            site=site,
+            backend=backend,
+        )
+        return self._start_machine(EntryMachine(process=process, node=node, site=site, disk=disk))
+
+    def allocate_host(self, role: str) -> str:
+        return f"{role}-{next(self._host_numbers[role])}"
+
+    def find_holder(self, pipeline: int, stage_index: int) -> StageMachine:
+        """Return the live stage that holds this name in its own view."""
+        name = str(StageName(pipeline, stage_index))
+        for stage in self.stages:
+            if stage.node.registry.resolve_name(name) == stage.node.stage.address:
+                return stage
+        raise LookupError(f"no live stage holds {name}")
+
+    def is_ready(self, pipeline_count: int) -> bool:
+        return all(
+            entry.is_started
+            and entry.node.service.check_health() is None
+            and sum(summary.ready for summary in entry.node.dispatcher.describe_pipelines()) >= pipeline_count
+            for entry in self.entries
+        )
+
+    def submit_request(
+        self,
+        prompt_ids: Sequence[int] | None = None,
+        sampling: SamplingParams | None = None,
+        *,
+        entry: EntryMachine | None = None,
+        principal: str = "principal",
+        user: str = "",
+    ) -> SimulatedClient:
+        """Start a client. By default it sends a unique prompt of 40 tokens and asks for 100 tokens."""
+        number = len(self.clients)
+        record = RequestRecord(
+            request_id=f"request-{number}",
+            principal=principal,
+            user=user,
+            created_at=0.0,
+            fingerprint=self.reference.backend.fingerprint,
+            prompt_ids=list(prompt_ids or range(number, number + 40)),
+            sampling=sampling or SamplingParams(max_tokens=100, ignore_eos=True),
+        )
+        client = SimulatedClient(self.world, record, lambda: self.entries)
+        self.clients.append(client)
+        client.connect(entry)
+        return client
+
+    def wait_until(self, predicate: Callable[[], object], timeout_s: float = 60.0) -> None:
+        if not self.world.run_until(predicate, timeout_s):
+            raise AssertionError(f"the condition did not hold within {timeout_s} s: {self.find_actor_failures()}")
+
+    def verify_completion(self, timeout_s: float = 60.0) -> None:
+        """Run until every client has finished. Raise unless each received the whole reference output."""
+        self.wait_until(lambda: all(client.is_finished for client in self.clients), timeout_s)
+        streams = [client.stream for client in self.clients]
+        failures = [f"{stream.request_id} failed: {stream.error_code}" for stream in streams if stream.error_code]
+        if violations := failures + self.find_stream_violations() + self.find_actor_failures():
+            raise AssertionError("\n".join(violations))
+
+    def find_stream_violations(self) -> list[str]:
+        """Apply the checks of `stagewire verify` for durability, output and epochs."""
+        streams = [client.stream for client in self.clients]
+        mismatches = (
+            checks.describe_mismatch(
+                client.stream, self.reference.generate(client.record.prompt_ids, client.record.sampling)
+            )
+            for client in self.clients
+        )
+        return [
+            *(f"I4: {message}" for message in checks.find_epoch_violations(self.world.events)),
+            *(f"I7: {message}" for message in checks.find_durability_violations(streams)),
+            *(f"I8: {message}" for message in (*checks.find_order_violations(streams), *mismatches) if message),
+        ]
+
+    def find_actor_failures(self) -> list[str]:
+        """Supervision hides an exception from clients, but it is still a bug."""
+        events = self.world.get_events("actor_failed") + self.world.get_events("message_undecodable")
+        return [f"exception: {event}" for event in events]
+
+    def _start_machine(self, machine: M) -> M:
+        self.machines.append(machine)
+        for callback in self.start_callbacks:
+            machine.process.run(callback, machine)
+        machine.process.spawn(machine.start())
+        return machine

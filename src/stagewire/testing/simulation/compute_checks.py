@@ -1,0 +1,97 @@
+"""Observes every forward pass from inside the model, so that I4 to I6 do not rely on what a stage reports."""
+
+from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from stagewire.config import ModelConfig
+from stagewire.model.interface import KvCache
+from stagewire.model.synthetic import SyntheticBackend, SyntheticCache, SyntheticStage
+from stagewire.testing.event_logs import Event
+from stagewire.testing.simulation.client import SimulatedClient
+from stagewire.testing.simulation.cluster import SimulatedCluster
+from stagewire.testing.simulation.world import SimulatedProcess
+from stagewire.transport.interface import NodeId
+
+_PassCallback = Callable[[int, SyntheticCache], None]
+
+
+class _ObservedStage(SyntheticStage):
+    def __init__(self, config: ModelConfig, stage_index: int, handle_pass: _PassCallback) -> None:
+        super().__init__(config, stage_index)
+        self._handle_pass = partial(handle_pass, stage_index)
+
+    def forward(self, cache: KvCache, activations: memoryview) -> None:
+        super().forward(cache, activations)
+        assert isinstance(cache, SyntheticCache)
+        self._handle_pass(cache)
+
+
+class _ObservedBackend(SyntheticBackend):
+    def __init__(self, config: ModelConfig, handle_pass: _PassCallback) -> None:
+        super().__init__(config)
+        self._create_stage = partial(_ObservedStage, config, handle_pass=handle_pass)
+
+    def load_stage(self, stage_index: int) -> SyntheticStage:
+        return self._create_stage(stage_index)
+
+
+class ComputeChecker:
+    """Create it before the first node starts, and pass each new client to `add_reference_states`."""
+
+    def __init__(self, cluster: SimulatedCluster, violations: list[str]) -> None:
+        self._cluster = cluster
+        self._violations = violations
+        model = cluster.config.model
+        self._stages = [SyntheticStage(model, stage_index) for stage_index in range(model.stage_count)]
+        self._reference_states: set[tuple[int, int]] = set()  # Stage index and digest of the KV cache.
+        self._current_epochs: dict[NodeId, Event] = {}
+        self._started_epochs: dict[tuple[int, int], Event] = {}
+        self._superseded_epochs: set[tuple[int, int]] = set()
+        self._read_event_count = 0
+        cluster.create_backend = lambda process: _ObservedBackend(model, partial(self._check_pass, process))
+
+    def add_reference_states(self, client: SimulatedClient) -> None:
+        prompt_ids = client.record.prompt_ids
+        # Stages know nothing of stop strings, so they may run past one.
+        output = self._cluster.reference.generate(prompt_ids, replace(client.record.sampling, stop=()))
+        caches = [stage.create_cache(()) for stage in self._stages]
+        for token_id in prompt_ids + output.token_ids:
+            activation = self._stages[0].embed_tokens([token_id])
+            for stage_index, cache in enumerate(caches):
+                self._stages[stage_index].forward(cache, activation)
+                self._reference_states.add((stage_index, cache.digest.intdigest()))
+
+    def _check_pass(self, process: SimulatedProcess, stage_index: int, cache: SyntheticCache) -> None:
+        if self._read_event_count < len(self._cluster.world.events):
+            self._read_events()
+        start = self._current_epochs.get(process.node_id)
+        if start is None:
+            self._add_violation("I4", process, "computed outside any epoch")
+        elif (start["pipeline"], start["epoch"]) in self._superseded_epochs:
+            self._add_violation("I4", process, f"computed in the superseded epoch {start['epoch']}")
+        if (stage_index, cache.digest.intdigest()) not in self._reference_states:
+            self._add_violation(
+                "I5", process, f"reached a KV state of {cache.row_count} rows that no reference run has"
+            )
+
+    def _add_violation(self, invariant: str, process: SimulatedProcess, description: str) -> None:
+        self._violations.append(f"{invariant}: at {self._cluster.world.now:.3f} s, {process.host} {description}")
+
+    def _read_events(self) -> None:
+        events = self._cluster.world.events
+        for event in events[self._read_event_count :]:
+            if event["event"] == "epoch_ended":
+                del self._current_epochs[event["node_id"]]
+            elif event["event"] == "epoch_started":
+                self._current_epochs[event["node_id"]] = event
+                self._add_epoch(event)
+        self._read_event_count = len(events)
+
+    def _add_epoch(self, start: Event) -> None:
+        if self._started_epochs.setdefault((start["pipeline"], start["epoch"]), start) is not start:
+            return
+        for (pipeline, epoch), other in self._started_epochs.items():
+            if other is not start and pipeline == start["pipeline"] and set(other["members"]) & set(start["members"]):
+                self._superseded_epochs.add((pipeline, min(epoch, start["epoch"])))

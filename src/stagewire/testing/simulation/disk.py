@@ -1,0 +1,125 @@
+"""A data directory in memory, with the difference between written and fsynced data."""
+
+import asyncio
+import sqlite3
+from collections.abc import Callable
+from contextlib import closing
+from typing import Any, NamedTuple, TypeVar
+
+from stagewire.entry.disk import Disk, DiskError
+from stagewire.testing.simulation.world import SimulatedProcess, World
+
+T = TypeVar("T")
+
+_WRITE_LATENCY_S = 0.0002
+_WRITEBACK_PROBABILITY = 0.05  # That the kernel persists a commit which asked for no fsync.
+
+
+class SimulatedDisk:
+    """Outlives the processes that open it. A killed process loses no commit, and a power loss keeps the fsynced."""
+
+    def __init__(self, world: World, image: bytes = b"") -> None:
+        self.is_full = False  # While true, every transaction that changes the database fails.
+        self.fsync_latency_s = 0.002
+        self.image = self.durable_image = image  # Serialized SQLite databases.
+        self.random = world.create_random()
+        self._world = world
+
+    def open(self, process: SimulatedProcess) -> Disk:
+        return _OpenDisk(self, process)
+
+    def lose_power(self) -> None:
+        """Drop the commits after the last fsync. The caller kills the process first."""
+        self.image = self.durable_image
+
+    def create_snapshot(self) -> "SimulatedDisk":
+        """Return a copy of the fsynced data, as a backup would restore it."""
+        return SimulatedDisk(self._world, self.durable_image)
+
+    def query_durable_rows(self, query: str) -> list[Any]:
+        if not self.durable_image:
+            return []
+        with closing(_load_image(self.durable_image)) as connection:
+            return connection.execute(query).fetchall()
+
+
+def _load_image(image: bytes) -> sqlite3.Connection:
+    connection = sqlite3.connect(":memory:", isolation_level=None)
+    if image:
+        connection.deserialize(image)
+    else:
+        connection.executescript("PRAGMA page_size = 1024; PRAGMA auto_vacuum = FULL")  # Each commit copies the image.
+    return connection
+
+
+class _Transaction(NamedTuple):
+    function: Callable[[sqlite3.Connection], Any]
+    is_durable: bool
+    future: asyncio.Future[Any]
+
+
+class _OpenDisk:
+    """As on a real disk, transactions that arrive during one commit share the next commit."""
+
+    def __init__(self, disk: SimulatedDisk, process: SimulatedProcess) -> None:
+        self._disk = disk
+        self._loop = process.loop
+        self._connection = _load_image(disk.image)
+        self._queue: list[_Transaction] = []
+        self._is_busy = False
+        self._is_closed = False
+
+    async def run_transaction(self, function: Callable[[sqlite3.Connection], T], *, durable: bool) -> T:
+        if self._is_closed:
+            raise DiskError("the request log is closed")
+        future: asyncio.Future[T] = self._loop.create_future()
+        self._queue.append(_Transaction(function, durable, future))
+        if not self._is_busy:
+            self._is_busy = True
+            self._loop.call_later(_WRITE_LATENCY_S, self._write_group)
+        return await future
+
+    async def close(self) -> None:
+        await self.run_transaction(lambda connection: None, durable=False)
+        self._is_closed = True
+
+    def _write_group(self) -> None:
+        group, self._queue = self._queue, []
+        disk, change_count = self._disk, self._connection.total_changes
+        results = [self._run_function(transaction.function) for transaction in group]
+        is_durable = any(transaction.is_durable for transaction in group)
+        if is_durable or not disk.image or self._connection.total_changes != change_count:
+            disk.image = self._connection.serialize()
+        if disk.random.random() < _WRITEBACK_PROBABILITY:
+            disk.durable_image = disk.image
+        if is_durable:
+            latency_s = disk.fsync_latency_s * disk.random.uniform(0.5, 1.5)
+            self._loop.call_later(latency_s, self._finish_group, group, results, True)
+        else:
+            self._finish_group(group, results, False)
+
+    def _run_function(self, function: Callable[[sqlite3.Connection], Any]) -> Any:
+        connection, change_count = self._connection, self._connection.total_changes
+        try:
+            with connection:
+                connection.execute("BEGIN")
+                result = function(connection)
+                if self._disk.is_full and connection.total_changes != change_count:
+                    raise DiskError("database or disk is full")
+        except Exception as error:
+            return error
+        return result
+
+    def _finish_group(self, group: list[_Transaction], results: list[Any], is_synced: bool) -> None:
+        if is_synced:
+            self._disk.durable_image = self._disk.image
+        for transaction, result in zip(group, results, strict=True):
+            if transaction.future.cancelled():
+                continue
+            if isinstance(result, Exception):
+                transaction.future.set_exception(result)
+            else:
+                transaction.future.set_result(result)
+        self._is_busy = bool(self._queue)
+        if self._is_busy:
+            self._loop.call_later(_WRITE_LATENCY_S, self._write_group)

@@ -1,0 +1,220 @@
+"""Injects a run's faults at random, and undoes each after a random time or when the run heals."""
+
+import itertools
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from stagewire.testing.simulation.cluster import SimulatedCluster
+from stagewire.testing.simulation.disk import SimulatedDisk
+from stagewire.testing.simulation.links import LinkConditions
+from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMachine
+from stagewire.testing.simulation.scheduler import Handle
+from stagewire.testing.simulation.shape import RunShape
+from stagewire.testing.simulation.sites import SiteTable
+from stagewire.testing.simulation.storage_checks import count_durable_copies
+
+Undo = Callable[[], object]
+
+_SINGLE_PROCESS_KINDS = ("kill", "silent_loss", "pause", "drain", "cpu_saturation")
+DRAIN_TIMEOUT_S = 25.0
+MIN_DISK_LOSS_INTERVAL_S = 15.0  # Longer than an acknowledgement from the lost disk can be in flight.
+
+
+class FaultInjector:
+    """`_inject_KIND` returns the function that undoes the fault, or None if the fault does not apply now."""
+
+    def __init__(self, cluster: SimulatedCluster, shape: RunShape, sites: SiteTable, violations: list[str]) -> None:
+        self.fault_count = 0
+        self._cluster = cluster
+        self._world = cluster.world
+        self._network = cluster.network
+        self._shape = shape
+        self._sites = sites
+        self._violations = violations
+        self._random = cluster.world.create_random()
+        self._undo_functions: dict[int, Undo] = {}
+        self._entry_fault_numbers: list[int] = []
+        self._snapshots: dict[SimulatedDisk, list[SimulatedDisk]] = {}
+        self._disk_lost_at = float("-inf")
+        self._timer = self._world.call_later(shape.start_spread_s + self._random.uniform(0.1, 6), self._inject_fault)
+
+    def has_entry_fault(self) -> bool:
+        """Return whether an active fault can affect an entry node."""
+        return any(number in self._undo_functions for number in self._entry_fault_numbers)
+
+    def has_entry_fault_after(self, fault_number: int) -> bool:
+        return any(number > fault_number for number in self._entry_fault_numbers)
+
+    def heal(self) -> None:
+        """Undo every fault, and wait for the drains in progress."""
+        self._timer.cancel()
+        for number in list(self._undo_functions):
+            self._undo_fault(number)
+        self._world.run_until(
+            lambda: not any(machine.is_draining for machine in self._cluster.live_machines), DRAIN_TIMEOUT_S + 1, 0.1
+        )
+
+    def _inject_fault(self) -> None:
+        random, shape = self._random, self._shape
+        # A fault that follows another at once hits the recovery from the first.
+        delay_s = (
+            random.uniform(0, 0.03) if random.random() < 0.15 else random.expovariate(1 / shape.mean_fault_interval_s)
+        )
+        self._timer = self._world.call_later(delay_s, self._inject_fault)
+        for entry in self._cluster.entries:
+            self._snapshots.setdefault(entry.disk, []).append(entry.disk.create_snapshot())
+        kind = random.choices(list(shape.fault_weights), list(shape.fault_weights.values()))[0]
+        machines: Sequence[Machine] = self._cluster.entries if kind.endswith("_disk") else self._cluster.live_machines
+        targets = [machine for machine in machines if machine.is_started and not machine.is_draining]
+        if not targets:
+            return
+        target = random.choice(targets)
+        if undo := getattr(self, f"_inject_{kind}")(target):
+            self.fault_count += 1
+            self._world.write_event("fault_injected", number=self.fault_count, kind=kind, host=target.host)
+            self._undo_functions[self.fault_count] = undo
+            if isinstance(target, EntryMachine) or kind not in _SINGLE_PROCESS_KINDS:
+                self._entry_fault_numbers.append(self.fault_count)
+            duration_s = shape.max_fault_duration_s * random.random() ** 2
+            self._world.call_later(duration_s, self._undo_fault, self.fault_count)
+
+    def _undo_fault(self, number: int) -> None:
+        if undo := self._undo_functions.pop(number, None):
+            self._world.write_event("fault_undone", number=number)
+            undo()
+
+    def _inject_kill(self, target: Machine) -> Undo:
+        target.process.kill()
+        return self._plan_replacement(target)
+
+    def _inject_silent_loss(self, target: Machine) -> Undo:
+        if isinstance(target, EntryMachine):
+            target.lose_power()
+        else:
+            target.process.kill(silent=True)
+        return self._plan_replacement(target)
+
+    def _inject_drain(self, target: Machine) -> Undo | None:
+        if target.process.is_paused:
+            return None
+        target.drain()
+        self._world.call_later(DRAIN_TIMEOUT_S, self._check_exit, target)
+        return self._plan_replacement(target)
+
+    def _check_exit(self, target: Machine) -> None:
+        if target.process.is_alive:
+            self._violations.append(f"drain: {target.host} did not exit within {DRAIN_TIMEOUT_S:g} s")
+
+    def _inject_pause(self, target: Machine) -> Undo:
+        target.process.pause()
+        return target.process.resume
+
+    def _inject_cpu_saturation(self, target: Machine) -> Undo:
+        timer: Handle
+
+        def toggle_pause(is_paused: bool) -> None:
+            nonlocal timer
+            (target.process.pause if is_paused and not target.is_draining else target.process.resume)()
+            timer = self._world.call_later(
+                self._random.uniform(0, 0.3 if is_paused else 0.1), toggle_pause, not is_paused
+            )
+
+        def undo() -> None:
+            timer.cancel()
+            target.process.resume()
+
+        timer = self._world.call_later(0, toggle_pause, True)
+        return undo
+
+    def _inject_power_loss(self, target: Machine) -> Undo:
+        entries = self._cluster.entries
+        for entry in entries:
+            entry.lose_power()
+        undo_functions = [self._plan_replacement(entry) for entry in entries if not entry.is_draining]
+        return lambda: [undo() for undo in undo_functions]
+
+    def _inject_empty_disk(self, target: EntryMachine) -> Undo | None:
+        return self._replace_disk(target, SimulatedDisk(self._world))
+
+    def _inject_old_disk(self, target: EntryMachine) -> Undo | None:
+        return self._replace_disk(target, self._random.choice(self._snapshots[target.disk]))
+
+    def _replace_disk(self, target: EntryMachine, disk: SimulatedDisk) -> Undo | None:
+        """The fault model allows the loss of one disk at a time: the previous loss must have been repaired."""
+        copy_counts = count_durable_copies(entry.disk for entry in self._cluster.entries)
+        accepted_ids = [client.record.request_id for client in self._cluster.clients if client.is_accepted]
+        is_repaired = all(copy_counts[request_id] >= 2 for request_id in accepted_ids)
+        if not is_repaired or self._world.now - self._disk_lost_at < MIN_DISK_LOSS_INTERVAL_S:
+            return None
+        self._disk_lost_at = self._world.now
+        target.process.kill(silent=self._random.random() < 0.5)
+        return self._plan_replacement(target, disk)
+
+    def _inject_full_disk(self, target: EntryMachine) -> Undo:
+        target.disk.is_full = True
+        return partial(setattr, target.disk, "is_full", False)
+
+    def _inject_slow_disk(self, target: EntryMachine) -> Undo:
+        target.disk.fsync_latency_s = self._random.choice((0.1, 1.0, 4.0))
+        return partial(setattr, target.disk, "fsync_latency_s", 0.002)
+
+    def _inject_partition(self, target: Machine) -> Undo:
+        return self._cut_links(*self._split_hosts(target))
+
+    def _inject_one_way_cut(self, target: Machine) -> Undo:
+        sources, destinations = self._random.sample(self._split_hosts(target), 2)
+        return self._cut_links(sources, destinations, one_way=True)
+
+    def _inject_tcp_cut(self, target: Machine) -> Undo:
+        others = [machine.host for machine in self._cluster.live_machines if machine is not target]
+        count = min(self._random.choice((1, 2, len(others))), len(others))
+        return self._cut_links([target.host], self._random.sample(others, count), udp=False)
+
+    def _inject_connection_reset(self, target: Machine) -> Undo:
+        probability = self._random.choice((0.2, 1.0))
+        for connection in list(target.process.endpoint.connections):
+            if self._random.random() < probability:
+                connection.reset()
+        return lambda: None
+
+    def _inject_relay_link(self, target: Machine) -> Undo | None:
+        if any(
+            self._network.get_conditions(target.host, other.host).delay_s > 0.25 for other in self._cluster.machines
+        ):
+            return None  # The delays of rules add up.
+        conditions = LinkConditions(
+            delay_s=self._random.uniform(0.1, 0.15),
+            jitter_s=0.05,
+            loss_rate=self._random.choice((0.0, 0.01, 0.05)),
+            duplication_rate=0.01,
+            bytes_per_s=self._random.choice((1e6, 1e8)),
+        )
+        return partial(self._network.remove_rule, self._network.add_conditions(conditions, target.host))
+
+    def _split_hosts(self, target: Machine) -> tuple[list[str], list[str]]:
+        share = self._random.choice((0.0, 0.3, 0.5))
+        hosts = dict.fromkeys(machine.host for machine in self._cluster.machines)
+        side = [host for host in hosts if host == target.host or self._random.random() < share]
+        return side, list(itertools.filterfalse(side.__contains__, hosts))
+
+    def _cut_links(self, sources: list[str], destinations: list[str], **options: bool) -> Undo:
+        self._world.write_event("links_cut", sources=sources, destinations=destinations, **options)
+        return partial(self._network.remove_rule, self._network.cut_links(sources, destinations, **options))
+
+    def _plan_replacement(self, target: Machine, disk: SimulatedDisk | None = None) -> Undo:
+        """Seeds keep their address. An entry node keeps its disk, unless `disk` replaces it."""
+        keeps_address = target.process.address in self._cluster.seeds or self._random.random() < 0.5
+
+        def start_replacement() -> None:
+            is_stage = isinstance(target, StageMachine)
+            if target.process.is_alive and (keeps_address or not is_stage):
+                self._world.call_later(0.05, start_replacement)
+                return
+            host = target.host if keeps_address else self._sites.add_host("stage" if is_stage else "entry", target.site)
+            if isinstance(target, StageMachine):
+                self._cluster.start_stage(target.stage_index, target.pipeline, host=host, site=target.site)
+            else:
+                target.disk.is_full = False  # A node refuses to start on a full disk.
+                self._cluster.start_entry(disk or target.disk, host=host, site=target.site)
+
+        return start_replacement

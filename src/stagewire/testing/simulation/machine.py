@@ -1,0 +1,64 @@
+"""One simulated process that runs a production node."""
+
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+from stagewire.node.base import Node
+from stagewire.node.entry_node import EntryNode
+from stagewire.node.stage_node import StageNode
+from stagewire.testing.simulation.disk import SimulatedDisk
+from stagewire.testing.simulation.world import SimulatedProcess
+from stagewire.transport.interface import NodeId
+
+N = TypeVar("N", bound=Node)
+
+
+@dataclass(eq=False, kw_only=True)
+class _Machine(Generic[N]):
+    process: SimulatedProcess
+    node: N
+    site: str
+    is_started: bool = False
+    is_draining: bool = False
+
+    @property
+    def host(self) -> str:
+        return self.process.host
+
+    @property
+    def node_id(self) -> NodeId:
+        return self.process.node_id
+
+    async def start(self) -> None:
+        role = self.node.membership.local_record.role
+        self.process.write_event("node_started", address=self.process.address, role=role)
+        await self.node.start()
+        self.is_started = True
+
+    def drain(self) -> None:
+        """Do what SIGTERM does: hand over the node's work in the background, then exit."""
+        self.is_draining = True
+        self.process.spawn(self._drain_and_exit())
+
+    async def _drain_and_exit(self) -> None:
+        await self.node.drain()
+        self.process.write_event("node_stopped")
+        self.process.kill()
+
+
+@dataclass(eq=False, kw_only=True)
+class StageMachine(_Machine[StageNode]):
+    stage_index: int | None
+    pipeline: int | None
+
+
+@dataclass(eq=False, kw_only=True)
+class EntryMachine(_Machine[EntryNode]):
+    disk: SimulatedDisk
+
+    def lose_power(self) -> None:
+        self.process.kill(silent=True)
+        self.disk.lose_power()
+
+
+Machine = StageMachine | EntryMachine

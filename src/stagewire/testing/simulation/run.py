@@ -1,0 +1,204 @@
+"""One seeded run: a safety phase under faults, then a liveness phase after every fault is undone."""
+
+import hashlib
+import traceback
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import msgspec
+
+from stagewire.entry.request_state import RequestState
+from stagewire.testing import checks
+from stagewire.testing.simulation.client import SimulatedClient
+from stagewire.testing.simulation.cluster import SimulatedCluster
+from stagewire.testing.simulation.compute_checks import ComputeChecker
+from stagewire.testing.simulation.fault_injector import FaultInjector
+from stagewire.testing.simulation.lane_probe import LaneProbe
+from stagewire.testing.simulation.leak_checks import find_leaks
+from stagewire.testing.simulation.machine import EntryMachine, Machine
+from stagewire.testing.simulation.shape import RunShape, choose_shape
+from stagewire.testing.simulation.sites import SiteTable
+from stagewire.testing.simulation.storage_checks import count_durable_copies
+from stagewire.testing.simulation.view_checks import ViewChecker
+from stagewire.testing.simulation.workload import Workload
+
+_CHECK_INTERVAL_S = 0.5
+_COMPLETION_TIMEOUT_S = 1800.0  # Only bounds the run. The limit on each wait between tokens is much tighter.
+_SETTLING_TIMEOUT_S = 40.0
+
+
+@dataclass(frozen=True)
+class RunResult:
+    seed: int
+    violations: list[str]
+    event_digest: str  # Equal for two runs of one seed.
+    duration_s: float  # Of virtual time.
+    fault_count: int
+    token_count: int
+
+
+class SeededRun:
+    def __init__(self, seed: int, shape: RunShape | None = None) -> None:
+        self.seed = seed
+        self.shape = shape = shape or choose_shape(seed)
+        self.cluster = cluster = SimulatedCluster(seed, shape.config)
+        self._world = cluster.world
+        self._random = cluster.world.create_random()
+        self._violations: list[str] = []
+        self._outages: list[checks.Interval] = []
+        self._sites = SiteTable(cluster, shape.site_delay_s)
+        self._views = ViewChecker(cluster, self._violations)
+        self._injector = FaultInjector(cluster, shape, self._sites, self._violations)
+        self._workload = Workload(cluster, shape)
+        self._workload.submit_callbacks.append(ComputeChecker(cluster, self._violations).add_reference_states)
+        self._workload.acceptance_callbacks.append(self._check_acceptance)
+        LaneProbe(cluster, self._violations)
+        cluster.start_callbacks.append(self._skew_clock)
+
+    def execute(self) -> RunResult:
+        """Run until the first violation, or to the end."""
+        with self.cluster:
+            try:
+                self._start_nodes()
+                self._run_safety_phase()
+                self._run_liveness_phase()
+            except Exception:
+                self._violations.append(f"exception: {traceback.format_exc()}")
+            violations = self.cluster.find_actor_failures() + self._violations
+        return RunResult(
+            seed=self.seed,
+            violations=violations,
+            event_digest=hashlib.sha256(msgspec.json.encode(self._world.events)).hexdigest(),
+            duration_s=self._world.now,
+            fault_count=self._injector.fault_count,
+            token_count=sum(len(client.stream.texts) for client in self.cluster.clients),
+        )
+
+    def _start_nodes(self) -> None:
+        shape, stage_count = self.shape, self.shape.config.model.stage_count
+        for _ in range(shape.entry_count):
+            self._schedule_start("entry", self.cluster.start_entry)
+        for number in range(shape.pipeline_count * stage_count):
+            stage_index = None if shape.placement == "free" else number % stage_count
+            pipeline = number // stage_count if shape.placement == "pinned" else None
+            self._schedule_start("stage", self.cluster.start_stage, stage_index, pipeline)
+        for _ in range(shape.spare_count):
+            self._schedule_start("stage", self.cluster.start_stage)
+
+    def _schedule_start(self, role: str, start_machine: Callable[..., Machine], *arguments: object) -> None:
+        site = self._random.choice(list(self._sites.hosts))
+        host = self._sites.add_host(role, site)
+        delay_s = self._random.uniform(0, self.shape.start_spread_s)
+        self._world.call_later(delay_s, lambda: start_machine(*arguments, host=host, site=site))
+
+    def _skew_clock(self, machine: Machine) -> None:
+        machine.process.clock.unix_offset_s = self._random.uniform(-2, 2)
+        machine.process.clock.timer_error_s = self._random.uniform(0, 0.001)
+
+    def _run_safety_phase(self) -> None:
+        while self._world.now < self.shape.fault_phase_s and not self._violations:
+            started_at, was_outage = self._world.now, self._is_stage_outage()
+            fault_count = self._injector.fault_count
+            self._world.run_for(_CHECK_INTERVAL_S)
+            if was_outage and self._is_stage_outage() and not self._injector.has_entry_fault_after(fault_count):
+                self._outages.append((started_at, self._world.now))
+
+    def _is_stage_outage(self) -> bool:
+        """Return whether too few stages are alive for any pipeline, while nothing delays the entry nodes."""
+        return len(self.cluster.stages) < self.shape.config.model.stage_count and not self._injector.has_entry_fault()
+
+    def _run_liveness_phase(self) -> None:
+        if self._violations:
+            return
+        self._injector.heal()
+        healed_at = self._world.now
+        self._world.write_event("faults_healed")
+        self._workload.submit_request()
+        self._wait_for_no_violation(self._find_missing_pipelines, checks.RESUME_DEADLINE_S)
+        self._world.run_until(lambda: self._have_streams_stopped(healed_at), _COMPLETION_TIMEOUT_S, _CHECK_INTERVAL_S)
+        for client in self._workload.detached_clients:
+            self._finish_detached_request(client)
+        self._check_streams(healed_at)
+        self._wait_for_no_violation(self._find_unsettled_state, _SETTLING_TIMEOUT_S)
+
+    def _wait_for_no_violation(self, find_violations: Callable[[], list[str]], timeout_s: float) -> None:
+        if not self._world.run_until(lambda: self._violations or not find_violations(), timeout_s, _CHECK_INTERVAL_S):
+            self._violations += find_violations()
+
+    def _find_missing_pipelines(self) -> list[str]:
+        if self.cluster.is_ready(self.shape.pipeline_count):
+            return []
+        views = {
+            entry.host: [entry.node.service.check_health()]
+            + [summary.reason for summary in entry.node.dispatcher.describe_pipelines()]
+            for entry in self.cluster.entries
+        }
+        return [f"resume: expected healthy entry nodes and {self.shape.pipeline_count} ready pipelines: {views}"]
+
+    def _get_attached_clients(self) -> list[SimulatedClient]:
+        return [client for client in self.cluster.clients if client not in self._workload.detached_clients]
+
+    def _have_streams_stopped(self, healed_at: float) -> bool:
+        """Return whether every attached client has finished, or no stage has processed anything for too long."""
+        if self._violations or all(client.is_finished for client in self._get_attached_clients()):
+            return True
+        progress_at = max(
+            healed_at, *(time for client in self.cluster.clients for time in client.stream.token_times[-1:]), 0
+        )
+        return self._world.now - progress_at > 3 * self.shape.config.entry.stall_timeout_s
+
+    def _finish_detached_request(self, client: SimulatedClient) -> None:
+        """Check that the request reaches an outcome with no client attached, then read its stream."""
+        progress_at, token_count = self._world.now, 0
+        while not self._violations:
+            lookup = client.look_up(self._random.choice(self.cluster.entries))
+            state = lookup.result() if self._world.run_until(lookup.done, _SETTLING_TIMEOUT_S) else None
+            if isinstance(state, RequestState) and state.outcome:
+                client.connect()
+                self._world.run_until(lambda: client.is_finished, _SETTLING_TIMEOUT_S)
+                return
+            if isinstance(state, RequestState) and len(state.texts) > token_count:
+                progress_at, token_count = self._world.now, len(state.texts)
+            if self._world.now - progress_at > 3 * self.shape.config.entry.stall_timeout_s:
+                self._violations.append(f"I9: {client.record.request_id} has no client, no outcome and no progress")
+            self._world.run_for(4 * _CHECK_INTERVAL_S)
+
+    def _check_acceptance(self, client: SimulatedClient) -> None:
+        disks = (machine.disk for machine in self.cluster.machines if isinstance(machine, EntryMachine))
+        copy_count = count_durable_copies(disks)[client.record.request_id]
+        if copy_count < checks.REQUIRED_COPY_COUNT:
+            self._violations.append(f"I7: {client.record.request_id} was accepted with {copy_count} fsynced copies")
+
+    def _check_streams(self, healed_at: float) -> None:
+        if self._violations:
+            return
+        streams = [client.stream for client in self._get_attached_clients()]
+        outages, stall_timeout_s = checks.merge_intervals(self._outages), self.shape.config.entry.stall_timeout_s
+        self._violations += [
+            *self.cluster.find_stream_violations(),
+            *(f"I9: {message}" for message in checks.find_refusal_violations(streams, outages, stall_timeout_s)),
+            *(
+                f"resume: {message}"
+                for message in checks.find_resume_violations(streams, [(healed_at, self._world.now)])
+            ),
+        ]
+        for client in self.cluster.clients:
+            stream = client.stream
+            expected_codes = (None, "stage_unavailable", "cancelled" if client.is_cancel_requested else None)
+            if not client.is_accepted:
+                self._violations.append(f"resume: {stream.request_id} was never accepted: {client.error_codes[-3:]}")
+            elif stream.error_code not in expected_codes:
+                self._violations.append(f"I9: {stream.request_id} failed: {stream.error_code}: {stream.error_message}")
+
+    def _find_unsettled_state(self) -> list[str]:
+        copy_counts = count_durable_copies(entry.disk for entry in self.cluster.entries)
+        messages = [
+            f"I7: {client.record.request_id} was not repaired, and has {count} fsynced copies"
+            for client in self.cluster.clients
+            if (count := copy_counts[client.record.request_id]) < checks.REQUIRED_COPY_COUNT
+        ]
+        return messages + self._views.find_divergence() + find_leaks(self.cluster) + self._find_missing_pipelines()
+
+
+def run_seed(seed: int) -> RunResult:
+    return SeededRun(seed).execute()

@@ -1,0 +1,90 @@
+"""The cluster, the workload and the fault rates that one seed selects."""
+
+from dataclasses import dataclass
+from random import Random
+
+from stagewire.config import ClusterConfig, ComputeConfig, Config, EntryConfig, ModelConfig, StageConfig
+from stagewire.testing.simulation.cluster import Placement
+
+MAX_CONTEXT_TOKENS = 256
+MAX_OUTPUT_TOKENS = 96
+
+FAULT_KINDS = (
+    "kill",
+    "silent_loss",
+    "pause",
+    "drain",
+    "cpu_saturation",
+    "empty_disk",
+    "old_disk",
+    "full_disk",
+    "slow_disk",
+    "power_loss",
+    "partition",
+    "one_way_cut",
+    "tcp_cut",
+    "connection_reset",
+    "relay_link",
+)
+
+
+@dataclass(frozen=True)
+class RunShape:
+    config: Config
+    pipeline_count: int
+    placement: Placement
+    entry_count: int
+    spare_count: int
+    site_delay_s: float | None  # One way, between two sites. None for a single site.
+    start_spread_s: float
+    request_count: int
+    shared_prefix_tokens: int
+    fault_phase_s: float
+    mean_fault_interval_s: float
+    max_fault_duration_s: float
+    fault_weights: dict[str, int]
+
+
+def choose_shape(seed: int) -> RunShape:
+    """Each run enables a random subset of the fault kinds, because one kind can mask the bugs that another finds."""
+    random = Random(f"shape {seed}")
+    pipeline_count = random.choice((1, 1, 2, 2, 2, 3))
+    stage_count = random.choice((1, 2, 2, 2, 3, 3, 3, 4, 8 if pipeline_count == 1 else 3))
+    activation_bytes = random.choice((16, 64, 1024))
+    kv_bytes_per_token = random.choice((4, activation_bytes))
+    context_mib = MAX_CONTEXT_TOKENS * kv_bytes_per_token / 2**20
+    config = Config(
+        cluster=ClusterConfig(pipeline_count=random.choice((None, pipeline_count))),
+        model=ModelConfig(
+            stage_count=stage_count,
+            activation_bytes=activation_bytes,
+            kv_bytes_per_token=kv_bytes_per_token,
+            max_context_tokens=MAX_CONTEXT_TOKENS,
+            max_output_tokens=MAX_OUTPUT_TOKENS,
+        ),
+        # Long delays keep streams open across faults at a small cost in CPU time.
+        compute=ComputeConfig(
+            delay_ms=random.choice((0.0, 5.0, 30.0, 30.0, 80.0, 80.0)),
+            prefill_delay_ms=random.choice((0.0, 0.05, 2.0)),
+            batch_delay_ms=random.choice((0.0, 0.0, 10.0)),
+        ),
+        entry=EntryConfig(max_streams_per_pipeline=random.choice((None, 3, 20, 20))),
+        stage=StageConfig(kv_budget_mib=random.choice((None, None, 1.5 * context_mib, 6 * context_mib))),
+    )
+    placements: tuple[Placement, ...] = ("pinned", "stage", "free")
+    is_long = random.random() < 0.15  # Long enough for the 60 s refusal.
+    return RunShape(
+        config=config,
+        pipeline_count=pipeline_count,
+        placement=random.choice(placements),
+        entry_count=random.choice((2, 3, 3, 3, 4, 5)),
+        spare_count=random.choice((0, 0, 1, 2)),
+        site_delay_s=random.choice((None, None, None, 0.005, 0.15)),
+        start_spread_s=random.choice((0.0, 1.0, 6.0)),
+        request_count=random.randint(4, 16),
+        shared_prefix_tokens=random.choice((0, 32, 70)),
+        fault_phase_s=random.uniform(80, 110) if is_long else random.uniform(15, 45),
+        mean_fault_interval_s=random.choice((8.0, 20.0) if is_long else (1.0, 2.5, 6.0)),
+        max_fault_duration_s=200.0 if is_long else random.choice((4.0, 15.0, 40.0)),
+        fault_weights={kind: random.randint(1, 4) for kind in random.sample(FAULT_KINDS, random.randint(1, 8))},
+    )

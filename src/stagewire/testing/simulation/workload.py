@@ -1,0 +1,79 @@
+"""A run's clients. Some cancel, reconnect, look their request up, or leave directly after acceptance."""
+
+from collections.abc import Callable
+
+from stagewire.model.interface import SamplingParams
+from stagewire.testing.simulation.client import SimulatedClient
+from stagewire.testing.simulation.cluster import SimulatedCluster
+from stagewire.testing.simulation.machine import EntryMachine
+from stagewire.testing.simulation.shape import MAX_CONTEXT_TOKENS, MAX_OUTPUT_TOKENS, RunShape
+
+_VOCABULARY_SIZE = 4096
+
+
+class Workload:
+    def __init__(self, cluster: SimulatedCluster, shape: RunShape) -> None:
+        self.detached_clients: list[SimulatedClient] = []
+        self.submit_callbacks: list[Callable[[SimulatedClient], None]] = []
+        self.acceptance_callbacks: list[Callable[[SimulatedClient], None]] = []
+        self._cluster = cluster
+        self._world = cluster.world
+        self._shape = shape
+        self._random = random = cluster.world.create_random()
+        self._shared_prefix = self._choose_tokens(shape.shared_prefix_tokens)
+        time_s = 0.0
+        for _ in range(shape.request_count):
+            if random.random() < 0.7:  # The others arrive together with the previous request.
+                time_s = random.uniform(0, shape.fault_phase_s)
+            self._world.call_later(time_s, self.submit_request)
+
+    def submit_request(self) -> None:
+        random = self._random
+        sampling = SamplingParams(
+            max_tokens=random.choice((1, MAX_OUTPUT_TOKENS, *(random.randint(2, MAX_OUTPUT_TOKENS) for _ in range(8)))),
+            seed=random.randrange(2),
+            ignore_eos=random.random() < 0.5,
+            stop=("波波", "ba de") if random.random() < 0.2 else (),
+        )
+        client = self._cluster.submit_request(
+            self._choose_prompt()[: MAX_CONTEXT_TOKENS - sampling.max_tokens],
+            sampling,
+            principal=random.choice(("first", "first", "second")),
+            user=f"user-{random.randrange(3)}",
+        )
+        client.handle_acceptance = self._handle_acceptance
+        for callback in self.submit_callbacks:
+            callback(client)
+
+    def _choose_prompt(self) -> list[int]:
+        random = self._random
+        if self._cluster.clients and random.random() < 0.2:  # A repeated prompt, or the next turn of a conversation.
+            earlier = random.choice(self._cluster.clients).record
+            if random.random() < 0.5:
+                return earlier.prompt_ids
+            output = self._cluster.reference.generate(earlier.prompt_ids, earlier.sampling)
+            return earlier.prompt_ids + output.token_ids + self._choose_tokens(5)
+        prefix = self._shared_prefix if random.random() < 0.7 else []
+        return prefix + self._choose_tokens(random.choice((1, 15, 16, 17, 32, random.randint(1, 100))))
+
+    def _choose_tokens(self, count: int) -> list[int]:
+        return self._random.choices(range(_VOCABULARY_SIZE), k=count)
+
+    def _handle_acceptance(self, client: SimulatedClient) -> None:
+        random = self._random
+        for callback in self.acceptance_callbacks:
+            callback(client)
+        actions: list[tuple[Callable[[EntryMachine], object], float]] = [(client.cancel, 0.12)]
+        actions += [(client.look_up, 0.7)] * 3
+        if self._world.now < self._shape.fault_phase_s and random.random() < 0.2:
+            client.disconnect()
+            self.detached_clients.append(client)
+        else:
+            actions.append((client.connect, 0.25))
+        for action, probability in actions:
+            if random.random() < probability:
+                self._world.call_later(30 * random.random() ** 3, self._call_random_entry, action)
+
+    def _call_random_entry(self, action: Callable[[EntryMachine], object]) -> None:
+        if entries := [entry for entry in self._cluster.entries if entry.is_started]:
+            action(self._random.choice(entries))
