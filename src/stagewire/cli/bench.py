@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 import typer
 
 from stagewire.cli import load_options as options
+from stagewire.cli.options import ConfigOption
 from stagewire.cli.report_output import RunResult, print_result, show_load_progress, verify_with_progress
 from stagewire.client.async_client import parse_entry_urls
 from stagewire.config import Config, load_config
@@ -18,11 +19,12 @@ from stagewire.testing.report import build_report
 from stagewire.testing.roofline import measure_local_hardware
 from stagewire.testing.scenario import HISTORY_FILE_NAME
 from stagewire.testing.workloads import WorkloadSpec
+from stagewire.transport.keys import read_secret
 
 
 def run_bench(
     entries: Annotated[str, typer.Option(help="Comma-separated entry node URLs.")] = "http://127.0.0.1:8000",
-    config_path: options.ConfigOption = None,
+    config_path: ConfigOption = None,
     duration_s: Annotated[
         float, typer.Option("--duration", min=0.1, callback=options.check_finite, help="Seconds to measure.")
     ] = 30.0,
@@ -55,7 +57,10 @@ def run_bench(
     output_directory: options.OutputOption = None,
     is_json: options.JsonOption = False,
 ) -> None:
-    """Send a workload to a running cluster, save its history, and report throughput, latency and fault gaps."""
+    """Send a workload to a running cluster, save its history, and report throughput, latency and fault gaps.
+
+    --config must be the cluster's own configuration. The API key is read from STAGEWIRE_API_KEY.
+    """
     options.interrupt_on_termination()
     config, entry_urls = load_config(config_path), parse_entry_urls(entries)
     seed = secrets.randbits(32) if seed is None else seed
@@ -75,7 +80,7 @@ def run_bench(
         workload,
         output_directory / HISTORY_FILE_NAME,
         config=config,
-        api_key=next(iter(options.read_api_keys()), None),
+        api_key=read_secret("STAGEWIRE_API_KEY") or next(iter(options.read_api_keys()), None),
         warmup_s=warmup_s,
         worker_count=worker_count,
         hardware=_describe_hardware(config, entry_urls, core_count, link_mbit),

@@ -9,6 +9,7 @@ from typing import Annotated, Any
 import typer
 
 from stagewire.cli import load_options as options
+from stagewire.cli.options import ConfigOption
 from stagewire.cli.report_output import (
     RunResult,
     print_result,
@@ -50,7 +51,7 @@ def run_chaos(
     placement: Annotated[
         Placement, typer.Option(help="Start stages with a name, a stage index or neither.")
     ] = "pinned",
-    config_path: options.ConfigOption = None,
+    config_path: ConfigOption = None,
     duration_s: Annotated[
         float,
         typer.Option(

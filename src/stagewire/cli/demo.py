@@ -12,6 +12,7 @@ from rich.live import Live
 from rich.table import Table
 
 from stagewire.cli import load_options as options
+from stagewire.cli.options import ConfigOption
 from stagewire.client import AsyncClient
 from stagewire.config import load_config
 from stagewire.model.backends import create_backend
@@ -37,7 +38,7 @@ POLL_INTERVAL_S = 0.005
 
 
 def run_demo(
-    config_path: options.ConfigOption = None,
+    config_path: ConfigOption = None,
     pipeline_count: options.PipelinesOption = 2,
 ) -> None:
     """Start a local cluster, kill a stage mid-stream, and compare every stream with the reference."""
@@ -84,7 +85,8 @@ def run_demo(
         [*itertools.chain.from_iterable(map(StreamRecord.get_token_gaps, streams))] or [0.0]
     )
     console.print(
-        f"Fault gap: {1000 * fault_gap_s:.0f} ms over {len(touched)} interrupted streams (median gap {1000 * median_gap_s:.0f} ms)"
+        f"Fault gap: {1000 * fault_gap_s:.0f} ms over {len(touched)} interrupted streams "
+        f"(median gap {1000 * median_gap_s:.0f} ms)"
     )
     console.print(
         f"PASS: all {len(streams)} streams are byte-identical to the single-process reference", style="bold green"

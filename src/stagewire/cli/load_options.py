@@ -20,7 +20,6 @@ def check_finite(value: float | None) -> float | None:
     return value
 
 
-ConfigOption = Annotated[Path | None, typer.Option("--config", help="The cluster's TOML configuration file.")]
 PipelinesOption = Annotated[int, typer.Option("--pipelines", min=1, max=128, help="Number of pipelines.")]
 EntriesOption = Annotated[
     int, typer.Option("--entries", min=2, max=64, help="Number of entry nodes. Two record each prompt.")

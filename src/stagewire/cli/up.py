@@ -9,6 +9,7 @@ from typing import Annotated
 import typer
 
 from stagewire.cli import load_options as options
+from stagewire.cli.options import ConfigOption
 from stagewire.config import load_config
 from stagewire.testing.local_cluster import LocalCluster
 
@@ -27,7 +28,7 @@ def run_up(
         Path | None,
         typer.Option("--data-dir", help="Keeps request logs and event logs. Default: a temporary directory."),
     ] = None,
-    config_path: options.ConfigOption = None,
+    config_path: ConfigOption = None,
 ) -> None:
     """Run a local cluster, one process per node, until Ctrl-C."""
     options.interrupt_on_termination()

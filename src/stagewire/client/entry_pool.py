@@ -133,14 +133,14 @@ class EntryPool:
 
     async def _check_silent_entry(self, entry: Entry) -> None:
         """Abort its requests only if a later probe of another node does better, which rules out a slow client."""
-        probe = self._start_probe(entry)
+        probe, silent_since = self._start_probe(entry), entry.checked_at
         await asyncio.wait([probe], timeout=max(MIN_PROBE_DEADLINE_S, 3 * entry.round_trip_s))
         if probe.done() and entry.health == Health.HEALTHY:
             return
         pending = {self._start_probe(other): other for other in self._entries if other is not entry}
         while pending:
             done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-            health = entry.health if probe.done() else Health.UNREACHABLE
+            health = entry.health if entry.checked_at > silent_since else Health.UNREACHABLE
             if max(pending.pop(task).health for task in done) > health:
                 entry.health = health
                 while entry.abort_callbacks:

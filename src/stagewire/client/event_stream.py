@@ -15,7 +15,13 @@ from stagewire.client.events import DONE_DATA, EventParser, ServerEvent
 # An entry node sends a keep-alive every 5 s, so this timeout finds a single dead connection to a live node.
 _STREAM_TIMEOUT = aiohttp.ClientTimeout(total=None, sock_connect=5, sock_read=12)
 _MAX_BACKOFF_S = 0.5
-_FINAL_EVENT_NAMES = (b"response.completed", b"response.incomplete", b"error")  # The Responses API has no [DONE].
+# These precede the first token of the Responses API and carry the id, which a caller needs while a request is paused.
+_OPENING_EVENT_NAMES = (
+    b"response.created",
+    b"response.in_progress",
+    b"response.output_item.added",
+    b"response.content_part.added",
+)
 
 
 class ConnectionRecord(msgspec.Struct, omit_defaults=True):
@@ -50,6 +56,7 @@ class EventStream:
         self._parser = EventParser()
         # Events without an id wait for the next token or the end, since a resumed connection sends them again.
         self._held_events: list[ServerEvent] = []
+        self._delivered_names: set[bytes] = set()
         self._protocol_error: ProtocolError | None = None
         self._is_finished = False
         self._backoff_s = 0.0
@@ -94,9 +101,6 @@ class EventStream:
                     return events
                 if chunk.startswith(b":"):
                     self._resume_deadline = None
-            elif self._held_events and self._held_events[-1].name in _FINAL_EVENT_NAMES:
-                self.close()
-                return self._held_events
             else:
                 self.connections[-1].is_truncated = True
                 self._handle_connection_loss(entry)
@@ -114,6 +118,10 @@ class EventStream:
                 self.last_event_id = event.event_id
             elif event.data == DONE_DATA:
                 self.close()
+            elif event.name in _OPENING_EVENT_NAMES:
+                if event.name in self._delivered_names:
+                    continue
+                self._delivered_names.add(event.name)
             else:
                 self._held_events.append(event)
                 continue

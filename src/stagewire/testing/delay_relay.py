@@ -69,5 +69,6 @@ def relay_packets(device_fd: int, control_fd: int, conditions: LinkConditions) -
             os.write(device_fd, packet)
 
 
-if __name__ == "__main__":  # Standard output is the device, which is open for reading too.
-    relay_packets(sys.stdout.fileno(), sys.stdin.fileno(), msgspec.json.decode(sys.argv[1], type=LinkConditions))
+if __name__ == "__main__":
+    print("ready", flush=True)
+    relay_packets(int(sys.argv[1]), sys.stdin.fileno(), msgspec.json.decode(sys.argv[2], type=LinkConditions))

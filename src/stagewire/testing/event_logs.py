@@ -12,6 +12,16 @@ from stagewire.errors import UsageError
 Event = dict[str, Any]
 
 _LOG_SUFFIXES = (".log", ".jsonl", ".gz")
+_PROGRESS_FIELDS = ("pipeline", "stage", "epoch", "processed_count", "last_processed_at")
+_REQUIRED_FIELDS = {
+    "node_started": ("address",),
+    "member_dead": ("member_id",),
+    "epoch_started": ("pipeline", "stage", "epoch", "members"),
+    "epoch_progress": _PROGRESS_FIELDS,
+    "epoch_ended": _PROGRESS_FIELDS,
+    "activation_rejected": ("count", "reason"),
+    "attempt_started": ("request_id", "pipeline", "epoch", "reason"),
+}
 
 
 def open_file(path: Path, mode: str, **options: Any) -> IO[Any]:
@@ -30,12 +40,14 @@ def read_lines(path: Path, errors: str = "strict") -> Iterator[tuple[int, str]]:
 
 def read_events(path: Path) -> Iterator[Event]:
     """Yield the events in a node's standard error, which may also hold tracebacks and a line cut off by a crash."""
-    for _, line in read_lines(path, errors="replace"):
+    for number, line in read_lines(path, errors="replace"):
         try:
             event = msgspec.json.decode(line, type=Event)
         except msgspec.DecodeError:
             continue
         if event.keys() >= {"event", "time", "node_id"}:
+            if missing := [name for name in _REQUIRED_FIELDS.get(event["event"], ()) if name not in event]:
+                raise UsageError(f"{path}:{number}: {event['event']} lacks {', '.join(missing)}")
             yield event
 
 

@@ -101,7 +101,8 @@ class LocalCluster:
         stage_count = self.config.model.stage_count
         process_count = self.pipeline_count * stage_count + self.entry_count + self.spare_count
         spares = f", {self.spare_count} spare" if self.spare_count else ""
-        return f"{process_count} processes: {self.pipeline_count} x {stage_count} stages{spares}, {self.entry_count} entry nodes"
+        stages = f"{self.pipeline_count} x {stage_count} stages"
+        return f"{process_count} processes: {stages}{spares}, {self.entry_count} entry nodes"
 
     def start(self) -> None:
         """Start every node, without waiting for any."""
@@ -194,6 +195,8 @@ class LocalCluster:
 
     def fetch_json(self, entry: NodeProcess, path: str, timeout_s: float = 2.0) -> Any:
         """Return the body of a GET, or None unless `entry` answers 200."""
+        if entry.node_id is None:  # Until it has started, its port may belong to another program.
+            return None
         headers = {"Authorization": f"Bearer {self.api_key}"} if self.api_key else {}
         request = urllib.request.Request(entry.url + path, headers=headers)
         try:

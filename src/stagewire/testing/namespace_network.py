@@ -52,6 +52,7 @@ class NamespaceNetwork:
 
     def __init__(self, mtu: int = DEFAULT_MTU) -> None:
         self._mtu = mtu
+        self._host_fds: dict[Host, int] = {}
         self._addresses = map(str, SUBNET.hosts())
         self._router_address = next(self._addresses)
         self._identifiers = itertools.count(1000)  # Above the reserved routing table numbers.
@@ -60,7 +61,8 @@ class NamespaceNetwork:
         if requirement := find_missing_requirement():
             raise UsageError(f"network faults need {requirement}")
         raise_open_file_limit()
-        with contextlib.ExitStack() as self._exit_stack:
+        self._exit_stack = contextlib.ExitStack()
+        with self._exit_stack:
             self._router_fd = self._create_namespace()
             self._exit_stack.enter_context(_enter_namespace(self._router_fd))
             # A delayed packet arrives on a TUN device, which reverse path filtering would refuse.
@@ -90,25 +92,28 @@ class NamespaceNetwork:
             "link set eth0 up",
             f"route add {SUBNET} via {self._router_address}",
         )
-        return Host(address, _build_prefix(namespace_fd))
+        host = Host(address, _build_prefix(namespace_fd))
+        self._host_fds[host] = namespace_fd
+        return host
 
     def isolate_host(self, host: Host) -> Undo:
         """Drop every packet from or to `host`, those of clients included."""
-        return self._add_rules(
-            prerouting=[f"ip saddr {host.ip_address} drop"], postrouting=[f"ip daddr {host.ip_address} drop"]
-        )
+        undo_stack = contextlib.ExitStack()
+        undo_stack.callback(self._add_rules([f"ip saddr {host.ip_address} drop"]))
+        undo_stack.callback(self._add_rules(['iifname "eth0" drop'], host))
+        return undo_stack.close
 
     def partition_hosts(
         self, hosts: Sequence[Host], others: Sequence[Host] | None = None, *, is_one_way: bool = False
     ) -> Undo:
         """Drop packets between `hosts` and `others` (default: all other hosts), or only those that `hosts` send."""
         matches = self._build_matches(hosts, others, excluded=hosts)
-        return self._add_rules(prerouting=[f"{match} drop" for match in matches[: 1 if is_one_way else 2]])
+        return self._add_rules([f"{match} drop" for match in matches[: 1 if is_one_way else 2]])
 
     def block_tcp(self, first: Host, second: Host) -> Undo:
         """Drop TCP between two hosts. Their UDP probes still pass."""
         matches = self._build_matches([first], [second])
-        return self._add_rules(prerouting=[f"{match} ip protocol tcp drop" for match in matches])
+        return self._add_rules([f"{match} ip protocol tcp drop" for match in matches])
 
     def delay_hosts(
         self, hosts: Sequence[Host], conditions: LinkConditions = RELAY_LINK, *, is_one_site: bool = False
@@ -118,8 +123,15 @@ class NamespaceNetwork:
         device = f"delay{mark}"
         with _enter_namespace(self._router_fd), open("/dev/net/tun", "r+b", buffering=0) as device_file:
             fcntl.ioctl(device_file, _TUNSETIFF, struct.pack("16sH22x", device.encode(), _TUN_FLAGS))
-            command = [sys.executable, "-m", "stagewire.testing.delay_relay", msgspec.json.encode(conditions).decode()]
-            relay = self._relays.start_process(command, stdin=subprocess.PIPE, stdout=device_file)
+            arguments = str(device_file.fileno()), msgspec.json.encode(conditions).decode()
+            relay = self._relays.start_process(
+                [sys.executable, "-m", "stagewire.testing.delay_relay", *arguments],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                pass_fds=[device_file.fileno()],
+            )
+        if not relay.stdout or not relay.stdout.readline():
+            raise UsageError("the delay relay did not start")
         _run_ip(
             self._router_fd,
             f"link set {device} mtu {self._mtu} txqueuelen 10000 up",
@@ -127,9 +139,7 @@ class NamespaceNetwork:
             f"rule add fwmark {mark} table {mark}",
         )
         matches = self._build_matches(hosts, excluded=hosts if is_one_site else ())
-        remove_rules = self._add_rules(
-            prerouting=[f'iifname "veth*" {match} meta mark set {mark}' for match in matches]
-        )
+        remove_rules = self._add_rules([f'iifname "veth*" {match} meta mark set {mark}' for match in matches])
 
         def remove_delay() -> None:
             remove_rules()
@@ -149,14 +159,14 @@ class NamespaceNetwork:
             far = f"{{ {', '.join(host.ip_address for host in others)} }}"
         return [f"ip saddr {near} ip daddr {far}", f"ip saddr {far} ip daddr {near}"]
 
-    def _add_rules(self, **rules_by_hook: list[str]) -> Undo:
+    def _add_rules(self, rules: Sequence[str], host: Host | None = None) -> Undo:
+        """Filter the packets that arrive at `host`, or by default at the router."""
+        namespace_fd = self._host_fds[host] if host else self._router_fd
         table = f"ip fault{next(self._identifiers)}"
-        commands = [f"add table {table}"]
-        for hook, rules in rules_by_hook.items():
-            commands.append(f"add chain {table} {hook} {{ type filter hook {hook} priority 0; }}")
-            commands += [f"add rule {table} {hook} {rule}" for rule in rules]
-        _run_command(self._router_fd, ["nft", "-f", "-"], commands)
-        return lambda: _run_command(self._router_fd, ["nft", "-f", "-"], [f"delete table {table}"])
+        commands = [f"add table {table}", f"add chain {table} arrivals {{ type filter hook prerouting priority 0; }}"]
+        commands += [f"add rule {table} arrivals {rule}" for rule in rules]
+        _run_command(namespace_fd, ["nft", "-f", "-"], commands)
+        return lambda: _run_command(namespace_fd, ["nft", "-f", "-"], [f"delete table {table}"])
 
     def _create_namespace(self) -> int:
         with _enter_namespace(None):

@@ -1,0 +1,129 @@
+import asyncio
+
+import pytest
+
+from stagewire.client import AsyncClient, Client, ProtocolError, StatusError, StreamError, UnreachableError
+from stagewire.errors import UsageError
+from tests.support.scripted_entry import (
+    ALL_FRAMES,
+    DONE_FRAME,
+    REQUEST_ID,
+    TEXTS,
+    TOKEN_FRAMES,
+    render_frame,
+    serve_scripts,
+)
+
+FULL_TEXT = "".join(TEXTS)
+
+
+async def read_completion(urls, received=None, **client_options):
+    received = [] if received is None else received
+    async with AsyncClient(urls, "key", **client_options) as client, client.stream_completion("prompt") as stream:
+        async for text in stream:
+            received.append(text)
+    return "".join(received)
+
+
+@pytest.mark.parametrize("ending", [["reset"], [b"id: 9\ndata: {", "reset"], []], ids=["reset", "partial", "clean"])
+@pytest.mark.parametrize("frame_count", range(1, len(ALL_FRAMES)))
+async def test_each_event_is_delivered_once_wherever_the_connection_ends(frame_count, ending):
+    async with (
+        serve_scripts([*ALL_FRAMES[:frame_count], *ending]) as entries,
+        AsyncClient(entries.urls) as client,
+        client.stream_events("/v1/chat/completions", b"{}", api_key="caller") as stream,
+    ):
+        assert [event.raw async for event in stream] == ALL_FRAMES
+    first, second = entries.requests
+    assert first.host != second.host
+    assert second.headers["Authorization"] == "Bearer caller"
+
+
+@pytest.mark.parametrize("failure", ["freeze", "unhealthy"])
+async def test_stream_leaves_a_silent_entry_node(failure):
+    async with serve_scripts([*ALL_FRAMES[:3], failure]) as entries, asyncio.timeout(10):
+        assert await read_completion(entries.urls) == FULL_TEXT
+    resume = entries.requests[1]
+    assert (resume.path, resume.headers["Last-Event-ID"]) == (f"/v1/requests/{REQUEST_ID}/stream", "1")
+
+
+@pytest.mark.parametrize("script", [["freeze"], ["reset"], 503])
+async def test_retry_before_acceptance_keeps_the_idempotency_key(script):
+    async with serve_scripts(script) as entries, asyncio.timeout(10):
+        assert await read_completion(entries.urls) == FULL_TEXT
+    first, second = entries.requests
+    assert first.headers["Idempotency-Key"] == second.headers["Idempotency-Key"]
+
+
+async def test_slow_streams_stay_on_a_healthy_entry_node_and_share_its_probe():
+    stream_count = 100
+    script = [*ALL_FRAMES[:2], 0.6, *ALL_FRAMES[2:]]
+    async with serve_scripts(*[script] * stream_count) as entries, AsyncClient(entries.urls) as client:
+        texts = await asyncio.gather(*(client.stream_completion("prompt").read_text() for _ in range(stream_count)))
+    assert texts == [FULL_TEXT] * stream_count
+    assert len(entries.requests) == stream_count
+    assert len({request.host for request in entries.requests}) == 2
+    assert 0 < entries.probe_count < stream_count
+
+
+@pytest.mark.parametrize("status", [400, 401, 429])
+async def test_refusal_is_not_retried(status):
+    async with serve_scripts(status) as entries:
+        with pytest.raises(StatusError) as raised:
+            await read_completion(entries.urls)
+    assert (raised.value.status, raised.value.code, len(entries.requests)) == (status, "scripted", 1)
+
+
+async def test_resume_is_retried_while_every_entry_node_is_unavailable():
+    async with serve_scripts(ALL_FRAMES[:3], *[503] * 5) as entries:
+        assert await read_completion(entries.urls) == FULL_TEXT
+
+
+async def test_resume_ends_at_its_timeout():
+    async with serve_scripts(ALL_FRAMES[:3], *[503] * 100) as entries:
+        with pytest.raises(UnreachableError, match=REQUEST_ID):
+            await read_completion(entries.urls, resume_timeout_s=0.1)
+
+
+@pytest.mark.parametrize(
+    ("ending", "error_type", "message"),
+    [
+        ([render_frame({"error": {"code": "stage_unavailable"}}), DONE_FRAME], StreamError, "stage_unavailable"),
+        ([TOKEN_FRAMES[1]], ProtocolError, "received token 1, expected 2"),
+        ([TOKEN_FRAMES[3]], ProtocolError, "received token 3, expected 2"),
+        ([DONE_FRAME], ProtocolError, "neither a finish_reason nor an error"),
+    ],
+)
+async def test_failure_raises_after_the_valid_tokens(ending, error_type, message):
+    received = []
+    async with serve_scripts([b"".join([*ALL_FRAMES[:3], *ending])]) as entries:
+        with pytest.raises(error_type, match=message):
+            await read_completion(entries.urls, received)
+    assert received == TEXTS[:2]
+
+
+async def test_stopped_entry_nodes_are_reported():
+    async with serve_scripts() as entries:
+        pass
+    with pytest.raises(UnreachableError, match="did not answer"):
+        await read_completion(entries.urls)
+
+
+async def test_blocking_client_resumes():
+    def read_chat(urls):
+        with Client(urls) as client, client.stream_chat([{"role": "user", "content": "prompt"}]) as stream:
+            return list(stream), stream.finish_reason, stream.request_id
+
+    async with serve_scripts([*ALL_FRAMES[:3], "freeze"]) as entries:
+        assert await asyncio.to_thread(read_chat, ",".join(entries.urls)) == (TEXTS, "length", REQUEST_ID)
+
+
+def test_entry_urls_are_normalized():
+    client = AsyncClient("localhost:1, https://localhost:2/v1/,http://localhost:1/,")
+    assert client.entry_urls == ["http://localhost:1", "https://localhost:2"]
+
+
+@pytest.mark.parametrize("urls", ["", "ftp://localhost", "localhost:port", "http://"])
+def test_invalid_entry_urls_are_refused(urls):
+    with pytest.raises(UsageError):
+        AsyncClient(urls)

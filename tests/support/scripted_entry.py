@@ -1,0 +1,76 @@
+"""A loopback HTTP server that streams tokens like an entry node, and fails as a test instructs."""
+
+import asyncio
+import contextlib
+import json
+
+from aiohttp import web
+
+TEXTS = [" one", " zé", " 波", " four", " five"]
+REQUEST_ID = "request-1"
+DONE_FRAME = b"data: [DONE]\n\n"
+
+
+def render_frame(payload, event_id=None):
+    id_line = "" if event_id is None else f"id: {event_id}\n"
+    return f"{id_line}data: {json.dumps(payload, ensure_ascii=False)}\n\n".encode()
+
+
+ROLE_FRAME = render_frame({"choices": [{"delta": {"role": "assistant"}}]})
+TOKEN_FRAMES = [render_frame({"choices": [{"delta": {"content": text}}]}, index) for index, text in enumerate(TEXTS)]
+FINISH_FRAME = render_frame({"choices": [{"delta": {}, "finish_reason": "length"}]})
+ALL_FRAMES = [ROLE_FRAME, *TOKEN_FRAMES, FINISH_FRAME, DONE_FRAME]
+
+
+class ScriptedEntries:
+    """Each request, on any port, consumes one script. Without a script, it receives the rest of the stream.
+
+    A script is a status code, or a list of bytes to send, seconds to sleep, "reset", "freeze" and "unhealthy".
+    """
+
+    def __init__(self, scripts):
+        self.urls = []
+        self.requests = []
+        self.probe_count = 0
+        self._scripts = list(scripts)
+        self._host_states = {}
+
+    async def handle_request(self, request):
+        if self._host_states.get(request.host) == "freeze":
+            await asyncio.Event().wait()
+        if request.path == "/health":
+            self.probe_count += 1
+            return web.Response(status=503 if request.host in self._host_states else 200)
+        self.requests.append(request)
+        next_index = int(request.headers.get("Last-Event-ID", -1)) + 1
+        script = self._scripts.pop(0) if self._scripts else ALL_FRAMES[next_index + 1 if next_index else 0 :]
+        if isinstance(script, int):
+            return web.json_response({"error": {"message": "refused", "code": "scripted"}}, status=script)
+        response = web.StreamResponse(headers={"X-Request-Id": REQUEST_ID})
+        for step in script:
+            if isinstance(step, bytes):
+                await response.prepare(request)
+                await response.write(step)
+            elif isinstance(step, float):
+                await asyncio.sleep(step)
+            elif step == "reset":
+                await asyncio.sleep(0.05)
+                request.transport.abort()
+            else:
+                self._host_states[request.host] = step
+                await asyncio.Event().wait()
+        return response
+
+
+@contextlib.asynccontextmanager
+async def serve_scripts(*scripts, entry_count=2):
+    entries = ScriptedEntries(scripts)
+    runner = web.ServerRunner(web.Server(entries.handle_request, handler_cancellation=True), shutdown_timeout=0.01)
+    await runner.setup()
+    for _ in range(entry_count):
+        await web.TCPSite(runner, "127.0.0.1", 0).start()
+    entries.urls = [f"http://{host}:{port}" for host, port in runner.addresses]
+    try:
+        yield entries
+    finally:
+        await runner.cleanup()

@@ -1,0 +1,77 @@
+import math
+
+import pytest
+
+from stagewire.client.event_stream import ConnectionRecord
+from stagewire.config import Config
+from stagewire.testing.history import FaultRecord, Hardware, PipelineView, ResourceSample, StreamRecord
+from stagewire.testing.report import build_report, summarize_durations
+from stagewire.testing.roofline import compute_bounds
+from tests.support.histories import build_attempt_event, build_epoch_events, build_history, build_stream
+
+WIRING_EVENTS = build_epoch_events("ab") + build_epoch_events("cd", pipeline=1)
+
+
+def test_percentiles_use_the_nearest_rank():
+    distribution = summarize_durations(range(1, 201))
+    assert (distribution.p50_ms, distribution.p99_ms, distribution.max_ms) == (100_000, 198_000, 200_000)
+    assert summarize_durations([]) is None
+
+
+@pytest.mark.parametrize("node", ["b", "host-b:7000", "host-b"])
+def test_touched_streams_are_selected_by_attempt_and_not_by_gap(node):
+    history = build_history(
+        build_stream("touched", token_times=(1.9, 2.1)),
+        build_stream("slow elsewhere", token_times=(1, 9)),
+        build_stream("moved earlier", token_times=(1, 8)),
+        build_stream("ended earlier", token_times=(1, 1.9)),
+        faults=[FaultRecord(2.0, "kill", node)],
+    )
+    attempts = [build_attempt_event(request_id) for request_id in ("touched", "moved earlier", "ended earlier")]
+    attempts += [build_attempt_event("slow elsewhere", pipeline=1), build_attempt_event("moved earlier", 1.5, 1)]
+    report = build_report(history, WIRING_EVENTS + attempts)
+    assert report.faults["kill"].touched_count == 1
+    assert report.faults["kill"].gap.p99_ms == pytest.approx(200)
+    assert report.token_gap.max_ms == 8000
+
+
+def test_failed_stream_has_an_infinite_gap_and_is_attributed_without_logs():
+    stream = build_stream(outcome="failed", ended_at=62.0, pipelines=[(0.7, 0)])
+    history = build_history(stream, faults=[FaultRecord(1.3, "kill", "b")])
+    history.cluster_samples[0].pipelines = [PipelineView(0, True, ["a", "b"])]
+    assert build_report(history).faults["kill"].gap.p99_ms == math.inf
+
+
+def test_entry_fault_touches_the_streams_connected_to_it():
+    streams = [build_stream(url, connections=[ConnectionRecord(url, 0.6)]) for url in ("http://e:1", "http://e:2")]
+    history = build_history(*streams, faults=[FaultRecord(1.05, "entry-kill", "http://e:1")])
+    assert build_report(history).faults["entry-kill"].touched_count == 1
+
+
+def test_throughput_and_cpu_cover_only_the_steady_window():
+    history = build_history(
+        build_stream("in warm-up", token_times=(50, 110)),
+        build_stream("past the end", token_times=(150, 160, 250)),
+        StreamRecord({}, 120.0, "rejected"),
+    )
+    history.starts[0].warmup_s = 100
+    history.resource_samples = [ResourceSample(0, 0.0, 0, 0), ResourceSample(200, 0.0016, 0, 0)]
+    report = build_report(history)
+    assert (report.tokens_per_s, report.rejected_share) == (3 / 100, 1 / 3)
+    assert report.cpu_us_per_hop == pytest.approx(100)  # 800 us for 4 positions on 2 stages.
+
+
+def test_death_without_a_fault_is_false():
+    deaths = [{"event": "member_dead", "time": 8.0, "node_id": "a", "member_id": member_id} for member_id in "bcd"]
+    faults = [FaultRecord(2.0, "kill", "b"), FaultRecord(2.0, "delay", "c")]
+    summary = build_report(build_history(build_stream(ended_at=9.0), faults=faults), WIRING_EVENTS + deaths).events
+    assert (summary.false_death_count, summary.death_detection.max_ms) == (2, 6000)
+
+
+def test_roofline_bounds():
+    hardware = Hardware(core_count=8, link_bytes_per_s=65536 * 1000, floor_cpu_s_per_hop=100e-6)
+    assert compute_bounds(Config(), hardware, 60, 900, 0) == {"compute": 12_000, "link": 60_000, "cores": 10_000}
+    assert compute_bounds(Config(), hardware, 1, 15, 99) == pytest.approx(
+        {"compute": 1000 / 9.95, "link": 10, "cores": 100}
+    )
+    assert compute_bounds(Config(), Hardware(), 1, 1, 0) == {"compute": 25}
