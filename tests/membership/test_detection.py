@@ -1,6 +1,5 @@
 import pytest
 
-from stagewire.membership import MemberStatus
 from stagewire.membership.settings import PLAIN_SWIM_SETTINGS
 from stagewire.transport.interface import CloseReason
 from tests.support.membership import RELAY_LINK, MembershipCluster, get_hosts

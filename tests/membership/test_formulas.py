@@ -73,11 +73,14 @@ def test_doubt_multiplier(local_health_multiplier, suspect_count, peer_count, ex
 
 
 @pytest.mark.parametrize("member_count", [2, 3, 16, 210, 496])
-def test_every_member_is_the_target_of_one_probe_in_each_period(member_count):
+def test_the_probes_of_each_period_form_one_cycle_through_all_members(member_count):
     for period_index in range(20):
-        targets = [compute_target_index(index, member_count, period_index) for index in range(member_count)]
-        assert sorted(targets) == list(range(member_count))
+        path = [0]
+        for _ in range(member_count):
+            path.append(compute_target_index(path[-1], member_count, period_index))
+        assert path[-1] == 0
+        assert sorted(path[1:]) == list(range(member_count))
 
 
-def test_a_node_probes_every_member_over_time():
-    assert {compute_target_index(0, 16, period_index) for period_index in range(200)} == set(range(16))
+def test_a_node_probes_every_peer_over_time():
+    assert {compute_target_index(0, 16, period_index) for period_index in range(200)} == set(range(1, 16))

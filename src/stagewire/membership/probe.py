@@ -1,39 +1,19 @@
 """SWIM's failure detector: a direct ping, then indirect pings through relays, with Lifeguard's nacks."""
 
 import bisect
-import math
 from collections.abc import Callable
 from dataclasses import dataclass
-
-import xxhash
 
 from stagewire.membership.awareness import Awareness, ReplyTimer
 from stagewire.membership.channel import AckCallback, Channel
 from stagewire.membership.contacts import RecentContacts
 from stagewire.membership.messages import Ack, IndirectAck, Nack, PingRequest
+from stagewire.membership.probe_order import compute_target_index
 from stagewire.membership.records import MemberRecord, MemberStatus
 from stagewire.membership.settings import MembershipSettings
 from stagewire.membership.table import MemberTable
 from stagewire.membership.timeouts import compute_indirect_timeout, compute_probe_timeout
 from stagewire.transport.interface import Address, Environment, NodeId
-
-# A rotation maps no member to itself. An affine map may, but it gives the gossip graph a logarithmic diameter.
-MAX_ROTATED_MEMBER_COUNT = 64
-
-
-def compute_target_index(local_index: int, member_count: int, period_index: int) -> int:
-    """Apply a pseudorandom permutation of the member indexes that depends only on `period_index`.
-
-    Nodes that agree on the members and on the time therefore probe every member once in each period. Nodes that
-    disagree choose independent random targets, as in SWIM.
-    """
-    period_hash = xxhash.xxh3_64_intdigest(str(period_index).encode())
-    if member_count <= MAX_ROTATED_MEMBER_COUNT:
-        return (local_index + 1 + period_hash % (member_count - 1)) % member_count
-    factor, offset = divmod(period_hash, member_count)
-    while math.gcd(factor, member_count) != 1:
-        factor += 1
-    return (factor * local_index + offset) % member_count
 
 
 @dataclass(slots=True)
@@ -77,7 +57,7 @@ class Prober:
         period_index = int(self._environment.clock.get_unix_time() / self._settings.probe_interval_s)
         local_index = self._get_index(self._environment.node_id)
         target_id = live_ids[compute_target_index(local_index, len(live_ids), period_index)]
-        self.probe_member(self._table.get_live_peer(target_id) or self._table.sample_live_peers(1)[0])
+        self.probe_member(self._table.records[target_id])
 
     def probe_member(self, target: MemberRecord) -> None:
         """Start a probe, unless one for `target` is in progress or has started in this period."""
