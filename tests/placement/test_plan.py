@@ -23,9 +23,9 @@ CASES = {
         Limits(1, reserved_pipelines={0}),
         {"a": (1, 0), "b": (1, 1), "c": (1, 2)},
     ),
-    "a pipeline with another fingerprint is not filled": (
+    "the members of a closed pipeline regroup under another number": (
         [*create_pipeline(0, [0, 1]), SPARES[0]],
-        Limits(foreign_pipelines={0}),
+        Limits(closed_pipelines={0}),
         {"p0s0": (1, 0), "p0s1": (1, 1), "a": (1, 2)},
     ),
     "the pipeline closest to whole is filled first": (

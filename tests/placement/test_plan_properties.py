@@ -3,6 +3,7 @@ from random import Random
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from stagewire.placement.assembly import Limits
 from stagewire.placement.plan import plan_placement
@@ -82,6 +83,8 @@ def test_plan_respects_constraints_and_is_stable(seed, stage_count, pipeline_cou
 @given(seeds, stage_counts, st.sampled_from([["free"], ["stage"], ["free", "stage", "stage"]]))
 def test_unpinned_nodes_form_as_many_pipelines_as_possible(seed, stage_count, modes):
     nodes = generate_nodes(Random(seed), stage_count, modes)
+    if len(modes) > 1:  # A free member of a whole pipeline yields its name only within its latency group.
+        nodes = [replace(node, site="", is_distant=False) for node in nodes]
     planned_nodes = apply_plan(nodes, plan_placement(nodes, stage_count, Limits()))
     assert len(get_whole_pipelines(planned_nodes, stage_count)) == count_possible_pipelines(nodes, stage_count)
 

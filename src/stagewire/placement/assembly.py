@@ -19,7 +19,7 @@ _GROUP_KEYS: tuple[GroupKey, ...] = (lambda node: node.latency_group, lambda nod
 class Limits(NamedTuple):
     pipeline_count: int | None = None
     reserved_pipelines: Collection[int] = ()  # A new pipeline never takes these numbers.
-    foreign_pipelines: Collection[int] = ()  # These have a member with another fingerprint, and are never filled.
+    closed_pipelines: Collection[int] = ()  # These are never filled. Their members regroup under other numbers.
 
 
 class _Supply:
@@ -70,9 +70,9 @@ class Assembly:
         self._fixed_members = {
             pipeline: {stage: node for stage, node in layout.pipelines[pipeline].items() if not node.is_movable}
             for pipeline in pipelines
-            if pipeline not in limits.foreign_pipelines
+            if pipeline not in limits.closed_pipelines
         }
-        used_numbers = {*layout.pipelines, *limits.reserved_pipelines, *limits.foreign_pipelines}
+        used_numbers = {*layout.pipelines, *limits.reserved_pipelines, *limits.closed_pipelines}
         self._unused_numbers = (number for number in itertools.count() if number not in used_numbers)
         other_count = len(set(layout.list_whole_pipelines()).difference(pipelines))
         max_count = (limits.pipeline_count or len(layout.candidates)) - other_count

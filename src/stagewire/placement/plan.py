@@ -157,7 +157,7 @@ def _settle_broken_pipelines(layout: Layout, limits: Limits) -> None:
         members = layout.pipelines[pipeline]
         sites = {node.site for node in members.values()}
         for stage in range(layout.stage_count):
-            if stage in members or pipeline in limits.foreign_pipelines:
+            if stage in members or pipeline in limits.closed_pipelines:
                 continue
             name = StageName(pipeline, stage)
             if options := [node for node in spares if node.site in sites and node.can_serve(name)]:

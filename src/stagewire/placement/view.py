@@ -1,6 +1,6 @@
 """Derives the planner's input from membership, at a cost proportional to the members that changed."""
 
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Callable
 
 from stagewire.actor import Actor
@@ -52,14 +52,19 @@ class ClusterView:
         self._pending_names: dict[NodeId, StageName | None] = {}
         self._foreign_names: dict[NodeId, StageName | None] = {}
         self._recent_holders: OrderedDict[StageName, list[NodeId]] = OrderedDict()
-        self._unreachable_names: dict[StageName, NodeId] = {}  # Vacant names whose holder may be cut off, not dead.
+        # The node id and epoch of each dead holder whose name is in no later epoch. It may only be cut off.
+        self._unreachable_names: dict[StageName, tuple[NodeId, int]] = {}
 
     def get_limits(self) -> Limits:
-        return Limits(
-            self._config.cluster.pipeline_count,
-            {name.pipeline for name in self._unreachable_names},
-            {name.pipeline for name in self._foreign_names.values() if name},
+        unreachable_counts = Counter(name.pipeline for name in self._unreachable_names)
+        closed_pipelines = {name.pipeline for name in self._foreign_names.values() if name}
+        # Deaths are declared one at a time, so spares may already hold all but one name of a cut-off pipeline.
+        closed_pipelines.update(
+            pipeline
+            for pipeline, count in unreachable_counts.items()
+            if count >= self._config.model.stage_count and not self._has_pinned_member(pipeline)
         )
+        return Limits(self._config.cluster.pipeline_count, set(unreachable_counts), closed_pipelines)
 
     def list_recent_holders(self, name: StageName) -> list[NodeId]:
         """Return the nodes that a lagging view may still resolve `name` to."""
@@ -101,7 +106,6 @@ class ClusterView:
             self._startup_until = float("-inf")
             self.expire_hold_downs()
             return
-        self._unreachable_names.pop(name, None)
         self._recent_holders[name] = [*self._recent_holders.pop(name, [])[-1:], holder.node_id]
         if len(self._recent_holders) > MAX_REMEMBERED_NAMES:
             self._unreachable_names.pop(self._recent_holders.popitem(last=False)[0], None)
@@ -126,6 +130,13 @@ class ClusterView:
                     table.pop(node_id, None)
         return has_changed
 
+    def _has_pinned_member(self, pipeline: int) -> bool:
+        for stage in range(self._config.model.stage_count):
+            holder = self._registry.resolve_name(str(StageName(pipeline, stage)))
+            if holder and (node := self.candidates.get(holder.node_id)) and node.pinned_name:
+                return True
+        return False
+
     def _invalidate_node(self, node_id: NodeId) -> None:
         self._stale_ids[node_id] = None
         self._handle_change()
@@ -144,16 +155,18 @@ class ClusterView:
     def _track_reachability(self, old: MemberRecord | None, new: MemberRecord) -> None:
         if old is not None and new.incarnation > old.incarnation:
             self._unresponsive_until.pop(new.node_id, None)
-        if old is not None and old.status is MemberStatus.DEAD:
-            for claim in old.claims:
-                if (name := parse_stage_name(claim.name)) and self._unreachable_names.get(name) == old.node_id:
+        is_dead = new.status is MemberStatus.DEAD
+        if is_dead and old is not None and old.is_live:
+            self._deaths.record_fault(new.address)
+        for claim in (*new.claims, *(old.claims if old and not is_dead else ())):
+            if (name := parse_stage_name(claim.name)) is None:
+                continue
+            if name in self._unreachable_names:
+                node_id, epoch = self._unreachable_names[name]
+                if node_id == new.node_id or claim.epoch > epoch:
                     del self._unreachable_names[name]
-        if new.status is MemberStatus.DEAD:
-            if old is not None and old.is_live:
-                self._deaths.record_fault(new.address)
-            for claim in new.claims:
-                if (name := parse_stage_name(claim.name)) and self._registry.resolve_name(claim.name) is None:
-                    self._unreachable_names[name] = new.node_id
+            if is_dead and claim.epoch >= self._registry.get_highest_epoch(claim.name):
+                self._unreachable_names.setdefault(name, (new.node_id, claim.epoch))
 
     def _read_member(self, node_id: NodeId) -> Candidate | None:
         record = self._membership.get_member(node_id)

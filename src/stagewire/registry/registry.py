@@ -60,7 +60,9 @@ class Registry:
         """Return whether the local actor now holds `name`. Before the first sync, no name can be claimed."""
         if name not in self._holders and self._membership.is_synced:
             predecessor = self._high_water_marks.get(name, _NEVER_CLAIMED)
-            self._replace_local_claim(name, Claim(name, actor_id, predecessor.generation + 1, predecessor.epoch))
+            # A predecessor seen at generation 0 may already have committed, and so be at generation 1.
+            generation = 0 if predecessor is _NEVER_CLAIMED else max(predecessor.generation, 1) + 1
+            self._replace_local_claim(name, Claim(name, actor_id, generation, predecessor.epoch))
         return self._holders.get(name) == ActorAddress(self._environment.node_id, actor_id)
 
     def withdraw_claim(self, name: str) -> None:
