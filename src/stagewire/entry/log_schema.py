@@ -178,7 +178,8 @@ def replace_holders(
 
 def delete_expired_requests(connection: sqlite3.Connection, expiry_time: float, row_limit: int) -> int:
     return connection.execute(
-        "DELETE FROM requests WHERE change_number IN (SELECT change_number FROM requests WHERE finished_at < ? LIMIT ?)",
+        "DELETE FROM requests WHERE change_number IN "
+        "(SELECT change_number FROM requests WHERE finished_at < ? LIMIT ?)",
         (expiry_time, row_limit),
     ).rowcount
 

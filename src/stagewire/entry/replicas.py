@@ -126,6 +126,12 @@ class ReplicaTable:
                 orphans.append(replica)
         return orphans
 
+    def _merge_stores(self, request_id: str, holders: StoreSet, recorded_on: StoreSet) -> Replica:
+        replica = self.replicas.get(request_id) or self.replicas.setdefault(request_id, Replica(request_id, holders))
+        replica.holders = merge_store_sets(replica.holders, holders)
+        replica.recorded_on = merge_store_sets(replica.recorded_on, recorded_on)
+        return replica
+
     def _get_rank(self, replica: Replica) -> int:
         """Order the holders differently for each request, which spreads a lost node's requests over them."""
         local_store = self._context.log.store_id
