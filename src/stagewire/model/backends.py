@@ -8,6 +8,7 @@ from stagewire.model.interface import ModelBackend
 
 BUILTIN_BACKENDS = {
     "synthetic": "stagewire.model.synthetic:SyntheticBackend",
+    "transformers": "stagewire.model.llama.backend:TransformersBackend",
 }
 
 
@@ -21,7 +22,7 @@ def create_backend(config: ModelConfig) -> ModelBackend:
     try:
         factory = pkgutil.resolve_name(factory_name)
     except (ImportError, AttributeError, ValueError) as error:
-        hint = f"; install stagewire[{config.backend}]" if config.backend in BUILTIN_BACKENDS else ""
+        hint = f"; install stagewire's {config.backend!r} extra" if config.backend in BUILTIN_BACKENDS else ""
         raise UsageError(f"cannot import model.backend {config.backend!r}: {error}{hint}") from error
     backend: ModelBackend = factory(config)
     return backend

@@ -1,0 +1,1 @@
+"""The `transformers` backend: Llama-family checkpoints in the Hugging Face format."""

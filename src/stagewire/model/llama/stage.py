@@ -1,0 +1,95 @@
+"""A contiguous range of decoder layers, as a `StageModel`."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from stagewire.model.interface import BLOCK_POSITIONS, KvCache, SamplingParams
+from stagewire.model.llama.architecture import Architecture
+from stagewire.model.llama.arithmetic import Array, compute_cos_and_sin
+from stagewire.model.llama.layers import DecoderLayer, RmsNorm, TensorSource, load_linear
+from stagewire.model.llama.sampling import select_token
+
+STORAGE_TYPE = np.dtype("<f4")  # Of activations and KV rows.
+_MAX_CHUNK_POSITIONS = 64  # Bounds the size of the attention scores.
+_EMBEDDING_NAME = "model.embed_tokens"
+
+
+class LlamaCache:
+    """Complete blocks are shared with the caller of `read_block` and `create_cache`, never copied."""
+
+    def __init__(self, row_shape: tuple[int, ...], blocks: Sequence[bytes]) -> None:
+        self._block_shape = (BLOCK_POSITIONS, *row_shape)
+        self._blocks = list(blocks)
+        self._open_rows: Array = np.empty((0, *row_shape), STORAGE_TYPE)
+
+    @property
+    def row_count(self) -> int:
+        return len(self._blocks) * BLOCK_POSITIONS + len(self._open_rows)
+
+    def read_block(self, block_index: int) -> bytes:
+        return self._blocks[block_index]
+
+    def get_row_arrays(self) -> list[Array]:
+        return [*(np.ndarray(self._block_shape, STORAGE_TYPE, block) for block in self._blocks), self._open_rows]
+
+    def append_rows(self, rows: Array) -> None:
+        rows = np.concatenate([self._open_rows, rows])
+        while len(rows) >= BLOCK_POSITIONS:
+            self._blocks.append(rows[:BLOCK_POSITIONS].tobytes())
+            rows = rows[BLOCK_POSITIONS:]
+        self._open_rows = rows
+
+
+class LlamaStage:
+    def __init__(
+        self, architecture: Architecture, tensors: TensorSource, layer_indexes: range, eos_token_ids: Sequence[int]
+    ) -> None:
+        self._hidden_size = architecture.hidden_size
+        self._row_shape = (len(layer_indexes), *architecture.kv_row_shape)
+        self._rope_frequencies = architecture.compute_rope_frequencies()
+        self._eos_token_ids = list(eos_token_ids)
+        self._layers = [DecoderLayer(architecture, tensors, layer_index) for layer_index in layer_indexes]
+        embedding_shape = architecture.vocab_size, architecture.hidden_size
+        if layer_indexes.start == 0:
+            self._embedding = tensors.load_tensor(f"{_EMBEDDING_NAME}.weight", *embedding_shape)
+        if layer_indexes.stop == architecture.num_hidden_layers:
+            self._final_norm = RmsNorm(tensors, "model.norm", architecture.hidden_size, architecture.rms_norm_eps)
+            is_tied = architecture.tie_word_embeddings and not tensors.has_tensor("lm_head.weight")
+            self._head = load_linear(tensors, _EMBEDDING_NAME if is_tied else "lm_head", *embedding_shape)
+
+    def create_cache(self, blocks: Sequence[bytes]) -> LlamaCache:
+        return LlamaCache(self._row_shape, blocks)
+
+    def embed_tokens(self, token_ids: Sequence[int]) -> memoryview:
+        return self._embedding[list(token_ids)].astype(STORAGE_TYPE).data.cast("B")
+
+    def forward(self, cache: KvCache, activations: memoryview) -> None:
+        assert isinstance(cache, LlamaCache)
+        hidden = np.frombuffer(activations, STORAGE_TYPE).reshape(-1, self._hidden_size)
+        for start in range(0, len(hidden), _MAX_CHUNK_POSITIONS):
+            self._forward_chunk(cache, hidden[start : start + _MAX_CHUNK_POSITIONS])
+
+    def compute_logits(self, activation: memoryview) -> Array:
+        hidden = np.frombuffer(activation, STORAGE_TYPE).reshape(1, self._hidden_size).astype(np.float64)
+        return self._head.multiply_vectors(self._final_norm.normalize_rows(hidden)).ravel()
+
+    def sample_token(self, activation: memoryview, sampling: SamplingParams, token_index: int) -> int | None:
+        logits = self.compute_logits(activation)
+        if not np.isfinite(logits).all():
+            raise FloatingPointError(f"the logits of token {token_index} are not finite")
+        if token_index < sampling.min_tokens:
+            logits[self._eos_token_ids] = -np.inf
+        token_id = select_token(logits, sampling, token_index)
+        return None if token_id in self._eos_token_ids and not sampling.ignore_eos else token_id
+
+    def _forward_chunk(self, cache: LlamaCache, hidden: Array) -> None:
+        positions = np.arange(cache.row_count, cache.row_count + len(hidden))
+        rotation = compute_cos_and_sin(positions[:, None, None] * self._rope_frequencies)
+        row_arrays = cache.get_row_arrays()
+        new_rows = np.empty((len(hidden), *self._row_shape), STORAGE_TYPE)
+        for index, layer in enumerate(self._layers):
+            # Rounding to float32 after every layer makes the result independent of the stage boundaries.
+            layer_rows = [rows[:, index] for rows in row_arrays]
+            hidden[:] = layer.forward(hidden.astype(np.float64), rotation, layer_rows, new_rows[:, index])
+        cache.append_rows(new_rows)
