@@ -81,24 +81,27 @@ class SimulatedClient:
 
     def look_up(self, entry: EntryMachine) -> asyncio.Task[Response]:
         """Read the request's state at `entry`, without a takeover."""
-        return entry.process.spawn(self._call_service(entry.node.service.find_request))
+        return entry.process.spawn(self._call_service(entry, entry.node.service.find_request))
 
     async def _cancel_request(self, entry: EntryMachine) -> None:
-        if isinstance(await self._call_service(entry.node.service.cancel_request), RequestState):
+        if isinstance(await self._call_service(entry, entry.node.service.cancel_request), RequestState):
             self.cancel_acknowledged_at = self._world.now
 
-    async def _call_service(self, method: Callable[[str, str], Coroutine[Any, Any, RequestState]]) -> Response:
+    async def _call_service(
+        self, entry: EntryMachine, method: Callable[[str, str], Coroutine[Any, Any, RequestState]]
+    ) -> Response:
         was_accepted = self.is_accepted
         response = await capture_response(method(self.record.request_id, self.record.principal))
         if was_accepted and isinstance(response, RequestNotFoundError):
             self.stream.not_found_at = self._world.now
+            entry.process.write_event("client_not_found", request_id=self.record.request_id)
         return response
 
     async def _open_stream(self, entry: EntryMachine, connection_number: int) -> None:
         service, stream = entry.node.service, self.stream
         last_event_id = stream.token_indexes[-1] if stream.token_indexes else None
         if self.is_accepted and self._random.random() < 0.5:
-            response = await self._call_service(service.resume_request)
+            response = await self._call_service(entry, service.resume_request)
         else:
             record = replace(self.record, created_at=entry.process.clock.get_unix_time())
             call = service.submit_request(record, is_idempotent=True, is_resume=last_event_id is not None)

@@ -92,7 +92,7 @@ class SeededRun:
         self._world.call_later(delay_s, lambda: start_machine(*arguments, host=host, site=site))
 
     def _skew_clock(self, machine: Machine) -> None:
-        machine.process.clock.unix_offset_s = self._random.uniform(-2, 2)
+        machine.process.clock.unix_offset_s = self._random.randint(-2, 2)
         machine.process.clock.timer_error_s = self._random.uniform(0, 0.001)
 
     def _run_safety_phase(self) -> None:

@@ -99,6 +99,8 @@ class SimulatedProcess:
         return self.is_alive and not self.loop.is_runnable
 
     def write_event(self, event: str, /, **fields: object) -> None:
+        if isinstance(time := fields.get("last_processed_at"), float):  # The log has true times only.
+            fields["last_processed_at"] = time - self.clock.unix_offset_s
         if self.is_alive:
             self._world.write_event(event, self.node_id, **fields)
 
