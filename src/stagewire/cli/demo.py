@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import statistics
+import threading
 import time
 from collections import Counter
 
@@ -19,7 +20,7 @@ from stagewire.model.backends import create_backend
 from stagewire.testing.attribution import FaultAttribution
 from stagewire.testing.faults import FaultInjector
 from stagewire.testing.history import FaultRecord, History, StreamRecord
-from stagewire.testing.local_cluster import ClusterError, LocalCluster
+from stagewire.testing.local_cluster import LocalCluster
 from stagewire.testing.recording import record_stream
 from stagewire.testing.reference_comparison import compare_streams
 
@@ -34,7 +35,6 @@ PROMPTS = (
 OUTPUT_TOKENS = 120
 SLOW_MODEL_OUTPUT_TOKENS = 64
 SLOW_MODEL_STREAM_COUNT = 2
-POLL_INTERVAL_S = 0.005
 
 
 def run_demo(
@@ -64,7 +64,7 @@ def run_demo(
         ]
         console.print(f"Streaming {len(streams)} prompts, {max_tokens} tokens each")
         with Live(get_renderable=lambda: _render_streams(streams, console.width), console=console, transient=True):
-            fault = asyncio.run(_stream_through_fault(cluster, streams, console))
+            fault = _stream_through_fault(cluster, streams, console)
         touched = FaultAttribution(History(streams=streams), cluster.read_events()).find_touched_streams(fault)
     problems = [*filter(None, compare_streams(streams, config)), *cluster.find_unexpected_exits()]
     for stream in streams:
@@ -102,25 +102,28 @@ def _render_streams(streams: list[StreamRecord], width: int) -> Table:
     return table
 
 
-async def _stream_through_fault(cluster: LocalCluster, streams: list[StreamRecord], console: Console) -> FaultRecord:
-    async with AsyncClient(cluster.entry_urls) as client:
-        pipelines = cluster.get_ready_pipelines()
-        recording = asyncio.gather(*(record_stream(client, stream) for stream in streams))
-        while not all(stream.ended_at or len(stream.texts) > stream.body["max_tokens"] // 4 for stream in streams):
-            await asyncio.sleep(POLL_INTERVAL_S)
-        states = [await client.get_request(stream.request_id) for stream in streams if stream.request_id]
-        if not states or not pipelines:
-            raise ClusterError(f"no prompt is being served: {streams[0].error_message}")
-        stream_counts = Counter(state["pipeline"] for state in states if state["status"] == "running")
-        pipeline, stage_index = max(pipelines, key=stream_counts.__getitem__), cluster.config.model.stage_count // 2
-        fault = await asyncio.to_thread(FaultInjector(cluster).kill_node, pipelines[pipeline][stage_index])
-        console.print(
-            f"Killed pipeline {pipeline} stage {stage_index} with SIGKILL, under {stream_counts[pipeline]} streams"
-        )
-        await asyncio.to_thread(fault.heal)
-        await asyncio.to_thread(cluster.wait_until_ready)
-        console.print(
-            f"A replacement joined, and the pipeline was rewired {time.time() - fault.record.time:.1f} s after the kill"
-        )
-        await recording
-        return fault.record
+async def _record_streams(entry_urls: list[str], streams: list[StreamRecord]) -> None:
+    async with AsyncClient(entry_urls) as client:
+        await asyncio.gather(*(record_stream(client, stream) for stream in streams))
+
+
+def _stream_through_fault(cluster: LocalCluster, streams: list[StreamRecord], console: Console) -> FaultRecord:
+    recorder = threading.Thread(target=asyncio.run, args=[_record_streams(cluster.entry_urls, streams)], daemon=True)
+    recorder.start()
+    cluster.wait_until(
+        lambda: all(stream.ended_at or len(stream.texts) > stream.body["max_tokens"] // 4 for stream in streams),
+        "the first tokens",
+    )
+    states = [cluster.fetch_json(cluster.entries[0], f"/v1/requests/{stream.request_id}") for stream in streams]
+    stream_counts = Counter(state["pipeline"] for state in states if state and state["status"] == "running")
+    pipeline = max(range(cluster.pipeline_count), key=stream_counts.__getitem__)
+    stage_index = cluster.config.model.stage_count // 2
+    fault = FaultInjector(cluster).kill_node(cluster.find_stage(pipeline, stage_index))
+    console.print(
+        f"Killed pipeline {pipeline} stage {stage_index} with SIGKILL, under {stream_counts[pipeline]} streams"
+    )
+    fault.heal()
+    cluster.wait_until_ready()
+    console.print(f"A replacement joined, and was wired in {time.time() - fault.record.time:.1f} s after the kill")
+    recorder.join()
+    return fault.record
