@@ -26,7 +26,7 @@ def build_request(body, path="/v1/completions"):
 
 
 async def serve_tokens(pipe, stream_count, tokens_per_s):
-    """Append tokens in rotation. Answer each message with the token count and the longest token delay since the last."""
+    """Append tokens in rotation. Each message ends an interval, whose token count and longest delay are sent."""
     async with serve_scripted_api(api_keys=[]) as api:
         api.service.is_automatic = False
         pipe.send(api.port)
@@ -104,8 +104,9 @@ def run_benchmark(stream_count: int = 900, tokens_per_s: int = 30_000, duration_
         "8 MB prompts": (build_request({"prompt": "a " * 4_000_000}), 1),
         "8 MB of nesting": (build_request(b'{"prompt":' + b"[" * 8_000_000), 1),
         "100 unfinished 8 MB bodies": (build_request(b" " * 8_000_000)[:-1], 100),
+        "1,000 unfinished 1 MB bodies": (build_request(b" " * 1_000_000)[:-1], 1000),
     }
-    print(f"{'Case':27} tokens/s  CPU us/token  max token delay ms  requests/s  max latency ms  RSS MiB")
+    print(f"{'Case':28} tokens/s  CPU us/token  max token delay ms  requests/s  max latency ms  RSS MiB")
     for name, (request, concurrency) in cases.items():
         pipe.send(None)
         pipe.recv()
@@ -115,7 +116,7 @@ def run_benchmark(stream_count: int = 900, tokens_per_s: int = 30_000, duration_
         token_count, max_delay_s = pipe.recv()
         cpu_s = sum(process.cpu_times()[:2]) - initial_cpu_s
         print(
-            f"{name:27} {token_count / (time.monotonic() - started_at):8.0f} {1e6 * cpu_s / token_count:13.1f}"
+            f"{name:28} {token_count / (time.monotonic() - started_at):8.0f} {1e6 * cpu_s / token_count:13.1f}"
             f" {1000 * max_delay_s:19.0f} {len(latencies_s) / duration_s:11.0f}"
             f" {1000 * max(latencies_s, default=0):15.0f} {process.memory_info().rss / 2**20:8.0f}"
         )

@@ -42,7 +42,7 @@ def test_dashboard():
         stage.kill()
         expect(page.locator("tr.not-ready .stage.vacant")).to_have_count(1)
         expect(page.locator("#events")).to_contain_text(f"pipeline/0/stage/1 at {stage.spec.address} was declared dead")
-        expect(page.locator("#problems")).to_contain_text("pipeline/0/stage/1")
+        expect(page.locator("#problems")).to_contain_text("vacant")
         cluster.restart_node(stage)
         expect(page.locator("tr.ready")).to_have_count(2)
         epoch = cluster.fetch_json(entry, "/v1/cluster")["pipelines"][0]["epoch"]

@@ -33,6 +33,7 @@ def join_chunks(chunks):
     return "".join(chunk.choices[0].delta.content or "" for chunk in chunks)
 
 
+@pytest.mark.filterwarnings("ignore:deprecated")  # The SDK deprecates its `completions` resource.
 def test_sdk_text_equals_the_reference(cluster):
     client = create_sdk_client(cluster.entry_urls[0])
     expected = compute_reference_text(messages=MESSAGES, max_tokens=20, ignore_eos=True)

@@ -14,14 +14,37 @@ SMALL_BODY_BYTES = 16 * 2**10
 BODY_BUDGET_BYTES = 64 * 2**20
 BODY_IDLE_TIMEOUT_S = 10.0
 BODY_TOTAL_TIMEOUT_S = 30.0
+DISCARD_TIMEOUT_S = 5.0
+_MAX_CONCURRENT_READS = 8
+
+
+class ReadPacer:
+    """Limits the chunks that all uploads together read in one loop iteration, so that tokens are not delayed."""
+
+    def __init__(self) -> None:
+        self._semaphore = asyncio.Semaphore(_MAX_CONCURRENT_READS)
+
+    async def read_chunk(self, content: StreamReader) -> bytes:
+        if not content.is_eof() and content.total_bytes > SMALL_BODY_BYTES:
+            async with self._semaphore:
+                await asyncio.sleep(0)
+        return await content.readany()
+
+    async def discard_body(self, content: StreamReader) -> None:
+        """Many clients read the response only after sending the whole body, and closing earlier would reset them."""
+        with contextlib.suppress(OSError, web.RequestPayloadError, HttpProcessingError):
+            async with asyncio.timeout(DISCARD_TIMEOUT_S):
+                while await self.read_chunk(content):
+                    pass
 
 
 class BodyReader:
     """When the budget is exceeded, the largest unfinished upload is refused, so stalled uploads cannot exhaust it."""
 
     def __init__(self) -> None:
-        self.buffered_bytes = 0
-        self._uploads: dict[StreamReader, bytearray] = {}
+        self._buffered_bytes = 0
+        self._uploads: dict[asyncio.Timeout, bytearray] = {}  # Expiring the timeout interrupts the upload.
+        self._pacer = ReadPacer()
 
     @contextlib.asynccontextmanager
     async def read_body(self, request: web.Request) -> AsyncIterator[bytes]:
@@ -36,46 +59,50 @@ class BodyReader:
                 body = content.read_nowait()
             else:
                 body = await self._receive_upload(content)
-        except TimeoutError:
-            message = f"The body stalled for {BODY_IDLE_TIMEOUT_S:g} s, or took more than {BODY_TOTAL_TIMEOUT_S:g} s."
-            raise ApiError(408, "request_timeout", message) from None
         except (web.RequestPayloadError, HttpProcessingError):
             raise InvalidRequestError(None, "The body's transfer encoding is malformed.", "invalid_body") from None
-        self.buffered_bytes += len(body)
+        self._buffered_bytes += len(body)
         try:
             yield body
         finally:
-            self.buffered_bytes -= len(body)
+            self._buffered_bytes -= len(body)
 
     async def _receive_upload(self, content: StreamReader) -> bytes:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + BODY_TOTAL_TIMEOUT_S
-        buffer = self._uploads[content] = bytearray()
+        timeout = asyncio.timeout(BODY_IDLE_TIMEOUT_S)
+        buffer = self._uploads[timeout] = bytearray()
         try:
-            async with asyncio.timeout(BODY_IDLE_TIMEOUT_S) as timeout:
-                while (chunk := await content.readany()) and content in self._uploads:
-                    _check_body_size(len(buffer) + len(chunk))
-                    buffer += chunk
-                    self.buffered_bytes += len(chunk)
-                    del chunk  # Otherwise a stalled upload retains its last chunk outside the budget.
-                    self._enforce_budget()
-                    timeout.reschedule(min(deadline, loop.time() + BODY_IDLE_TIMEOUT_S))
-            if error := content.exception():
-                raise error
+            with contextlib.suppress(TimeoutError):
+                async with timeout:
+                    while not content.at_eof() and timeout in self._uploads:
+                        timeout.reschedule(min(deadline, loop.time() + BODY_IDLE_TIMEOUT_S))
+                        self._append_chunk(timeout, await self._pacer.read_chunk(content))
+            if timeout not in self._uploads:
+                message = f"Concurrent request bodies exceed this node's budget of {BODY_BUDGET_BYTES} bytes."
+                raise ApiError(429, "body_budget_exceeded", message, headers=RETRY_HEADERS)
+            if timeout.expired():
+                message = f"The body stalled for {BODY_IDLE_TIMEOUT_S:g} s, or took over {BODY_TOTAL_TIMEOUT_S:g} s."
+                raise ApiError(408, "request_timeout", message)
             return bytes(buffer)
         finally:
-            self._release_upload(content)
+            self._release_upload(timeout)
 
-    def _enforce_budget(self) -> None:
-        while self.buffered_bytes > BODY_BUDGET_BYTES and self._uploads:
-            largest = max(self._uploads, key=lambda content: len(self._uploads[content]))
+    def _append_chunk(self, timeout: asyncio.Timeout, chunk: bytes) -> None:
+        if (buffer := self._uploads.get(timeout)) is None:
+            return
+        _check_body_size(len(buffer) + len(chunk))
+        buffer += chunk
+        self._buffered_bytes += len(chunk)
+        while self._buffered_bytes > BODY_BUDGET_BYTES and self._uploads:
+            largest = max(self._uploads, key=lambda key: len(self._uploads[key]))
             self._release_upload(largest)
-            message = f"Concurrent request bodies exceed this node's budget of {BODY_BUDGET_BYTES} bytes."
-            largest.set_exception(ApiError(429, "body_budget_exceeded", message, headers=RETRY_HEADERS))
+            if not largest.expired():
+                largest.reschedule(0)
 
-    def _release_upload(self, content: StreamReader) -> None:
-        if buffer := self._uploads.pop(content, None):
-            self.buffered_bytes -= len(buffer)
+    def _release_upload(self, timeout: asyncio.Timeout) -> None:
+        if buffer := self._uploads.pop(timeout, None):
+            self._buffered_bytes -= len(buffer)
             buffer.clear()
 
 

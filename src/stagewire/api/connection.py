@@ -1,4 +1,4 @@
-"""One HTTP connection, with limits on a request head that never finishes."""
+"""One HTTP connection, with limits on the size of a read and on a request head that never finishes."""
 
 import asyncio
 import contextlib
@@ -8,6 +8,7 @@ import struct
 
 from aiohttp import web
 
+READ_BUFFER_BYTES = 32 * 2**10
 MAX_HEAD_BYTES = 32 * 2**10
 HEAD_TIMEOUT_S = 10.0
 IDLE_TIMEOUT_S = 620.0  # Above the idle timeouts of load balancers and client pools, so that they close first.
@@ -31,8 +32,8 @@ class HttpConnection(web.RequestHandler):
             access_log=None,  # type: ignore[arg-type]
             auto_decompress=False,
             max_headers=64,
-            lingering_time=5.0,
-            read_bufsize=2**16,
+            lingering_time=0,  # `ReadPacer.discard_body` replaces it.
+            read_bufsize=READ_BUFFER_BYTES // 4,  # aiohttp pauses reading above twice this value.
         )
         self._connections = connections
         self._idle_connections = idle_connections
@@ -77,7 +78,7 @@ class HttpConnection(web.RequestHandler):
 
     def abort_connection(self) -> None:
         self._unregister_connection()
-        reset_transport(self.transport)
+        _reset_transport(self.transport)
 
     def _unregister_connection(self) -> None:
         self._connections.discard(self)
@@ -93,7 +94,37 @@ class HttpConnection(web.RequestHandler):
             self._head_timer = None
 
 
-def reset_transport(transport: asyncio.Transport | None) -> None:
+class BoundedReadProtocol(asyncio.BufferedProtocol):
+    """Feeds `connection` from a buffer that all connections share.
+
+    uvloop reads up to 256 KB from each ready socket before any handler runs. The smaller buffer bounds the memory and
+    the time that concurrent uploads take in one loop iteration.
+    """
+
+    def __init__(self, connection: HttpConnection, buffer: memoryview) -> None:
+        self._connection = connection
+        self._buffer = buffer
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._connection.data_received(bytes(self._buffer[:nbytes]))
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._connection.connection_made(transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._connection.connection_lost(exc)
+
+    def pause_writing(self) -> None:
+        self._connection.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._connection.resume_writing()
+
+
+def _reset_transport(transport: asyncio.Transport | None) -> None:
     """Close with a TCP reset, which no client can mistake for the end of a response."""
     if transport is None or transport.is_closing():
         return

@@ -11,7 +11,8 @@ from typing import cast
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from stagewire.api.connection import HEAD_TIMEOUT_S, HttpConnection
+from stagewire.api.body_reader import ReadPacer
+from stagewire.api.connection import HEAD_TIMEOUT_S, READ_BUFFER_BYTES, BoundedReadProtocol, HttpConnection
 from stagewire.api.errors import ApiError
 from stagewire.api.sockets import open_listening_socket
 
@@ -31,6 +32,7 @@ class _Listener:
         self._socket = listening_socket
         self._server = server
         self._ssl_context = ssl_context
+        self._read_buffer = memoryview(bytearray(READ_BUFFER_BYTES))
         self._connections: set[HttpConnection] = set()
         self._idle_connections: dict[HttpConnection, None] = {}  # Longest idle first.
         self._handshakes: set[asyncio.Task[None]] = set()
@@ -70,9 +72,10 @@ class _Listener:
             handshake.add_done_callback(self._handshakes.discard)
 
     async def _open_connection(self, client_socket: socket.socket) -> None:
+        connection = HttpConnection(self._server, self._connections, self._idle_connections)
         try:
             await self._loop.connect_accepted_socket(
-                lambda: HttpConnection(self._server, self._connections, self._idle_connections),
+                lambda: BoundedReadProtocol(connection, self._read_buffer),
                 client_socket,
                 ssl=self._ssl_context,
                 ssl_handshake_timeout=HEAD_TIMEOUT_S if self._ssl_context else None,
@@ -100,6 +103,7 @@ async def serve_routes(
     ssl_context: ssl.SSLContext | None = None,
 ) -> AsyncIterator[int]:
     """Serve until the block exits, and yield the port. `translate_error` maps exceptions other than `ApiError`."""
+    pacer = ReadPacer()
 
     @web.middleware
     async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -122,6 +126,10 @@ async def serve_routes(
         connection.finish_request(is_body_complete=is_body_complete)
         if not is_body_complete:
             response.force_close()
+            with contextlib.suppress(ConnectionError):
+                await response.prepare(request)
+                await response.write_eof()
+                await pacer.discard_body(request.content)
         return response
 
     application = web.Application(middlewares=[handle_request])
