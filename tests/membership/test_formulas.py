@@ -48,20 +48,20 @@ def test_indirect_timeout(target_s, relay_s, expected_s):
     ("confirmation_count", "alive_peer_count", "multiplier", "expected_s"),
     [
         (0, 500, 1, 12),
-        (1, 500, 1, 6.95),
-        (2, 500, 1, 4),
-        (9, 500, 1, 4),
-        (0, 0, 1, 4),
+        (1, 500, 1, 7.58),
+        (2, 500, 1, 5),
+        (9, 500, 1, 5),
+        (0, 0, 1, 5),
         (0, 1, 1, 12),
-        (1, 1, 1, 4),
-        (2, 500, 3, 12),
+        (1, 1, 1, 5),
+        (2, 500, 3, 15),
         (0, 500, 5, 20),
     ],
 )
 def test_suspicion_timeout(confirmation_count, alive_peer_count, multiplier, expected_s):
     arguments = confirmation_count, alive_peer_count, multiplier
     assert compute_suspicion_timeout(SETTINGS, *arguments) == pytest.approx(expected_s, abs=0.01)
-    assert compute_suspicion_timeout(PLAIN_SWIM_SETTINGS, *arguments) == 4
+    assert compute_suspicion_timeout(PLAIN_SWIM_SETTINGS, *arguments) == 5
 
 
 @pytest.mark.parametrize(

@@ -40,10 +40,11 @@ class Awareness:
 
 
 class ReplyTimer:
-    """A timeout that is extended once if it fires late, because the reply may be unread in the socket's buffer."""
+    """A timeout that restarts once if it fires late: the reply may be unread, or the peer may have stalled too."""
 
     def __init__(self, awareness: Awareness, timeout_s: float, callback: Callable[[], None]) -> None:
         self._awareness = awareness
+        self._timeout_s = timeout_s
         self._callback = callback
         self._deadline = awareness.clock.now() + timeout_s
         self._timer = awareness.clock.call_later(timeout_s, self._handle_deadline)
@@ -54,6 +55,6 @@ class ReplyTimer:
     def _handle_deadline(self) -> None:
         clock = self._awareness.clock
         if self._awareness.record_timer_delay(clock.now() - self._deadline):
-            self._timer = clock.call_later(TIMER_TOLERANCE_S, self._callback)
+            self._timer = clock.call_later(self._timeout_s, self._callback)
         else:
             self._callback()

@@ -14,7 +14,7 @@ class MembershipSettings(msgspec.Struct, frozen=True, kw_only=True):
     indirect_probe_count: int = 3
 
     # The suspicion timeout falls from the maximum to the minimum as independent confirmations arrive.
-    min_suspicion_timeout_s: float = 4.0
+    min_suspicion_timeout_s: float = 5.0
     max_suspicion_timeout_s: float = 12.0
     expected_confirmation_count: int = 2
     # Each node pings a suspect itself during the last part of the suspicion timeout.
@@ -52,12 +52,12 @@ PLAIN_SWIM_SETTINGS = MembershipSettings(
     max_probe_timeout_s=0.5,
     min_indirect_timeout_s=0.5,
     max_indirect_timeout_s=0.5,
-    min_suspicion_timeout_s=4.0,
-    max_suspicion_timeout_s=4.0,
+    min_suspicion_timeout_s=5.0,
+    max_suspicion_timeout_s=5.0,
     expected_confirmation_count=0,
     verification_ping_count=0,
     min_corroboration_s=0.0,
     max_local_health_multiplier=1,
-    max_stretched_suspicion_timeout_s=4.0,
+    max_stretched_suspicion_timeout_s=5.0,
     isolation_timeout_s=float("inf"),
 )
