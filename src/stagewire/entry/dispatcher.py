@@ -1,55 +1,52 @@
 """The entry node's actor that runs generations as attempts on pipelines, and moves them when a pipeline fails."""
 
-import itertools
-from collections import Counter, deque
 from collections.abc import Sequence
 from typing import Any
 
 from stagewire.actor import CONTROL_LANE, Actor, ActorAddress, ActorSystem
 from stagewire.config import Config
-from stagewire.entry.generation import Attempt, Generation, GenerationListener, GenerationSpec, RecoveryHint
+from stagewire.entry.attempts import CREDIT_TOKENS, AttemptTable
+from stagewire.entry.failover import FailoverPolicy
+from stagewire.entry.generation import Generation, GenerationListener, GenerationSpec, RecoveryHint
 from stagewire.entry.pipeline_report import summarize_pipelines
 from stagewire.entry.pipeline_view import PipelineView
 from stagewire.entry.router import Router, compute_stream_limit
 from stagewire.model.interface import ModelBackend
 from stagewire.pipeline.messages import (
     AttemptEnded,
-    CloseAttempt,
-    Credits,
     EndReason,
-    OpenAttempt,
     PipelineStatus,
-    SequenceSpec,
+    PrefixReused,
     Tokens,
     WiringAnnouncement,
-    pack_token_ids,
 )
 from stagewire.pipeline.names import DISPATCHER_ACTOR_ID
 from stagewire.pipeline.summary import PipelineSummary
 from stagewire.registry import Registry
 
-TICK_INTERVAL_S = 0.25
+TICK_INTERVAL_S = 0.05
+CHECK_INTERVAL_S = 0.25
 CREDIT_INTERVAL_S = 1.0
-CREDIT_TOKENS = 512
 PROGRESS_TIMEOUT_S = 20.0
 
 
 class Dispatcher(Actor):
-    message_types = (Tokens, PipelineStatus, WiringAnnouncement, AttemptEnded)
+    message_types = (Tokens, PipelineStatus, WiringAnnouncement, PrefixReused, AttemptEnded)
 
     def __init__(self, system: ActorSystem, registry: Registry, backend: ModelBackend, config: Config) -> None:
         super().__init__(system, DISPATCHER_ACTOR_ID)
         self.router = Router(config, system.environment.random)
         self.generations: dict[Generation, None] = {}
-        self.attempts: dict[str, Attempt] = {}
-        self.recent_failovers: deque[dict[str, object]] = deque(maxlen=100)
+        self._table = AttemptTable(self)
+        self.attempts = self._table.attempts
+        self.recent_failovers = self._table.recent_failovers
+        self._policy = FailoverPolicy(self.router, self._table, config.entry.stall_timeout_s)
         self._environment = system.environment
         self._registry = registry
         self._backend = backend
         self._config = config
         self._stream_limit = compute_stream_limit(config)
-        self._attempt_counter = itertools.count()
-        self._counters: Counter[str] = Counter(attempts_total=0, failovers_total=0)
+        self._unchecked_s = 0.0
         self._ticked_at = self._environment.clock.now()
         self.call_every(TICK_INTERVAL_S, self._handle_tick)
         self.call_every(CREDIT_INTERVAL_S, self._renew_attempts)
@@ -62,7 +59,7 @@ class Dispatcher(Actor):
             self.call_later(0, generation.check_length)
         else:
             self.generations[generation] = None
-            self._route_generation(generation)
+            self._policy.route_generation(generation)
         return generation
 
     def get_load(self) -> tuple[int, int]:
@@ -80,7 +77,7 @@ class Dispatcher(Actor):
         )
 
     def get_statistics(self) -> dict[str, float]:
-        return {**self._counters, "pipelines_ready": sum(view.is_ready for view in self.router.views.values())}
+        return {**self._table.counters, "pipelines_ready": sum(view.is_ready for view in self.router.views.values())}
 
     def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None:
         match message:
@@ -90,18 +87,21 @@ class Dispatcher(Actor):
                 self._handle_status(self._get_view(sender, message.pipeline), message)
             case WiringAnnouncement():
                 self._get_view(sender, message.pipeline).wiring = message
+            case PrefixReused():
+                if (attempt := self.attempts.get(message.attempt_id)) and attempt.reason == "new":
+                    attempt.generation.cached_token_count = message.position_count
             case AttemptEnded():
                 self._handle_attempt_end(message)
 
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         if view := self.router.views.get(address):
-            view.status.is_ready = False
-            self._move_attempts(view, "link_lost")
+            self._abandon_pipeline(view, "link_lost")
 
     def _get_view(self, head: ActorAddress, pipeline: int) -> PipelineView:
         view = self.router.views.get(head)
         if view is None:
-            view = PipelineView(head, PipelineStatus(pipeline, 0), self._environment.clock.now())
+            wiring = WiringAnnouncement(pipeline, -1, "", "", [])
+            view = PipelineView(head, PipelineStatus(pipeline, 0), wiring, self._environment.clock.now())
             self.router.views[head] = view
             self.monitor(head)
             self.open_lane(head.node_id, CONTROL_LANE)
@@ -113,25 +113,33 @@ class Dispatcher(Actor):
             attempt = self.attempts.get(attempt_id)
             if attempt is None:
                 continue
-            if index > len(attempt.generation.token_ids):
+            generation = attempt.generation
+            if index > len(generation.token_ids):
                 self._handle_attempt_end(AttemptEnded(attempt_id, EndReason.GAP))
                 continue
             attempt.progress_at, attempt.is_confirmed = now, True
             if attempt.token_limit - index < CREDIT_TOKENS // 2:
-                self._send_credits(attempt.view, [attempt])
-            attempt.generation.accept_token(index, token_id)
+                self._table.send_credits(attempt.view)
+            if generation.hedge is not None and index == len(generation.token_ids):  # The first new token decides.
+                if attempt is generation.hedge:
+                    self._table.promote_attempt(attempt)
+                else:
+                    self._table.close_attempt(generation.hedge)
+            generation.accept_token(index, token_id)
+            if attempt.move_reason is not None:
+                self._policy.replace_attempt(attempt, attempt.move_reason)
 
     def _handle_status(self, view: PipelineView, status: PipelineStatus) -> None:
-        was_ready, has_new_epoch = view.is_ready, status.epoch != view.status.epoch
-        view.status, view.received_at = status, self._environment.clock.now()
-        if has_new_epoch or not view.is_ready:
-            self._move_attempts(view, "pipeline_broken")
+        was_ready = view.is_ready
+        if status.epoch != view.status.epoch or not status.is_ready:
+            self._abandon_pipeline(view, "pipeline_broken")
+        view.record_status(status, self._environment.clock.now())
         for attempt_id in status.advancing_attempt_ids:
             if attempt := self.attempts.get(attempt_id):
                 attempt.progress_at, attempt.is_confirmed = view.received_at, True
         if view.is_ready and not was_ready:
-            for generation in list(self.generations):
-                self._route_generation(generation)
+            for generation in self.generations:
+                self._policy.route_generation(generation)
 
     def _handle_attempt_end(self, message: AttemptEnded) -> None:
         attempt = self.attempts.get(message.attempt_id)
@@ -141,85 +149,49 @@ class Dispatcher(Actor):
             attempt.view.status.is_ready = False
         elif message.reason != EndReason.EXPIRED:
             attempt.generation.record_failure(message.reason)
-        self._replace_attempt(attempt, message.reason)
+        self._policy.replace_attempt(attempt, message.reason)
 
     def _handle_tick(self) -> None:
         now = self._environment.clock.now()
-        elapsed_s = min(now - self._ticked_at, 2 * TICK_INTERVAL_S)  # Time spent suspended does not count.
+        suspended_s = max(0.0, now - self._ticked_at - 3 * TICK_INTERVAL_S)  # Not the fault of any pipeline.
+        self._unchecked_s += now - self._ticked_at - suspended_s
         self._ticked_at = now
-        for view in list(self.router.views.values()):
-            if view.has_expired(now):
-                view.status.is_ready = False
-                self._move_attempts(view, "lease_expired")
-                if self.system.membership.get_member(view.head.node_id) is None:
-                    del self.router.views[view.head]
-                    self.demonitor(view.head)
-        for generation in list(self.generations):
-            if generation.attempt and now - generation.attempt.progress_at > PROGRESS_TIMEOUT_S:
-                self._handle_attempt_end(AttemptEnded(generation.attempt.attempt_id, EndReason.STALLED))
-            if not generation.is_stopped:
-                is_stalled = generation.attempt is None or not generation.attempt.is_confirmed
-                generation.advance_stall_timer(elapsed_s, is_stalled, self._config.entry.stall_timeout_s)
+        is_check_due = self._unchecked_s >= CHECK_INTERVAL_S
+        for view in self.router.views.values():
+            view.received_at = min(now, view.received_at + suspended_s)
+            if view.is_late:
+                if view.status.is_ready and view.has_expired(now):
+                    self._abandon_pipeline(view, "lease_expired")
+            elif (lateness_s := view.get_lateness(now)) > 0 and lateness_s > view.tolerance_s:
+                view.is_late = is_check_due = True
+        if is_check_due or suspended_s:
+            for attempt in list(self.attempts.values()):
+                attempt.progress_at = min(now, attempt.progress_at + suspended_s)
+                if now - attempt.progress_at > PROGRESS_TIMEOUT_S:
+                    self._handle_attempt_end(AttemptEnded(attempt.attempt_id, EndReason.STALLED))
+            elapsed_s, self._unchecked_s = self._unchecked_s, 0.0
+            self._policy.check_generations(self.generations, now, elapsed_s)
 
     def _renew_attempts(self) -> None:
-        for view in self.router.views.values():
-            if view.attempt_ids:
-                self._send_credits(view, [self.attempts[attempt_id] for attempt_id in view.attempt_ids])
+        """Send credits, and forget the first stages that have gone."""
+        now = self._environment.clock.now()
+        for view in list(self.router.views.values()):
+            self._table.send_credits(view)
+            if (
+                view.has_expired(now)
+                and not view.attempt_ids
+                and not self.system.membership.get_member(view.head.node_id)
+            ):
+                del self.router.views[view.head]
+                self.demonitor(view.head)
 
-    def _send_credits(self, view: PipelineView, attempts: list[Attempt]) -> None:
-        for attempt in attempts:
-            attempt.token_limit = len(attempt.generation.token_ids) + CREDIT_TOKENS
-        self.send(view.head, Credits({attempt.attempt_id: attempt.token_limit for attempt in attempts}))
-
-    def _move_attempts(self, view: PipelineView, reason: str) -> None:
-        for attempt_id in list(view.attempt_ids):
-            self._replace_attempt(self.attempts[attempt_id], reason)
-
-    def _replace_attempt(self, attempt: Attempt, reason: str) -> None:
-        self._close_attempt(attempt)
-        attempt.generation.reason = reason
-        self._route_generation(attempt.generation)
-
-    def _route_generation(self, generation: Generation) -> None:
-        if generation.attempt or generation.is_stopped:
-            return
-        if view := self.router.choose_pipeline(generation.spec.fingerprint):
-            self._open_attempt(generation, view)
-
-    def _open_attempt(self, generation: Generation, view: PipelineView) -> None:
-        environment, spec = self._environment, generation.spec
-        pipeline, epoch, reason = view.status.pipeline, view.status.epoch, generation.reason
-        attempt_id = f"{environment.node_id}:{next(self._attempt_counter)}"
-        token_limit = len(generation.token_ids) + CREDIT_TOKENS
-        attempt = Attempt(attempt_id, generation, view, token_limit, environment.clock.now())
-        self.attempts[attempt_id] = generation.attempt = attempt
-        view.attempt_ids[attempt_id] = None
-        packed_token_ids = pack_token_ids([*spec.prompt_ids, *generation.token_ids])
-        sequence = SequenceSpec(spec.request_id, attempt_id, packed_token_ids, len(spec.prompt_ids), spec.sampling)
-        self.send(view.head, OpenAttempt(pipeline, epoch, spec.fingerprint, sequence, token_limit))
-        environment.log.write_event(
-            "attempt_started", request_id=spec.request_id, pipeline=pipeline, epoch=epoch, reason=reason
-        )
-        self._counters["attempts_total"] += 1
-        if generation.pipeline is not None:
-            self._counters["failovers_total"] += 1
-            self.recent_failovers.append(
-                {
-                    "time": environment.clock.get_unix_time(),
-                    "from_pipeline": generation.pipeline,
-                    "to_pipeline": pipeline,
-                    "reason": reason,
-                }
-            )
-        generation.pipeline = pipeline
-
-    def _close_attempt(self, attempt: Attempt) -> None:
-        if self.attempts.pop(attempt.attempt_id, None):
-            del attempt.view.attempt_ids[attempt.attempt_id]
-            attempt.generation.attempt = None
-            self.send(attempt.view.head, CloseAttempt(attempt.attempt_id))
+    def _abandon_pipeline(self, view: PipelineView, reason: str) -> None:
+        view.status.is_ready = False
+        for attempt in self._table.list_attempts(view):
+            self._policy.replace_attempt(attempt, reason)
 
     def _remove_generation(self, generation: Generation) -> None:
         self.generations.pop(generation, None)
-        if generation.attempt:
-            self._close_attempt(generation.attempt)
+        for attempt in (generation.attempt, generation.hedge):
+            if attempt is not None:
+                self._table.close_attempt(attempt)

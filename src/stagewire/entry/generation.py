@@ -6,9 +6,12 @@ from typing import Literal, Protocol
 
 import msgspec
 
+from stagewire.actor import ActorAddress
 from stagewire.entry.pipeline_view import PipelineView
 from stagewire.model.interface import FinishReason, SamplingParams
+from stagewire.pipeline.messages import pack_token_ids
 
+CACHE_BYPASS_FAILURE_COUNT = 2
 MAX_FAILURE_COUNT = 5  # Consecutive failed attempts on ready pipelines.
 
 
@@ -42,8 +45,11 @@ class Attempt:
     attempt_id: str
     generation: "Generation"
     view: PipelineView
+    reason: str
     token_limit: int
     progress_at: float
+    copy_targets: list[ActorAddress] | None
+    move_reason: str | None = None  # If set, the stream moves to its standby after its next token.
     is_confirmed: bool = False  # The pipeline has reported it queued or advancing.
 
 
@@ -59,7 +65,11 @@ class Generation:
         self.spec = spec
         self.token_ids = list(token_ids)
         self.attempt: Attempt | None = None
+        self.hedge: Attempt | None = None
+        self.packed_prompt = pack_token_ids(spec.prompt_ids)
+        self.cache_namespace = spec.cache_namespace
         self.pipeline = hint.pipeline
+        self.standby = hint.standby
         self.cached_token_count = hint.cached_token_count
         self.reason = "takeover" if token_ids or hint.pipeline is not None else "new"  # For the next attempt.
         self.failure_count = 0
@@ -76,7 +86,7 @@ class Generation:
         return "running" if self.token_ids else "queued"
 
     def get_hint(self) -> RecoveryHint:
-        return RecoveryHint(self.pipeline, None, self._stalled_s, self.cached_token_count)
+        return RecoveryHint(self.pipeline, self.standby, self._stalled_s, self.cached_token_count)
 
     def stop(self) -> None:
         if not self.is_stopped:
@@ -102,6 +112,8 @@ class Generation:
 
     def record_failure(self, reason: str) -> None:
         self.failure_count += 1
+        if self.failure_count == CACHE_BYPASS_FAILURE_COUNT:
+            self.cache_namespace = f"{self.spec.cache_namespace}/{self.spec.request_id}/{len(self.token_ids)}"
         if self.failure_count >= MAX_FAILURE_COUNT:
             self._fail("generation_failed", f"{self.failure_count} attempts failed, the last with reason {reason}")
 

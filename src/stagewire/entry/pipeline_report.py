@@ -42,7 +42,7 @@ def _find_reason(stages: Sequence[NodeId | None], view: PipelineView | None, fin
         return "stage 0 sends no status to this entry node"
     if view.can_serve(fingerprint):
         return None
-    if view.is_ready and view.wiring:
+    if view.is_ready:
         return f"its model fingerprint is {view.wiring.fingerprint}, expected {fingerprint}"
     if link := view.status.blocked_link:
         source, target = (f"stage {stages.index(node)}" if node in stages else f"node {node}" for node in link)

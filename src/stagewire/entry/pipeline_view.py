@@ -6,25 +6,51 @@ from stagewire.actor import ActorAddress
 from stagewire.pipeline.fence import LEASE_DURATION_S
 from stagewire.pipeline.messages import PipelineStatus, WiringAnnouncement
 
+MIN_TOLERANCE_S = 0.25
+MAX_TOLERANCE_S = 3.0
+PEAK_LATENESS_DECAY = 0.997  # For each status: a half-life of 23 s under load.
+
 
 @dataclass(slots=True, eq=False)
 class PipelineView:
     head: ActorAddress
     status: PipelineStatus
+    wiring: WiringAnnouncement
     received_at: float
-    wiring: WiringAnnouncement | None = None
+    peak_lateness_s: float = 0.0
+    is_late: bool = False
     attempt_ids: dict[str, None] = field(default_factory=dict)  # Of this entry node.
+    standby_counter: int = 0
 
     @property
     def is_ready(self) -> bool:
-        return self.status.is_ready and self.wiring is not None and self.wiring.epoch == self.status.epoch
+        return self.status.is_ready and self.wiring.epoch == self.status.epoch
 
     @property
     def sequence_count(self) -> int:
         return self.status.other_sequence_count + len(self.attempt_ids)
 
+    @property
+    def tolerance_s(self) -> float:
+        """How late a status may be, by this pipeline's own history, before its streams are hedged."""
+        return min(max(MIN_TOLERANCE_S + 2 * self.status.ring_time_s, 1.5 * self.peak_lateness_s), MAX_TOLERANCE_S)
+
     def can_serve(self, fingerprint: str) -> bool:
-        return self.is_ready and self.wiring is not None and self.wiring.fingerprint == fingerprint
+        return self.is_ready and self.wiring.fingerprint == fingerprint
+
+    def is_usable(self, fingerprint: str) -> bool:
+        return not self.is_late and not self.status.is_draining and self.can_serve(fingerprint)
+
+    def get_lateness(self, now: float) -> float:
+        return now - self.received_at - self.status.interval_s
 
     def has_expired(self, now: float) -> bool:
         return now - self.received_at > LEASE_DURATION_S
+
+    def record_status(self, status: PipelineStatus, now: float) -> None:
+        if status.epoch != self.status.epoch:
+            self.peak_lateness_s = 0.0
+        elif self.is_ready:
+            lateness_s = min(self.get_lateness(now), self.tolerance_s)  # One long pause raises the tolerance by half.
+            self.peak_lateness_s = max(self.peak_lateness_s * PEAK_LATENESS_DECAY, lateness_s)
+        self.status, self.received_at, self.is_late = status, now, False

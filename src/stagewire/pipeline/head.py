@@ -33,6 +33,7 @@ class PipelineHead:
         self._context = context
         self._participant = participant
         self._dispatchers = dispatchers
+        self._kv_capacity = worker.table.manager.capacity
         self._announced: set[NodeId] = set()
         self._status = PipelineStatus(pipeline, 0)
         self._stamps: list[float | None] = []
@@ -55,7 +56,7 @@ class PipelineHead:
     def handle_heartbeat(self, wiring: Wiring, heartbeat: Heartbeat) -> None:
         """Process a heartbeat that has completed its lap."""
         status, is_first_lap = self._status, self._stamps[0] is None
-        self._stamps = heartbeat.stamps
+        self._stamps, self.sequencer.kv_capacity = heartbeat.stamps, heartbeat.kv_capacity
         ring_time_s = self._context.environment.clock.now() - (heartbeat.stamps[0] or 0.0)
         status.ring_time_s += (ring_time_s - status.ring_time_s) * (SMOOTHING_WEIGHT if status.is_ready else 1.0)
         status.ring_time_s = min(status.ring_time_s, 2 * ring_time_s)
@@ -86,7 +87,9 @@ class PipelineHead:
         self.coordinator.check_progress()
         self.sequencer.check_deadlines()
         if wiring := self._context.fence.wiring:
-            heartbeat = Heartbeat(wiring.pipeline, wiring.epoch, list(self._stamps), self._interval_s)
+            heartbeat = Heartbeat(
+                wiring.pipeline, wiring.epoch, list(self._stamps), self._interval_s, self._kv_capacity
+            )
             self._participant.forward_heartbeat(wiring, heartbeat)
         else:
             self._publish_status()
@@ -108,9 +111,9 @@ class PipelineHead:
             if node_id not in self._announced and (wiring := context.fence.wiring):
                 self._announced.add(node_id)
                 context.actor.monitor(dispatcher)
-                fingerprint = context.backend.fingerprint
+                fingerprint, site = context.backend.fingerprint, context.membership.local_record.site
                 context.actor.send(
-                    dispatcher, WiringAnnouncement(wiring.pipeline, wiring.epoch, fingerprint, wiring.members)
+                    dispatcher, WiringAnnouncement(wiring.pipeline, wiring.epoch, fingerprint, site, wiring.members)
                 )
             addressed_status = msgspec.structs.replace(
                 status,

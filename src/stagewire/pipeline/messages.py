@@ -8,11 +8,12 @@ import msgspec
 
 from stagewire.actor import ActorAddress, Message
 from stagewire.membership.records import MemberRecord
-from stagewire.model.interface import SamplingParams
+from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.transport.interface import NodeId
 
 DECODE_LANE = 1
 PREFILL_LANES = (2, 3)  # A sequence uses one of them, which keeps its chunks in order.
+BULK_LANES = (4, 5, 6, 7)
 TOKEN_ID_BYTES = 4
 
 
@@ -22,6 +23,10 @@ def pack_token_ids(token_ids: Sequence[int]) -> bytes:
 
 def unpack_token_ids(packed: bytes, start: int, count: int) -> tuple[int, ...]:
     return struct.unpack_from(f"<{count}I", packed, start * TOKEN_ID_BYTES)
+
+
+def count_blocks(position_count: int) -> int:
+    return -(-position_count // BLOCK_POSITIONS)
 
 
 class EpochMessage(Message):
@@ -72,6 +77,7 @@ class Heartbeat(EpochMessage):
 
     stamps: list[float | None]
     interval_s: float  # Until the first stage sends the next heartbeat.
+    kv_capacity: int  # In blocks: the smallest of the stages so far.
     lease_count: int = 0
     is_draining: bool = False
 
@@ -95,13 +101,23 @@ class EndReason(enum.StrEnum):
 
 
 class SequenceSpec(msgspec.Struct, array_like=True):
-    """`packed_token_ids` holds the prompt, then the output tokens of earlier attempts."""
+    """`packed_token_ids` holds the prompt, then the output tokens of earlier attempts.
+
+    `copy_targets` and `fetch_sources` list the stages of another pipeline. An empty list means each stage's successor.
+    """
 
     request_id: str
     attempt_id: str
     packed_token_ids: bytes
     prompt_count: int
     sampling: SamplingParams
+    cache_namespace: str
+    copy_targets: list[ActorAddress] | None = None
+    fetch_sources: list[ActorAddress] | None = None
+
+    @property
+    def max_block_count(self) -> int:
+        return count_blocks(self.prompt_count + self.sampling.max_tokens)
 
     @property
     def input_count(self) -> int:
@@ -114,10 +130,24 @@ class OpenSequence(EpochMessage):
 
 class SequenceOpened(EpochMessage):
     attempt_id: str
+    block_count: int  # Pinned on the sender.
+
+
+class RestoreSequence(EpochMessage):
+    """Lets all stages rebuild their state at once. The first activation's position carries the same information."""
+
+    attempt_id: str
+    block_count: int
+
+
+class SetCopyTargets(EpochMessage):
+    attempt_id: str
+    copy_targets: list[ActorAddress]
 
 
 class CloseSequence(EpochMessage):
     attempt_id: str
+    is_finished: bool  # The request will have no further attempt.
 
 
 class SequenceFailed(EpochMessage):
@@ -145,6 +175,28 @@ class TokenSampled(EpochMessage, gc=False):
     token_id: int | None  # None is the end of the sequence.
 
 
+# KV blocks
+
+
+class BlockData(msgspec.Struct, array_like=True, gc=False):
+    key: bytes
+    data: bytes
+    checksum: int
+
+
+class CopyBlocks(Message):
+    blocks: list[tuple[str, list[BlockData]]]  # By request id.
+    released_request_ids: list[str]
+
+
+class FetchBlocks(Message):
+    keys: list[bytes]
+
+
+class FetchedBlocks(Message):
+    blocks: list[BlockData]
+
+
 # Attempts, between an entry node and the first stage
 
 
@@ -160,8 +212,19 @@ class Credits(Message):
     token_limits: dict[str, int]
 
 
+class SetStandby(Message):
+    attempt_id: str
+    copy_targets: list[ActorAddress]
+
+
 class CloseAttempt(Message):
     attempt_id: str
+    is_finished: bool
+
+
+class PrefixReused(Message):
+    attempt_id: str
+    position_count: int
 
 
 class Tokens(Message):
@@ -189,4 +252,5 @@ class WiringAnnouncement(EpochMessage):
     """Precedes the first ready status of an epoch."""
 
     fingerprint: str
+    site: str
     members: list[ActorAddress]

@@ -1,6 +1,7 @@
 """Chooses a stage's next forward pass: decode first, with a share of device time reserved for prefill."""
 
 from collections import deque
+from collections.abc import Sized
 
 from stagewire.config import Config
 from stagewire.pipeline.sequence import WorkItem
@@ -11,21 +12,18 @@ PREFILL_RATIO = 0.6
 
 
 class Scheduler:
-    def __init__(self, config: Config) -> None:
+    def __init__(self, config: Config, sequences: Sized) -> None:
+        self._sequences = sequences
         self._config = config
         self._decode_delay_s = config.compute.delay_ms / 1000
         self._prefill_delay_s = config.compute.prefill_delay_ms / 1000
         self._batch_delay_s = config.compute.batch_delay_ms / 1000
-        self._batch_size = 1
         self._decode: deque[WorkItem] = deque()
         self._prefill: deque[WorkItem] = deque()
         self._prefill_credit_s = 0.0
 
     def has_work(self) -> bool:
         return bool(self._decode or self._prefill)
-
-    def set_sequence_count(self, sequence_count: int) -> None:
-        self._batch_size = choose_batch_size(self._config, sequence_count)
 
     def add_item(self, item: WorkItem) -> None:
         (self._decode if item.is_decode else self._prefill).append(item)
@@ -34,7 +32,7 @@ class Scheduler:
         """Return waiting items of one kind, and the configured duration of their pass in seconds."""
         decode, prefill = self._decode, self._prefill
         if decode and not (prefill and self._prefill_credit_s > 0):
-            batch = _take_items(decode, self._batch_size)
+            batch = _take_items(decode, choose_batch_size(self._config, len(self._sequences)))
             return batch, self._batch_delay_s + len(batch) * self._decode_delay_s
         batch = _take_items(prefill, 4 if self._batch_delay_s else 1)
         position_count = sum(len(item.activation.token_ids) for item in batch)

@@ -1,8 +1,10 @@
 """One attempt's state on one stage, and one unit of work on it."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from stagewire.model.interface import KvCache
+from stagewire.actor import ActorAddress
+from stagewire.model.interface import KvCache, StageModel
+from stagewire.pipeline.block_manager import Block
 from stagewire.pipeline.messages import Activation, SequenceSpec
 
 
@@ -11,9 +13,19 @@ class Sequence:
     spec: SequenceSpec
     input_count: int
     prefill_lane: int
-    cache: KvCache | None = None  # Created by the first forward pass.
+    root_key: bytes
+    blocks: list[Block]  # Pinned.
+    unsealed_token_ids: list[int] = field(default_factory=list)
+    cache: KvCache | None = None
     next_position: int = 0
+    copy_target: ActorAddress | None = None
+    copied_count: int = 0
+    is_started: bool = False
     is_closed: bool = False
+
+    def restore_cache(self, model: StageModel) -> KvCache:
+        self.cache = model.create_cache([block.data for block in self.blocks])
+        return self.cache
 
 
 @dataclass(slots=True, eq=False)

@@ -1,5 +1,6 @@
 """On the first stage: opens attempts on every stage, feeds their positions into the ring and returns their tokens."""
 
+import math
 from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -19,9 +20,13 @@ from stagewire.pipeline.messages import (
     EpochMessage,
     OpenAttempt,
     OpenSequence,
+    PrefixReused,
+    RestoreSequence,
     SequenceFailed,
     SequenceOpened,
     SequenceSpec,
+    SetCopyTargets,
+    SetStandby,
     Tokens,
     TokenSampled,
     unpack_token_ids,
@@ -35,6 +40,7 @@ DECODE_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES // 2
 MAX_WINDOW_CHUNKS = 24
 MAX_RUNNING_ATTEMPTS = 512
 ENTRY_TIMEOUT_S = 5.0
+ADVANCING_WINDOW_S = 2.0  # Waiting attempts count as advancing for this long after any output.
 RING_TIMEOUT_S = 15.0  # Without output for any attempt.
 ATTEMPT_TIMEOUT_S = 60.0  # Without output for one attempt that has positions in flight.
 
@@ -48,6 +54,7 @@ class Attempt:
     renewed_at: float
     progress_at: float
     unopened_count: int | None = None  # Stages that have not opened the sequence. None while it is queued.
+    common_block_count: int = 0  # Pinned on every stage that has opened the sequence.
     sent_position: int = 0
     processed_position: int = 0
     held_token_id: int | None = None  # Sampled, and waiting for credit.
@@ -56,6 +63,8 @@ class Attempt:
 class Sequencer:
     def __init__(self, context: StageContext, worker: Worker, handle_open: Callable[[], None]) -> None:
         self.attempts: dict[str, Attempt] = {}
+        self.kv_capacity = worker.table.manager.capacity  # In blocks: the smallest of the pipeline's stages.
+        self._reserved_count = 0
         self._context = context
         self._actor = context.actor
         self._clock = context.environment.clock
@@ -67,7 +76,7 @@ class Sequencer:
         self._window_positions = min(PREFILL_WINDOW_BYTES // activation_bytes, MAX_WINDOW_CHUNKS * BLOCK_POSITIONS)
         self._max_running_count = min(DECODE_WINDOW_BYTES // activation_bytes, MAX_RUNNING_ATTEMPTS)
         self._positions_in_flight = 0
-        self._output_at = 0.0
+        self._output_at = -math.inf
         self._pending_tokens: dict[ActorAddress, list[tuple[str, int, int | None]]] = {}
         self._token_time_sum_s = 0.0
         self._token_count = 0
@@ -101,7 +110,14 @@ class Sequencer:
 
     def close_attempt(self, entry: ActorAddress, message: CloseAttempt) -> None:
         if attempt := self.attempts.get(message.attempt_id):
-            self._remove_attempt(attempt)
+            self._remove_attempt(attempt, is_finished=message.is_finished)
+
+    def set_standby(self, entry: ActorAddress, message: SetStandby) -> None:
+        if attempt := self.attempts.get(message.attempt_id):
+            wiring, attempt.spec.copy_targets = attempt.wiring, message.copy_targets
+            self._broadcast(
+                wiring, SetCopyTargets(wiring.pipeline, wiring.epoch, message.attempt_id, message.copy_targets)
+            )
 
     def handle_opened(self, sender: ActorAddress, message: SequenceOpened) -> None:
         attempt = self.attempts.get(message.attempt_id)
@@ -109,9 +125,9 @@ class Sequencer:
             return
         attempt.unopened_count -= 1
         attempt.progress_at = self._clock.now()
+        attempt.common_block_count = min(attempt.common_block_count, message.block_count)
         if attempt.unopened_count == 0:
-            self._prefilling.append(attempt)
-            self._feed_chunks()
+            self._start_prefill(attempt)
 
     def handle_failed(self, sender: ActorAddress, message: SequenceFailed) -> None:
         if attempt := self.attempts.get(message.attempt_id):
@@ -138,7 +154,7 @@ class Sequencer:
             self._clock.call_soon(self._flush_tokens)
         self._pending_tokens.setdefault(attempt.entry, []).append((spec.attempt_id, index, token_id))
         if token_id is None or index + 1 >= spec.sampling.max_tokens:
-            self._remove_attempt(attempt)
+            self._remove_attempt(attempt, is_finished=True)
         elif index + 1 >= attempt.token_limit:
             attempt.held_token_id = token_id
         else:
@@ -168,8 +184,9 @@ class Sequencer:
     def summarize_attempts(self) -> tuple[Counter[NodeId], dict[NodeId, list[str]]]:
         """Return, by entry node, the number of attempts and the ids of those that precede their first token."""
         advancing_ids: dict[NodeId, list[str]] = {}
+        is_advancing = self._clock.now() - self._output_at < ADVANCING_WINDOW_S
         for attempt_id, attempt in self.attempts.items():
-            if attempt.processed_position < attempt.spec.input_count:
+            if is_advancing and attempt.processed_position < attempt.spec.input_count:
                 advancing_ids.setdefault(attempt.entry.node_id, []).append(attempt_id)
         return Counter(attempt.entry.node_id for attempt in self.attempts.values()), advancing_ids
 
@@ -187,10 +204,24 @@ class Sequencer:
 
     def _admit_attempts(self) -> None:
         while self._queued and len(self.attempts) - len(self._queued) < self._max_running_count:
+            block_count = self._queued[0].spec.max_block_count
+            if self._reserved_count + block_count > self.kv_capacity and self._reserved_count:
+                return
             attempt = self._queued.popleft()
+            self._reserved_count += block_count
+            attempt.common_block_count = block_count
             wiring = attempt.wiring
             attempt.unopened_count, attempt.progress_at = len(wiring.members), self._clock.now()
             self._broadcast(wiring, OpenSequence(wiring.pipeline, wiring.epoch, attempt.spec))
+
+    def _start_prefill(self, attempt: Attempt) -> None:
+        wiring, attempt_id, block_count = attempt.wiring, attempt.spec.attempt_id, attempt.common_block_count
+        if block_count:
+            attempt.sent_position = attempt.processed_position = block_count * BLOCK_POSITIONS
+            self._broadcast(wiring, RestoreSequence(wiring.pipeline, wiring.epoch, attempt_id, block_count))
+            self._actor.send(attempt.entry, PrefixReused(attempt_id, attempt.sent_position))
+        self._prefilling.appendleft(attempt)
+        self._feed_chunks()
 
     def _acknowledge_prefill(self, attempt: Attempt, next_position: int) -> None:
         self._positions_in_flight -= next_position - attempt.processed_position
@@ -228,7 +259,7 @@ class Sequencer:
         self._flush_tokens()
         self._actor.send(entry, AttemptEnded(attempt_id, reason))
 
-    def _remove_attempt(self, attempt: Attempt) -> None:
+    def _remove_attempt(self, attempt: Attempt, *, is_finished: bool = False) -> None:
         spec, wiring = attempt.spec, attempt.wiring
         del self.attempts[spec.attempt_id]
         for queue in (self._queued, self._prefilling):
@@ -236,7 +267,8 @@ class Sequencer:
                 queue.remove(attempt)
         self._positions_in_flight -= min(attempt.sent_position, spec.input_count) - attempt.processed_position
         if attempt.unopened_count is not None:
-            self._broadcast(wiring, CloseSequence(wiring.pipeline, wiring.epoch, spec.attempt_id))
+            self._reserved_count -= spec.max_block_count
+            self._broadcast(wiring, CloseSequence(wiring.pipeline, wiring.epoch, spec.attempt_id, is_finished))
         self._admit_attempts()
         self._feed_chunks()
 

@@ -19,6 +19,9 @@ from stagewire.pipeline.worker import Worker
 from stagewire.registry import Registry
 from stagewire.transport.interface import NodeId
 
+DRAIN_TIMEOUT_S = 20.0
+DRAIN_POLL_INTERVAL_S = 0.02
+
 Handlers = dict[type[Message], Callable[[ActorAddress, Any], None]]
 
 
@@ -40,6 +43,11 @@ class StageActor(Actor):
         messages.OpenAttempt,
         messages.Credits,
         messages.CloseAttempt,
+        messages.SetStandby,
+        messages.SetCopyTargets,
+        messages.RestoreSequence,
+        messages.CopyBlocks,
+        messages.FetchBlocks,
     )
 
     def __init__(self, system: ActorSystem, registry: Registry, backend: ModelBackend, config: Config) -> None:
@@ -71,7 +79,12 @@ class StageActor(Actor):
         self._loaded_stage_index = stage_index
 
     async def drain(self) -> None:
-        """Leave the pipeline and release the lease."""
+        """Let entry nodes move every stream that has a standby, then leave the pipeline and release the lease."""
+        self.participant.is_draining = True
+        clock = self._context.environment.clock
+        deadline = clock.now() + DRAIN_TIMEOUT_S
+        while self.worker.table.has_movable_sequences() and self.fence.check_lease() and clock.now() < deadline:
+            await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
         self._retire()
 
     def stop(self) -> None:
@@ -80,7 +93,11 @@ class StageActor(Actor):
         super().stop()
 
     def get_statistics(self) -> dict[str, float]:
+        table = self.worker.table
         return {
+            "kv_cache_usage_perc": table.manager.reserved_count / table.manager.capacity,
+            "kv_blocks_stored": len(table.manager.blocks),
+            "kv_copied_bytes_total": table.transfer.copied_bytes,
             "positions_processed_total": self.worker.processed_count,
             "activations_rejected_total": self.worker.rejected_count,
             "num_requests_running": len(self.worker.sequences),
@@ -93,7 +110,11 @@ class StageActor(Actor):
         elif handler := self._handlers.get(type(message)):
             handler(sender, message)
 
+    async def handle_call(self, sender: ActorAddress, message: Any) -> Message:
+        return self.worker.table.transfer.answer_fetch(message)
+
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
+        self.worker.table.handle_loss(address)
         self.participant.handle_loss(address)
         if self.head:
             self.head.handle_loss(address)
@@ -102,13 +123,17 @@ class StageActor(Actor):
         self._serve_name(self.participant.name)
 
     def _build_handlers(self) -> Handlers:
+        table = self.worker.table
         handlers: Handlers = {
             messages.Prepare: self.participant.handle_prepare,
             messages.Commit: self.participant.handle_commit,
             messages.Heartbeat: self._handle_heartbeat,
             messages.EpochLeft: self._handle_epoch_left,
-            messages.OpenSequence: self.worker.open_sequence,
-            messages.CloseSequence: self.worker.close_sequence,
+            messages.OpenSequence: table.open_sequence,
+            messages.CloseSequence: table.close_sequence,
+            messages.RestoreSequence: self.worker.restore_sequence,
+            messages.SetCopyTargets: table.set_copy_targets,
+            messages.CopyBlocks: table.transfer.handle_copy,
         }
         if self.head:
             coordinator, sequencer = self.head.coordinator, self.head.sequencer
@@ -118,6 +143,7 @@ class StageActor(Actor):
                 messages.OpenAttempt: sequencer.open_attempt,
                 messages.Credits: sequencer.grant_credits,
                 messages.CloseAttempt: sequencer.close_attempt,
+                messages.SetStandby: sequencer.set_standby,
                 messages.SequenceOpened: sequencer.handle_opened,
                 messages.SequenceFailed: sequencer.handle_failed,
                 messages.ChunkProcessed: sequencer.handle_chunk,

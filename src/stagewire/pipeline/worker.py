@@ -1,27 +1,24 @@
 """A stage's data path: check an activation, queue it, transform it and pass it on (I4, I5)."""
 
-import itertools
 from collections import deque
 
 from stagewire.actor import ActorAddress
-from stagewire.model.interface import StageModel
+from stagewire.model.interface import BLOCK_POSITIONS, StageModel
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.device import Device, InlineDevice, ThreadDevice
 from stagewire.pipeline.fence import Wiring
 from stagewire.pipeline.messages import (
     DECODE_LANE,
-    PREFILL_LANES,
     Activation,
     ChunkProcessed,
-    CloseSequence,
     EndReason,
-    OpenSequence,
+    RestoreSequence,
     SequenceFailed,
-    SequenceOpened,
     TokenSampled,
 )
 from stagewire.pipeline.scheduler import Scheduler
 from stagewire.pipeline.sequence import Sequence, WorkItem
+from stagewire.pipeline.sequence_table import SequenceTable
 from stagewire.transport.event_log import RateLimitedLog
 
 
@@ -29,7 +26,8 @@ class Worker:
     model: StageModel  # Set before the stage claims a name.
 
     def __init__(self, context: StageContext) -> None:
-        self.sequences: dict[str, Sequence] = {}
+        self.table = SequenceTable(context)
+        self.sequences = self.table.sequences
         self.processed_count = 0
         self.rejected_count = 0
         self._context = context
@@ -39,8 +37,7 @@ class Worker:
         self._activation_bytes = context.backend.activation_bytes
         self._is_last_stage = False
         self._log = RateLimitedLog(context.environment)
-        self._scheduler = Scheduler(context.config)
-        self._prefill_lanes = itertools.cycle(PREFILL_LANES)
+        self._scheduler = Scheduler(context.config, self.sequences)
         self._running: list[WorkItem] | None = None
         self._pass_started_at = 0.0
         self._outputs: deque[WorkItem] = deque()
@@ -59,15 +56,12 @@ class Worker:
         self._device.close()
         self._log.flush()
 
-    def open_sequence(self, sender: ActorAddress, message: OpenSequence) -> None:
-        if self._fence.check_epoch(message):
-            spec = message.spec
-            self.sequences[spec.attempt_id] = Sequence(spec, spec.input_count, next(self._prefill_lanes))
-            self._scheduler.set_sequence_count(len(self.sequences))
-            self._actor.send(sender, SequenceOpened(message.pipeline, message.epoch, spec.attempt_id))
-
-    def close_sequence(self, sender: ActorAddress, message: CloseSequence) -> None:
-        self._remove_sequence(message.attempt_id)
+    def restore_sequence(self, sender: ActorAddress, message: RestoreSequence) -> None:
+        sequence = self.sequences.get(message.attempt_id)
+        if sequence is not None and not sequence.is_started:
+            self.table.start_sequence(sequence, message.block_count)
+            if not self._context.backend.is_blocking:
+                sequence.restore_cache(self.model)
 
     def discard_sequences(self) -> None:
         """Reject all unfinished work at the end of the epoch."""
@@ -75,7 +69,7 @@ class Worker:
             self._reject_activation(item.activation, "stale_epoch")
         self._outputs.clear()
         for attempt_id in list(self.sequences):
-            self._remove_sequence(attempt_id)
+            self.table.remove_sequence(attempt_id)
 
     def accept_activation(self, sender: ActorAddress, activation: Activation, payload: memoryview | None) -> None:
         wiring = self._fence.check_epoch(activation)
@@ -87,12 +81,15 @@ class Worker:
         elif sequence is None:
             self._reject_activation(activation, "unknown_attempt")
             self._fail_sequence(wiring, activation.attempt_id, EndReason.UNKNOWN_ATTEMPT)
-        elif self._check_position(wiring, sequence, activation):
-            sequence.next_position += len(activation.token_ids)
-            is_decode = activation.position >= sequence.input_count
-            self._scheduler.add_item(WorkItem(sequence, activation, payload, sequence.next_position, is_decode))
-            if self._running is None:
-                self.run_passes()
+        else:
+            if not sequence.is_started:
+                self.table.start_sequence(sequence, activation.position // BLOCK_POSITIONS)
+            if self._check_position(wiring, sequence, activation):
+                sequence.next_position += len(activation.token_ids)
+                is_decode = activation.position >= sequence.input_count
+                self._scheduler.add_item(WorkItem(sequence, activation, payload, sequence.next_position, is_decode))
+                if self._running is None:
+                    self.run_passes()
 
     def _check_position(self, wiring: Wiring, sequence: Sequence, activation: Activation) -> bool:
         if activation.position == sequence.next_position:
@@ -108,8 +105,8 @@ class Worker:
         """Release finished outputs and keep the device busy, while the lease holds. A lapsed lease discards nothing."""
         while True:
             started_at = self._clock.now()  # The device is free while the previous outputs are sent.
-            if self._outputs:
-                self._release_outputs()
+            if self._outputs and not self._release_outputs():
+                return
             if self._running is not None or not self._scheduler.has_work() or self._fence.check_lease() is None:
                 return
             batch, duration_s = self._scheduler.take_batch()
@@ -131,11 +128,10 @@ class Worker:
             if sequence.is_closed:
                 continue
             try:
-                if sequence.cache is None:
-                    sequence.cache = model.create_cache([])
+                cache = sequence.restore_cache(model) if sequence.cache is None else sequence.cache
                 if item.payload is None:
                     item.payload = model.embed_tokens(item.activation.token_ids)
-                model.forward(sequence.cache, item.payload)
+                model.forward(cache, item.payload)
                 if self._is_last_stage and item.next_position >= sequence.input_count:
                     spec, activation = sequence.spec, item.payload[-self._activation_bytes :]
                     item.token_id = model.sample_token(
@@ -149,7 +145,8 @@ class Worker:
         self._scheduler.charge_pass(batch[0].is_decode, self._clock.now() - self._pass_started_at)
         self._outputs.extend(batch)
 
-    def _release_outputs(self) -> None:
+    def _release_outputs(self) -> bool:
+        """Return False if a lapsed lease holds outputs back."""
         outputs = self._outputs
         while outputs:
             item = outputs[0]
@@ -157,17 +154,19 @@ class Worker:
                 position_count = len(item.activation.token_ids)
                 wiring = self._fence.admit_output(position_count)
                 if wiring is None:
-                    return
+                    return False
                 self.processed_count += position_count
                 self._send_output(wiring, item)
             outputs.popleft()
+        return True
 
     def _send_output(self, wiring: Wiring, item: WorkItem) -> None:
         pipeline, epoch, attempt_id = wiring.pipeline, wiring.epoch, item.activation.attempt_id
         if item.error is not None:
             self._log.count_event("model_failed", error=type(item.error).__name__)
             self._fail_sequence(wiring, attempt_id, EndReason.MODEL_ERROR)
-        elif not self._is_last_stage:
+            return
+        if not self._is_last_stage:
             lane = DECODE_LANE if item.is_decode else item.sequence.prefill_lane
             self._actor.send(wiring.successor, item.activation, item.payload, lane)
         elif item.next_position >= item.sequence.input_count:
@@ -176,15 +175,14 @@ class Worker:
             )
         else:
             self._actor.send(wiring.successor, ChunkProcessed(pipeline, epoch, attempt_id, item.next_position))
+        unsealed_token_ids = item.sequence.unsealed_token_ids
+        unsealed_token_ids += item.activation.token_ids
+        while len(unsealed_token_ids) >= BLOCK_POSITIONS:
+            self.table.seal_block(item.sequence)
 
     def _fail_sequence(self, wiring: Wiring, attempt_id: str, reason: EndReason) -> None:
-        self._remove_sequence(attempt_id)
+        self.table.remove_sequence(attempt_id)
         self._actor.send(wiring.members[0], SequenceFailed(wiring.pipeline, wiring.epoch, attempt_id, reason))
-
-    def _remove_sequence(self, attempt_id: str) -> None:
-        if sequence := self.sequences.pop(attempt_id, None):
-            sequence.is_closed = True
-            self._scheduler.set_sequence_count(len(self.sequences))
 
     def _reject_activation(self, activation: Activation, reason: str) -> None:
         count = len(activation.token_ids)

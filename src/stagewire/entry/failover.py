@@ -1,0 +1,117 @@
+"""Decides when a generation gets an attempt, a hedge, a standby or another pipeline."""
+
+from collections import Counter
+from collections.abc import Collection
+
+from stagewire.entry.attempts import AttemptTable
+from stagewire.entry.generation import Attempt, Generation
+from stagewire.entry.pipeline_view import PipelineView
+from stagewire.entry.router import Router
+
+DEADLINE_TOKEN_TIMES = 5
+MIN_DEADLINE_S = 1.0
+MIN_HEDGE_BURST = 32
+HEDGE_REFILL_TIME_S = 10.0  # In this time the budget grows by one hedge for each stream.
+STANDBY_GRACE_S = 0.75  # A standby that is late by less keeps its copies.
+MAX_MOVES_PER_CHECK = 2  # Off one slow pipeline.
+
+
+class FailoverPolicy:
+    def __init__(self, router: Router, table: AttemptTable, stall_timeout_s: float) -> None:
+        self._router = router
+        self._table = table
+        self._stall_timeout_s = stall_timeout_s
+        self._hedge_budget = float(MIN_HEDGE_BURST)
+
+    def route_generation(self, generation: Generation) -> None:
+        """Give `generation` an attempt if it has none and a pipeline is usable."""
+        if generation.attempt or generation.is_stopped:
+            return
+        attempt = generation.hedge
+        if generation.pipeline is not None:
+            attempt = attempt or self._open_recovery(generation, generation.reason)
+        elif view := self._router.choose_pipeline(generation):
+            standby = self._router.choose_standby(view)
+            generation.standby = standby.status.pipeline if standby else None
+            copy_targets = standby.wiring.members if standby else []
+            attempt = self._table.open_attempt(generation, view, generation.reason, copy_targets=copy_targets)
+        if attempt:
+            self._table.promote_attempt(attempt)
+
+    def replace_attempt(self, attempt: Attempt, reason: str) -> None:
+        self._table.close_attempt(attempt)
+        attempt.generation.reason = reason
+        self.route_generation(attempt.generation)
+
+    def check_generations(self, generations: Collection[Generation], now: float, elapsed_s: float) -> None:
+        """Apply every time-based rule. `elapsed_s` is the running time since the previous call."""
+        burst = max(MIN_HEDGE_BURST, len(generations))
+        self._hedge_budget = min(self._hedge_budget + burst * elapsed_s / HEDGE_REFILL_TIME_S, burst)
+        token_times = {view: self._router.estimate_token_time(view) for view in self._router.views.values()}
+        standbys = {
+            view.status.pipeline: view
+            for view in token_times
+            if view.is_ready
+            and not view.status.is_draining
+            and not (view.is_late and view.get_lateness(now) > STANDBY_GRACE_S)
+        }
+        move_counts: Counter[PipelineView] = Counter()
+        for generation in list(generations):
+            self.route_generation(generation)
+            attempt, is_advancing = generation.attempt, False
+            if generation.hedge and _find_hedge_reason(generation.hedge, now, token_times[generation.hedge.view]):
+                self._table.close_attempt(generation.hedge)
+            if attempt and (reason := _find_hedge_reason(attempt, now, token_times[attempt.view])):
+                self._hedge_attempt(attempt, reason)
+                is_advancing = generation.hedge is not None and generation.hedge.is_confirmed
+            elif attempt and attempt.is_confirmed:
+                is_advancing = True
+                standby = self._update_standby(attempt, standbys)
+                if standby is None or standby.is_late:
+                    attempt.move_reason = None
+                elif attempt.view.status.is_draining:
+                    attempt.move_reason = "drain"
+                elif self._router.is_much_slower(token_times[attempt.view], token_times[standby]):
+                    move_counts[attempt.view] += 1
+                    if move_counts[attempt.view] <= MAX_MOVES_PER_CHECK and self._hedge_budget > burst / 2:
+                        self._hedge_budget -= attempt.move_reason is None
+                        attempt.move_reason = "slow_pipeline"
+            if not generation.is_stopped:
+                generation.advance_stall_timer(elapsed_s, not is_advancing, self._stall_timeout_s)
+
+    def _hedge_attempt(self, attempt: Attempt, reason: str) -> None:
+        generation = attempt.generation
+        if generation.hedge is None and self._hedge_budget >= 1:
+            generation.hedge = self._open_recovery(generation, reason)
+            if generation.hedge:
+                self._hedge_budget -= 1
+                self._table.counters["hedges_total"] += 1
+
+    def _open_recovery(self, generation: Generation, reason: str) -> Attempt | None:
+        """Open an attempt where the request's blocks are, or else where they can be fetched."""
+        router, fingerprint = self._router, generation.spec.fingerprint
+        standby = router.find_usable(generation.standby, fingerprint)
+        previous = None if generation.attempt else router.find_usable(generation.pipeline, fingerprint)
+        view = (previous if reason == "takeover" else None) or standby or previous or router.choose_pipeline(generation)
+        if view is None:
+            return None
+        sources = None if view is standby else standby.wiring.members if standby else []
+        return self._table.open_attempt(generation, view, reason, fetch_sources=sources)
+
+    def _update_standby(self, attempt: Attempt, standbys: dict[int, PipelineView]) -> PipelineView | None:
+        generation = attempt.generation
+        standby = None if generation.standby in (None, generation.pipeline) else standbys.get(generation.standby or 0)
+        if attempt.copy_targets is None or standby is None or not standby.can_serve(generation.spec.fingerprint):
+            standby = self._router.choose_standby(attempt.view)
+        generation.standby = standby.status.pipeline if standby else None
+        self._table.set_copy_targets(attempt, standby.wiring.members if standby else [])
+        return standby
+
+
+def _find_hedge_reason(attempt: Attempt, now: float, token_time_s: float) -> str | None:
+    view, silent_s = attempt.view, now - attempt.progress_at
+    if view.is_late:
+        return "heartbeat_late"
+    if silent_s > MIN_DEADLINE_S and silent_s > view.tolerance_s + DEADLINE_TOKEN_TIMES * token_time_s:
+        return "progress_deadline"
+    return None

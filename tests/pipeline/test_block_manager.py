@@ -1,0 +1,62 @@
+from types import SimpleNamespace
+
+import pytest
+
+from stagewire.config import Config, StageConfig
+from stagewire.errors import UsageError
+from stagewire.model.backends import create_backend
+from stagewire.pipeline.block_manager import RETENTION_S, BlockManager, compute_capacities, compute_root_key
+
+
+def create_manager(capacity, cache_capacity):
+    clock = SimpleNamespace(now=lambda: 0.0)
+    return BlockManager(clock, capacity, cache_capacity), clock
+
+
+def test_eviction_takes_finished_blocks_then_copies_and_never_pinned_blocks():
+    manager, _ = create_manager(5, 5)
+    manager.reserve_blocks(1)
+    manager.pin_block(b"pinned", b"")
+    manager.retain_blocks("live", [(b"copy-0", b""), (b"copy-1", b"")])
+    manager.retain_blocks("finished", [(b"cached-0", b""), (b"cached-1", b"")])
+    manager.release_request("finished")
+    for evicted_key in (b"cached-1", b"cached-0", b"copy-1", b"copy-0"):
+        keys = set(manager.blocks)
+        manager.reserve_blocks(1)
+        assert keys - set(manager.blocks) == {evicted_key}
+    manager.reserve_blocks(1)
+    assert list(manager.blocks) == [b"pinned"]
+
+
+def test_prefix_ends_at_the_first_absent_block():
+    manager, _ = create_manager(5, 5)
+    manager.retain_blocks("request", [(b"0", b"first"), (b"2", b"third")])
+    assert [block.data for block in manager.pin_prefix([b"0", b"1", b"2"])] == [b"first"]
+
+
+def test_shared_block_stays_until_its_last_user_unpins_it():
+    manager, _ = create_manager(5, 0)
+    blocks = [manager.pin_block(b"shared", b"data") for _ in range(2)]
+    for block, expected_keys in zip(blocks, ([b"shared"], []), strict=True):
+        manager.unpin_blocks([block], "request")
+        manager.release_request("request")
+        assert list(manager.blocks) == expected_keys
+
+
+def test_copies_that_are_never_released_expire():
+    manager, clock = create_manager(5, 0)
+    manager.retain_blocks("old", [(b"old", b"")])
+    clock.now = lambda: RETENTION_S + 1
+    manager.retain_blocks("new", [(b"new", b"")])
+    assert list(manager.blocks) == [b"new"]
+
+
+def test_keys_differ_by_model_stage_and_namespace():
+    arguments = [("model", 0, "key"), ("other", 0, "key"), ("model", 1, "key"), ("model", 0, "other")]
+    assert len({compute_root_key(*values) for values in arguments}) == 4
+
+
+def test_budget_below_one_context_is_refused():
+    config = Config(stage=StageConfig(kv_budget_mib=1))
+    with pytest.raises(UsageError, match="kv_budget_mib is 1"):
+        compute_capacities(config, create_backend(config.model))

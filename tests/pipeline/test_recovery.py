@@ -1,0 +1,96 @@
+"""Failover, KV copies and the prefix cache on a simulated cluster. All durations are virtual."""
+
+import pytest
+
+from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
+from stagewire.model.synthetic import SyntheticStage
+from stagewire.pipeline import block_transfer
+from stagewire.testing.simulation.links import LinkConditions
+from tests.support.pipelines import count_processed_positions, find_longest_gap, get_attempt_reasons, start_streams
+
+PROMPT_COUNT = 1000
+MAX_TOKENS = 200
+
+
+def start_long_streams(cluster, count):
+    return start_streams(cluster, count, PROMPT_COUNT, MAX_TOKENS)
+
+
+def count_replayed_positions(cluster):
+    return count_processed_positions(cluster) - len(cluster.clients) * (PROMPT_COUNT + MAX_TOKENS - 1)
+
+
+@pytest.mark.parametrize("stage_index", range(3))
+@pytest.mark.parametrize(("fault", "max_gap_s"), [("kill", 0.1), ("drain", 0.1), ("pause", 0.6)])
+def test_streams_continue_from_the_standby(cluster, stage_index, fault, max_gap_s):
+    clients = start_long_streams(cluster.start(pipeline_count=3), 6)
+    stage = cluster.find_holder(0, stage_index)
+    {"kill": stage.process.kill, "drain": stage.drain, "pause": stage.process.pause}[fault]()
+    cluster.verify_completion()
+    assert len(get_attempt_reasons(cluster)) > 1
+    assert find_longest_gap(clients) < max_gap_s
+    assert count_replayed_positions(cluster) <= len(clients) * 2 * BLOCK_POSITIONS
+
+
+def test_streams_of_a_dead_pipeline_spread_over_the_others(cluster):
+    start_streams(cluster.start(pipeline_count=4), 36)
+    cluster.find_holder(0, 1).process.kill()
+    cluster.world.run_for(1)
+    moved = [event for event in cluster.world.get_events("attempt_started") if event["reason"] != "new"]
+    assert {event["pipeline"] for event in moved} == {1, 2, 3}
+
+
+@pytest.mark.parametrize("stage_index", range(3))
+def test_replacement_in_the_only_pipeline_fetches_from_its_successor(cluster, stage_index):
+    clients = start_long_streams(cluster.start(), 3)
+    cluster.find_holder(0, stage_index).process.kill()
+    cluster.start_stage(stage_index, 0)
+    cluster.verify_completion()
+    assert count_replayed_positions(cluster) <= len(clients) * 2 * BLOCK_POSITIONS
+
+
+def test_corrupted_copies_cost_a_replay_only(cluster, monkeypatch):
+    def encode_corrupted(blocks, encode_blocks=block_transfer.encode_blocks):
+        encoded = encode_blocks(blocks)
+        for block in encoded:
+            block.data = block.data[::-1]
+        return encoded
+
+    monkeypatch.setattr(block_transfer, "encode_blocks", encode_corrupted)
+    start_long_streams(cluster.start(pipeline_count=2), 4)
+    cluster.find_holder(0, 1).process.kill()
+    cluster.verify_completion()
+    assert count_replayed_positions(cluster) >= PROMPT_COUNT
+
+
+def test_streams_leave_a_pipeline_that_turned_slow(cluster):
+    start_streams(cluster.start(pipeline_count=2), 6)
+    cluster.network.add_conditions(LinkConditions(delay_s=0.08), cluster.find_holder(0, 1).host)
+    cluster.verify_completion(timeout_s=20)
+    assert "slow_pipeline" in get_attempt_reasons(cluster)
+
+
+def test_prefix_cache_serves_the_same_api_key_only(cluster):
+    entry = cluster.start(pipeline_count=3).entries[0]
+    for principal in ("first", "first", "second"):
+        cluster.submit_request(
+            range(96), SamplingParams(max_tokens=5, ignore_eos=True), entry=entry, principal=principal
+        )
+        cluster.verify_completion()
+    assert [client.stream.cached_tokens for client in cluster.clients] == [0, 80, 0]
+
+
+def test_request_that_breaks_the_model_fails_alone(cluster, monkeypatch):
+    def embed_tokens(self, token_ids, embed_valid_tokens=SyntheticStage.embed_tokens):
+        if 999_999 in token_ids:
+            raise ValueError("token id 999999 is out of range")
+        return embed_valid_tokens(self, token_ids)
+
+    monkeypatch.setattr(SyntheticStage, "embed_tokens", embed_tokens)
+    start_streams(cluster.start(), 3)
+    client = cluster.submit_request([999_999])
+    cluster.wait_until(lambda: client.is_finished)
+    assert client.stream.error_code == "generation_failed"
+    cluster.clients.remove(client)
+    cluster.verify_completion()
+    assert len(cluster.world.get_events("epoch_started")) == 3
