@@ -16,6 +16,7 @@ from stagewire.errors import UsageError
 DATABASE_NAME = "requests.sqlite3"
 APPLICATION_ID = 0x53574C47
 MAX_GROUP_SIZE = 256
+MAX_QUEUE_LENGTH = 16384
 
 T = TypeVar("T")
 
@@ -54,6 +55,8 @@ class SqliteDisk:
     async def run_transaction(self, function: Callable[[sqlite3.Connection], T], *, durable: bool) -> T:
         if self._is_closed:
             raise DiskError("the request log is closed")
+        if self._queue.qsize() >= MAX_QUEUE_LENGTH:
+            raise DiskError(f"{MAX_QUEUE_LENGTH} transactions already wait for the disk")
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
         self._queue.put(_Transaction(function, durable, future))
         return await future

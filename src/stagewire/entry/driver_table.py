@@ -25,7 +25,7 @@ class DriverTable:
         self._handle_release = handle_release
         self._pending_drivers: dict[Driver, None] = {}
         self._outcome_counts = Counter(completed=0, failed=0, cancelled=0)
-        context.actor.call_every(HEARTBEAT_INTERVAL_S, self.schedule_heartbeats)
+        context.actor.call_every(HEARTBEAT_INTERVAL_S, self._schedule_heartbeats)
 
     def start_driver(self, state: RequestState, copy: RequestCopy, hint: RecoveryHint) -> Driver:
         driver = self.drivers[copy.request_id] = Driver(self, state, copy, hint)
@@ -42,21 +42,33 @@ class DriverTable:
         if not is_finished:
             self._handle_release(driver)
 
+    def release_requests(self, *, keep_streaming: bool) -> None:
+        """Leave requests to their other holders. `keep_streaming` exempts those that send tokens to a client."""
+        statuses = {driver: driver.get_status() for driver in self.drivers.values()}
+        drivers = [
+            driver
+            for driver, status in statuses.items()
+            if not (keep_streaming and status.has_client and not status.is_stalled)
+        ]
+        self.send_progress(drivers, is_release=True)
+        for driver in drivers:
+            driver.release_request()
+
     def schedule_progress(self, driver: Driver) -> None:
         if not self._pending_drivers:
-            self.context.actor.call_later(BATCH_INTERVAL_S, self.flush_progress)
+            self.context.actor.call_later(BATCH_INTERVAL_S, self._flush_progress)
         self._pending_drivers[driver] = None
 
-    def schedule_heartbeats(self) -> None:
+    def _schedule_heartbeats(self) -> None:
         for driver in self.drivers.values():
             driver.sample_stall_timer()
             driver.schedule_heartbeat()
 
-    def flush_progress(self) -> None:
+    def _flush_progress(self) -> None:
         drivers, self._pending_drivers = self._pending_drivers, {}
         self.send_progress(drivers)
 
-    def send_progress(self, drivers: Iterable[Driver]) -> None:
+    def send_progress(self, drivers: Iterable[Driver], *, is_release: bool = False) -> None:
         """Send one message to each peer that holds any of the requests."""
         batches: defaultdict[StoreId, list[Progress]] = defaultdict(list)
         for driver in drivers:
@@ -66,7 +78,7 @@ class DriverTable:
                     batches[store_id].append(progress)
         for store_id, items in batches.items():
             if peer := self.context.stores.responsive_peers.get(store_id):
-                self.context.actor.send(peer.address, ProgressBatch(items))
+                self.context.actor.send(peer.address, ProgressBatch(items, is_release))
 
     def get_statistics(self) -> dict[str, float]:
         running_count = sum(driver.state.status == "running" for driver in self.drivers.values())

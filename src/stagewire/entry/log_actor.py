@@ -28,7 +28,6 @@ from stagewire.entry.log_messages import (
     LookupReply,
     LookupRequest,
     ProgressBatch,
-    ReleaseRequests,
     ResendTokens,
     StoreCopy,
     SyncNotice,
@@ -54,7 +53,6 @@ class LogActor(Actor):
     message_types = (
         ProgressBatch,
         ResendTokens,
-        ReleaseRequests,
         SyncNotice,
         StoreCopy,
         LookupRequest,
@@ -95,9 +93,6 @@ class LogActor(Actor):
             case ResendTokens():
                 for driver in filter(None, map(self._drivers.get, message.request_ids)):
                     driver.schedule_heartbeat(resend_tokens=True)
-            case ReleaseRequests():
-                self.replica_table.handle_driver_loss(sender.node_id)
-                self.synchronizer.request_sync(sender.node_id)
             case SyncNotice():
                 self.synchronizer.request_sync(sender.node_id)
 
@@ -115,15 +110,15 @@ class LogActor(Actor):
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         peer = self.stores.peers.get(address.node_id)
         if peer is not None and self.stores.responsive_peers.get(peer.store_id) is peer:
-            self.replica_table.handle_driver_loss(address.node_id)
+            self.replica_table.handle_driver_loss(address.node_id, self.replica_table.replicas)
             peer.sync_requested.set()
 
     async def look_up_request(self, request_id: str, mode: LookupMode) -> LookupResult:
         """Raise `UnavailableError` if the result is unfinished only according to a disk that may be old."""
         result = await Lookup(self.context, request_id, self._answer_lookup).wait_for_result(mode)
-        is_starting = not self.stores.synced_stores and self._clock.now() - self._started_at < STARTUP_SYNC_TIMEOUT_S
+        is_starting = not self.log.is_new and self._clock.now() - self._started_at < STARTUP_SYNC_TIMEOUT_S
         is_unconfirmed = result.copy and not (result.copy.outcome or result.driver or result.is_conclusive)
-        if is_starting and is_unconfirmed and not self.log.is_new:
+        if is_starting and is_unconfirmed and self.stores.list_unsynced_stores():
             raise UnavailableError("entry_node_syncing", "this entry node restarted and has not synced its request log")
         return result
 
@@ -152,7 +147,9 @@ class LogActor(Actor):
             for progress in batch.items
             if not self._drivers.get(progress.request_id, self.replica_table).handle_progress(sender.node_id, progress)
         ]
-        if incomplete_ids:
+        if batch.is_release:
+            self.replica_table.handle_driver_loss(sender.node_id, [progress.request_id for progress in batch.items])
+        elif incomplete_ids:
             self.send(sender, ResendTokens(incomplete_ids))
 
     async def _answer_lookup(self, request_id: str) -> LookupReply:
@@ -194,10 +191,12 @@ class LogActor(Actor):
         copy = result.copy
         if copy and replica.has_mismatch:
             copy = replace(copy, token_ids=[], outcome=create_mismatch_outcome(self._clock.get_unix_time()))
-        if copy is None or copy.outcome is not None:
+        if copy is None:
+            if result.is_conclusive:
+                del self.replica_table.replicas[replica.request_id]
+        elif copy.outcome is not None:
             del self.replica_table.replicas[replica.request_id]
-            if copy is not None:
-                await self._replicate_copy(copy)
+            await self._replicate_copy(copy)
         elif result.driver is None or (result.driver.is_stalled and is_stalled):
             self.take_over_request(decode_record(copy.record), result, "driver_stalled" if result.driver else "orphan")
 

@@ -7,7 +7,7 @@ from stagewire.entry.copies import RequestCopy, StoreId, StoreSet
 from stagewire.entry.generation import RecoveryHint
 
 LOG_ACTOR_ID = "request-log"
-SYNC_LANE = 1  # Repair traffic must not delay acceptance.
+FETCH_LANE = 1  # Repair traffic must not delay acceptance.
 
 
 class StoreCopy(Message):
@@ -37,16 +37,13 @@ class Progress(msgspec.Struct, array_like=True, gc=False):
 
 class ProgressBatch(Message):
     items: list[Progress]
+    is_release: bool = False  # The sender stops driving these requests.
 
 
 class ResendTokens(Message):
     """The sender missed a `ProgressBatch`, and needs these requests' tokens from index 0."""
 
     request_ids: list[str]
-
-
-class ReleaseRequests(Message):
-    """The sender stopped driving all of its requests."""
 
 
 class LookupRequest(Message):
@@ -70,7 +67,7 @@ class ChangeCursor(msgspec.Struct, frozen=True, array_like=True):
 
 
 class StoreStatus(msgspec.Struct, frozen=True, array_like=True):
-    is_writable: bool = False
+    writable_stores: StoreSet = ()  # In the sender's view.
     is_draining: bool = False
     is_repairing: bool = False
     replicated_on: StoreSet = ()  # If not empty, these stores hold enough copies of each of the sender's requests.

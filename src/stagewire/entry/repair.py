@@ -37,7 +37,8 @@ class Repairer:
     def get_status(self) -> StoreStatus:
         is_repairing = bool(self._plan_repairs(delay_s=0))
         replicated_on = () if self._stores.list_unsynced_stores() else self.find_replica_stores()
-        return StoreStatus(self._log.is_writable, self._stores.is_draining, is_repairing, replicated_on)
+        writable_stores = tuple(self._stores.list_writable_stores())
+        return StoreStatus(writable_stores, self._stores.is_draining, is_repairing, replicated_on)
 
     def find_replica_stores(self) -> StoreSet:
         """Return the writable stores if they have fsynced all the copies that this log requires of them, else ()."""
@@ -56,9 +57,8 @@ class Repairer:
 
     def _get_required_change_number(self, writable_stores: list[StoreId]) -> int:
         """Return the last change of a row that names an unavailable store. Under load, peers always trail the rest."""
-        unavailable_stores = set(self._stores.roster.active_stores).difference(writable_stores)
-        holder_sets = self._log.holder_sets.items()
-        return max((number for holders, number in holder_sets if not unavailable_stores.isdisjoint(holders)), default=0)
+        is_writable = set(writable_stores).issuperset
+        return max((number for holders, number in self._log.holder_sets.items() if not is_writable(holders)), default=0)
 
     def _get_silence_s(self, store_id: StoreId) -> float:
         if store_id == self._log.store_id or store_id in self._stores.responsive_peers:

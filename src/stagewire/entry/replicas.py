@@ -53,6 +53,7 @@ class ReplicaTable:
     def __init__(self, context: LogContext) -> None:
         self.replicas: dict[str, Replica] = {}
         self._context = context
+        self._has_saved_checkpoints = True
 
     async def load_replicas(self) -> None:
         checkpoints = self._context.log.pop_metadata("checkpoints", dict[str, Checkpoint])
@@ -70,8 +71,9 @@ class ReplicaTable:
             driver.request_id: Checkpoint(driver.state.token_ids, driver.recorded_on, driver.update_state().stalled_s)
             for driver in drivers
         }
-        if checkpoints:
+        if checkpoints or self._has_saved_checkpoints:
             await self._context.log.write_metadata("checkpoints", checkpoints)
+            self._has_saved_checkpoints = bool(checkpoints)
 
     def add_released_request(self, driver: Driver) -> None:
         self.replicas[driver.request_id] = Replica(
@@ -105,8 +107,8 @@ class ReplicaTable:
             replica.token_ids += progress.token_ids[overlap_count:]
         return overlap_count >= 0
 
-    def handle_driver_loss(self, node_id: NodeId) -> None:
-        for replica in self.replicas.values():
+    def handle_driver_loss(self, node_id: NodeId, request_ids: Iterable[str]) -> None:
+        for replica in filter(None, map(self.replicas.get, request_ids)):
             if replica.driver_id == node_id:
                 replica.silence_s = max(replica.silence_s, SILENT_DRIVER_TIMEOUT_S - LOST_DRIVER_TIMEOUT_S)
 

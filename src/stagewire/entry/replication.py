@@ -59,6 +59,7 @@ class QuorumWrite:
         self._context = context
         self._copy = copy
         self._recorded_on: StoreSet = ()
+        self._targets: list[StoreId] = []
         self._pending_count = 0
         self._has_changed = asyncio.Event()
 
@@ -85,7 +86,7 @@ class QuorumWrite:
         return self._copy
 
     def _add_holder(self) -> bool:
-        candidates = [store for store in self._context.stores.list_writable_stores() if store not in self._copy.holders]
+        candidates = [store for store in self._context.stores.list_writable_stores() if store not in self._targets]
         if candidates:
             store_id = self._context.environment.random.choice(candidates)
             self._copy = replace(self._copy, holders=merge_store_sets(self._copy.holders, [store_id]))
@@ -93,6 +94,7 @@ class QuorumWrite:
         return bool(candidates)
 
     def _start_write(self, store_id: StoreId) -> None:
+        self._targets.append(store_id)
         self._pending_count += 1
         self._context.actor.spawn_task(self._write_copy(store_id))
 

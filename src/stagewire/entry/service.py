@@ -13,7 +13,7 @@ from stagewire.entry.driver import Driver
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.generation import RecoveryHint
 from stagewire.entry.log_actor import LogActor
-from stagewire.entry.log_messages import ReleaseRequests
+from stagewire.entry.log_messages import SyncNotice
 from stagewire.entry.lookup import LookupMode, LookupResult
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.replication import QuorumWrite, choose_holders, create_quorum_error
@@ -21,6 +21,7 @@ from stagewire.entry.request_state import RequestState
 from stagewire.model.interface import ModelBackend, Tokenizer
 
 DRAIN_TIMEOUT_S = 20.0
+STREAM_DRAIN_TIMEOUT_S = 18.0
 PEER_TIMEOUT_S = 0.2  # For a peer that membership knows, but that has not answered yet.
 POLL_INTERVAL_S = 0.02
 
@@ -115,7 +116,7 @@ class EntryService:
             return "draining"
         if len(self._stores.list_writable_stores()) < QUORUM_SIZE:
             return "insufficient_entry_nodes"
-        if not self.actor.synchronizer.has_caught_up():
+        if not self.actor.synchronizer.has_caught_up:
             return "entry_node_syncing"
         return None if self._dispatcher.has_usable_pipeline() else "no_pipeline_ready"
 
@@ -131,27 +132,32 @@ class EntryService:
         }
 
     async def drain(self) -> None:
-        """Release every request, and wait until other stores hold this store's copies."""
+        """Hand every request over, and wait until other stores hold this store's copies.
+
+        A client that is receiving tokens may first finish its stream, because it may be unable to resume.
+        """
         actor, stores, clock = self.actor, self._stores, self._context.clock
-        stores.is_draining = True
-        actor.driver_table.schedule_heartbeats()
-        actor.driver_table.flush_progress()
+        stores.is_draining, started_at = True, clock.now()
         for peer in stores.responsive_peers.values():
-            actor.send(peer.address, ReleaseRequests())
-        for driver in list(self._drivers.values()):
-            driver.release_request()
-        deadline = clock.now() + DRAIN_TIMEOUT_S
-        while clock.now() < deadline:
+            actor.send(peer.address, SyncNotice())
+        while stores.list_writable_stores() and not self._finish_drain():
+            if (elapsed_s := clock.now() - started_at) > DRAIN_TIMEOUT_S:
+                self._context.environment.log.write_event("request_log_drain_incomplete", store_id=self.store_id)
+                break
+            actor.driver_table.release_requests(keep_streaming=elapsed_s < STREAM_DRAIN_TIMEOUT_S)
             actor.repairer.check_stores()
             await asyncio.sleep(POLL_INTERVAL_S)
-            if not stores.list_writable_stores():
-                return
-            if not self._drivers and not actor.log.pending_write_count and actor.repairer.find_replica_stores():
-                if len(actor.repairer.get_status().replicated_on) >= QUORUM_SIZE:
-                    stores.roster.retire_store(self.store_id)
-                    actor.synchronizer.publish_store()
-                return
-        self._context.environment.log.write_event("request_log_drain_incomplete", store_id=self.store_id)
+        actor.driver_table.release_requests(keep_streaming=False)
+
+    def _finish_drain(self) -> bool:
+        """Return whether this store has nothing left to hand over. Retire it if a quorum of other stores remains."""
+        repairer = self.actor.repairer
+        if self._drivers or self.actor.log.pending_write_count or not repairer.find_replica_stores():
+            return False
+        if len(repairer.get_status().replicated_on) >= QUORUM_SIZE:
+            self._stores.roster.retire_store(self.store_id)
+            self.actor.synchronizer.publish_store()
+        return True
 
     async def _accept_request(self, record: RequestRecord, is_idempotent: bool) -> RequestState:
         """The generation starts during the write, but no client sees a token before the quorum."""

@@ -26,6 +26,7 @@ class Peer:
     status: StoreStatus = field(default_factory=StoreStatus)
     round_trip_s: float = MAX_ROUND_TRIP_S
     acknowledged_change_number: int = 0  # Of this node's feed.
+    is_settled: bool = False  # The last sync failed, or left nothing to fetch.
     sync_requested: asyncio.Event = field(default_factory=asyncio.Event)
 
     @property
@@ -55,9 +56,7 @@ class StoreDirectory:
     def list_writable_stores(self) -> list[StoreId]:
         """Return the stores that can record a copy now, in sorted order."""
         store_ids = [
-            peer.store_id
-            for peer in self.responsive_peers.values()
-            if peer.status.is_writable and not peer.status.is_draining
+            peer.store_id for peer in self.responsive_peers.values() if peer.store_id in peer.status.writable_stores
         ]
         if self._log.is_writable and not self.is_draining:
             store_ids.append(self._log.store_id)

@@ -5,17 +5,18 @@ The same exchange carries the roster, and tells which stores are responsive and 
 
 from contextlib import suppress
 
-from stagewire.actor import CONTROL_LANE, ActorAddress, CallError
+from stagewire.actor import ActorAddress, CallError
 from stagewire.entry.copies import StoreId
 from stagewire.entry.disk import DiskError
 from stagewire.entry.log_context import LogContext
 from stagewire.entry.log_messages import (
+    FETCH_LANE,
     LOG_ACTOR_ID,
-    SYNC_LANE,
     ChangeCursor,
     FetchCopies,
     FetchReply,
     StoreStatus,
+    SyncNotice,
     SyncReply,
     SyncRequest,
 )
@@ -31,12 +32,12 @@ FAST_SYNC_INTERVAL_S = 0.02  # While the peer drains or repairs.
 class Synchronizer:
     def __init__(self, context: LogContext) -> None:
         self.fetched_copy_count = 0
+        self.has_caught_up = False  # This run has at some time held every copy that its peers had for it.
         self._context = context
         self._actor, self._log, self._stores = context.actor, context.log, context.stores
         self._membership = context.actor.system.membership
         self._cursors: dict[StoreId, ChangeCursor] = {}
         self._saved_metadata: dict[str, object] = {}
-        self._has_caught_up = False
 
     def start(self) -> None:
         self._cursors = self._log.pop_metadata("cursors", dict[StoreId, ChangeCursor])
@@ -51,15 +52,6 @@ class Synchronizer:
         tag = f"{self._log.store_id}:{self._stores.roster.versions[self._log.store_id]}"
         self._membership.update_local_record(tags={**self._membership.local_record.tags, STORE_TAG: tag})
         self._membership.push_local_record(list(self._stores.peers))
-
-    def has_caught_up(self) -> bool:
-        """Whether this run has at some time held every copy that its responsive peers had for it."""
-        if not self._has_caught_up and (peers := self._stores.responsive_peers.values()):
-            self._has_caught_up = all(
-                peer.store_id in self._stores.synced_stores and not (self._log.is_new and peer.status.is_repairing)
-                for peer in peers
-            )
-        return self._has_caught_up
 
     def request_sync(self, node_id: NodeId) -> None:
         if peer := self._stores.peers.get(node_id):
@@ -86,6 +78,14 @@ class Synchronizer:
             if value != self._saved_metadata.get(key):
                 await self._log.write_metadata(key, value)
                 self._saved_metadata[key] = value
+
+    def _mark_peer_settled(self, peer: Peer) -> None:
+        """A new store also waits for silent peers to time out, because it may have to replace one of them."""
+        stores, peer.is_settled = self._stores, True
+        peers = stores.peers.values() if self._log.is_new else stores.responsive_peers.values()
+        self.has_caught_up |= bool(stores.responsive_peers) and all(
+            other.is_settled for other in peers if other.store_id in stores.roster.active_stores
+        )
 
     def _merge_roster(self, versions: dict[StoreId, int]) -> None:
         self._stores.roster.merge_versions(versions)
@@ -116,6 +116,7 @@ class Synchronizer:
                     is_urgent = peer.status.is_draining or peer.status.is_repairing
                 except CallError:
                     self._stores.mark_unresponsive(peer)
+                    self._mark_peer_settled(peer)
                     record, is_urgent = self._membership.get_member(node_id), False
                     if record is None or not record.is_live:
                         return
@@ -131,12 +132,13 @@ class Synchronizer:
         stores, clock = self._stores, self._context.clock
         cursor = self._cursors.get(peer.store_id, ChangeCursor())
         request, sent_at = SyncRequest(self._log.store_id, cursor, stores.roster.get_versions()), clock.now()
-        reply = await self._actor.call(peer.address, request, SyncReply, peer.timeout_s, SYNC_LANE)
-        peer.status = reply.status
+        reply = await self._actor.call(peer.address, request, SyncReply, peer.timeout_s)
+        peer.status, peer.is_settled = reply.status, False
         peer.record_round_trip(clock.now() - sent_at)
-        stores.responsive_peers[peer.store_id] = peer
+        if stores.responsive_peers.get(peer.store_id) is not peer:
+            stores.responsive_peers[peer.store_id] = peer
+            self._actor.send(peer.address, SyncNotice())
         stores.last_reply_times[peer.store_id] = clock.now()
-        self._actor.open_lane(peer.address.node_id, CONTROL_LANE)
         self._merge_roster(reply.roster)
         if stores.is_draining:
             return False
@@ -146,11 +148,14 @@ class Synchronizer:
         self._cursors[peer.store_id] = reply.cursor
         if not reply.has_more:
             stores.synced_stores[peer.store_id] = None
+            is_repaired = self._log.store_id in reply.status.writable_stores and not reply.status.is_repairing
+            if is_repaired or not self._log.is_new:
+                self._mark_peer_settled(peer)
         return reply.has_more
 
     async def _fetch_copies(self, peer: Peer, request_ids: list[str]) -> list[str]:
         request = FetchCopies(request_ids)
-        reply = await self._actor.call(peer.address, request, FetchReply, 2 * peer.timeout_s, SYNC_LANE)
+        reply = await self._actor.call(peer.address, request, FetchReply, 2 * peer.timeout_s, FETCH_LANE)
         for copy in await self._log.write_copies(reply.copies):
             self._context.handle_copy(copy)
         self.fetched_copy_count += len(reply.copies)

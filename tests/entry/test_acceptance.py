@@ -1,0 +1,137 @@
+"""I7: a request is accepted only after two distinct stores have fsynced it."""
+
+import pytest
+
+from stagewire.entry.errors import OverloadedError, UnavailableError
+from tests.support.entry import EntryCluster
+
+
+def assert_refused(cluster, entry, request_id, max_duration_s, **options):
+    started_at = cluster.world.now
+    with pytest.raises(UnavailableError) as error:
+        cluster.accept_request(entry, request_id, **options)
+    assert error.value.code == "insufficient_entry_nodes"
+    assert cluster.world.now - started_at <= max_duration_s
+
+
+@pytest.mark.parametrize(("entry_count", "expected_copy_count"), [(2, 2), (3, 3), (6, 3)])
+def test_request_is_accepted_after_two_fsyncs_and_written_to_three_stores(entry_count, expected_copy_count):
+    with EntryCluster().start(entry_count=entry_count) as cluster:
+        state = cluster.accept_request(cluster.entries[0], "request")
+        assert cluster.count_copies()["request"] >= len(state.recorded_on) >= 2
+        cluster.world.run_for(3)
+        assert cluster.count_copies()["request"] == expected_copy_count
+        for entry in cluster.entries:
+            cluster.verify_request(entry, "request")
+
+
+def test_acceptance_waits_for_the_second_fsync():
+    with EntryCluster().start() as cluster:
+        for entry in cluster.entries[1:]:
+            entry.disk.fsync_latency_s = 0.5
+        cluster.accept_request(cluster.entries[0], "request")
+        assert cluster.count_copies()["request"] >= 2
+
+
+def test_single_entry_node_refuses_at_once():
+    with EntryCluster() as cluster:
+        entry = cluster.start_entry()
+        cluster.world.run_for(3)
+        assert_refused(cluster, entry, "request", 0.01)
+        assert entry.node.service.check_health() == "insufficient_entry_nodes"
+
+
+def test_two_processes_with_a_cloned_data_directory_count_as_one_store():
+    with EntryCluster() as cluster:
+        entry = cluster.start_entry()
+        cluster.world.run_for(1)
+        cluster.start_entry(entry.disk.create_snapshot())
+        cluster.world.run_for(3)
+        assert_refused(cluster, entry, "request", 0.3)
+
+
+def test_isolated_entry_node_accepts_nothing_also_on_a_retry():
+    with EntryCluster().start() as cluster:
+        entry = cluster.entries[0]
+        cluster.isolate_machines(entry)
+        assert_refused(cluster, entry, "request", 3, is_idempotent=True)
+        cluster.world.run_for(1)
+        assert_refused(cluster, entry, "request", 0.4, is_idempotent=True)
+        assert_refused(cluster, entry, "other", 0.4)
+        cluster.network.heal()
+        cluster.wait_until(lambda: cluster.is_ready(1))
+        cluster.accept_request(entry, "request", is_idempotent=True)
+        assert cluster.count_copies()["request"] >= 2
+
+
+def test_retry_of_a_request_that_finished_on_one_store_is_refused():
+    with EntryCluster().start() as cluster:
+        entry, *others = cluster.entries
+        for other in others:
+            other.process.kill(silent=True)
+        assert_refused(cluster, entry, "request", 3, is_idempotent=True)
+        cluster.world.run_for(10)
+        assert_refused(cluster, entry, "request", 0.4, is_idempotent=True)
+
+
+@pytest.mark.parametrize("entry_count", [3, 8])
+@pytest.mark.parametrize("fault", ["silent_peer", "full_peer", "full_local_disk"])
+def test_one_faulty_store_does_not_delay_acceptance(fault, entry_count):
+    with EntryCluster().start(entry_count=entry_count) as cluster:
+        entry, peer, *_ = cluster.entries
+        if fault == "silent_peer":
+            peer.process.kill(silent=True)
+        else:
+            (peer if fault == "full_peer" else entry).disk.is_full = True
+        for index in range(12):
+            started_at = cluster.world.now
+            cluster.accept_request(entry, f"request-{index}", is_idempotent=bool(index % 2), max_tokens=3)
+            assert cluster.world.now - started_at < 0.05
+            assert cluster.count_copies()[f"request-{index}"] >= 2
+            cluster.world.run_for(0.3)
+            cluster.verify_request(entry, f"request-{index}")
+
+
+def test_write_moves_to_another_store_when_both_chosen_peers_are_silent():
+    with EntryCluster().start(entry_count=5) as cluster:
+        for peer in cluster.entries[2:]:
+            peer.process.kill(silent=True)
+        for index in range(4):
+            started_at = cluster.world.now
+            cluster.accept_request(cluster.entries[0], f"request-{index}")
+            assert cluster.world.now - started_at < 0.5
+            assert cluster.count_copies()[f"request-{index}"] == 2
+
+
+def test_full_disks_refuse_new_requests_and_lose_no_accepted_one():
+    with EntryCluster().start() as cluster:
+        cluster.accept_request(cluster.entries[0], "accepted")
+        for entry in cluster.entries:
+            entry.disk.is_full = True
+        assert_refused(cluster, cluster.entries[0], "refused", 0.1)
+        cluster.world.run_for(6)
+        for entry in cluster.entries:
+            entry.disk.is_full = False
+        cluster.world.run_for(8)
+        cluster.verify_request(cluster.entries[1], "accepted")
+        cluster.accept_request(cluster.entries[0], "later")
+
+
+def test_overload_is_refused_before_recording_and_a_retry_of_an_accepted_request_is_not():
+    with EntryCluster(max_streams_per_pipeline=3).start() as cluster:
+        for index in range(3):
+            cluster.accept_request(cluster.entries[0], f"request-{index}", is_idempotent=True, max_tokens=400)
+        cluster.world.run_for(2)
+        for entry in cluster.entries:
+            with pytest.raises(OverloadedError):
+                cluster.accept_request(entry, "refused", is_idempotent=True)
+            assert cluster.accept_request(entry, "request-0", is_idempotent=True, max_tokens=400).texts
+        assert cluster.count_copies()["refused"] == 0
+
+
+def test_copies_span_two_sites():
+    with EntryCluster() as cluster:
+        entries = [cluster.start_entry(site=site) for site in ("east", "east", "east", "east", "west", "west")]
+        cluster.start(entry_count=0)
+        for request_id in cluster.complete_requests(len(entries)):
+            assert {holder.site for holder in cluster.list_holders(request_id)} == {"east", "west"}

@@ -1,0 +1,195 @@
+"""I8 and I9: an accepted request reaches its outcome, whichever entry node ends up driving it."""
+
+import itertools
+
+import pytest
+
+from stagewire.entry.errors import UnavailableError
+from stagewire.model.interface import SamplingParams
+from tests.support.entry import EntryCluster
+
+LONG_OUTPUT = SamplingParams(max_tokens=400, ignore_eos=True)
+
+
+def get_longest_gap_s(client):
+    return max(later - earlier for earlier, later in itertools.pairwise(client.stream.token_times))
+
+
+@pytest.mark.parametrize("silent", [False, True])
+def test_request_completes_when_its_entry_node_dies_just_after_acceptance(silent):
+    with EntryCluster().start() as cluster:
+        cluster.accept_request(cluster.entries[0], "request")
+        cluster.entries[0].process.kill(silent=silent)
+        cluster.world.run_for(6)
+        assert len(cluster.world.get_events("request_taken_over")) == 1
+        for entry in cluster.entries:
+            cluster.verify_request(entry, "request")
+
+
+@pytest.mark.parametrize("silent", [False, True])
+def test_resume_at_a_non_holder_does_not_wait_for_the_lost_driver(silent):
+    with EntryCluster().start(entry_count=8) as cluster:
+        client = cluster.submit_request()
+        cluster.wait_until(lambda: len(client.stream.texts) >= 70)
+        holders = cluster.list_holders(client.record.request_id)
+        client.entry.process.kill(silent=silent)
+        client.connect(next(entry for entry in cluster.entries if entry not in holders))
+        cluster.verify_completion()
+        assert get_longest_gap_s(client) < 0.15
+
+
+def test_last_entry_node_resumes_an_accepted_request():
+    with EntryCluster().start() as cluster:
+        client = cluster.submit_request(entry=cluster.entries[0])
+        cluster.wait_until(lambda: client.stream.texts)
+        for entry in cluster.entries[:2]:
+            entry.process.kill(silent=True)
+        client.connect()
+        cluster.verify_completion()
+        assert not client.error_codes
+        assert get_longest_gap_s(client) < 0.3
+
+
+def test_previous_driver_stops_once_its_client_resumes_elsewhere():
+    with EntryCluster().start() as cluster:
+        client = cluster.submit_request(sampling=LONG_OUTPUT)
+        for _ in range(3):
+            cluster.world.run_for(1.2)
+            client.connect()
+            cluster.world.run_for(0.2)
+            assert cluster.count_drivers() == 1
+        cluster.verify_completion()
+
+
+def test_two_clients_read_one_request_at_two_entry_nodes():
+    with EntryCluster().start() as cluster:
+        states = [
+            cluster.accept_request(entry, "request", is_idempotent=True, max_tokens=200)
+            for entry in cluster.entries[:2]
+        ]
+        for state in states:
+            state.subscribe(lambda: None)
+        cluster.wait_until(lambda: all(state.outcome for state in states))
+        assert states[0].texts == states[1].texts
+        cluster.verify_request(cluster.entries[2], "request")
+
+
+@pytest.mark.parametrize("run_time_s", [0, 2.5])
+def test_requests_survive_a_power_loss_of_all_entry_nodes(run_time_s):
+    with EntryCluster().start() as cluster:
+        entries = cluster.entries
+        request_ids = [*cluster.complete_requests(3), "unfinished"]
+        cluster.accept_request(entries[0], "unfinished", max_tokens=300)
+        cluster.world.run_for(run_time_s)
+        for entry in entries:
+            entry.lose_power()
+        for entry in entries:
+            cluster.restart_entry(entry)
+        cluster.world.run_for(20)
+        for request_id in request_ids:
+            cluster.verify_request(cluster.entries[1], request_id)
+        (takeover,) = cluster.world.get_events("request_taken_over")
+        assert (takeover["token_count"] > 50) == bool(run_time_s)
+
+
+@pytest.mark.parametrize("has_client", [False, True])
+def test_holder_finishes_the_request_of_a_driver_that_reaches_no_pipeline(has_client):
+    with EntryCluster().start() as cluster:
+        entry = cluster.entries[0]
+        state = cluster.accept_request(entry, "request", max_tokens=200)
+        if has_client:
+            state.subscribe(lambda: None)
+        cluster.world.run_for(0.5)
+        cluster.network.partition([entry.host], [stage.host for stage in cluster.stages])
+        if has_client:
+            cluster.wait_until(lambda: len(state.texts) > 100, 20)
+            assert state.outcome is None
+        cluster.world.run_for(20)
+        assert (state.status == "completed", state.is_detached) == (has_client, not has_client)
+        cluster.verify_request(entry, "request")
+
+
+def test_completion_on_one_side_of_a_partition_supersedes_the_failure_on_the_other():
+    with EntryCluster(stall_timeout_s=5).start() as cluster:
+        entry = cluster.entries[0]
+        state = cluster.accept_request(entry, "request")
+        cluster.isolate_machines(entry)
+        cluster.wait_until(lambda: state.outcome)
+        assert state.outcome.error_code == "stage_unavailable"
+        cluster.network.heal()
+        cluster.world.run_for(30)
+        cluster.isolate_machines(entry)
+        cluster.verify_request(entry, "request")
+
+
+def test_takeover_inherits_the_stall_timer():
+    with EntryCluster(stall_timeout_s=20) as cluster:
+        entries = [cluster.start_entry() for _ in range(3)]
+        cluster.world.run_for(3)
+        cluster.accept_request(entries[0], "request")
+        cluster.world.run_for(10)
+        entries[0].process.kill(silent=True)
+        cluster.world.run_for(9.8)
+        assert cluster.find_request(entries[1], "request").status == "paused"
+        cluster.world.run_for(2)
+        assert cluster.find_request(entries[1], "request").outcome.error_code == "stage_unavailable"
+
+
+@pytest.mark.parametrize("entry_index", range(5))
+def test_cancel_at_any_entry_node_stops_the_driver(entry_index):
+    with EntryCluster().start(entry_count=5) as cluster:
+        state = cluster.accept_request(cluster.entries[0], "request", max_tokens=400)
+        cluster.world.run_for(0.3)
+        assert cluster.cancel_request(cluster.entries[entry_index], "request").status == "cancelled"
+        cluster.wait_until(lambda: state.status == "cancelled", 0.1)
+        assert all(cluster.find_request(entry, "request").texts == state.texts for entry in cluster.entries)
+
+
+def test_acknowledged_cancel_survives_a_power_loss():
+    with EntryCluster().start() as cluster:
+        entries = cluster.entries
+        cluster.accept_request(entries[0], "request", max_tokens=400)
+        cluster.cancel_request(entries[1], "request")
+        for entry in entries:
+            entry.lose_power()
+        for entry in (entries[0], entries[2]):
+            cluster.restart_entry(entry)
+        cluster.world.run_for(20)
+        assert cluster.resume_request(cluster.entries[0], "request").status == "cancelled"
+        assert not cluster.world.get_events("request_taken_over")
+
+
+def test_cancel_needs_two_stores_and_leaves_a_completed_request_unchanged():
+    with EntryCluster().start() as cluster:
+        entry = cluster.entries[0]
+        (finished_id,) = cluster.complete_requests(1)
+        assert cluster.cancel_request(entry, finished_id).status == "completed"
+        cluster.accept_request(entry, "request")
+        cluster.isolate_machines(entry)
+        with pytest.raises(UnavailableError):
+            cluster.cancel_request(entry, "request")
+
+
+@pytest.mark.parametrize("kill_index", [5, 20, 21])
+def test_stop_string_that_spans_tokens_ends_the_request_also_after_a_takeover(kill_index):
+    with EntryCluster().start() as cluster:
+        texts = cluster.reference.generate([1, 2, 3], LONG_OUTPUT).texts
+        sampling = SamplingParams(max_tokens=400, ignore_eos=True, stop=("".join(texts[19:23])[1:],))
+        client = cluster.submit_request([1, 2, 3], sampling)
+        cluster.wait_until(lambda: len(client.stream.texts) >= kill_index)
+        client.entry.process.kill()
+        cluster.verify_completion()
+        assert client.stream.finish_reason == "stop"
+
+
+def test_token_mismatch_between_two_drivers_fails_the_request():
+    with EntryCluster().start() as cluster:
+        states = [cluster.accept_request(cluster.entries[0], "request", max_tokens=100)]
+        cluster.world.run_for(0.3)
+        states.append(cluster.resume_request(cluster.entries[1], "request"))
+        states[1].token_ids[3] += 1
+        for state in states:
+            state.subscribe(lambda: None)
+        cluster.wait_until(lambda: all(state.outcome for state in states))
+        states.append(cluster.find_request(cluster.entries[2], "request"))
+        assert [state.outcome.error_code for state in states] == ["token_mismatch"] * 3

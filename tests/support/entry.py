@@ -1,0 +1,82 @@
+"""Calls to the entry service of simulated nodes."""
+
+from msgspec.structs import replace
+
+from stagewire.entry.copies import RequestCopy, encode_record
+from stagewire.entry.records import RequestRecord
+from stagewire.model.interface import SamplingParams
+from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from stagewire.testing.simulation.storage_checks import count_durable_copies
+
+PRINCIPAL = "principal"
+
+
+def create_record(request_id, *, principal=PRINCIPAL, user="", fingerprint="model", prompt_length=20, **sampling):
+    sampling = SamplingParams(**{"max_tokens": 30, "ignore_eos": True} | sampling)
+    prompt_ids = [*request_id.encode(), *[7] * prompt_length]
+    return RequestRecord(request_id, principal, user, 0.0, fingerprint, prompt_ids, sampling)
+
+
+def create_copy(request_id, holders=("a", "b"), **fields):
+    return RequestCopy(request_id, encode_record(create_record(request_id)), holders, **fields)
+
+
+class EntryCluster(SimulatedCluster):
+    """The methods run the world until the call returns, and attach no client."""
+
+    def __init__(self, seed=0, **entry_settings):
+        super().__init__(seed, replace(SMALL_CONFIG, entry=replace(SMALL_CONFIG.entry, **entry_settings)))
+
+    def __exit__(self, *exception_info):
+        super().__exit__(*exception_info)
+        assert not self.find_actor_failures()
+
+    def accept_request(self, entry, request_id, *, is_idempotent=False, **fields):
+        record = create_record(request_id, fingerprint=self.reference.backend.fingerprint, **fields)
+        return entry.process.run_until_complete(entry.node.service.submit_request(record, is_idempotent=is_idempotent))
+
+    def complete_requests(self, request_count, prefix="finished"):
+        states = [
+            self.accept_request(self.entries[index % len(self.entries)], f"{prefix}-{index}", max_tokens=3)
+            for index in range(request_count)
+        ]
+        self.wait_until(lambda: all(state.outcome for state in states))
+        return [state.record.request_id for state in states]
+
+    def find_request(self, entry, request_id, principal=PRINCIPAL):
+        return entry.process.run_until_complete(entry.node.service.find_request(request_id, principal))
+
+    def resume_request(self, entry, request_id, principal=PRINCIPAL):
+        return entry.process.run_until_complete(entry.node.service.resume_request(request_id, principal))
+
+    def cancel_request(self, entry, request_id, principal=PRINCIPAL):
+        return entry.process.run_until_complete(entry.node.service.cancel_request(request_id, principal))
+
+    def restart_entry(self, entry, disk=None):
+        entry.process.kill()
+        restarted = self.start_entry(disk or entry.disk, host=entry.host)
+        self.wait_until(lambda: restarted.is_started)
+        return restarted
+
+    def isolate_machines(self, *machines):
+        hosts = [machine.host for machine in machines]
+        return self.network.partition(hosts, [other.host for other in self.machines if other.host not in hosts])
+
+    def count_copies(self, entries=None):
+        return count_durable_copies(entry.disk for entry in entries or self.entries)
+
+    def list_holders(self, request_id):
+        return [entry for entry in self.entries if self.count_copies([entry])[request_id]]
+
+    def sum_statistic(self, name):
+        return sum(entry.node.service.get_statistics()[name] for entry in self.entries)
+
+    def count_drivers(self):
+        return self.sum_statistic("num_requests_running") + self.sum_statistic("num_requests_waiting")
+
+    def verify_request(self, entry, request_id):
+        state = self.find_request(entry, request_id)
+        expected = self.reference.generate(state.record.prompt_ids, state.record.sampling)
+        assert state.status == "completed"
+        assert (state.texts, state.outcome.finish_reason) == (expected.texts, expected.finish_reason)
+        assert "".join(state.texts) + state.final_text == expected.text
