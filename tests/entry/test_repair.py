@@ -85,8 +85,6 @@ def test_old_disk_denies_nothing_until_it_has_synced():
         peer.process.kill()
         for request_id in request_ids:
             cluster.verify_request(entry, request_id)
-        with pytest.raises(RequestNotFoundError):
-            cluster.find_request(entry, "unknown")
 
 
 def test_old_disk_does_not_revive_a_cancelled_request():
@@ -133,16 +131,28 @@ def test_request_behind_a_long_partition_is_unavailable_and_never_absent():
         cluster.verify_request(entry, request_id)
 
 
-def test_unknown_id_is_absent_with_one_silent_store_and_undecided_with_two():
+@pytest.mark.parametrize(("silent_count", "expected_error"), [(1, RequestNotFoundError), (2, UnavailableError)])
+def test_unknown_id_is_undecided_until_the_silent_stores_are_retired(silent_count, expected_error):
     with EntryCluster().start(entry_count=4) as cluster:
-        cluster.entries[1].process.pause()
-        started_at = cluster.world.now
         with pytest.raises(RequestNotFoundError):
             cluster.find_request(cluster.entries[0], "unknown")
-        assert cluster.world.now - started_at < 0.05
-        cluster.entries[2].process.pause()
+        for entry in cluster.entries[-silent_count:]:
+            entry.process.pause()
         with pytest.raises(UnavailableError):
             cluster.find_request(cluster.entries[0], "unknown")
+        cluster.world.run_for(5)
+        with pytest.raises(expected_error):
+            cluster.find_request(cluster.entries[0], "unknown")
+
+
+def test_request_on_a_silent_store_and_an_unknown_one_is_not_denied():
+    with EntryCluster().start() as cluster:
+        entry, *others = cluster.entries
+        cluster.isolate_machines(entry, cluster.start_entry())
+        cluster.world.run_for(0.3)
+        cluster.accept_request(entry, "request")
+        with pytest.raises(UnavailableError):
+            cluster.find_request(others[0], "request")
 
 
 def test_request_of_another_api_key_is_not_found():

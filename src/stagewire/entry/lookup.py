@@ -30,16 +30,17 @@ class LookupResult:
     copy: RequestCopy | None
     hint: RecoveryHint
     driver: DriverStatus | None
-    is_conclusive: bool  # The replies include everything that was ever fsynced on two stores.
+    is_conclusive: bool  # The replies include everything that was ever fsynced on two stores of the roster.
+    is_complete: bool  # Every store answered. Only then is a missing request absent.
 
 
-def is_conclusive(roster: StoreSet, replies: Collection[LookupReply]) -> bool:
-    """All stores but one must answer, and each of them must have synced with that one."""
+def is_conclusive(roster: StoreSet, replies: Collection[LookupReply], max_silent_count: int = QUORUM_SIZE - 1) -> bool:
+    """All stores but `max_silent_count` must answer, and each of them must have synced with the silent ones."""
     store_ids = set(roster).union(*(reply.roster for reply in replies))
     silent_stores = store_ids.difference(reply.store_id for reply in replies)
     return (
         len(store_ids) >= QUORUM_SIZE
-        and len(silent_stores) < QUORUM_SIZE
+        and len(silent_stores) <= max_silent_count
         and all(silent_stores.isdisjoint(reply.unsynced_stores) for reply in replies)
     )
 
@@ -78,7 +79,15 @@ class Lookup:
         responsive_stores = {self._context.log.store_id, *self._context.stores.responsive_peers}
         if (is_found or mode is LookupMode.SUBMIT) and responsive_stores.isdisjoint(self._pending_stores):
             return True
-        return not (is_found and mode is LookupMode.INSPECT) and is_conclusive(self._roster, self._replies.values())
+        if mode is LookupMode.SUBMIT or (is_found and mode is LookupMode.RESUME):
+            return is_conclusive(self._roster, self._replies.values())
+        return self._is_complete()
+
+    def _is_complete(self) -> bool:
+        """Even one silent store may share a request with a store that joined after it fell silent."""
+        stores = self._context.stores
+        roster = (*self._roster, *stores.roster.active_stores)
+        return not stores.starting_nodes and is_conclusive(roster, self._replies.values(), max_silent_count=0)
 
     def _start_query(self, store_id: StoreId, query: Callable[[], Awaitable[LookupReply]]) -> None:
         self._pending_stores.append(store_id)
@@ -101,7 +110,7 @@ class Lookup:
         driver = replies[0].driver if replies else None
         if copy and is_recoverable_failure(copy.outcome) and driver and not driver.is_stalled:
             copy = replace(copy, outcome=None)
-        return LookupResult(copy, hint, driver, is_conclusive(self._roster, replies))
+        return LookupResult(copy, hint, driver, is_conclusive(self._roster, replies), self._is_complete())
 
 
 def _get_progress(reply: LookupReply) -> tuple[int, int, float]:

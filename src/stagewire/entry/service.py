@@ -220,7 +220,7 @@ def _get_request(request_id: str, principal: str, result: LookupResult) -> tuple
         record = decode_record(result.copy.record)
         _check_principal(record, principal)
         return record, result.copy
-    if result.is_conclusive:
+    if result.is_complete:
         raise _create_not_found_error(request_id)
     raise UnavailableError(
         "insufficient_entry_nodes", f"too few entry nodes answered to tell whether request {request_id!r} exists"

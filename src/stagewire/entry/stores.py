@@ -43,6 +43,7 @@ class StoreDirectory:
         self.roster = Roster()
         self.peers: dict[NodeId, Peer] = {}
         self.responsive_peers: dict[StoreId, Peer] = {}  # Those that answered their last `SyncRequest`.
+        self.starting_nodes: set[NodeId] = set()  # Live entry nodes whose store ids are not known yet.
         self.last_reply_times: dict[StoreId, float] = {}
         self.synced_stores: dict[StoreId, None] = {}  # This run has read their feeds to the end.
         self.is_draining = False

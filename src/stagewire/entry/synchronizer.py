@@ -22,6 +22,7 @@ from stagewire.entry.log_messages import (
 )
 from stagewire.entry.stores import Peer
 from stagewire.membership import MemberRecord
+from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.transport.interface import NodeId
 
 STORE_TAG = "store"  # "STORE_ID:ROSTER_VERSION" in an entry node's member record.
@@ -94,7 +95,13 @@ class Synchronizer:
             self._actor.call_later(0, self.publish_store)
 
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
-        if new is None or STORE_TAG not in new.tags:
+        if old is not None:
+            self._stores.starting_nodes.discard(old.node_id)
+        if new is None or new.role != ENTRY_ROLE:
+            return
+        if STORE_TAG not in new.tags:
+            if new.is_live:
+                self._stores.starting_nodes.add(new.node_id)
             return
         store_id, version = new.tags[STORE_TAG].split(":")
         self._merge_roster({store_id: int(version)})
