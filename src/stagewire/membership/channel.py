@@ -13,7 +13,9 @@ from stagewire.membership.table import MemberTable
 from stagewire.membership.timeouts import RoundTripEstimate, update_round_trip
 from stagewire.transport.interface import Address, Environment, NodeId
 
-PING_EXPIRY_S = 5.0
+# Counted in periods that ran, so that a pause of this node does not discard the pings whose acks are buffered.
+PING_EXPIRY_PERIOD_COUNT = 5
+MAX_ROUND_TRIP_S = 5.0  # A longer sample measures a pause.
 
 AckCallback = Callable[[NodeId, Ack], None]
 
@@ -22,6 +24,7 @@ _DECODER = msgspec.msgpack.Decoder(Datagram)
 
 class _PendingPing(NamedTuple):
     send_time: float
+    period_index: int
     callback: AckCallback | None
 
 
@@ -31,6 +34,7 @@ class Channel:
         self._table = table
         self._counters = counters
         self._sequence = 0
+        self._period_index = 0
         self._pending_pings: dict[int, _PendingPing] = {}
         self.round_trips: dict[NodeId, RoundTripEstimate] = {}
         self._close_time = -math.inf
@@ -63,9 +67,9 @@ class Channel:
         self._environment.network.send_datagram(address, payload)
 
     def send_ping(self, address: Address, recipient_id: NodeId | None, callback: AckCallback | None = None) -> int:
-        """Return the ping's sequence number. `callback` runs if the ack arrives within `PING_EXPIRY_S`."""
+        """Return the ping's sequence number. `callback` runs if the ack arrives before the ping expires."""
         self._sequence += 1
-        self._pending_pings[self._sequence] = _PendingPing(self._environment.clock.now(), callback)
+        self._pending_pings[self._sequence] = _PendingPing(self._environment.clock.now(), self._period_index, callback)
         self.send_message(address, recipient_id, Ping(self._sequence, self._get_view(recipient_id)))
         return self._sequence
 
@@ -76,16 +80,17 @@ class Channel:
         ping = self._pending_pings.pop(ack.sequence, None)
         if ping is None:
             return
-        if self._table.get_live_peer(sender_id):
-            sample_s = self._environment.clock.now() - ping.send_time
+        sample_s = self._environment.clock.now() - ping.send_time
+        if sample_s <= MAX_ROUND_TRIP_S and self._table.get_live_peer(sender_id):
             self.round_trips[sender_id] = update_round_trip(self.round_trips.get(sender_id), sample_s)
         if ping.callback:
             ping.callback(sender_id, ack)
 
-    def expire_pings(self) -> None:
-        expiry_time = self._environment.clock.now() - PING_EXPIRY_S
+    def start_period(self) -> None:
+        self._period_index += 1
+        oldest_index = self._period_index - PING_EXPIRY_PERIOD_COUNT
         self._pending_pings = {
-            sequence: ping for sequence, ping in self._pending_pings.items() if ping.send_time > expiry_time
+            sequence: ping for sequence, ping in self._pending_pings.items() if ping.period_index >= oldest_index
         }
 
     def _get_view(self, node_id: NodeId | None) -> RecipientView:

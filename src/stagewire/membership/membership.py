@@ -220,7 +220,7 @@ class Membership:
             return  # After a long pause the channel stays closed for one period, which drops the buffered input.
         self._channel.keep_open(self._settings.max_shared_age_s)
         self._table.collect_tombstones()
-        self._channel.expire_pings()
+        self._channel.start_period()
         self._prober.start_period()
         if now >= self._next_reconnect_time or not self._anti_entropy.has_synced:
             self._next_reconnect_time = now + self._settings.reconnect_interval_s - self._settings.probe_interval_s / 2
