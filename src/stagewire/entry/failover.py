@@ -13,7 +13,8 @@ MIN_DEADLINE_S = 1.0
 MIN_HEDGE_BURST = 32
 HEDGE_REFILL_TIME_S = 10.0  # In this time the budget grows by one hedge for each stream.
 STANDBY_GRACE_S = 0.75  # A standby that is late by less keeps its copies.
-MAX_MOVES_PER_CHECK = 2  # Off one slow pipeline.
+MIN_SLOW_DURATION_S = 2.0
+MAX_MOVES_PER_CHECK = 1  # Off one slow pipeline.
 
 
 class FailoverPolicy:
@@ -71,11 +72,14 @@ class FailoverPolicy:
                     attempt.move_reason = None
                 elif attempt.view.status.is_draining:
                     attempt.move_reason = "drain"
-                elif self._router.is_much_slower(token_times[attempt.view], token_times[standby]):
+                elif not self._router.is_much_slower(token_times[attempt.view], token_times[standby]):
+                    attempt.slow_s = 0.0
+                elif attempt.slow_s < MIN_SLOW_DURATION_S:
+                    attempt.slow_s += elapsed_s
+                elif move_counts[attempt.view] < MAX_MOVES_PER_CHECK and self._hedge_budget > burst / 2:
                     move_counts[attempt.view] += 1
-                    if move_counts[attempt.view] <= MAX_MOVES_PER_CHECK and self._hedge_budget > burst / 2:
-                        self._hedge_budget -= attempt.move_reason is None
-                        attempt.move_reason = "slow_pipeline"
+                    self._hedge_budget -= attempt.move_reason is None
+                    attempt.move_reason = "slow_pipeline"
             if not generation.is_stopped:
                 generation.advance_stall_timer(elapsed_s, not is_advancing, self._stall_timeout_s)
 
@@ -95,7 +99,8 @@ class FailoverPolicy:
         view = (previous if reason == "takeover" else None) or standby or previous or router.choose_pipeline(generation)
         if view is None:
             return None
-        sources = None if view is standby else standby.wiring.members if standby else []
+        source = previous if view is standby else standby
+        sources = source.wiring.members if source else None if view is standby else []
         return self._table.open_attempt(generation, view, reason, fetch_sources=sources)
 
     def _update_standby(self, attempt: Attempt, standbys: dict[int, PipelineView]) -> PipelineView | None:

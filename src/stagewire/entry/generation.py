@@ -50,6 +50,7 @@ class Attempt:
     progress_at: float
     copy_targets: list[ActorAddress] | None
     move_reason: str | None = None  # If set, the stream moves to its standby after its next token.
+    slow_s: float = 0.0  # How long its pipeline has been much slower than its standby.
     is_confirmed: bool = False  # The pipeline has reported it queued or advancing.
 
 
