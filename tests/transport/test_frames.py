@@ -1,34 +1,32 @@
-from contextlib import suppress
-
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stagewire.transport.frames import FRAME_PREFIX, HEADER_FRAME, PAYLOAD_FRAME, FrameDecoder, encode_frame_start
+from stagewire.transport import frames as frames_module
+from stagewire.transport.frames import FRAME_KEY_BYTES, FRAME_PREFIX, NO_PAYLOAD, FrameDecoder, FrameEncoder
 from stagewire.transport.interface import MAX_FRAME_BYTES
-from stagewire.transport.protocol import PROTOCOL_VERSION, ProtocolError
+from stagewire.transport.protocol import ProtocolError
 
-FRAME_LISTS = st.lists(
-    st.tuples(st.just(HEADER_FRAME), st.binary(), st.none())
-    | st.tuples(st.just(PAYLOAD_FRAME), st.binary(), st.binary())
-)
+KEY = bytes(range(FRAME_KEY_BYTES))
 
 
 def encode_frames(frames):
-    return b"".join(
-        encode_frame_start(frame_type, bytes(header), len(payload or b"")) + bytes(payload or b"")
-        for frame_type, header, payload in frames
-    )
+    encoder = FrameEncoder(KEY)
+    return [bytes(encoder.encode_frame(header, payload)) for header, payload in frames]
+
+
+def create_decoder():
+    decoded = []
+    return FrameDecoder(KEY, lambda *frame: decoded.append(frame)), decoded
 
 
 @settings(deadline=None)
-@given(FRAME_LISTS, st.randoms(use_true_random=False))
+@given(st.lists(st.tuples(st.binary(), st.none() | st.binary())), st.randoms(use_true_random=False))
 def test_any_segmentation_decodes_to_the_same_frames(frames, random):
-    decoded = []
-    decoder = FrameDecoder(lambda *frame: decoded.append(frame))
-    stream = memoryview(encode_frames(frames))
+    decoder, decoded = create_decoder()
+    stream = memoryview(b"".join(encode_frames(frames)))
     while stream:
-        size = random.randint(1, 40)
+        size = random.randint(1, 80)
         if decoder.unfilled is not None and random.random() < 0.5:
             size = min(size, len(decoder.unfilled))
             decoder.unfilled[:size] = stream[:size]
@@ -37,28 +35,34 @@ def test_any_segmentation_decodes_to_the_same_frames(frames, random):
             decoder.feed_bytes(stream[:size])
         stream = stream[size:]
     assert decoded == frames
+    assert decoder.unfilled is None
 
 
-@settings(deadline=None, max_examples=500)
-@given(FRAME_LISTS, st.integers(0, 60), st.binary(min_size=1))
-def test_corrupt_stream_decodes_to_a_prefix_or_raises_protocol_error(frames, offset, corruption):
-    stream = bytearray(encode_frames(frames))
-    stream[offset : offset + len(corruption)] = corruption
-    decoded = []
-    with suppress(ProtocolError):
-        FrameDecoder(lambda *frame: decoded.append(frame), 2**16).feed_bytes(memoryview(stream))
-    assert stream.startswith(encode_frames(decoded))
+@pytest.mark.parametrize("payload", [None, b"", b"payload"])
+def test_every_changed_bit_is_rejected_without_further_input(payload):
+    (frame,) = encode_frames([(b"header", payload)])
+    for bit_index in range(8 * len(frame)):
+        changed = bytearray(frame)
+        changed[bit_index // 8] ^= 1 << bit_index % 8
+        decoder, decoded = create_decoder()
+        with pytest.raises(ProtocolError, match="corrupt_frame"):
+            decoder.feed_bytes(memoryview(changed))
+        assert decoded == []
 
 
-@pytest.mark.parametrize(
-    ("prefix", "expected_reason"),
-    [
-        ((PROTOCOL_VERSION + 1, HEADER_FRAME, 0, 0), "wrong_protocol_version"),
-        ((PROTOCOL_VERSION, 99, 0, 0), "malformed"),
-        ((PROTOCOL_VERSION, HEADER_FRAME, 0, 1), "malformed"),
-        ((PROTOCOL_VERSION, PAYLOAD_FRAME, 1, MAX_FRAME_BYTES), "frame_too_large"),
-    ],
-)
-def test_invalid_prefix_is_rejected_before_the_body_arrives(prefix, expected_reason):
-    with pytest.raises(ProtocolError, match=expected_reason):
-        FrameDecoder(pytest.fail).feed_bytes(memoryview(FRAME_PREFIX.pack(*prefix)))
+def test_both_ends_replace_the_key_at_the_data_limit(monkeypatch):
+    frames = [(b"header", bytes(400))] * 20
+    with_one_key = encode_frames(frames)
+    monkeypatch.setattr(frames_module, "REKEY_BYTES", 1000)
+    encoded = encode_frames(frames)
+    assert encoded[:3] == with_one_key[:3]
+    assert len({*encoded[3:], *with_one_key}) == 17 + 20  # Equal ciphertexts would mean a reused key and nonce.
+    decoder, decoded = create_decoder()
+    decoder.feed_bytes(memoryview(b"".join(encoded)))
+    assert decoded == frames
+
+
+def test_oversized_frame_is_rejected_before_its_body_arrives():
+    size = MAX_FRAME_BYTES + 1
+    with pytest.raises(ProtocolError, match="frame_too_large"):
+        create_decoder()[0].feed_bytes(memoryview(FRAME_PREFIX.pack(size, NO_PAYLOAD, ~size)))

@@ -13,7 +13,7 @@ from stagewire.transport import handshake
 from stagewire.transport.address import parse_address
 from stagewire.transport.certificates import create_tls_context
 from stagewire.transport.environment import log_unhandled_exceptions, open_environment
-from stagewire.transport.frames import FRAME_PREFIX, HEADER_FRAME, HELLO_FRAME, encode_frame_start
+from stagewire.transport.frames import FRAME_KEY_BYTES, FrameEncoder
 from stagewire.transport.interface import MAX_FRAME_BYTES, CloseReason
 from stagewire.transport.keys import ClusterKeys
 from stagewire.transport.protocol import PROTOCOL_VERSION
@@ -72,19 +72,55 @@ async def test_first_frame_needs_one_round_trip_after_tcp_connects(start_node):
     assert b"confidential" not in b"".join(data for _, data in chunks)
 
 
-async def test_corrupted_ciphertext_closes_the_connection(start_node):
+@pytest.mark.parametrize(
+    ("alter_frames", "expected_headers"),
+    [
+        pytest.param(lambda first, second: first + second[:-1] + bytes([second[-1] ^ 1]), [b"1"], id="changed"),
+        pytest.param(lambda first, second: first[:2] + b"\x01" + first[3:], [], id="lengthened"),
+        pytest.param(lambda first, second: first + first + second, [b"1"], id="replayed"),
+        pytest.param(lambda first, second: second + first, [], id="reordered"),
+        pytest.param(lambda first, second: second, [], id="omitted"),
+    ],
+)
+async def test_altered_stream_closes_the_connection(start_node, events, alter_frames, expected_headers):
     client, server = await start_node(), await start_node()
+    frame_size = len(FrameEncoder(bytes(FRAME_KEY_BYTES)).encode_frame(b"1", b"payload"))
+    held = bytearray()
 
-    def corrupt_chunk(is_from_dialer, data):
-        return data[:-1] + bytes([data[-1] ^ 1]) if is_from_dialer and connection.peer_id else data
+    def alter_chunk(is_from_dialer, data):
+        if not is_from_dialer or not connection.peer_id:
+            return data
+        held.extend(data)
+        return alter_frames(held[:frame_size], held[frame_size:]) if len(held) == 2 * frame_size else b""
 
-    async with open_proxy(server.address, corrupt_chunk) as proxy_address:
+    async with open_proxy(server.address, alter_chunk) as proxy_address:
         connection, handler = client.dial_address(proxy_address)
         await wait_until(lambda: connection.peer_id)
-        connection.send_frame(b"header")
+        connection.send_frame(b"1", b"payload")
+        connection.send_frame(b"2", b"payload")
         assert await server.handler.wait_for_close() == CloseReason.PROTOCOL_ERROR
         assert await handler.wait_for_close() == CloseReason.RESET
-    assert server.handler.frames == []
+    assert [header for header, _ in server.handler.frames] == expected_headers
+    assert events.find_events("connection_rejected", reason="corrupt_frame")
+
+
+async def test_each_connection_and_direction_has_its_own_key(start_node):
+    client, server = await start_node(), await start_node()
+    chunks, ciphertexts = [], set()
+
+    def record_chunk(is_from_dialer, data):
+        chunks.append(data)
+        return data
+
+    async with open_proxy(server.address, record_chunk) as proxy_address:
+        dialed = [client.dial_address(proxy_address)[0] for _ in range(2)]
+        await wait_until(lambda: all(connection.peer_id for connection in dialed))
+        for connection in dialed + server.accepted_connections:
+            chunks.clear()
+            connection.send_frame(b"the same plaintext")
+            await wait_until(lambda: chunks)
+            ciphertexts.add(chunks[0])
+    assert len(ciphertexts) == 4
 
 
 @pytest.mark.parametrize("is_established", [False, True])
@@ -175,19 +211,18 @@ async def test_failure_reasons(start_node, bound_socket, bound_address, monkeypa
 
 
 @pytest.mark.parametrize(
-    ("first_frame", "expected_reason"),
+    ("hello", "expected_reason"),
     [
-        (FRAME_PREFIX.pack(PROTOCOL_VERSION + 1, HELLO_FRAME, 0, 0), "wrong_protocol_version"),
-        (FRAME_PREFIX.pack(PROTOCOL_VERSION, HELLO_FRAME, 2**20, 0), "frame_too_large"),
-        (encode_frame_start(HELLO_FRAME, b"\xc1"), "malformed"),
-        (encode_frame_start(HEADER_FRAME, b""), "malformed"),
+        (bytes([PROTOCOL_VERSION + 1]), "wrong_protocol_version"),
+        (bytes([PROTOCOL_VERSION]) + bytes(FRAME_KEY_BYTES - 1), "malformed"),
+        (bytes([PROTOCOL_VERSION]) + bytes(FRAME_KEY_BYTES) + b"\xc1", "malformed"),
     ],
 )
-async def test_invalid_hello_is_logged_and_answered(start_node, cluster_keys, events, first_frame, expected_reason):
+async def test_invalid_hello_is_logged_and_answered(start_node, cluster_keys, events, hello, expected_reason):
     server = await start_node()
     context = create_tls_context(cluster_keys, is_server=False)
     reader, writer = await asyncio.open_connection(*parse_address(server.address), ssl=context)
-    writer.write(first_frame)
+    writer.write(hello)
     assert expected_reason.encode() in await reader.read()
     writer.close()
     assert events.find_events("connection_rejected", reason=expected_reason)

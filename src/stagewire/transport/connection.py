@@ -1,15 +1,15 @@
 """The life cycle of one TCP connection, as far as it is the same for both ends."""
 
 import asyncio
+import os
 import ssl
 from abc import ABC, abstractmethod
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import cast
 
-from stagewire.transport.frames import HEADER_FRAME, HELLO_FRAME, PAYLOAD_FRAME, FrameDecoder, encode_frame_start
+from stagewire.transport.frames import FRAME_KEY_BYTES, FrameDecoder, FrameEncoder
 from stagewire.transport.interface import (
-    MAX_FRAME_BYTES,
     Address,
     Buffer,
     CloseReason,
@@ -19,11 +19,10 @@ from stagewire.transport.interface import (
 )
 from stagewire.transport.protocol import ProtocolError, RejectionReason
 from stagewire.transport.sockets import configure_stream_socket
-from stagewire.transport.tls import TlsRecordLayer
+from stagewire.transport.tls import TlsSession
 
 HANDSHAKE_TIMEOUT_S = 6.0  # Three round trips of 400 ms, and time for several retransmissions.
 LINGER_TIMEOUT_S = 10.0
-MAX_HELLO_BYTES = 1024
 
 _RECEIVE_BUFFER_BYTES = 256 * 2**10
 _CLOSE_REASONS = {
@@ -55,10 +54,11 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
         self._loop = asyncio.get_running_loop()
         self._handler: ConnectionHandler | None = None
         self._transport: asyncio.Transport | None = None
-        # None once the connection neither encrypts nor decrypts any further frame.
-        self._record_layer: TlsRecordLayer | None = TlsRecordLayer(tls_context, self._write_ciphertext)
-        self._decoder = FrameDecoder(self._handle_first_frame, MAX_HELLO_BYTES)
-        self._queued_frames: list[tuple[bytes, memoryview | None]] = []  # Frames that wait for the local hello.
+        self._tls: TlsSession | None = TlsSession(tls_context, self._write_ciphertext)  # Until both hellos have passed.
+        self._frame_key = os.urandom(FRAME_KEY_BYTES)
+        self._encoder = FrameEncoder(self._frame_key)
+        self._decoder: FrameDecoder | None = None  # From the peer's hello until the connection closes.
+        self._queued_frames: list[bytearray] = []  # Frames that wait for the local hello.
         self._queued_bytes = 0
         self._is_hello_sent = False
         self._is_closed = False
@@ -66,19 +66,14 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
         endpoint.connections[self] = None
 
     def send_frame(self, header: bytes, payload: Buffer | None = None) -> None:
-        if self._is_closed or self._record_layer is None:
+        if self._is_closed:
             return
-        if payload is None:
-            frame_start = encode_frame_start(HEADER_FRAME, header)
-        else:
-            payload = memoryview(payload)
-            payload = payload.cast("B") if payload.nbytes else memoryview(b"")
-            frame_start = encode_frame_start(PAYLOAD_FRAME, header, len(payload))
+        frame = self._encoder.encode_frame(header, payload)
         if self._is_hello_sent:
-            self._record_layer.write_frame(frame_start, payload)
+            self._write_ciphertext(frame)
         else:
-            self._queued_frames.append((frame_start, payload))
-            self._queued_bytes += len(frame_start) + len(payload or b"")
+            self._queued_frames.append(frame)
+            self._queued_bytes += len(frame)
 
     def get_buffered_bytes(self) -> int:
         return self._queued_bytes + (0 if self._transport is None else self._transport.get_write_buffer_size())
@@ -106,28 +101,27 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        if self._record_layer is None:
+        if self._tls is None:
             self.abort()
         else:
             configure_stream_socket(transport.get_extra_info("socket"))
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return self._endpoint.receive_buffer
+        if self._decoder is None or self._decoder.unfilled is None:
+            return self._endpoint.receive_buffer
+        return self._decoder.unfilled
 
     def buffer_updated(self, nbytes: int) -> None:
-        record_layer = self._record_layer
-        if record_layer is None:
-            return
-        record_layer.feed_ciphertext(self._endpoint.receive_buffer[:nbytes])
+        decoder = self._decoder
         try:
-            if not record_layer.is_established:
-                record_layer.advance_handshake()
-                if not record_layer.is_established:
-                    return
-                self._handle_tls_established()
-            record_layer.read_frames(self._decoder)
+            if decoder is None:
+                self._advance_handshake(self._endpoint.receive_buffer[:nbytes])
+            elif decoder.unfilled is None:
+                decoder.feed_bytes(self._endpoint.receive_buffer[:nbytes])
+            else:
+                decoder.commit_bytes(nbytes)
         except ProtocolError as error:
-            if self._record_layer is not None:
+            if self._tls is not None or self._decoder is not None:
                 self._reject_peer(error)
 
     def eof_received(self) -> None:
@@ -142,35 +136,44 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
     def _handle_tls_established(self) -> None: ...
 
     @abstractmethod
-    def _handle_hello(self, encoded_hello: memoryview) -> None:
-        """Process the peer's first frame. Raises `ProtocolError` to reject the connection."""
+    def _handle_hello(self, encoded_hello: bytes) -> None:
+        """Process the peer's hello. Raises `ProtocolError` to reject the connection."""
+
+    def _advance_handshake(self, data: memoryview) -> None:
+        if (tls := self._tls) is None:
+            return
+        tls.feed_ciphertext(data)
+        if not tls.is_established:
+            tls.advance_handshake()
+            if not tls.is_established:
+                return
+            self._handle_tls_established()
+        if self._tls is None or (hello := tls.read_hello()) is None:
+            return
+        frame_key, encoded_hello = hello
+        self._timer.cancel()
+        decoder = self._decoder = FrameDecoder(frame_key, self._handle_frame)
+        self._handle_hello(encoded_hello)
+        self._tls = None
+        decoder.feed_bytes(memoryview(tls.take_unread_bytes()))
 
     def _send_hello(self, encoded_hello: bytes) -> None:
-        assert self._record_layer is not None
-        self._record_layer.write_frame(encode_frame_start(HELLO_FRAME, encoded_hello), None)
+        assert self._tls is not None
+        self._tls.write_hello(self._frame_key, encoded_hello)
         self._is_hello_sent = True
-        for frame_start, payload in self._queued_frames:
-            self._record_layer.write_frame(frame_start, payload)
+        for frame in self._queued_frames:
+            self._write_ciphertext(frame)
         self._queued_frames.clear()
         self._queued_bytes = 0
         if self._is_closed:
             self._shut_down()
 
-    def _handle_first_frame(self, frame_type: int, header: memoryview, payload: memoryview | None) -> None:
-        if frame_type != HELLO_FRAME:
-            raise ProtocolError(RejectionReason.MALFORMED, "the first frame is not a hello")
-        self._timer.cancel()
-        self._decoder.callback = self._handle_frame
-        self._decoder.max_frame_bytes = MAX_FRAME_BYTES
-        self._handle_hello(header)
-
-    def _handle_frame(self, frame_type: int, header: memoryview, payload: memoryview | None) -> None:
-        if frame_type == HELLO_FRAME:
-            raise ProtocolError(RejectionReason.MALFORMED, "the peer sent a second hello")
+    def _handle_frame(self, header: memoryview, payload: memoryview | None) -> None:
         if self._handler is not None:
             self._handler.handle_frame(header, payload)
 
-    def _write_ciphertext(self, ciphertext: bytes) -> None:
+    def _write_ciphertext(self, ciphertext: Buffer) -> None:
+        """uvloop keeps a reference to what it has not yet sent, so `ciphertext` must not be reused."""
         if self._transport is not None and not self._transport.is_closing():
             self._transport.write(ciphertext)
 
@@ -213,7 +216,6 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
 
     def _release_buffers(self) -> None:
         """Drop the queued frames, and break the reference cycles so that no buffer waits for the garbage collector."""
-        self._record_layer = None
-        self._decoder.callback = lambda frame_type, header, payload: None
+        self._tls = self._decoder = None
         self._queued_frames.clear()
         self._queued_bytes = 0

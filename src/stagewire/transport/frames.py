@@ -1,50 +1,84 @@
-"""Framing of a plaintext byte stream, independent of the record layer that encrypts it."""
+"""AES-256-GCM frames, which carry one direction of a connection after its hello.
+
+A frame is a plaintext prefix, then the encrypted payload and header, then a tag that covers all three. The payload
+comes first so that it is aligned after decryption. The nonce is the number of bytes sent under the current key, so a
+replayed, reordered or omitted frame fails authentication.
+"""
 
 import struct
 from collections.abc import Callable
 
-from stagewire.transport.interface import MAX_FRAME_BYTES
-from stagewire.transport.protocol import PROTOCOL_VERSION, ProtocolError, RejectionReason, VersionError
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-FRAME_PREFIX = struct.Struct("<BBII")  # Protocol version, frame type, header size, payload size.
-HELLO_FRAME = 1
-HEADER_FRAME = 2
-PAYLOAD_FRAME = 3  # A header and a payload, which may be empty.
+from stagewire.transport.interface import MAX_FRAME_BYTES, Buffer
+from stagewire.transport.keys import derive_key
+from stagewire.transport.protocol import ProtocolError, RejectionReason
+
+FRAME_KEY_BYTES = 32
+REKEY_BYTES = 2**36  # TLS 1.3 permits 2**38.5 bytes under one AES-GCM key (RFC 8446, section 5.5).
+# Plaintext size, payload size, and the complement of the first. That check reveals a corrupt size at once, whereas
+# the tag is checked only after that many bytes have arrived.
+FRAME_PREFIX = struct.Struct("<Iii")
+NO_PAYLOAD = -1
 
 _PREFIX_BYTES = FRAME_PREFIX.size
-_PAYLOAD_ALIGNMENT = 16
+_NONCE_BYTES = 12
+_OVERHEAD_BYTES = _PREFIX_BYTES + 16  # With the tag.
 
-FrameCallback = Callable[[int, memoryview, memoryview | None], None]  # Frame type, header, payload.
-
-
-def encode_frame_start(frame_type: int, header: bytes, payload_size: int = 0) -> bytes:
-    """Return the bytes of a frame that precede its payload."""
-    if len(header) + payload_size > MAX_FRAME_BYTES:
-        raise ValueError(f"a frame of {len(header) + payload_size} bytes exceeds the limit of {MAX_FRAME_BYTES}")
-    return FRAME_PREFIX.pack(PROTOCOL_VERSION, frame_type, len(header), payload_size) + header
+FrameCallback = Callable[[memoryview, memoryview | None], None]  # Header, payload.
 
 
-class FrameDecoder:
-    """Splits a byte stream into frames, each in a new buffer.
+class _FrameCipher:
+    """Both ends count the same bytes, so they replace the key after the same frame without a message."""
 
-    Pass bytes to `feed_bytes`. While `unfilled` is not None, a record layer can avoid that copy: it decrypts into
-    `unfilled`, the rest of the current frame, and calls `commit_bytes`.
+    def __init__(self, key: bytes) -> None:
+        self._set_key(key)
+
+    def _set_key(self, key: bytes) -> None:
+        self._key = key
+        self._cipher = AESGCM(key)
+        self._byte_count = 0
+
+    def _take_nonce(self, frame_size: int) -> bytes:
+        """Return the next frame's nonce. Call this before reading `_cipher`, which it may replace."""
+        if self._byte_count >= REKEY_BYTES:
+            self._set_key(derive_key(self._key, b"next frame key"))
+        nonce = self._byte_count.to_bytes(_NONCE_BYTES)
+        self._byte_count += frame_size
+        return nonce
+
+
+class FrameEncoder(_FrameCipher):
+    def encode_frame(self, header: bytes, payload: Buffer | None) -> bytearray:
+        plaintext = header if payload is None else b"".join((payload, header))
+        size = len(plaintext)
+        if size > MAX_FRAME_BYTES:
+            raise ValueError(f"a frame of {size} bytes exceeds the limit of {MAX_FRAME_BYTES}")
+        prefix = FRAME_PREFIX.pack(size, NO_PAYLOAD if payload is None else size - len(header), ~size)
+        frame = bytearray(size + _OVERHEAD_BYTES)
+        frame[:_PREFIX_BYTES] = prefix
+        nonce = self._take_nonce(len(frame))
+        self._cipher.encrypt_into(nonce, plaintext, prefix, memoryview(frame)[_PREFIX_BYTES:])
+        return frame
+
+
+class FrameDecoder(_FrameCipher):
+    """Decrypts each frame into a new buffer, and keeps no buffer between frames.
+
+    Pass received bytes to `feed_bytes`. While `unfilled` is not None, the caller can avoid a copy: it receives into
+    `unfilled`, the rest of an incomplete frame, and calls `commit_bytes`.
     """
 
-    def __init__(self, callback: FrameCallback, max_frame_bytes: int = MAX_FRAME_BYTES) -> None:
-        self.callback = callback
-        self.max_frame_bytes = max_frame_bytes
+    def __init__(self, key: bytes, callback: FrameCallback) -> None:
+        super().__init__(key)
         self.unfilled: memoryview | None = None
-        self._prefix = b""
-        self._frame: tuple[int, memoryview, memoryview | None] | None = None
+        self._callback = callback
 
     def feed_bytes(self, data: memoryview) -> None:
         while data:
             if self.unfilled is None:
-                size = _PREFIX_BYTES - len(self._prefix)
-                self._prefix += data[:size]
-                if len(self._prefix) == _PREFIX_BYTES:
-                    self._start_frame()
+                size = self._decode_frame(data)
             else:
                 size = min(len(data), len(self.unfilled))
                 self.unfilled[:size] = data[:size]
@@ -53,29 +87,40 @@ class FrameDecoder:
 
     def commit_bytes(self, size: int) -> None:
         """Record that the first `size` bytes of `unfilled` have been written."""
-        assert self.unfilled is not None and self._frame is not None
-        if size < len(self.unfilled):
-            self.unfilled = self.unfilled[size:]
-            return
-        frame = self._frame
-        self._frame = self.unfilled = None
-        self.callback(*frame)
+        unfilled = self.unfilled
+        assert unfilled is not None
+        if size < len(unfilled):
+            self.unfilled = unfilled[size:]
+        else:
+            self.unfilled = None
+            self._decode_frame(memoryview(unfilled.obj))
 
-    def _start_frame(self) -> None:
-        version, frame_type, header_size, payload_size = FRAME_PREFIX.unpack(self._prefix)
-        frame_size = header_size + payload_size
-        if version != PROTOCOL_VERSION:
-            raise VersionError(version)
-        if frame_type != PAYLOAD_FRAME and (payload_size or frame_type not in (HEADER_FRAME, HELLO_FRAME)):
-            raise ProtocolError(RejectionReason.MALFORMED, f"frame type {frame_type} with {payload_size} payload bytes")
-        if frame_size > self.max_frame_bytes:
-            raise ProtocolError(
-                RejectionReason.FRAME_TOO_LARGE, f"a frame exceeds the limit of {self.max_frame_bytes} bytes"
-            )
-        padding_size = -header_size % _PAYLOAD_ALIGNMENT
-        body = memoryview(bytearray(padding_size + frame_size))[padding_size:]
-        self._frame = (frame_type, body[:header_size], body[header_size:] if frame_type == PAYLOAD_FRAME else None)
-        self._prefix = b""
-        self.unfilled = body
-        if not frame_size:
-            self.commit_bytes(0)
+    def _decode_frame(self, data: memoryview) -> int:
+        """Deliver or store the frame at the start of `data`, and return the number of bytes consumed."""
+        if len(data) < _PREFIX_BYTES:
+            return self._store_fragment(data, _PREFIX_BYTES)
+        size, payload_size, complement = FRAME_PREFIX.unpack_from(data)
+        if complement != ~size or not NO_PAYLOAD <= payload_size <= size:
+            raise ProtocolError(RejectionReason.CORRUPT_FRAME, "the sizes in a frame's prefix are inconsistent")
+        if size > MAX_FRAME_BYTES:
+            raise ProtocolError(RejectionReason.FRAME_TOO_LARGE, f"a frame exceeds {MAX_FRAME_BYTES} bytes")
+        frame_size: int = size + _OVERHEAD_BYTES
+        if len(data) < frame_size:
+            return self._store_fragment(data, frame_size)
+        plaintext = memoryview(bytearray(size))
+        nonce = self._take_nonce(frame_size)
+        try:
+            self._cipher.decrypt_into(nonce, data[_PREFIX_BYTES:frame_size], data[:_PREFIX_BYTES], plaintext)
+        except InvalidTag:
+            raise ProtocolError(RejectionReason.CORRUPT_FRAME, "a frame was changed, replayed or reordered") from None
+        if payload_size == NO_PAYLOAD:
+            self._callback(plaintext, None)
+        else:
+            self._callback(plaintext[payload_size:], plaintext[:payload_size])
+        return frame_size
+
+    def _store_fragment(self, fragment: memoryview, total_size: int) -> int:
+        buffer = memoryview(bytearray(total_size))
+        buffer[: len(fragment)] = fragment
+        self.unfilled = buffer[len(fragment) :]
+        return len(fragment)

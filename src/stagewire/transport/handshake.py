@@ -35,7 +35,7 @@ class HelloReply(msgspec.Struct):
 _HelloType = TypeVar("_HelloType", Hello, HelloReply)
 
 
-def _decode_hello(encoded_hello: memoryview, hello_type: type[_HelloType]) -> _HelloType:
+def _decode_hello(encoded_hello: bytes, hello_type: type[_HelloType]) -> _HelloType:
     try:
         return msgspec.msgpack.decode(encoded_hello, type=hello_type)
     except (msgspec.DecodeError, UnicodeDecodeError):
@@ -68,8 +68,8 @@ class OutboundConnection(StreamConnection):
         peer_name = transport.get_extra_info("peername")
         if peer_name is not None and peer_name == transport.get_extra_info("sockname"):
             self._fail(CloseReason.REFUSED)  # TCP connects a socket to itself if it draws the dialed, unused port.
-        elif self._record_layer is not None:
-            self._record_layer.advance_handshake()
+        elif self._tls is not None:
+            self._tls.advance_handshake()
 
     async def _dial_peer(self, resolver: Resolver) -> None:
         reason = CloseReason.TIMEOUT
@@ -93,7 +93,7 @@ class OutboundConnection(StreamConnection):
     def _handle_tls_established(self) -> None:
         self._send_hello(msgspec.msgpack.encode(self._hello))
 
-    def _handle_hello(self, encoded_hello: memoryview) -> None:
+    def _handle_hello(self, encoded_hello: bytes) -> None:
         reply = _decode_hello(encoded_hello, HelloReply)
         if reply.rejection is not None:
             raise ProtocolError(*reply.rejection)
@@ -117,7 +117,7 @@ class InboundConnection(StreamConnection):
     def _handle_tls_established(self) -> None:
         del self._endpoint.unauthenticated_connections[self]
 
-    def _handle_hello(self, encoded_hello: memoryview) -> None:
+    def _handle_hello(self, encoded_hello: bytes) -> None:
         hello = _decode_hello(encoded_hello, Hello)
         node_id = self._endpoint.node_id
         self.peer_id = hello.sender_id
@@ -135,6 +135,6 @@ class InboundConnection(StreamConnection):
             self._handler = handler
 
     def _reject_peer(self, error: ProtocolError) -> None:
-        if not self._is_hello_sent and self._record_layer is not None and self._record_layer.is_established:
+        if not self._is_hello_sent and self._tls is not None and self._tls.is_established:
             self._send_hello(msgspec.msgpack.encode(HelloReply(self._endpoint.node_id, (error.reason, error.detail))))
         super()._reject_peer(error)

@@ -2,7 +2,7 @@
 
 import enum
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 
 
 class RejectionReason(enum.StrEnum):
@@ -14,6 +14,7 @@ class RejectionReason(enum.StrEnum):
     UNKNOWN_SERVICE = "unknown_service"
     TOO_MANY_HANDSHAKES = "too_many_handshakes"
     FRAME_TOO_LARGE = "frame_too_large"
+    CORRUPT_FRAME = "corrupt_frame"
     TLS_ERROR = "tls_error"
     MALFORMED = "malformed"
 

@@ -1,21 +1,19 @@
-"""The TLS record layer of one connection, without I/O."""
+"""The mutual TLS session that opens a connection, without I/O.
+
+Each side sends one record: the protocol version, the key of its frames and its hello. All later bytes are frames.
+"""
 
 import ssl
 from collections.abc import Callable
 
-from stagewire.transport.frames import FrameDecoder
-from stagewire.transport.protocol import ProtocolError, RejectionReason
+from stagewire.transport.frames import FRAME_KEY_BYTES
+from stagewire.transport.protocol import PROTOCOL_VERSION, ProtocolError, RejectionReason, VersionError
 
 _MAX_RECORD_BYTES = 16 * 2**10
-_WRITE_CHUNK_BYTES = 128 * 2**10  # A MemoryBIO never shrinks, so a large payload passes through it in chunks.
+_HELLO_OFFSET = 1 + FRAME_KEY_BYTES
 
 
-class TlsRecordLayer:
-    """Encrypts frames to `write_ciphertext`, and decrypts received bytes into a frame decoder.
-
-    `write_ciphertext` receives immutable bytes, because uvloop keeps a reference to what it has not yet sent.
-    """
-
+class TlsSession:
     def __init__(self, context: ssl.SSLContext, write_ciphertext: Callable[[bytes], None]) -> None:
         self.is_established = False
         self._write_ciphertext = write_ciphertext
@@ -38,34 +36,28 @@ class TlsRecordLayer:
         finally:
             self._write_ciphertext(self._outgoing.read())  # After a failure, the alert that tells the peer the cause.
 
-    def write_frame(self, frame_start: bytes, payload: memoryview | None) -> None:
-        self._session.write(frame_start)
-        if not payload:
-            self._write_ciphertext(self._outgoing.read())
-            return
-        for offset in range(0, len(payload), _WRITE_CHUNK_BYTES):
-            self._session.write(payload[offset : offset + _WRITE_CHUNK_BYTES])
-            self._write_ciphertext(self._outgoing.read())
+    def write_hello(self, frame_key: bytes, encoded_hello: bytes) -> None:
+        self._session.write(bytes([PROTOCOL_VERSION]) + frame_key + encoded_hello)
+        self._write_ciphertext(self._outgoing.read())
 
-    def read_frames(self, decoder: FrameDecoder) -> None:
-        """Decrypt every complete record into `decoder`."""
-        session = self._session
+    def read_hello(self) -> tuple[bytes, bytes] | None:
+        """Return the peer's frame key and encoded hello, or None while its record is incomplete."""
         try:
-            while self._incoming.pending or session.pending():
-                if (unfilled := decoder.unfilled) is None:
-                    plaintext = session.read(_MAX_RECORD_BYTES)
-                    size = len(plaintext)
-                    decoder.feed_bytes(memoryview(plaintext))
-                else:
-                    size = session.read(len(unfilled), unfilled)  # type: ignore[assignment]
-                    decoder.commit_bytes(size)
-                if not size:
-                    raise ProtocolError(RejectionReason.TLS_ERROR, "unexpected close_notify alert")
+            record = self._session.read(_MAX_RECORD_BYTES)
         except ssl.SSLWantReadError:
-            pass
+            return None
         except ssl.SSLError as error:
             self.is_established = False  # OpenSSL refuses writes after a fatal error.
             raise _convert_error(error) from None
+        if record and record[0] != PROTOCOL_VERSION:
+            raise VersionError(record[0])
+        if len(record) < _HELLO_OFFSET:
+            raise ProtocolError(RejectionReason.MALFORMED, "the hello has no frame key")
+        return record[1:_HELLO_OFFSET], record[_HELLO_OFFSET:]
+
+    def take_unread_bytes(self) -> bytes:
+        """Return the bytes that followed the peer's hello. OpenSSL reads no further than the record that it needs."""
+        return self._incoming.read()
 
 
 def _convert_error(error: ssl.SSLError) -> ProtocolError:
