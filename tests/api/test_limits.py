@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gzip
+import io
 import json
 
 import pytest
@@ -56,6 +57,18 @@ async def test_invalid_request_is_refused_while_a_stream_continues(api, name, ca
 
 async def test_body_at_the_limit_is_accepted(api):
     assert await send_bytes(api, build_request(build_padded_body(8 * 2**20))) == 200
+
+
+@pytest.mark.parametrize("byte_count", [20_000, 40_000, 4_000_000])
+async def test_client_can_continue_after_a_refusal_that_left_its_body_unread(api, byte_count):
+    async with asyncio.timeout(8):
+        for api_key, expected_status in [("invalid", 401), (API_KEY, 200)] * 2:
+            options = {
+                "data": io.BytesIO(build_padded_body(byte_count)),
+                "headers": {"Authorization": f"Bearer {api_key}"},
+            }
+            async with api.session.post("/v1/completions", **options) as response:
+                assert response.status == expected_status
 
 
 async def test_unfinished_requests_time_out(api, monkeypatch):

@@ -74,7 +74,9 @@ def test_equivalent_bodies_give_the_same_request(body):
         ("max_tokens", 513),
         ("max_tokens", 0),
         ("max_tokens", True),
-        ("max_completion_tokens", "5"),
+        ("max_completion_tokens", 5.5),
+        ("temperature", "nan"),
+        ("messages", [{"role": "system", "contents": "x"}, MESSAGES[1]]),
         ("min_tokens", 513),
         ("temperature", -1),
         ("stop", [1]),
@@ -114,6 +116,12 @@ def test_invalid_parameter_is_named(name, value):
 )
 def test_malformed_body_is_refused(body):
     assert capture_error(body).status == 400
+
+
+def test_numbers_are_coerced_and_text_is_not():
+    parsed = parse_request({"prompt": "null", "stop": "null", "max_tokens": 6.0, "seed": "3", "stream": "false"})
+    assert (parsed.prompt_ids, parsed.is_streaming) == (TOKENIZER.encode_text("null"), False)
+    assert parsed.sampling == SamplingParams(max_tokens=6, seed=3, stop=("null",))
 
 
 def test_unknown_model_is_not_found():

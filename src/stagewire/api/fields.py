@@ -23,7 +23,7 @@ class ContentPart(msgspec.Struct):
 
 class ChatMessage(msgspec.Struct):
     role: Literal["system", "developer", "user", "assistant"]
-    content: str | list[ContentPart] | None = None
+    content: str | list[ContentPart] | None
     type: Literal["message"] | None = None
     tool_calls: tuple[()] | None = None
     function_call: None = None
@@ -92,7 +92,10 @@ _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
 }
 
 _OBJECT_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
-_FIELD_DECODERS = {name: msgspec.json.Decoder(field_type | None) for name, field_type in _FIELD_TYPES.items()}
+# `strict=False` accepts 6.0 and "6" for an integer.
+_FIELD_DECODERS = {
+    name: msgspec.json.Decoder(field_type | None, strict=False) for name, field_type in _FIELD_TYPES.items()
+}
 _NULL = msgspec.Raw(b"null")
 
 

@@ -3,7 +3,8 @@
 import { sendRequest } from "./api.js";
 import { getElement } from "./elements.js";
 
-const [form, answer, statusLine, sendButton, cancelButton] = ["prompt-form", "answer", "answer-status", "send", "cancel"].map(getElement);
+const [form, answer, statusLine] = ["prompt-form", "answer", "answer-status"].map(getElement);
+const [sendButton, cancelButton] = ["send", "cancel"].map(getElement);
 let requestId = null;
 
 async function* readChunks(response) {
