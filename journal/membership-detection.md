@@ -51,7 +51,7 @@ At 496 nodes with the defaults:
 | Case | Result |
 |---|---|
 | The shorter stalls and relay links, 10 minutes (seed 1) | 7 suspicions, 0 false deaths |
-| First packets delayed (exponential, mean 1 s, at most 3 s), 2 minutes (seeds 1, 2) | 23 and 20 suspicions, 0 false deaths, 1.6 KB/s per node; a crash declared in 7.2 and 11.1 s |
+| First packets delayed (exponential, mean 1 s, at most 3 s), 2 minutes | 23, 20, 21 suspicions, 0 false deaths, 1.6 KB/s per node; a crash declared in 7.2, 11.1, 8.7 s |
 | 50 silent crashes at once | declared everywhere in 10.0, 9.6, 8.9 s |
 | 49 real processes killed at once (2 runs) | 8.7 and 9.0 s, and no other node suspected |
 

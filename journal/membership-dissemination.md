@@ -43,7 +43,8 @@ At 496 nodes, until every node has every current record:
 | Halves split for 5 minutes | 1.2 after healing | 369 |
 | All 8 seeds replaced | 0.6, 0.3, 0.3 | 12 |
 
-No node saw a death on its own side of a partition.
+No node saw a death on its own side of a partition. A cold start of 1,000 nodes took 3.9 s and 1,891 KB per node (1 seed):
+that traffic is linear in N, because every node must learn every record. A cold start of 5,000 was not run.
 
 Real processes (`python -m benchmarks.membership_processes`: 496 forked processes with membership and registry only,
 encrypted, on 32 cores shared with other work) converged 3.1 and 3.4 s after the last one listened, with 80 CPU-seconds in
