@@ -15,7 +15,7 @@ from stagewire.errors import UsageError
 from stagewire.transport.address import format_address
 from stagewire.transport.clock import SystemClock
 from stagewire.transport.event_log import RateLimitedLog, StderrEventLog
-from stagewire.transport.interface import Address, Environment
+from stagewire.transport.interface import Address, Environment, EventLog
 from stagewire.transport.keys import ClusterKeys, load_cluster_keys
 from stagewire.transport.network import SocketNetwork
 from stagewire.transport.self_probe import check_advertised_address
@@ -30,9 +30,9 @@ def run_event_loop(coroutine: Coroutine[Any, Any, _Result]) -> _Result:
 
 @asynccontextmanager
 async def open_environment(
-    listen: Address, advertise: Address | None = None, keys: ClusterKeys | None = None
+    listen: Address, advertise: Address | None = None, keys: ClusterKeys | None = None, *, log: EventLog | None = None
 ) -> AsyncIterator[Environment]:
-    """Listen on `listen` with a new node id. `keys` defaults to those in the process environment.
+    """Listen on `listen` with a new node id. `keys` defaults to those in the process environment, `log` to stderr.
 
     Raises `UsageError` for missing or invalid keys and for an unusable address.
     """
@@ -50,7 +50,7 @@ async def open_environment(
         bound_host, bound_port = stream_socket.getsockname()[:2]
         address = choose_advertised_address(listen, advertise, bound_port)
         network = SocketNetwork(node_id, address, keys, stream_socket, datagram_socket, count_event)
-        environment = Environment(node_id, SystemClock(), Random(), network, StderrEventLog(node_id))
+        environment = Environment(node_id, SystemClock(), Random(), network, log or StderrEventLog(node_id))
         rate_limited_log = RateLimitedLog(environment)
         cleanup.callback(rate_limited_log.flush)
         cleanup.push_async_callback(network.close)
