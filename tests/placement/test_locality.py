@@ -69,3 +69,4 @@ def test_relayed_member_serves_until_its_replacement_has_loaded(seed=0):
         assert relayed in get_ready_pipelines(cluster)[0]
         cluster.wait_until(lambda: spare in get_ready_pipelines(cluster).get(0, ()), 4)
         assert get_name(relayed) is None
+        assert len(cluster.world.get_events("placement_planned", reason="locality")) == 1

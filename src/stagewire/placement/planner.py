@@ -1,5 +1,6 @@
 """The actor on each entry node that decides when to plan. The one with the lowest node id leads."""
 
+import asyncio
 from collections.abc import Callable, Sequence
 
 from stagewire.actor import Actor, ActorAddress, ActorSystem
@@ -17,6 +18,7 @@ from stagewire.registry import Registry
 from stagewire.transport.interface import NodeId
 
 MIN_PLAN_INTERVAL_S = 0.02  # Coalesces a burst of changes. The first change after a quiet period is planned at once.
+STARTUP_DELAY_S = 0.5  # Lets entry nodes that start together learn of each other, so that only one leads.
 REVIEW_INTERVAL_S = 1.0
 REBALANCE_INTERVAL_S = 3.0
 BLOCKED_LINK_TIMEOUT_S = 8.0
@@ -68,6 +70,7 @@ class Planner(Actor):
     async def _start_after_sync(self) -> None:
         membership = self.system.membership
         await membership.wait_until_synced()
+        await asyncio.sleep(STARTUP_DELAY_S)
         for record in membership.get_members():
             self._handle_member_change(None, record)
         for name in self._registry.get_names():
@@ -100,7 +103,9 @@ class Planner(Actor):
             if not plan.items() & self._plan.items():
                 self._plan_changed_at = now
             self._plan = plan
-        if self._plan and now - self._plan_changed_at >= view.rank * BACKUP_DELAY_S:
+        # A backup never submits releases alone: the leader may be loading a spare for a name that is still held.
+        is_overdue = any(self._plan.values()) and now - self._plan_changed_at >= view.rank * BACKUP_DELAY_S
+        if view.rank == 0 or is_overdue:
             self._submit_plan(self._plan, "vacancy")
 
     def _submit_plan(self, plan: Plan, reason: str) -> None:
