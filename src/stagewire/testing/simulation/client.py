@@ -37,7 +37,7 @@ class SimulatedClient:
         self.entry: EntryMachine | None = None  # Of the latest connection.
         self.error_codes: list[str] = []  # Of the refused connections.
         self.is_cancel_requested = False
-        self.cancel_acknowledged_at: float | None = None
+        self.is_cancel_acknowledged = False
         self.handle_acceptance: Callable[[SimulatedClient], None] = lambda client: None
         self._world = world
         self._random = world.create_random()
@@ -85,7 +85,8 @@ class SimulatedClient:
 
     async def _cancel_request(self, entry: EntryMachine) -> None:
         if isinstance(await self._call_service(entry, entry.node.service.cancel_request), RequestState):
-            self.cancel_acknowledged_at = self._world.now
+            self.is_cancel_acknowledged = True
+            entry.process.write_event("client_cancelled", request_id=self.record.request_id)
 
     async def _call_service(
         self, entry: EntryMachine, method: Callable[[str, str], Coroutine[Any, Any, RequestState]]

@@ -6,6 +6,7 @@ from typing import Literal, Self, TypeVar
 
 from stagewire.config import Config, ModelConfig
 from stagewire.entry.records import RequestRecord
+from stagewire.membership import MembershipSettings
 from stagewire.model.interface import ModelBackend, SamplingParams
 from stagewire.model.reference import ReferenceModel
 from stagewire.node.entry_node import EntryNode
@@ -30,6 +31,7 @@ class SimulatedCluster:
         self.world = World(seed)
         self.network = self.world.network
         self.config = config
+        self.membership_settings = MembershipSettings()
         self.seeds = ["entry-0:7000", "entry-1:7000", "stage-0:7000"]
         self.machines: list[Machine] = []  # Including those whose process has ended.
         self.clients: list[SimulatedClient] = []
@@ -46,7 +48,7 @@ class SimulatedCluster:
 
     @property
     def live_machines(self) -> list[Machine]:
-        return [machine for machine in self.machines if machine.process.is_alive]
+        return [machine for machine in self.machines if machine.process.endpoint.is_open]
 
     @property
     def stages(self) -> list[StageMachine]:
@@ -78,6 +80,7 @@ class SimulatedCluster:
             process.environment,
             self.config,
             seeds=self.seeds,
+            membership_settings=self.membership_settings,
             site=site,
             stage_index=stage_index,
             pipeline=pipeline,
@@ -99,6 +102,7 @@ class SimulatedCluster:
             self.config,
             disk.open(process),
             seeds=self.seeds,
+            membership_settings=self.membership_settings,
             site=site,
             backend=backend,
         )

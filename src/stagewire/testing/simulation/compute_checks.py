@@ -49,7 +49,7 @@ class ComputeChecker:
         self._current_epochs: dict[NodeId, Event] = {}
         self._started_epochs: dict[tuple[int, int], Event] = {}
         self._superseded_epochs: set[tuple[int, int]] = set()
-        self._read_event_count = 0
+        cluster.world.event_callbacks.append(self._handle_event)
         cluster.create_backend = lambda process: _ObservedBackend(model, partial(self._check_pass, process))
 
     def add_reference_states(self, client: SimulatedClient) -> None:
@@ -64,8 +64,6 @@ class ComputeChecker:
                 self._reference_states.add((stage_index, cache.digest.intdigest()))
 
     def _check_pass(self, process: SimulatedProcess, stage_index: int, cache: SyntheticCache) -> None:
-        if self._read_event_count < len(self._cluster.world.events):
-            self._read_events()
         start = self._current_epochs.get(process.node_id)
         if start is None:
             self._add_violation("I4", process, "computed outside any epoch")
@@ -79,15 +77,12 @@ class ComputeChecker:
     def _add_violation(self, invariant: str, process: SimulatedProcess, description: str) -> None:
         self._violations.append(f"{invariant}: at {self._cluster.world.now:.3f} s, {process.host} {description}")
 
-    def _read_events(self) -> None:
-        events = self._cluster.world.events
-        for event in events[self._read_event_count :]:
-            if event["event"] == "epoch_ended":
-                del self._current_epochs[event["node_id"]]
-            elif event["event"] == "epoch_started":
-                self._current_epochs[event["node_id"]] = event
-                self._add_epoch(event)
-        self._read_event_count = len(events)
+    def _handle_event(self, event: Event) -> None:
+        if event["event"] == "epoch_ended":
+            del self._current_epochs[event["node_id"]]
+        elif event["event"] == "epoch_started":
+            self._current_epochs[event["node_id"]] = event
+            self._add_epoch(event)
 
     def _add_epoch(self, start: Event) -> None:
         if self._started_epochs.setdefault((start["pipeline"], start["epoch"]), start) is not start:

@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from stagewire.testing.event_logs import Event
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.disk import SimulatedDisk
 from stagewire.testing.simulation.links import LinkConditions
@@ -12,10 +13,23 @@ from stagewire.testing.simulation.scheduler import Handle
 from stagewire.testing.simulation.shape import RunShape
 from stagewire.testing.simulation.sites import SiteTable
 from stagewire.testing.simulation.storage_checks import count_durable_copies
+from stagewire.transport.interface import NodeId
 
 Undo = Callable[[], object]
 
 _SINGLE_PROCESS_KINDS = ("kill", "silent_loss", "pause", "drain", "cpu_saturation")
+_TRIGGER_EVENTS = (
+    "name_claimed",
+    "epoch_aborted",
+    "epoch_started",
+    "attempt_started",
+    "client_attached",
+    "client_cancelled",
+    "request_taken_over",
+    "store_retired",
+)
+_MAX_TRIGGERED_FAULTS = 10
+_MAX_STAGE_NODES = 12
 DRAIN_TIMEOUT_S = 25.0
 MIN_DISK_LOSS_INTERVAL_S = 15.0  # Longer than an acknowledgement from the lost disk can be in flight.
 
@@ -36,7 +50,9 @@ class FaultInjector:
         self._entry_fault_numbers: list[int] = []
         self._snapshots: dict[SimulatedDisk, list[SimulatedDisk]] = {}
         self._disk_lost_at = float("-inf")
-        self._timer = self._world.call_later(shape.start_spread_s + self._random.uniform(0.1, 6), self._inject_fault)
+        self._timer = self._world.call_later(shape.start_spread_s + self._random.uniform(0.1, 6), self._handle_timer)
+        self._remaining_trigger_count = _MAX_TRIGGERED_FAULTS
+        self._world.event_callbacks.append(self._handle_event)
 
     def has_entry_fault(self) -> bool:
         """Return whether an active fault can affect an entry node."""
@@ -48,19 +64,34 @@ class FaultInjector:
     def heal(self) -> None:
         """Undo every fault, and wait for the drains in progress."""
         self._timer.cancel()
+        self._remaining_trigger_count = 0
         for number in list(self._undo_functions):
             self._undo_fault(number)
         self._world.run_until(
             lambda: not any(machine.is_draining for machine in self._cluster.live_machines), DRAIN_TIMEOUT_S + 1, 0.1
         )
 
-    def _inject_fault(self) -> None:
+    def _handle_event(self, event: Event) -> None:
+        if event["event"] in _TRIGGER_EVENTS and self._random.random() < self._shape.trigger_probability:
+            node_id = self._random.choice((event["node_id"], None))
+            self._world.call_later(10 ** self._random.uniform(-4, -0.5), self._inject_triggered_fault, node_id)
+
+    def _inject_triggered_fault(self, node_id: NodeId | None) -> None:
+        if self._remaining_trigger_count:
+            self._remaining_trigger_count -= 1
+            self._inject_fault(node_id)
+
+    def _handle_timer(self) -> None:
         random, shape = self._random, self._shape
         # A fault that follows another at once hits the recovery from the first.
         delay_s = (
             random.uniform(0, 0.03) if random.random() < 0.15 else random.expovariate(1 / shape.mean_fault_interval_s)
         )
-        self._timer = self._world.call_later(delay_s, self._inject_fault)
+        self._timer = self._world.call_later(delay_s, self._handle_timer)
+        self._inject_fault(None)
+
+    def _inject_fault(self, preferred_id: NodeId | None) -> None:
+        random, shape = self._random, self._shape
         for entry in self._cluster.entries:
             self._snapshots.setdefault(entry.disk, []).append(entry.disk.create_snapshot())
         kind = random.choices(list(shape.fault_weights), list(shape.fault_weights.values()))[0]
@@ -68,7 +99,7 @@ class FaultInjector:
         targets = [machine for machine in machines if machine.is_started and not machine.is_draining]
         if not targets:
             return
-        target = random.choice(targets)
+        target = random.choice([machine for machine in targets if machine.node_id == preferred_id] or targets)
         if undo := getattr(self, f"_inject_{kind}")(target):
             self.fault_count += 1
             self._world.write_event("fault_injected", number=self.fault_count, kind=kind, host=target.host)
@@ -125,6 +156,24 @@ class FaultInjector:
 
         timer = self._world.call_later(0, toggle_pause, True)
         return undo
+
+    def _inject_address_reuse(self, target: Machine) -> Undo | None:
+        """A new process takes the stage's address, while the old one keeps its lease and its buffered input."""
+        if not isinstance(target, StageMachine):
+            return None
+        target.process.pause()
+        target.process.endpoint.close(silent=True)
+        self._cluster.start_stage(target.stage_index, target.pipeline, host=target.host, site=target.site)
+        self._world.call_later(self._random.uniform(0, 8), target.process.resume)
+        return target.process.kill
+
+    def _inject_duplicate_stage(self, target: Machine) -> Undo | None:
+        """A second node starts with the stage's options, cut off from some or all of the cluster."""
+        if not isinstance(target, StageMachine) or len(self._cluster.stages) >= _MAX_STAGE_NODES:
+            return None
+        host = self._sites.add_host("stage", target.site)
+        self._cluster.start_stage(target.stage_index, target.pipeline, host=host, site=target.site)
+        return self._inject_partition(self._cluster.machines[-1])
 
     def _inject_power_loss(self, target: Machine) -> Undo:
         entries = self._cluster.entries

@@ -2,7 +2,7 @@
 
 from stagewire.testing.simulation.cluster import SimulatedCluster
 
-_IDLE_GAUGES = ("num_requests_running", "num_requests_waiting")
+_IDLE_GAUGES = ("num_requests_running", "num_requests_waiting", "request_replicas", "kv_cache_usage_perc")
 
 
 def find_leaks(cluster: SimulatedCluster) -> list[str]:
@@ -14,4 +14,8 @@ def find_leaks(cluster: SimulatedCluster) -> list[str]:
     for entry in cluster.entries:
         counts[entry.host, "generations"] = len(entry.node.dispatcher.generations)
         counts[entry.host, "streams in flight"] = entry.node.dispatcher.get_load()[0]
+    for stage in cluster.stages:
+        manager = stage.node.stage.worker.table.manager
+        counts[stage.host, "pinned blocks"] = sum(block.pin_count != 0 for block in manager.blocks.values())
+        counts[stage.host, "blocks above the budget"] = max(0, len(manager.blocks) - manager.capacity)
     return [f"leak: {host} has {name} = {count:g} while idle" for (host, name), count in counts.items() if count]

@@ -122,6 +122,8 @@ class Endpoint:
 
     def close(self, *, silent: bool) -> None:
         """Stop listening and reset every connection. If `silent`, peers get no answer until the address is reused."""
+        if not self.is_open:
+            return
         self.is_open = False
         self.is_powered_off = silent
         del self.network.endpoints[self.address]

@@ -16,9 +16,9 @@ from stagewire.testing.simulation.fault_injector import FaultInjector
 from stagewire.testing.simulation.lane_probe import LaneProbe
 from stagewire.testing.simulation.leak_checks import find_leaks
 from stagewire.testing.simulation.machine import EntryMachine, Machine
-from stagewire.testing.simulation.shape import RunShape, choose_shape
+from stagewire.testing.simulation.shape import SHORT_SUSPICION_SETTINGS, RunShape, choose_shape
 from stagewire.testing.simulation.sites import SiteTable
-from stagewire.testing.simulation.storage_checks import count_durable_copies
+from stagewire.testing.simulation.storage_checks import count_durable_copies, find_lookup_violations
 from stagewire.testing.simulation.view_checks import ViewChecker
 from stagewire.testing.simulation.workload import Workload
 
@@ -42,6 +42,8 @@ class SeededRun:
         self.seed = seed
         self.shape = shape = shape or choose_shape(seed)
         self.cluster = cluster = SimulatedCluster(seed, shape.config)
+        if shape.has_short_suspicions:
+            cluster.membership_settings = SHORT_SUSPICION_SETTINGS
         self._world = cluster.world
         self._random = cluster.world.create_random()
         self._violations: list[str] = []
@@ -120,6 +122,8 @@ class SeededRun:
             self._finish_detached_request(client)
         self._check_streams(healed_at)
         self._wait_for_no_violation(self._find_unsettled_state, _SETTLING_TIMEOUT_S)
+        if not self._violations:
+            self._violations += find_lookup_violations(self.cluster)
 
     def _wait_for_no_violation(self, find_violations: Callable[[], list[str]], timeout_s: float) -> None:
         if not self._world.run_until(lambda: self._violations or not find_violations(), timeout_s, _CHECK_INTERVAL_S):

@@ -3,7 +3,13 @@
 from dataclasses import dataclass
 from random import Random
 
+from msgspec.structs import replace
+
 from stagewire.config import ClusterConfig, ComputeConfig, Config, EntryConfig, ModelConfig, StageConfig
+from stagewire.membership.settings import PLAIN_SWIM_SETTINGS
+from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.pipeline.block_manager import BLOCK_OVERHEAD_BYTES
+from stagewire.pipeline.messages import count_blocks
 from stagewire.testing.simulation.cluster import Placement
 
 MAX_CONTEXT_TOKENS = 256
@@ -15,6 +21,8 @@ FAULT_KINDS = (
     "pause",
     "drain",
     "cpu_saturation",
+    "address_reuse",
+    "duplicate_stage",
     "empty_disk",
     "old_disk",
     "full_disk",
@@ -25,6 +33,17 @@ FAULT_KINDS = (
     "tcp_cut",
     "connection_reset",
     "relay_link",
+)
+
+# Declares a member dead well within its lease. Safety must not depend on the accuracy of failure detection.
+SHORT_SUSPICION_SETTINGS = replace(
+    PLAIN_SWIM_SETTINGS,
+    min_probe_timeout_s=0.05,
+    max_probe_timeout_s=0.05,
+    min_indirect_timeout_s=0.05,
+    max_indirect_timeout_s=0.05,
+    min_suspicion_timeout_s=0.2,
+    max_suspicion_timeout_s=0.2,
 )
 
 
@@ -43,6 +62,8 @@ class RunShape:
     mean_fault_interval_s: float
     max_fault_duration_s: float
     fault_weights: dict[str, int]
+    trigger_probability: float  # That a step of a recovery, such as a new claim, causes another fault.
+    has_short_suspicions: bool
 
 
 def choose_shape(seed: int) -> RunShape:
@@ -52,7 +73,8 @@ def choose_shape(seed: int) -> RunShape:
     stage_count = random.choice((1, 2, 2, 2, 3, 3, 3, 4, 8 if pipeline_count == 1 else 3))
     activation_bytes = random.choice((16, 64, 1024))
     kv_bytes_per_token = random.choice((4, activation_bytes))
-    context_mib = MAX_CONTEXT_TOKENS * kv_bytes_per_token / 2**20
+    block_bytes = BLOCK_POSITIONS * kv_bytes_per_token + BLOCK_OVERHEAD_BYTES
+    context_mib = count_blocks(MAX_CONTEXT_TOKENS + MAX_OUTPUT_TOKENS) * block_bytes / 2**20
     config = Config(
         cluster=ClusterConfig(pipeline_count=random.choice((None, pipeline_count))),
         model=ModelConfig(
@@ -69,17 +91,18 @@ def choose_shape(seed: int) -> RunShape:
             batch_delay_ms=random.choice((0.0, 0.0, 10.0)),
         ),
         entry=EntryConfig(max_streams_per_pipeline=random.choice((None, 3, 20, 20))),
-        stage=StageConfig(kv_budget_mib=random.choice((None, None, 1.5 * context_mib, 6 * context_mib))),
+        stage=StageConfig(kv_budget_mib=random.choice((None, None, context_mib, 4 * context_mib))),
     )
     placements: tuple[Placement, ...] = ("pinned", "stage", "free")
     is_long = random.random() < 0.15  # Long enough for the 60 s refusal.
+    site_delay_s = random.choice((None, None, None, 0.005, 0.15))
     return RunShape(
         config=config,
         pipeline_count=pipeline_count,
         placement=random.choice(placements),
         entry_count=random.choice((2, 3, 3, 3, 4, 5)),
         spare_count=random.choice((0, 0, 1, 2)),
-        site_delay_s=random.choice((None, None, None, 0.005, 0.15)),
+        site_delay_s=site_delay_s,
         start_spread_s=random.choice((0.0, 1.0, 6.0)),
         request_count=random.randint(4, 16),
         shared_prefix_tokens=random.choice((0, 32, 70)),
@@ -87,4 +110,6 @@ def choose_shape(seed: int) -> RunShape:
         mean_fault_interval_s=random.choice((8.0, 20.0) if is_long else (1.0, 2.5, 6.0)),
         max_fault_duration_s=200.0 if is_long else random.choice((4.0, 15.0, 40.0)),
         fault_weights={kind: random.randint(1, 4) for kind in random.sample(FAULT_KINDS, random.randint(1, 8))},
+        trigger_probability=random.choice((0.0, 0.05, 0.2)),
+        has_short_suspicions=site_delay_s is None and random.random() < 0.3,
     )

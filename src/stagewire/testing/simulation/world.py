@@ -26,6 +26,7 @@ class World:
         self.network = SimulatedNetwork(self.scheduler, self.create_random())
         self.processes: list[SimulatedProcess] = []
         self.events: list[dict[str, Any]] = []  # Each event's `time` is `START_UNIX_TIME + now`.
+        self.event_callbacks: list[Callable[[dict[str, Any]], None]] = []
 
     def __enter__(self) -> Self:
         return self
@@ -65,6 +66,8 @@ class World:
 
     def write_event(self, event: str, node_id: str = "", /, **fields: object) -> None:
         self.events.append({"event": event, "time": START_UNIX_TIME + self.now, "node_id": node_id, **fields})
+        for callback in self.event_callbacks:
+            callback(self.events[-1])
 
     def get_events(self, event: str, **fields: object) -> list[dict[str, Any]]:
         """Return the events named `event` that have the values in `fields`."""
