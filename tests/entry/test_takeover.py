@@ -38,6 +38,22 @@ def test_resume_at_a_non_holder_does_not_wait_for_the_lost_driver(silent):
         assert get_longest_gap_s(client) < 0.15
 
 
+@pytest.mark.parametrize("has_same_disk", [False, True])
+def test_tokens_reach_the_replacements_of_both_other_holders(has_same_disk):
+    with EntryCluster().start() as cluster:
+        entry, *others = cluster.entries
+        client = cluster.submit_request(sampling=LONG_OUTPUT, entry=entry)
+        for other in others:
+            cluster.world.run_for(1)
+            other.process.kill()
+            cluster.start_entry(other.disk if has_same_disk else None)
+        cluster.world.run_for(1)
+        entry.process.kill()
+        client.connect()
+        cluster.verify_completion()
+        assert get_longest_gap_s(client) < 0.15
+
+
 def test_last_entry_node_resumes_an_accepted_request():
     with EntryCluster().start() as cluster:
         client = cluster.submit_request(entry=cluster.entries[0])

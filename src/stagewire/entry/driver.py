@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 from stagewire.entry.copies import (
     QUORUM_SIZE,
     RequestCopy,
+    StoreId,
     StoreSet,
     create_mismatch_outcome,
     get_outcome_rank,
@@ -17,7 +18,7 @@ from stagewire.entry.errors import UnavailableError
 from stagewire.entry.generation import Generation, GenerationSpec, RecoveryHint
 from stagewire.entry.log_messages import DriverStatus, Progress
 from stagewire.entry.records import Outcome
-from stagewire.entry.replication import QuorumWrite
+from stagewire.entry.replication import choose_replacements
 from stagewire.entry.request_state import RequestState
 from stagewire.model.interface import FinishReason
 from stagewire.transport.interface import NodeId
@@ -108,6 +109,13 @@ class Driver:
         self._is_heartbeat_due = True
         self._table.schedule_progress(self)
 
+    def replace_lost_holders(self, writable_stores: set[StoreId]) -> None:
+        """Keep the tokens on two live peers, without the delay of a repair."""
+        if store_ids := choose_replacements(self.holders, writable_stores, writable_stores):
+            self.holders = merge_store_sets(self.holders, store_ids)
+            self._table.replicator.replicate_in_background(self.build_copy())
+            self.schedule_heartbeat(resend_tokens=True)
+
     def sample_stall_timer(self) -> None:
         stalled_s = self._generation.get_hint().stalled_s
         self._is_stall_timer_running = stalled_s > self._stalled_s_at_heartbeat
@@ -178,12 +186,12 @@ class Driver:
         self.state.recorded_on = list(self.recorded_on)
         if not was_accepted and len(self.recorded_on) >= QUORUM_SIZE:
             self._is_heartbeat_due = True
-            self._table.send_progress([self])  # A holder that outlives all others must know of the acceptance.
+            self._table.announce_acceptance(self)
 
     async def _record_outcome(self) -> None:
         is_replicated = False
         try:
-            await QuorumWrite(self._context, self.build_copy(self.outcome)).wait_for_quorum()
+            await self._table.replicator.replicate_copy(self.build_copy(self.outcome))
             is_replicated = True
         except UnavailableError:
             pass  # Peers fetch it later from this store. If no store has it, a takeover recomputes it.

@@ -10,6 +10,7 @@ from stagewire.entry.driver import Driver
 from stagewire.entry.generation import RecoveryHint
 from stagewire.entry.log_context import LogContext
 from stagewire.entry.log_messages import Progress, ProgressBatch
+from stagewire.entry.replication import Replicator
 from stagewire.entry.request_state import RequestState
 
 BATCH_INTERVAL_S = 0.05
@@ -17,13 +18,21 @@ HEARTBEAT_INTERVAL_S = 0.5
 
 
 class DriverTable:
-    def __init__(self, context: LogContext, dispatcher: Dispatcher, handle_release: Callable[[Driver], None]) -> None:
+    def __init__(
+        self,
+        context: LogContext,
+        dispatcher: Dispatcher,
+        replicator: Replicator,
+        handle_release: Callable[[Driver], None],
+    ) -> None:
         self.context = context
         self.dispatcher = dispatcher
+        self.replicator = replicator
         self.drivers: dict[str, Driver] = {}
         self.admission = AdmissionController()
         self._handle_release = handle_release
         self._pending_drivers: dict[Driver, None] = {}
+        self._accepted_drivers: list[Driver] = []
         self._outcome_counts = Counter(completed=0, failed=0, cancelled=0)
         context.actor.call_every(HEARTBEAT_INTERVAL_S, self._schedule_heartbeats)
 
@@ -50,7 +59,7 @@ class DriverTable:
             for driver, status in statuses.items()
             if not (keep_streaming and status.has_client and not status.is_stalled)
         ]
-        self.send_progress(drivers, is_release=True)
+        self._send_progress(drivers, is_release=True)
         for driver in drivers:
             driver.release_request()
 
@@ -59,16 +68,28 @@ class DriverTable:
             self.context.actor.call_later(BATCH_INTERVAL_S, self._flush_progress)
         self._pending_drivers[driver] = None
 
+    def announce_acceptance(self, driver: Driver) -> None:
+        """Tell the holders before the client, so that any one of them can serve a resume alone."""
+        if not self._accepted_drivers:
+            self.context.clock.call_soon(self._flush_acceptances)
+        self._accepted_drivers.append(driver)
+
+    def _flush_acceptances(self) -> None:
+        drivers, self._accepted_drivers = self._accepted_drivers, []
+        self._send_progress(drivers)
+
     def _schedule_heartbeats(self) -> None:
+        writable_stores = set(self.context.stores.list_writable_stores())
         for driver in self.drivers.values():
+            driver.replace_lost_holders(writable_stores)
             driver.sample_stall_timer()
             driver.schedule_heartbeat()
 
     def _flush_progress(self) -> None:
         drivers, self._pending_drivers = self._pending_drivers, {}
-        self.send_progress(drivers)
+        self._send_progress(drivers)
 
-    def send_progress(self, drivers: Iterable[Driver], *, is_release: bool = False) -> None:
+    def _send_progress(self, drivers: Iterable[Driver], *, is_release: bool = False) -> None:
         """Send one message to each peer that holds any of the requests."""
         batches: defaultdict[StoreId, list[Progress]] = defaultdict(list)
         for driver in drivers:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from stagewire.actor import Actor, ActorAddress, ActorSystem, Message
 from stagewire.config import EntryConfig
+from stagewire.entry.batching import Batcher
 from stagewire.entry.copies import (
     RequestCopy,
     create_mismatch_outcome,
@@ -25,11 +26,13 @@ from stagewire.entry.log_messages import (
     LOG_ACTOR_ID,
     FetchCopies,
     FetchReply,
+    LookupReplies,
     LookupReply,
-    LookupRequest,
+    LookupRequests,
     ProgressBatch,
     ResendTokens,
-    StoreCopy,
+    StoreCopies,
+    StoreReplies,
     SyncNotice,
     SyncRequest,
 )
@@ -37,13 +40,15 @@ from stagewire.entry.lookup import Lookup, LookupMode, LookupResult
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.repair import Repairer
 from stagewire.entry.replicas import Replica, ReplicaTable
-from stagewire.entry.replication import QuorumWrite, store_local_copy
+from stagewire.entry.replication import Replicator
 from stagewire.entry.request_log import RequestLog
 from stagewire.entry.request_state import RequestState
-from stagewire.entry.stores import StoreDirectory
+from stagewire.entry.stores import Peer, StoreDirectory
 from stagewire.entry.synchronizer import Synchronizer
 from stagewire.model.interface import Tokenizer
 
+MAX_FETCH_BYTES = 256 * 1024
+MAX_LOOKUP_BYTES = 8 * 2**20
 TICK_INTERVAL_S = 0.25
 MAINTENANCE_INTERVAL_S = 1.0
 STARTUP_SYNC_TIMEOUT_S = 10.0  # Then a restarted node serves its unfinished requests even if no peer answers.
@@ -54,8 +59,8 @@ class LogActor(Actor):
         ProgressBatch,
         ResendTokens,
         SyncNotice,
-        StoreCopy,
-        LookupRequest,
+        StoreCopies,
+        LookupRequests,
         SyncRequest,
         FetchCopies,
     )
@@ -68,12 +73,16 @@ class LogActor(Actor):
         self.log = RequestLog(disk, environment, config.retention_s)
         self.stores = StoreDirectory(system.membership, self.log)
         self.context = LogContext(self, environment, environment.clock, self.log, self.stores, self._handle_copy)
+        self.replicator = Replicator(self.context)
         self.synchronizer = Synchronizer(self.context)
         self.repairer = Repairer(self.context, config.retention_s + config.stall_timeout_s)
         self.replica_table = ReplicaTable(self.context)
-        self.driver_table = DriverTable(self.context, dispatcher, self.replica_table.add_released_request)
+        self.driver_table = DriverTable(
+            self.context, dispatcher, self.replicator, self.replica_table.add_released_request
+        )
         self.takeover_count = 0
         self._drivers = self.driver_table.drivers
+        self._lookup_batcher = Batcher(self, self._send_lookups)
         self._tokenizer = tokenizer
         self._clock = environment.clock
         self._started_at = self._ticked_at = self._clock.now()
@@ -98,14 +107,14 @@ class LogActor(Actor):
 
     async def handle_call(self, sender: ActorAddress, message: Any) -> Message:
         match message:
-            case StoreCopy():
-                return await store_local_copy(self.context, message.copy)
-            case LookupRequest():
-                return await self._answer_lookup(message.request_id)
+            case StoreCopies():
+                return StoreReplies(await self.replicator.store_local_copies(message.copies))
+            case LookupRequests():
+                return LookupReplies(await self._answer_lookups(message.request_ids))
             case SyncRequest():
                 return await self.synchronizer.answer_sync(sender.node_id, message, self.repairer.get_status())
             case _:
-                return FetchReply(*await self.log.read_copies(message.request_ids))
+                return FetchReply(*await self.log.read_copies(message.request_ids, MAX_FETCH_BYTES))
 
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         peer = self.stores.peers.get(address.node_id)
@@ -115,7 +124,7 @@ class LogActor(Actor):
 
     async def look_up_request(self, request_id: str, mode: LookupMode) -> LookupResult:
         """Raise `UnavailableError` if the result is unfinished only according to a disk that may be old."""
-        result = await Lookup(self.context, request_id, self._answer_lookup).wait_for_result(mode)
+        result = await Lookup(self.context, self._lookup_batcher, request_id).wait_for_result(mode)
         is_starting = not self.log.is_new and self._clock.now() - self._started_at < STARTUP_SYNC_TIMEOUT_S
         is_unconfirmed = result.copy and not (result.copy.outcome or result.driver or result.is_conclusive)
         if is_starting and is_unconfirmed and self.stores.list_unsynced_stores():
@@ -131,7 +140,7 @@ class LogActor(Actor):
             RequestState(record, self._tokenizer, copy.token_ids), copy, result.hint
         )
         driver.schedule_heartbeat()
-        self.spawn_task(self._replicate_copy(copy))
+        self.replicator.replicate_in_background(copy)
         self.takeover_count += 1
         self.context.environment.log.write_event(
             "request_taken_over", request_id=record.request_id, token_count=len(copy.token_ids), reason=reason
@@ -152,19 +161,29 @@ class LogActor(Actor):
         elif incomplete_ids:
             self.send(sender, ResendTokens(incomplete_ids))
 
-    async def _answer_lookup(self, request_id: str) -> LookupReply:
-        reply = LookupReply(self.log.store_id, self.stores.roster.active_stores, self.stores.list_unsynced_stores())
-        if driver := self._drivers.get(request_id):
-            reply.hint, reply.copy, reply.driver = driver.update_state(), driver.build_copy(), driver.get_status()
-            return reply
+    async def _send_lookups(self, peer: Peer | None, request_ids: list[str]) -> list[LookupReply]:
+        if peer is None:
+            return await self._answer_lookups(request_ids)
+        return (await self.call(peer.address, LookupRequests(request_ids), LookupReplies, peer.timeout_s)).replies
+
+    async def _answer_lookups(self, request_ids: list[str]) -> list[LookupReply]:
         try:
-            reply.copy = await self.log.read_copy(request_id)
+            copies, unread_ids = await self.log.read_copies(request_ids, MAX_LOOKUP_BYTES)
         except DiskError:
-            reply.store_id = ""  # A failed read is not a denial.
-        replica = self.replica_table.replicas.get(request_id)
-        if reply.copy and replica and reply.copy.outcome is None:
-            progress = replace(reply.copy, recorded_on=replica.recorded_on, token_ids=list(replica.token_ids))
-            reply.copy, reply.hint = merge_copies(reply.copy, progress, self._clock.get_unix_time()), replica.get_hint()
+            return []  # A failed read is not a denial.
+        stored = {copy.request_id: copy for copy in copies}
+        read_ids = request_ids[: len(request_ids) - len(unread_ids)]
+        return [self._build_lookup_reply(request_id, stored.get(request_id)) for request_id in read_ids]
+
+    def _build_lookup_reply(self, request_id: str, copy: RequestCopy | None) -> LookupReply:
+        stores = self.stores
+        reply = LookupReply(self.log.store_id, stores.roster.active_stores, stores.list_unsynced_stores(), copy)
+        if driver := self._drivers.get(request_id):
+            reply.copy = driver.build_copy(driver.outcome)
+            reply.hint, reply.driver = driver.update_state(), driver.get_status()
+        elif copy and copy.outcome is None and (replica := self.replica_table.replicas.get(request_id)):
+            progress = replace(copy, recorded_on=replica.recorded_on, token_ids=list(replica.token_ids))
+            reply.copy, reply.hint = merge_copies(copy, progress, self._clock.get_unix_time()), replica.get_hint()
         return reply
 
     def _handle_tick(self) -> None:
@@ -196,13 +215,9 @@ class LogActor(Actor):
                 del self.replica_table.replicas[replica.request_id]
         elif copy.outcome is not None:
             del self.replica_table.replicas[replica.request_id]
-            await self._replicate_copy(copy)
+            self.replicator.replicate_in_background(copy)
         elif result.driver is None or (result.driver.is_stalled and is_stalled):
             self.take_over_request(decode_record(copy.record), result, "driver_stalled" if result.driver else "orphan")
-
-    async def _replicate_copy(self, copy: RequestCopy) -> None:
-        with suppress(UnavailableError):
-            await QuorumWrite(self.context, copy).wait_for_quorum()
 
     async def _maintain_log(self) -> None:
         while True:

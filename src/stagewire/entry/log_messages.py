@@ -10,13 +10,18 @@ LOG_ACTOR_ID = "request-log"
 FETCH_LANE = 1  # Repair traffic must not delay acceptance.
 
 
-class StoreCopy(Message):
-    copy: RequestCopy
+class StoreCopies(Message):
+    copies: list[RequestCopy]
 
 
-class StoreReply(Message):
-    is_stored: bool  # True only after an fsync.
+class StoreReply(msgspec.Struct, array_like=True, gc=False):
+    """The sender has fsynced the copy."""
+
     superseding_copy: RequestCopy | None = None
+
+
+class StoreReplies(Message):
+    replies: list[StoreReply]  # Empty if the sender stored nothing.
 
 
 class DriverStatus(msgspec.Struct, array_like=True, gc=False):
@@ -46,17 +51,21 @@ class ResendTokens(Message):
     request_ids: list[str]
 
 
-class LookupRequest(Message):
-    request_id: str
+class LookupRequests(Message):
+    request_ids: list[str]
 
 
-class LookupReply(Message):
+class LookupReply(msgspec.Struct, array_like=True, gc=False):
     store_id: StoreId
     roster: StoreSet
     unsynced_stores: StoreSet  # The sender may have lost requests that it shared with these stores.
     copy: RequestCopy | None = None
     hint: RecoveryHint | None = None
     driver: DriverStatus | None = None  # Set if the sender drives the request.
+
+
+class LookupReplies(Message):
+    replies: list[LookupReply]  # For a prefix of the ids.
 
 
 class ChangeCursor(msgspec.Struct, frozen=True, array_like=True):

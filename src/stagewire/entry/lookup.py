@@ -2,18 +2,17 @@
 
 import asyncio
 import enum
-from collections.abc import Awaitable, Callable, Collection
-from contextlib import suppress
+from collections.abc import Collection
 from dataclasses import dataclass
 from functools import partial, reduce
 
 from msgspec.structs import replace
 
-from stagewire.actor import CallError
+from stagewire.entry.batching import Batcher
 from stagewire.entry.copies import QUORUM_SIZE, RequestCopy, StoreId, StoreSet, is_recoverable_failure, merge_copies
 from stagewire.entry.generation import RecoveryHint
 from stagewire.entry.log_context import LogContext
-from stagewire.entry.log_messages import DriverStatus, LookupReply, LookupRequest
+from stagewire.entry.log_messages import DriverStatus, LookupReply
 
 STRAGGLER_TIMEOUT_S = 0.1  # For further replies, once the answer no longer depends on them.
 LOOKUP_TIMEOUT_S = 1.0  # Plus two round trips.
@@ -46,19 +45,16 @@ def is_conclusive(roster: StoreSet, replies: Collection[LookupReply], max_silent
 
 
 class Lookup:
-    def __init__(
-        self, context: LogContext, request_id: str, answer_locally: Callable[[str], Awaitable[LookupReply]]
-    ) -> None:
+    def __init__(self, context: LogContext, batcher: Batcher[str, LookupReply], request_id: str) -> None:
         self._context = context
         self._roster = context.stores.roster.active_stores
         self._replies: dict[StoreId, LookupReply] = {}
         self._pending_stores: list[StoreId] = []
         self._has_changed = asyncio.Event()
-        self._start_query(context.log.store_id, partial(answer_locally, request_id))
-        request = LookupRequest(request_id)
-        for peer in context.stores.peers.values():
-            query = partial(context.actor.call, peer.address, request, LookupReply, peer.timeout_s)
-            self._start_query(peer.store_id, query)
+        for peer in (None, *context.stores.peers.values()):
+            store_id = context.log.store_id if peer is None else peer.store_id
+            self._pending_stores.append(store_id)
+            batcher.submit_item(peer, request_id, partial(self._handle_reply, store_id))
 
     async def wait_for_result(self, mode: LookupMode) -> LookupResult:
         stores, clock = self._context.stores, self._context.clock
@@ -71,15 +67,19 @@ class Lookup:
             if self._has_enough_replies(mode, is_found):
                 break
             if is_found:
-                straggler_timeout_s = STRAGGLER_TIMEOUT_S + (network_time_s if mode is LookupMode.INSPECT else 0)
+                has_tokens = any(reply.copy and reply.copy.token_ids for reply in self._replies.values())
+                is_urgent = has_tokens and mode is not LookupMode.INSPECT
+                straggler_timeout_s = STRAGGLER_TIMEOUT_S + (0 if is_urgent else network_time_s)
                 deadline = min(deadline, clock.now() + straggler_timeout_s)
         return self._merge_replies()
 
     def _has_enough_replies(self, mode: LookupMode, is_found: bool) -> bool:
         responsive_stores = {self._context.log.store_id, *self._context.stores.responsive_peers}
-        if (is_found or mode is LookupMode.SUBMIT) and responsive_stores.isdisjoint(self._pending_stores):
+        if (is_found or mode is LookupMode.SUBMIT) and responsive_stores.intersection(
+            self._pending_stores
+        ) <= self._replies.keys():
             return True
-        if mode is LookupMode.SUBMIT or (is_found and mode is LookupMode.RESUME):
+        if mode is LookupMode.SUBMIT and not is_found:
             return is_conclusive(self._roster, self._replies.values())
         return self._is_complete()
 
@@ -89,15 +89,9 @@ class Lookup:
         roster = (*self._roster, *stores.roster.active_stores)
         return not stores.starting_nodes and is_conclusive(roster, self._replies.values(), max_silent_count=0)
 
-    def _start_query(self, store_id: StoreId, query: Callable[[], Awaitable[LookupReply]]) -> None:
-        self._pending_stores.append(store_id)
-        self._context.actor.spawn_task(self._run_query(store_id, query))
-
-    async def _run_query(self, store_id: StoreId, query: Callable[[], Awaitable[LookupReply]]) -> None:
-        with suppress(CallError):
-            reply = await query()
-            if reply.store_id == store_id:
-                self._replies[store_id] = reply
+    def _handle_reply(self, store_id: StoreId, reply: LookupReply | None) -> None:
+        if reply is not None:
+            self._replies[store_id] = reply
         self._pending_stores.remove(store_id)
         self._has_changed.set()
 

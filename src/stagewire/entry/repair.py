@@ -6,12 +6,11 @@ Repair only adds a store to a request's holders. That store then fetches the cop
 import asyncio
 from contextlib import suppress
 
-import xxhash
-
 from stagewire.entry.copies import QUORUM_SIZE, REPLICA_COUNT, StoreId, StoreSet
 from stagewire.entry.disk import DiskError
 from stagewire.entry.log_context import LogContext
 from stagewire.entry.log_messages import StoreStatus, SyncNotice
+from stagewire.entry.replication import choose_replacements
 
 REPAIR_DELAY_S = 1.5  # A store that is silent for less time is not replaced.
 REPAIR_ROWS_PER_S = 10_000
@@ -82,12 +81,11 @@ class Repairer:
             store_id for store_id in self._list_silent_stores() if self._get_silence_s(store_id) < delay_s
         }
         counted_stores.update(writable_stores)
-        plan = {}
-        for holders in self._log.holder_sets:
-            missing_count = REPLICA_COUNT - len(counted_stores.intersection(holders))
-            if missing_count > 0 and (candidates := _rank_candidates(holders, writable_stores)):
-                plan[holders] = candidates[:missing_count]
-        return plan
+        return {
+            holders: store_ids
+            for holders in self._log.holder_sets
+            if (store_ids := choose_replacements(holders, counted_stores, writable_stores))
+        }
 
     async def _repair_copies(self) -> None:
         with suppress(DiskError):
@@ -117,8 +115,3 @@ class Repairer:
         return self._get_silence_s(store_id) > REPAIR_DELAY_S and all(
             len(status.replicated_on) >= QUORUM_SIZE and store_id not in status.replicated_on for status in statuses
         )
-
-
-def _rank_candidates(holders: StoreSet, store_ids: list[StoreId]) -> list[StoreId]:
-    candidates = [store_id for store_id in store_ids if store_id not in holders]
-    return sorted(candidates, key=lambda store_id: xxhash.xxh3_64_intdigest("".join((*holders, store_id)).encode()))

@@ -1,10 +1,14 @@
 """Writes a copy to its holders, and waits for two fsyncs (I7)."""
 
 import asyncio
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import partial
 
+import xxhash
 from msgspec.structs import replace
 
-from stagewire.actor import CallError
+from stagewire.entry.batching import Batcher
 from stagewire.entry.copies import (
     QUORUM_SIZE,
     REPLICA_COUNT,
@@ -17,7 +21,8 @@ from stagewire.entry.copies import (
 from stagewire.entry.disk import DiskError
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.log_context import LogContext
-from stagewire.entry.log_messages import StoreCopy, StoreReply
+from stagewire.entry.log_messages import StoreCopies, StoreReplies, StoreReply
+from stagewire.entry.stores import Peer
 
 HEDGE_DELAY_S = 0.1  # Plus two round trips. After this time without a quorum, one more store is written.
 WRITE_TIMEOUT_S = 6.0
@@ -42,42 +47,79 @@ def choose_holders(context: LogContext) -> StoreSet:
     return tuple(sorted(candidates))
 
 
-async def store_local_copy(context: LogContext, copy: RequestCopy) -> StoreReply:
-    if context.stores.is_draining:
-        return StoreReply(False)
-    try:
-        (merged,) = await context.log.write_copies([copy])
-    except DiskError:
-        context.handle_copy(copy)  # A cancel must stop this node's driver, even if only other stores record it.
-        return StoreReply(False)
-    context.handle_copy(merged)
-    return StoreReply(True, merged if merged.precedence > copy.precedence else None)
+def choose_replacements(
+    holders: StoreSet, counted_stores: set[StoreId], candidates: Iterable[StoreId]
+) -> list[StoreId]:
+    """Return the stores to add to `holders`. Nodes with the same view choose the same stores."""
+    missing_count = REPLICA_COUNT - len(counted_stores.intersection(holders))
+    if missing_count <= 0:
+        return []
+    store_ids = [store_id for store_id in candidates if store_id not in holders]
+    store_ids.sort(key=lambda store_id: xxhash.xxh3_64_intdigest("".join((*holders, store_id)).encode()))
+    return store_ids[:missing_count]
+
+
+class Replicator:
+    def __init__(self, context: LogContext) -> None:
+        self._context = context
+        self._batcher = Batcher(context.actor, self._send_copies)
+
+    async def replicate_copy(self, copy: RequestCopy) -> RequestCopy:
+        """Return the copy once two stores have fsynced it, or raise `UnavailableError`.
+
+        The write to a slower holder continues in the background.
+        """
+        write = QuorumWrite(self._context, self._batcher, copy)
+        write.write_to_holders()
+        return await write.wait_for_quorum()
+
+    def replicate_in_background(self, copy: RequestCopy) -> None:
+        QuorumWrite(self._context, self._batcher, copy).write_to_holders()
+
+    async def store_local_copies(self, copies: list[RequestCopy]) -> list[StoreReply]:
+        context, merged_copies = self._context, []
+        if not context.stores.is_draining:
+            with suppress(DiskError):
+                merged_copies = await context.log.write_copies(copies)
+        for copy in merged_copies or copies:  # A cancel stops this node's driver even if only other stores record it.
+            context.handle_copy(copy)
+        return [
+            StoreReply(merged if merged.precedence > copy.precedence else None)
+            for copy, merged in zip(copies, merged_copies, strict=False)
+        ]
+
+    async def _send_copies(self, peer: Peer | None, copies: list[RequestCopy]) -> list[StoreReply]:
+        if peer is None:
+            return await self.store_local_copies(copies)
+        return (await self._context.actor.call(peer.address, StoreCopies(copies), StoreReplies, peer.timeout_s)).replies
 
 
 class QuorumWrite:
-    def __init__(self, context: LogContext, copy: RequestCopy) -> None:
+    def __init__(self, context: LogContext, batcher: Batcher[RequestCopy, StoreReply], copy: RequestCopy) -> None:
         self._context = context
+        self._batcher = batcher
         self._copy = copy
-        self._recorded_on: StoreSet = ()
-        self._targets: list[StoreId] = []
+        self._acknowledgement_count = 0
+        self._targets: list[StoreId] = []  # Distinct.
         self._pending_count = 0
         self._has_changed = asyncio.Event()
 
-    async def wait_for_quorum(self) -> RequestCopy:
-        """Return the copy as two stores fsynced it. The write to a slower holder continues in the background."""
-        context, clock = self._context, self._context.clock
+    def write_to_holders(self) -> None:
         for store_id in self._copy.holders:
-            if store_id == context.log.store_id or store_id in context.stores.responsive_peers:
+            if store_id == self._context.log.store_id or store_id in self._context.stores.responsive_peers:
                 self._start_write(store_id)
+
+    async def wait_for_quorum(self) -> RequestCopy:
+        context, clock = self._context, self._context.clock
         hedge_delay_s = HEDGE_DELAY_S + 2 * context.stores.get_max_round_trip_s(self._copy.holders)
         hedge_at, deadline = clock.now() + hedge_delay_s, clock.now() + WRITE_TIMEOUT_S
-        while len(self._recorded_on) < QUORUM_SIZE:
+        while self._acknowledgement_count < QUORUM_SIZE:
             now = clock.now()
             if now >= deadline:
-                raise create_quorum_error(len(self._recorded_on))
-            while len(self._recorded_on) + self._pending_count < QUORUM_SIZE:
+                raise create_quorum_error(self._acknowledgement_count)
+            while self._acknowledgement_count + self._pending_count < QUORUM_SIZE:
                 if not self._add_holder():
-                    raise create_quorum_error(len(self._recorded_on) + self._pending_count)
+                    raise create_quorum_error(self._acknowledgement_count + self._pending_count)
             if now >= hedge_at:
                 self._add_holder()
                 hedge_delay_s *= 2
@@ -96,28 +138,16 @@ class QuorumWrite:
     def _start_write(self, store_id: StoreId) -> None:
         self._targets.append(store_id)
         self._pending_count += 1
-        self._context.actor.spawn_task(self._write_copy(store_id))
+        peer = None if store_id == self._context.log.store_id else self._context.stores.responsive_peers[store_id]
+        self._batcher.submit_item(peer, self._copy, partial(self._handle_reply, store_id), len(self._copy.record))
 
-    async def _write_copy(self, store_id: StoreId) -> None:
-        try:
-            reply = await self._send_copy(store_id)
-            if reply.is_stored:
-                self._recorded_on = merge_store_sets(self._recorded_on, [store_id])
-                self._copy = replace(self._copy, recorded_on=merge_store_sets(self._copy.recorded_on, [store_id]))
-                if reply.superseding_copy is not None:
-                    self._copy = merge_copies(self._copy, reply.superseding_copy, self._context.clock.get_unix_time())
-                self._context.handle_copy(self._copy)
-        finally:
-            self._pending_count -= 1
+    def _handle_reply(self, store_id: StoreId, reply: StoreReply | None) -> None:
+        self._pending_count -= 1
+        if reply is not None:
+            self._acknowledgement_count += 1
+            self._copy = replace(self._copy, recorded_on=merge_store_sets(self._copy.recorded_on, [store_id]))
+            if reply.superseding_copy is not None:
+                self._copy = merge_copies(self._copy, reply.superseding_copy, self._context.clock.get_unix_time())
+            self._context.handle_copy(self._copy)
+        if reply is None or self._acknowledgement_count >= QUORUM_SIZE:
             self._has_changed.set()
-
-    async def _send_copy(self, store_id: StoreId) -> StoreReply:
-        context = self._context
-        if store_id == context.log.store_id:
-            return await store_local_copy(context, self._copy)
-        if peer := context.stores.responsive_peers.get(store_id):
-            try:
-                return await context.actor.call(peer.address, StoreCopy(self._copy), StoreReply, peer.timeout_s)
-            except CallError:
-                peer.sync_requested.set()
-        return StoreReply(False)

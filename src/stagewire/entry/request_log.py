@@ -15,7 +15,6 @@ from stagewire.errors import UsageError
 from stagewire.transport.interface import Environment
 
 PAGE_ROW_COUNT = 256
-MAX_FETCH_BYTES = 256 * 1024
 MAX_RUN_COUNT = 64
 WRITE_PROBE_BYTES = 256 * 1024  # A disk counts as writable again once it has room for a long prompt.
 
@@ -78,13 +77,9 @@ class RequestLog:
     async def list_unfinished_requests(self) -> list[tuple[str, StoreSet]]:
         return await self._read(log_schema.list_unfinished_requests)
 
-    async def read_copy(self, request_id: str) -> RequestCopy | None:
-        copies, _ = await self.read_copies([request_id])
-        return copies[0] if copies else None
-
-    async def read_copies(self, request_ids: Sequence[str]) -> tuple[list[RequestCopy], list[str]]:
-        """Return about `MAX_FETCH_BYTES` of retained copies, and the ids that remain to be read."""
-        return await self._read(log_schema.read_copies, request_ids, self._get_expiry_time(), MAX_FETCH_BYTES)
+    async def read_copies(self, request_ids: Sequence[str], max_bytes: int) -> tuple[list[RequestCopy], list[str]]:
+        """Return about `max_bytes` of retained copies, and the ids that remain to be read."""
+        return await self._read(log_schema.read_copies, request_ids, self._get_expiry_time(), max_bytes)
 
     async def write_copies(self, copies: Sequence[RequestCopy]) -> list[RequestCopy]:
         """Merge `copies` into the log, and return the merged copies after an fsync."""

@@ -16,7 +16,7 @@ from stagewire.entry.log_actor import LogActor
 from stagewire.entry.log_messages import SyncNotice
 from stagewire.entry.lookup import LookupMode, LookupResult
 from stagewire.entry.records import Outcome, RequestRecord
-from stagewire.entry.replication import QuorumWrite, choose_holders, create_quorum_error
+from stagewire.entry.replication import choose_holders, create_quorum_error
 from stagewire.entry.request_state import RequestState
 from stagewire.model.interface import ModelBackend, Tokenizer
 
@@ -107,7 +107,7 @@ class EntryService:
             )
         if copy.outcome and copy.outcome.status == "cancelled":
             await self._wait_for_writable_stores()
-            copy = await QuorumWrite(self._context, copy).wait_for_quorum()
+            copy = await self.actor.replicator.replicate_copy(copy)
         return self._create_snapshot(record, copy)
 
     def check_health(self) -> str | None:
@@ -180,7 +180,7 @@ class EntryService:
         _check_principal(driver.state.record, principal)
         if len(driver.recorded_on) < QUORUM_SIZE:
             driver.expect_client()
-            copy = await QuorumWrite(self._context, driver.build_copy()).wait_for_quorum()
+            copy = await self.actor.replicator.replicate_copy(driver.build_copy())
             driver.state.recorded_on = list(merge_store_sets(driver.recorded_on, copy.recorded_on))
         driver.expect_client()
         return driver.state
@@ -192,7 +192,7 @@ class EntryService:
             driver = self._drivers.get(request_id) or self.actor.take_over_request(record, result, "resume")
             return await self._attach_client(driver, principal)
         if len(copy.recorded_on) < QUORUM_SIZE:
-            copy = await QuorumWrite(self._context, copy).wait_for_quorum()
+            copy = await self.actor.replicator.replicate_copy(copy)
         return self._create_snapshot(record, copy)
 
     def _create_snapshot(self, record: RequestRecord, copy: RequestCopy) -> RequestState:
