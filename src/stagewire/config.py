@@ -3,6 +3,7 @@
 import difflib
 import json
 import tomllib
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -116,7 +117,7 @@ def format_config(config: Config) -> str:
 
 def _parse_section(section: str, table: object) -> Any:
     if section not in _SECTION_TYPES:
-        raise UsageError(_describe_unknown_key(section))
+        raise UsageError(_describe_unknown_key(section, _SECTION_TYPES if isinstance(table, dict) else _KEY_TYPES))
     if not isinstance(table, dict):
         raise UsageError(f"{section} must be a table, written as [{section}]")
     return _SECTION_TYPES[section](**{key: _parse_value(f"{section}.{key}", value) for key, value in table.items()})
@@ -124,7 +125,7 @@ def _parse_section(section: str, table: object) -> Any:
 
 def _parse_value(key: str, value: object) -> Any:
     if key not in _KEY_TYPES:
-        raise UsageError(_describe_unknown_key(key))
+        raise UsageError(_describe_unknown_key(key, _KEY_TYPES))
     value_type = _KEY_TYPES[key]
     try:
         return msgspec.convert(value, value_type)
@@ -136,12 +137,12 @@ def _parse_value(key: str, value: object) -> Any:
         raise UsageError(f"invalid value {key} = {_format_value(value):.80}: {reason}") from error
 
 
-def _describe_unknown_key(key: str) -> str:
-    known_keys = {known.rpartition(".")[2]: known for known in (*_SECTION_TYPES, *_KEY_TYPES)}
+def _describe_unknown_key(key: str, candidates: Iterable[str]) -> str:
+    known_keys = {known.rpartition(".")[2]: known for known in candidates}
     matches = difflib.get_close_matches(key.rpartition(".")[2].lower(), known_keys, n=1)
     suggestion = f"; did you mean {known_keys[matches[0]]!r}?" if matches else ""
     return f"unknown key {key!r:.80}{suggestion}"
 
 
 def _format_value(value: object) -> str:
-    return json.dumps(value, ensure_ascii=False, default=str)
+    return json.dumps(value, ensure_ascii=False, default=str).replace("\x7f", "\\u007f")  # TOML forbids DEL.

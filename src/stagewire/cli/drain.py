@@ -1,32 +1,44 @@
 """`stagewire drain`: drains a node from any machine that has the cluster key."""
 
+import contextlib
+import socket
 from typing import Annotated
 
 import typer
 
-from stagewire.cli.options import SeedsOption, parse_seeds
+from stagewire.cli.node_options import parse_seeds
 from stagewire.errors import UsageError
 from stagewire.membership.records import MemberRecord
 from stagewire.node.control import ControlError, DrainFinished, FindMember, FoundMember, StartDrain, call_node
-from stagewire.transport.address import parse_address
+from stagewire.transport.address import format_address, parse_address
 from stagewire.transport.environment import open_environment, run_event_loop
 from stagewire.transport.interface import Address, Network
+from stagewire.transport.resolver import look_up_host
 
 LOOKUP_TIMEOUT_S = 5.0
 EXIT_TIMEOUT_S = 30.0
+
+
+class _NullEventLog:
+    """This command is not a node: it reports a failed connection as one error line."""
+
+    def write_event(self, event: str, /, **fields: object) -> None:
+        pass
 
 
 def run_drain(
     target: Annotated[
         str, typer.Argument(help="A node's --listen address, a node id, or a name such as pipeline/17/stage/3.")
     ],
-    seeds: SeedsOption = None,
+    seeds: Annotated[
+        str | None, typer.Option(metavar="HOST:PORT,...", help="The --listen addresses of some nodes.")
+    ] = None,
 ) -> None:
     """Move a node's work elsewhere, and wait until it has stopped. Requires STAGEWIRE_CLUSTER_KEY.
 
     A node id or a name is looked up through --seeds.
     """
-    seed_addresses = parse_seeds(seeds)
+    seed_addresses = [] if seeds is None else parse_seeds(seeds)
     if _is_address(target):
         parse_address(target)
     elif not seed_addresses:
@@ -42,12 +54,14 @@ def _is_address(target: str) -> bool:
 
 
 async def _drain_node(target: str, seeds: list[Address]) -> None:
-    async with open_environment("127.0.0.1:0") as environment:
+    async with open_environment("127.0.0.1:0", log=_NullEventLog()) as environment:
         address, node_id = target, None
         if not _is_address(target):
             member = await _find_member(environment.network, target, seeds)
             address, node_id = member.address, member.node_id
-        reply = await call_node(environment.network, address, node_id, StartDrain(), EXIT_TIMEOUT_S)
+        reply = await call_node(
+            environment.network, await _resolve_address(address), node_id, StartDrain(), EXIT_TIMEOUT_S
+        )
     assert isinstance(reply, DrainFinished)
     print(f"Node {reply.node_id} at {address} has drained and stopped.")
 
@@ -56,7 +70,7 @@ async def _find_member(network: Network, target: str, seeds: list[Address]) -> M
     errors = []
     for seed in seeds:
         try:
-            reply = await call_node(network, seed, None, FindMember(target), LOOKUP_TIMEOUT_S)
+            reply = await call_node(network, await _resolve_address(seed), None, FindMember(target), LOOKUP_TIMEOUT_S)
         except ControlError as error:
             errors.append(error)
             continue
@@ -65,3 +79,13 @@ async def _find_member(network: Network, target: str, seeds: list[Address]) -> M
     if len(errors) == len(seeds):
         raise errors[0]
     raise UsageError(f"no live node has the id or name {target!r}: see `stagewire status`")
+
+
+async def _resolve_address(address: Address) -> Address:
+    """Replace a name that has only IPv6 addresses, which the network of this command would not find."""
+    host, port = parse_address(address)
+    with contextlib.suppress(OSError):
+        ip_addresses = await look_up_host(host, socket.AF_UNSPEC)
+        if all(":" in ip_address for ip_address in ip_addresses):
+            return format_address(ip_addresses[0], port)
+    return address

@@ -3,24 +3,12 @@
 import contextlib
 import ssl
 from pathlib import Path
-from typing import Annotated
-
-import typer
 
 from stagewire.api.context import ApiContext
 from stagewire.api.server import serve_api
 from stagewire.api.sockets import is_loopback_address, open_listening_socket
 from stagewire.cli.node_lifecycle import run_node_process, serve_until_stopped, start_node
-from stagewire.cli.options import (
-    AdvertiseOption,
-    ConfigOption,
-    ListenOption,
-    MetricsOption,
-    SeedsOption,
-    SiteOption,
-    check_address,
-    parse_seeds,
-)
+from stagewire.cli.node_options import API_KEYS_VARIABLE, add_address_option, create_node_parser, load_api_keys
 from stagewire.config import load_config
 from stagewire.entry.disk import open_disk
 from stagewire.errors import UsageError
@@ -28,43 +16,34 @@ from stagewire.model.backends import create_backend
 from stagewire.node.entry_node import EntryNode
 from stagewire.transport.address import format_address, parse_address
 from stagewire.transport.environment import open_environment
-from stagewire.transport.keys import load_cluster_keys, read_secret
-
-API_KEYS_VARIABLE = "STAGEWIRE_API_KEYS"
+from stagewire.transport.keys import CLUSTER_KEY_VARIABLE, load_cluster_keys
 
 
-def run_entry(
-    listen: ListenOption,
-    seeds: SeedsOption,
-    http: Annotated[str, typer.Option(metavar="HOST:PORT", callback=check_address, help="The API's address.")],
-    data_directory: Annotated[Path, typer.Option("--data-dir", metavar="DIR", help="The request log's directory.")],
-    config_path: ConfigOption = None,
-    advertise: AdvertiseOption = None,
-    site: SiteOption = "",
-    metrics: MetricsOption = None,
-    tls_cert: Annotated[Path | None, typer.Option(metavar="FILE", help="Serve HTTPS with this PEM chain.")] = None,
-    tls_key: Annotated[Path | None, typer.Option(metavar="FILE", help="The PEM private key of --tls-cert.")] = None,
-) -> None:
-    """Run one entry node. Secrets are read from STAGEWIRE_CLUSTER_KEY and STAGEWIRE_API_KEYS. SIGTERM drains it."""
-    config = load_config(config_path)
-    seed_addresses = parse_seeds(seeds)
+def run_entry(arguments: list[str]) -> None:
+    parser = create_node_parser("entry", f"{CLUSTER_KEY_VARIABLE} and {API_KEYS_VARIABLE}")
+    add_address_option(parser, "--http", "The address of the HTTP API.", is_required=True)
+    parser.add_argument("--data-dir", metavar="DIR", type=Path, required=True, help="The request log's directory.")
+    parser.add_argument("--tls-cert", metavar="FILE", type=Path, help="Serve HTTPS with this PEM certificate chain.")
+    parser.add_argument("--tls-key", metavar="FILE", type=Path, help="The PEM private key of --tls-cert.")
+    options = parser.parse_args(arguments)
+    config = load_config(options.config)
     keys = load_cluster_keys()
-    api_keys = _load_api_keys()
-    ssl_context = _create_ssl_context(tls_cert, tls_key)
-    _check_http_address(http, api_keys)
+    api_keys = load_api_keys()
+    ssl_context = _create_ssl_context(options.tls_cert, options.tls_key)
+    _check_http_address(options.http, api_keys)
     backend = create_backend(config.model)
 
     async def serve_entry() -> int:
         async with contextlib.AsyncExitStack() as cleanup:
             # The network closes last, so the HTTP port and the data directory are free when `stagewire drain` returns.
-            environment = await cleanup.enter_async_context(open_environment(listen, advertise, keys))
-            disk = open_disk(data_directory)
+            environment = await cleanup.enter_async_context(open_environment(options.listen, options.advertise, keys))
+            disk = open_disk(options.data_dir)
             cleanup.push_async_callback(disk.close)
-            node = EntryNode(environment, config, disk, seeds=seed_addresses, site=site, backend=backend)
-            await start_node(node, metrics, cleanup)
+            node = EntryNode(environment, config, disk, seeds=options.seeds, site=options.site, backend=backend)
+            await start_node(node, options.metrics, cleanup)
             context = _create_api_context(node, api_keys)
-            port = await cleanup.enter_async_context(serve_api(context, http, ssl_context=ssl_context))
-            url = f"{'https' if ssl_context else 'http'}://{format_address(parse_address(http)[0], port)}"
+            port = await cleanup.enter_async_context(serve_api(context, options.http, ssl_context=ssl_context))
+            url = f"{'https' if ssl_context else 'http'}://{format_address(parse_address(options.http)[0], port)}"
             return await serve_until_stopped(node, url=url)
 
     run_node_process(serve_entry())
@@ -82,14 +61,6 @@ def _create_api_context(node: EntryNode, api_keys: list[str]) -> ApiContext:
         api_keys=api_keys,
         get_statistics=node.get_statistics,
     )
-
-
-def _load_api_keys() -> list[str]:
-    text = read_secret(API_KEYS_VARIABLE)
-    api_keys = (text or "").replace(",", " ").split()
-    if text is not None and not api_keys:
-        raise UsageError(f"{API_KEYS_VARIABLE} is set but contains no key")
-    return api_keys
 
 
 def _check_http_address(http_address: str, api_keys: list[str]) -> None:

@@ -1,76 +1,27 @@
-"""Selects a command and imports only its module, so that a stage process stays small and starts fast."""
+"""The entry point of the `stagewire` command."""
 
-import importlib
 import os
+import pkgutil
 import sys
-from typing import Annotated
-
-import typer
 
 from stagewire.errors import UsageError
 
-# Command NAME is the function run_NAME in stagewire.cli.NAME.
-COMMAND_SUMMARIES = {
-    "demo": "Kill a stage of a local cluster mid-stream, and verify every stream.",
-    "up": "Run a local cluster until Ctrl-C.",
-    "stage": "Run one stage node.",
-    "entry": "Run one entry node.",
-    "keygen": "Print a new cluster key.",
-    "status": "Show the pipelines and members of a cluster.",
-    "drain": "Move a node's work elsewhere and stop it.",
-    "chat": "Chat with a cluster in the terminal.",
-    "proxy": "Run a sidecar that resumes streams on another entry node.",
-    "reference": "Generate the expected output in a single process.",
-    "bench": "Measure a running cluster under load.",
-    "chaos": "Run a local cluster under load and seeded faults.",
-    "verify": "Check a saved history against the guarantees.",
-    "simulate": "Run seeded fault simulations on virtual time.",
-}
+NODE_COMMANDS = ("stage", "entry")  # These parse their own arguments, so that a node never imports typer.
 
 
 def main() -> None:
-    # OpenBLAS would start one thread per core when numpy is imported, and nothing here calls it.
+    # OpenBLAS would otherwise start one thread per core when numpy is imported.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    command = next((argument for argument in sys.argv[1:] if not argument.startswith("-")), None)
+    command, *arguments = sys.argv[1:] or [""]
     try:
-        create_application(command)(prog_name="stagewire")
+        if command in NODE_COMMANDS:
+            pkgutil.resolve_name(f"stagewire.cli.{command}:run_{command}")(arguments)
+        else:
+            from stagewire.cli.application import create_application
+
+            create_application(command)(prog_name="stagewire")
     except UsageError as error:
         print("error:", *str(error).splitlines(), file=sys.stderr)
         sys.exit(2)
     except KeyboardInterrupt:
         sys.exit(130)
-
-
-def create_application(selected_command: str | None) -> typer.Typer:
-    """Return an application that lists every command and can run `selected_command`."""
-    application = typer.Typer(
-        callback=_read_global_options,
-        no_args_is_help=True,
-        add_completion=False,
-        rich_markup_mode=None,
-        pretty_exceptions_enable=False,
-        context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 120},
-    )
-    for name, summary in COMMAND_SUMMARIES.items():
-        register_command = application.command(name, short_help=summary)
-        if name == selected_command:
-            register_command(getattr(importlib.import_module(f"stagewire.cli.{name}"), f"run_{name}"))
-        else:
-            register_command(lambda: None)
-    return application
-
-
-def _print_version(is_requested: bool) -> None:
-    if is_requested:
-        from importlib.metadata import version
-
-        print("stagewire", version("stagewire"))
-        raise typer.Exit
-
-
-def _read_global_options(
-    version: Annotated[
-        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Show the version and exit.")
-    ] = False,
-) -> None:
-    """Serve one language model as a pipeline of stages on machines that fail."""

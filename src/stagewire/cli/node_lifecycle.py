@@ -9,8 +9,6 @@ import threading
 from collections.abc import Coroutine
 from typing import Any
 
-import typer
-
 from stagewire.node.base import Node
 from stagewire.transport.environment import log_unhandled_exceptions, reload_cluster_keys, run_event_loop
 
@@ -27,7 +25,7 @@ def run_node_process(serve_node: Coroutine[Any, Any, int]) -> None:
         _schedule_forced_exit(THREAD_JOIN_TIMEOUT_S, exit_code)
         return exit_code
 
-    raise typer.Exit(run_event_loop(serve_and_limit_exit()))
+    raise SystemExit(run_event_loop(serve_and_limit_exit()))
 
 
 async def start_node(node: Node, metrics_address: str | None, cleanup: contextlib.AsyncExitStack) -> None:

@@ -20,7 +20,7 @@ ROW_BITS = 22
 VECTOR_BITS = 30
 SUM_BITS = 29  # For at most 2**24 terms.
 
-_TILE_ELEMENTS = 2**16  # A tile of weights stays in the L2 cache between its conversion and its use.
+_TILE_ELEMENTS = 2**18  # A tile of weights stays in the CPU cache between its conversion and its use.
 _MAX_EXPONENT_ARGUMENT = 80.0
 _LOG_2 = 0.6931471805599453
 _EXP_COEFFICIENTS = [1 / math.factorial(degree) for degree in range(9)]

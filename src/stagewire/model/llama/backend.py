@@ -45,7 +45,7 @@ class TransformersBackend:
         self.fingerprint = f"transformers/{config.stage_count}/{hashlib.sha256(identity.encode()).hexdigest()[:24]}"
 
     def load_tokenizer(self) -> TransformersTokenizer:
-        return TransformersTokenizer(self._files, self.max_context_tokens)
+        return TransformersTokenizer(self._files)
 
     def load_stage(self, stage_index: int) -> LlamaStage:
         check_arithmetic()

@@ -33,7 +33,7 @@ class IncrementalDetokenizer:
 class TransformersTokenizer:
     """Safe to call from several threads."""
 
-    def __init__(self, files: ModelFiles, max_context_tokens: int) -> None:
+    def __init__(self, files: ModelFiles) -> None:
         os.environ.setdefault("TRANSFORMERS_VERBOSITY", "error")  # Standard error is the event log.
         from transformers import AutoTokenizer  # Takes seconds, and stage nodes do not need it.
 
@@ -47,7 +47,6 @@ class TransformersTokenizer:
         self._encoder = self._tokenizer.backend_tokenizer
         self._encoder.no_truncation()
         self._encoder.no_padding()
-        self._max_characters = max_context_tokens * max(map(len, self._encoder.get_vocab()))
         self._context_ids = self._encode_prompt("a", add_special_tokens=False)
 
     def encode_text(self, text: str) -> list[int]:
@@ -56,21 +55,15 @@ class TransformersTokenizer:
     def encode_chat(self, messages: Sequence[Mapping[str, str]]) -> list[int]:
         if self._tokenizer.chat_template is None:
             raise ValueError("the model has no chat template: use /v1/completions")
-        conversation = [
-            {"role": "system" if message["role"] == "developer" else message["role"], "content": message["content"]}
-            for message in messages
-        ]
         try:
-            text = self._tokenizer.apply_chat_template(conversation, add_generation_prompt=True, tokenize=False)
+            text = self._tokenizer.apply_chat_template(list(messages), add_generation_prompt=True, tokenize=False)
         except TemplateError as error:
-            raise ValueError(f"the model's chat template rejected the messages: {error}") from error
+            raise ValueError(str(error)) from error
         return self._encode_prompt(text, add_special_tokens=False)
 
     def create_detokenizer(self) -> IncrementalDetokenizer:
         return IncrementalDetokenizer(self._encoder.decode, self._context_ids)
 
     def _encode_prompt(self, text: str, *, add_special_tokens: bool) -> list[int]:
-        if len(text) > self._max_characters:
-            raise ValueError(f"the prompt's {len(text)} characters cannot fit in the model's context")
         # Unlike encode, encode_batch releases the GIL.
         return list(self._encoder.encode_batch([text], add_special_tokens=add_special_tokens)[0].ids)

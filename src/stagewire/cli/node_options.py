@@ -1,0 +1,72 @@
+"""The options of `stage` and `entry`. They use argparse, because typer would stay in every node's memory."""
+
+import argparse
+from functools import partial
+from pathlib import Path
+
+from stagewire.errors import UsageError
+from stagewire.transport.address import parse_address
+from stagewire.transport.interface import Address
+from stagewire.transport.keys import read_secret
+
+API_KEYS_VARIABLE = "STAGEWIRE_API_KEYS"
+MAX_SITE_BYTES = 64
+
+
+def create_node_parser(role: str, secret_variables: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        prog=f"stagewire {role}",
+        description=f"Run one {role} node. SIGTERM drains it. Secrets are read from {secret_variables}.",
+        allow_abbrev=False,
+    )
+    add_address_option(parser, "--listen", "The address for other nodes, TCP and UDP.", is_required=True)
+    parser.add_argument(
+        "--seeds",
+        metavar="HOST:PORT,...",
+        type=parse_seeds,
+        action="extend",
+        required=True,
+        help="The --listen addresses of some nodes. They need not all be up.",
+    )
+    parser.add_argument("--config", metavar="FILE", type=Path, help="The TOML configuration file.")
+    add_address_option(parser, "--advertise", "The address that peers dial, if not --listen.")
+    parser.add_argument("--site", metavar="NAME", type=_check_site, default="", help="The zone or data center.")
+    add_address_option(parser, "--metrics", "Serve Prometheus metrics at this address.")
+    return parser
+
+
+def add_address_option(parser: argparse.ArgumentParser, option: str, help_text: str, is_required: bool = False) -> None:
+    check_address = partial(_check_address, option)
+    parser.add_argument(option, metavar="HOST:PORT", type=check_address, required=is_required, help=help_text)
+
+
+def parse_seeds(text: str) -> list[Address]:
+    seeds = [_check_address("--seeds", seed) for seed in dict.fromkeys(text.replace(",", " ").split())]
+    if not seeds:
+        raise UsageError("--seeds is empty: list at least one HOST:PORT, which may be this node's own")
+    for seed in seeds:
+        if parse_address(seed)[1] == 0:
+            raise UsageError(f"--seeds: invalid address {seed!r}: the port must not be 0")
+    return seeds
+
+
+def load_api_keys() -> list[str]:
+    text = read_secret(API_KEYS_VARIABLE)
+    api_keys = (text or "").replace(",", " ").split()
+    if text is not None and not api_keys:
+        raise UsageError(f"{API_KEYS_VARIABLE} is set but contains no key")
+    return api_keys
+
+
+def _check_address(option: str, address: str) -> Address:
+    try:
+        parse_address(address)
+    except UsageError as error:
+        raise UsageError(f"{option}: {error}") from error
+    return address
+
+
+def _check_site(site: str) -> str:
+    if not site.isprintable() or len(site.encode()) > MAX_SITE_BYTES:
+        raise UsageError(f"--site {site!r:.80} must be printable text of at most {MAX_SITE_BYTES} bytes")
+    return site

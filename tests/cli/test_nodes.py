@@ -1,0 +1,147 @@
+"""Single node processes: start-up errors, signals, metrics and HTTPS."""
+
+import contextlib
+import datetime
+import http.client
+import json
+import signal
+import socket
+import ssl
+import subprocess
+
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
+from stagewire.testing.processes import PortAllocator
+from stagewire.transport.keys import generate_cluster_key
+from tests.support.commands import assert_error_line, build_command, run_command
+
+KEY = {"STAGEWIRE_CLUSTER_KEY": generate_cluster_key()}
+FAILING_STAGE_SCRIPT = """
+from stagewire.cli.main import main
+from stagewire.placement.claimant import Claimant
+Claimant.start = lambda self: self.call_every(0.001, lambda: 1 / 0)
+main()
+"""
+
+
+@pytest.fixture
+def allocate_address():
+    with contextlib.closing(PortAllocator()) as ports:
+        yield lambda: f"127.0.0.1:{ports.allocate_port()}"
+
+
+@pytest.fixture
+def arguments(allocate_address, tmp_path):
+    address = allocate_address()
+    common = ["--listen", address, "--seeds", f"{address}, {allocate_address()},"]
+    return {
+        "stage": ["stage", *common],
+        "entry": ["entry", *common, "--http", "127.0.0.1:0", "--data-dir", tmp_path / "data"],
+    }
+
+
+@contextlib.contextmanager
+def run_node(*arguments, **variables):
+    with subprocess.Popen(**build_command(*arguments, **variables), stderr=subprocess.PIPE) as process:
+        try:
+            yield process, read_event(process, "node_started")
+        finally:
+            process.kill()
+
+
+def read_event(process, name):
+    return next(event for event in map(json.loads, process.stderr) if event["event"] == name)
+
+
+def fetch_path(connection, path, headers=None):
+    with contextlib.closing(connection):
+        connection.request("GET", path, headers=headers or {})
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
+def write_certificate(path):
+    key, name = Ed25519PrivateKey.generate(), x509.Name.from_rfc4514_string("CN=localhost")
+    now, day = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=1)
+    builder = x509.CertificateBuilder().subject_name(name).issuer_name(name).public_key(key.public_key())
+    certificate = builder.serial_number(1).not_valid_before(now - day).not_valid_after(now + day).sign(key, None)
+    key_pem = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    path.write_bytes(certificate.public_bytes(Encoding.PEM) + key_pem)
+
+
+@pytest.mark.parametrize(("role", "signal_number"), [("stage", signal.SIGINT), ("entry", signal.SIGTERM)])
+def test_node_serves_metrics_and_drains_on_a_signal(arguments, allocate_address, role, signal_number):
+    metrics_address = allocate_address()
+    with run_node(*arguments[role], "--metrics", metrics_address, **KEY) as (process, started):
+        assert (started["role"], started["address"]) == (role, arguments[role][2])
+        assert b"membership_live_members" in fetch_path(http.client.HTTPConnection(metrics_address), "/metrics")[1]
+        process.send_signal(signal_number)
+        read_event(process, "node_stopped")
+        assert process.wait() == 0
+
+
+def test_sighup_reloads_the_key_file(arguments, tmp_path):
+    key_path = tmp_path / "cluster.key"
+    key_path.write_text(generate_cluster_key())
+    with run_node(*arguments["stage"], STAGEWIRE_CLUSTER_KEY_FILE=str(key_path)) as (process, _):
+        key_path.write_text(f"{key_path.read_text()}\r\n{generate_cluster_key()}\r\n")
+        process.send_signal(signal.SIGHUP)
+        assert read_event(process, "cluster_keys_reloaded")["key_count"] == 2
+
+
+def test_entry_serves_https_with_api_keys_from_a_file(arguments, tmp_path):
+    pem_path, keys_path = tmp_path / "server.pem", tmp_path / "api.keys"
+    write_certificate(pem_path)
+    keys_path.write_bytes(b"\xef\xbb\xbffirst, second\r\nthird\r\n")
+    tls_arguments = ["--tls-cert", pem_path, "--tls-key", pem_path]
+    with run_node(*arguments["entry"], *tls_arguments, **KEY, STAGEWIRE_API_KEYS_FILE=str(keys_path)) as (_, started):
+        host = started["url"].replace("https://127.0.0.1", "localhost")
+        for api_key, expected_status in [("first", 200), ("second", 200), ("third", 200), ("fourth", 401)]:
+            connection = http.client.HTTPSConnection(host, context=ssl.create_default_context(cafile=pem_path))
+            assert fetch_path(connection, "/v1/models", {"Authorization": f"Bearer {api_key}"})[0] == expected_status
+
+
+def test_repeated_actor_failure_exits_with_code_1(arguments):
+    command = build_command(*arguments["stage"], **KEY)
+    command["args"][1:3] = ["-c", FAILING_STAGE_SCRIPT]
+    result = subprocess.run(**command, capture_output=True)
+    assert result.returncode == 1
+    assert "node_failed" in [json.loads(line)["event"] for line in result.stderr.splitlines()]
+
+
+@pytest.mark.parametrize(
+    ("role", "extra_arguments", "expected_message"),
+    [
+        ("stage", ["--stage", 8], "--stage"),
+        ("stage", ["--pipeline", 1], "--pipeline requires --stage"),
+        ("stage", ["--stage", 0, "--pipeline", 2**64], "--pipeline must be at most"),
+        ("stage", ["--seeds", "localhost"], "--seeds: invalid address 'localhost'"),
+        ("stage", ["--listen", "7000"], "--listen: invalid address '7000'"),
+        ("stage", ["--site", "x" * 65], "--site"),
+        ("stage", ["--config", "missing.toml"], "missing.toml"),
+        ("entry", ["--http", "0.0.0.0:0"], "STAGEWIRE_API_KEYS"),
+        ("entry", ["--tls-cert", __file__], "given together"),
+        ("entry", ["--tls-cert", __file__, "--tls-key", __file__], "expected a PEM certificate"),
+    ],
+)
+def test_invalid_arguments(arguments, role, extra_arguments, expected_message):
+    assert_error_line(run_command(*arguments[role], *extra_arguments, **KEY), expected_message)
+
+
+def test_node_never_starts_without_a_cluster_key(arguments):
+    assert_error_line(run_command(*arguments["stage"]), "stagewire keygen")
+
+
+@pytest.mark.parametrize("option", ["--listen", "--http", "--metrics"])
+def test_port_in_use(arguments, option):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = f"127.0.0.1:{server.getsockname()[1]}"
+        assert_error_line(run_command(*arguments["entry"], option, address, **KEY), address)
+
+
+def test_second_process_on_one_data_directory(arguments, tmp_path):
+    with run_node(*arguments["entry"], **KEY):
+        assert_error_line(run_command(*arguments["entry"], "--listen", "127.0.0.1:0", **KEY), str(tmp_path))

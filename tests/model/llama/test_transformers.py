@@ -1,0 +1,133 @@
+"""Compares the backend with the transformers library. Needs the extras `transformers` and `test-transformers`."""
+
+import importlib
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from stagewire.config import ModelConfig, load_config
+from stagewire.errors import UsageError
+from stagewire.model.backends import create_backend
+from tests.support.commands import run_command
+
+pytestmark = pytest.mark.extended
+
+EXAMPLE_PATH = Path(__file__).parents[3] / "examples/smollm2.toml"
+MESSAGES = [{"role": "user", "content": "What is the capital of France?"}]
+LLAMA3_ROPE = {
+    "rope_type": "llama3",
+    "rope_theta": 5e5,
+    "factor": 8.0,
+    "low_freq_factor": 1.0,
+    "high_freq_factor": 4.0,
+    "original_max_position_embeddings": 64,
+}
+
+
+@pytest.fixture
+def torch():
+    module = importlib.import_module("torch")
+    with module.no_grad():
+        yield module
+
+
+@pytest.fixture
+def transformers():
+    return importlib.import_module("transformers")
+
+
+@pytest.fixture
+def save_random_model(torch, transformers, tmp_path):
+    def save_model(model_type="llama", seed=0, **options):
+        torch.manual_seed(seed)
+        sizes = {"vocab_size": 90, "hidden_size": 64, "intermediate_size": 96, "num_hidden_layers": 3}
+        config = transformers.AutoConfig.for_model(
+            model_type, num_attention_heads=4, num_key_value_heads=2, **sizes, **options
+        )
+        model = transformers.AutoModelForCausalLM.from_config(config).eval()
+        for parameter in model.parameters():
+            parameter += 0.2 * torch.randn_like(parameter)
+        model.save_pretrained(tmp_path, max_shard_size="20KB")
+        return model, create_backend(ModelConfig(backend="transformers", name=str(tmp_path), stage_count=3))
+
+    return save_model
+
+
+def compute_split_logits(backend, stage_count, token_ids):
+    stages = [backend.load_stage(stage_index) for stage_index in range(stage_count)]
+    activations, size = stages[0].embed_tokens(token_ids), backend.activation_bytes
+    for stage in stages:
+        stage.forward(cache := stage.create_cache([]), activations)
+        assert len(cache.read_block(0)) <= 16 * backend.kv_bytes_per_token
+    return [stages[-1].compute_logits(activations[start : start + size]) for start in range(0, len(activations), size)]
+
+
+@pytest.mark.parametrize(
+    ("model_type", "options"),
+    [
+        ("llama", {"attention_bias": True, "mlp_bias": True}),
+        ("llama", {"rope_parameters": LLAMA3_ROPE, "tie_word_embeddings": True}),
+        ("llama", {"rope_parameters": {"rope_type": "linear", "rope_theta": 1e4, "factor": 2.0}}),
+        ("mistral", {}),
+        ("qwen2", {}),
+        ("qwen3", {"head_dim": 32}),
+    ],
+)
+def test_logits_agree_for_each_architecture(torch, save_random_model, model_type, options):
+    model, backend = save_random_model(model_type, **options)
+    token_ids = list(range(3, 83))
+    expected_logits = model(torch.tensor([token_ids])).logits[0]
+    np.testing.assert_allclose(compute_split_logits(backend, 3, token_ids), expected_logits, atol=1e-3)
+
+
+def test_smollm2_logits_agree_with_the_unsplit_model(torch, transformers):
+    config = load_config(EXAMPLE_PATH).model
+    backend = create_backend(config)
+    token_ids = backend.load_tokenizer().encode_chat(MESSAGES)
+    tokenizer = transformers.AutoTokenizer.from_pretrained(config.name)
+    assert token_ids == tokenizer.apply_chat_template(MESSAGES, add_generation_prompt=True)["input_ids"]
+    model = transformers.AutoModelForCausalLM.from_pretrained(config.name, dtype=torch.float32)
+    expected_logits = model(torch.tensor([token_ids])).logits[0]
+    np.testing.assert_allclose(compute_split_logits(backend, 8, token_ids), expected_logits, atol=1e-3)
+
+
+def test_stage_needs_only_its_own_shards(save_random_model, tmp_path):
+    _, backend = save_random_model()
+    weight_map = json.loads((tmp_path / "model.safetensors.index.json").read_text())["weight_map"]
+    own_files = {file_name for name, file_name in weight_map.items() if name.startswith("model.layers.1.")}
+    for file_name in set(weight_map.values()) - own_files:
+        (tmp_path / file_name).unlink()
+    backend.load_stage(1)
+    with pytest.raises(UsageError, match="safetensors"):
+        backend.load_stage(0)
+
+
+def test_changed_weights_are_never_served_under_the_old_fingerprint(save_random_model):
+    backends = [save_random_model(seed=seed)[1] for seed in (0, 0, 1)]
+    assert backends[0].fingerprint == backends[1].fingerprint != backends[2].fingerprint
+    with pytest.raises(UsageError, match="changed after"):
+        backends[0].load_stage(0)
+
+
+def test_detokenizer_never_splits_a_character():
+    tokenizer = create_backend(load_config(EXAMPLE_PATH).model).load_tokenizer()
+    text = " Café , 波浪 🦜\n\n  don't"
+    texts = list(map(tokenizer.create_detokenizer().decode_token, tokenizer.encode_text(text)))
+    assert "".join(texts) == text
+    assert "" in texts
+
+
+def test_reference_answers_in_english_and_restarts_offline():
+    arguments = ["reference", "--config", EXAMPLE_PATH, "--chat", MESSAGES[0]["content"], "--max-tokens", 12]
+    online = run_command(*arguments)
+    assert "Paris" in online.stdout
+    assert run_command(*arguments, HF_HUB_OFFLINE="1").stdout == online.stdout
+
+
+@pytest.mark.timeout(900)
+def test_demo_survives_the_loss_of_a_stage():
+    result = run_command("demo", "--config", EXAMPLE_PATH)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert "byte-identical" in result.stdout
