@@ -12,6 +12,7 @@ DISTANT_ROUND_TRIP_S = 0.1  # Above the shortest round trip to the node's site.
 SAMPLE_COUNT = 10  # The estimate is the minimum of this many samples, which removes queueing delay.
 FAST_INTERVAL_S = 0.5  # While a node's classification may be changing.
 SLOW_INTERVAL_S = 10.0
+RETRY_INTERVAL_S = 2.5  # After a ping with no reply.
 PING_SPACING_S = 0.001  # Keeps the replies to a new planner's first pings within the socket buffer.
 FIRST_SAMPLE_PING_COUNT = 2  # A node that answers none of its first pings is planned without an estimate.
 
@@ -23,6 +24,7 @@ class _Target:
     samples: deque[float] = field(default_factory=lambda: deque(maxlen=SAMPLE_COUNT))
     ping_count: int = 0
     is_distant: bool = False
+    is_changing: bool = False  # The last sample contradicts `is_distant`.
 
 
 class LatencyMonitor:
@@ -34,14 +36,11 @@ class LatencyMonitor:
         self._handle_change = handle_change
         self._targets: dict[NodeId, _Target] = {}
         self._baselines: dict[str, float] = {}  # The shortest estimate of each site.
-        self._next_ping_at = float("-inf")
+        self._next_ping_at = self._next_survey_at = float("-inf")
 
     def add_node(self, node_id: NodeId, site: str) -> None:
         if node_id not in self._targets:
-            now = self._environment.clock.now()
-            self._next_ping_at = max(now, self._next_ping_at + PING_SPACING_S)
-            timer = self._actor.call_later(self._next_ping_at - now, self._ping_node, node_id)
-            self._targets[node_id] = _Target(site, timer)
+            self._targets[node_id] = _Target(site, self._schedule_paced_ping(node_id))
 
     def remove_node(self, node_id: NodeId) -> None:
         if target := self._targets.pop(node_id, None):
@@ -56,7 +55,9 @@ class LatencyMonitor:
 
     def is_confirmed(self, node_id: NodeId) -> bool:
         """One short sample proves a node near. Only a full window proves it distant."""
-        return not self.is_distant(node_id) or len(self._targets[node_id].samples) == SAMPLE_COUNT
+        if (target := self._targets.get(node_id)) is None:
+            return True
+        return len(target.samples) == SAMPLE_COUNT if target.is_distant else not target.is_changing
 
     def update_baselines(self) -> None:
         """Recompute each site's shortest round trip, which rises when its nearest node leaves or slows down."""
@@ -67,10 +68,24 @@ class LatencyMonitor:
         for node_id, target in measured.items():
             self._classify_node(node_id, target)
 
+    def _schedule_paced_ping(self, node_id: NodeId) -> Timer:
+        now = self._environment.clock.now()
+        self._next_ping_at = max(now, self._next_ping_at + PING_SPACING_S)
+        return self._actor.call_later(self._next_ping_at - now, self._ping_node, node_id)
+
+    def _survey_nodes(self) -> None:
+        """Ping every node soon. Links often change together, and a plan from a partial picture rewires in vain."""
+        now = self._environment.clock.now()
+        if now >= self._next_survey_at:
+            self._next_survey_at = now + SLOW_INTERVAL_S
+            for node_id, target in self._targets.items():
+                target.timer.cancel()
+                target.timer = self._schedule_paced_ping(node_id)
+
     def _ping_node(self, node_id: NodeId) -> None:
         target = self._targets[node_id]
         target.ping_count += 1
-        interval_s = FAST_INTERVAL_S if target.ping_count <= SAMPLE_COUNT else SLOW_INTERVAL_S / 4
+        interval_s = FAST_INTERVAL_S if target.ping_count <= SAMPLE_COUNT else RETRY_INTERVAL_S
         target.timer = self._actor.call_later(interval_s, self._ping_node, node_id)
         self._actor.system.membership.measure_round_trip(node_id, partial(self._record_sample, node_id))
         if not target.samples and target.ping_count == FIRST_SAMPLE_PING_COUNT + 1:
@@ -85,7 +100,10 @@ class LatencyMonitor:
         if len(target.samples) == 1:
             self._handle_change(node_id)
         is_long = round_trip_s > self._baselines[target.site] + DISTANT_ROUND_TRIP_S
-        is_stable = is_long == target.is_distant and self.is_confirmed(node_id)
+        if target.is_changing and is_long != target.is_distant:
+            self._survey_nodes()
+        target.is_changing = is_long != target.is_distant
+        is_stable = self.is_confirmed(node_id)
         interval_s = SLOW_INTERVAL_S * self._environment.random.uniform(0.5, 1.5) if is_stable else FAST_INTERVAL_S
         target.timer.cancel()
         target.timer = self._actor.call_later(interval_s, self._ping_node, node_id)
