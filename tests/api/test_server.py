@@ -106,7 +106,9 @@ async def test_histograms_count_new_tokens_and_not_replayed_ones(api):
     api.service.is_automatic = False
     response = await api.session.post("/v1/completions", json=BODY)
     state = await api.service.submissions.get()
-    state.append_tokens([1, 2, 3])
+    for token_id in range(3):
+        state.append_token(token_id)
+        await response.content.readuntil(b"\n\n")
     state.set_outcome(Outcome("completed", "length"))
     await response.read()
     await (await api.session.get(f"/v1/requests/{state.record.request_id}/stream")).read()

@@ -105,6 +105,14 @@ async def test_cancel_returns_the_state_and_ends_the_stream(api):
     assert json.loads((await read_events(response))[-2].data)["error"]["code"] == "cancelled"
 
 
+async def test_tokens_of_one_loop_iteration_share_a_write(api):
+    api.service.is_automatic = False
+    async with await open_stream(api) as response:
+        (await api.service.submissions.get()).append_tokens([1, 2, 3])
+        http_chunk, _ = await response.content.readchunk()
+    assert [event.event_id for event in EventParser().parse_chunk(http_chunk)] == [0, 1, 2]
+
+
 async def test_error_frame(api):
     api.service.is_automatic = False
     response = await open_stream(api)

@@ -22,7 +22,7 @@ from stagewire.api.formats.responses import FIRST_TOKEN_SEQUENCE_NUMBER, Respons
 from stagewire.api.latency import LatencyMetrics, RequestTimer
 from stagewire.api.parsing import Endpoint, ParsedRequest, Presentation, parse_generation_request
 from stagewire.api.sse import parse_index, read_last_event_id
-from stagewire.api.streaming import TokenStream, wait_for_outcome
+from stagewire.api.streaming import FlushQueue, TokenStream, wait_for_outcome
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_state import RequestState
 
@@ -40,6 +40,7 @@ class GenerationRoutes:
         self._latency = latency
         self._parser_executor = parser_executor
         self._body_reader = BodyReader()
+        self._flush_queue = FlushQueue()
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -67,7 +68,8 @@ class GenerationRoutes:
         timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
         output_format = _create_format(state, _convert_to_sequence_number(last_event_id))
         if parsed.is_streaming:
-            return await TokenStream(request, state, output_format, last_event_id, timer).send_response()
+            stream = TokenStream(request, state, output_format, last_event_id, timer)
+            return await stream.send_response(self._flush_queue)
         if not parsed.presentation.background:
             outcome = await wait_for_outcome(state, timer)
             if outcome.status != "completed":
@@ -131,7 +133,7 @@ class GenerationRoutes:
         state = await asyncio.shield(self._service.resume_request(request_id, principal))
         timer = RequestTimer(self._latency, state, None)
         output_format = _create_format(state, sequence_number)
-        return await TokenStream(request, state, output_format, last_event_id, timer).send_response()
+        return await TokenStream(request, state, output_format, last_event_id, timer).send_response(self._flush_queue)
 
     def _identify_request(self, request: web.Request) -> tuple[str, str]:
         """Return the request id in the path, and the caller's principal."""

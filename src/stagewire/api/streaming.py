@@ -1,6 +1,7 @@
 """Delivers a request's output to one client, as an event stream or when the request ends."""
 
 import asyncio
+import functools
 from itertools import starmap
 from time import monotonic
 
@@ -17,8 +18,30 @@ class RequestDetachedError(ConnectionError):
     """This node stopped serving the request. The connection is reset, so that the client resumes on another node."""
 
 
+class FlushQueue:
+    """Flushes each changed stream once per loop iteration.
+
+    A socket write costs more than the rest of a token's path. When the node falls behind, several tokens of a stream
+    arrive in one iteration and share a write, so it catches up.
+    """
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._streams: dict[TokenStream, None] = {}
+
+    def add_stream(self, stream: "TokenStream") -> None:
+        if not self._streams:
+            self._loop.call_soon(self._flush_streams)
+        self._streams[stream] = None
+
+    def _flush_streams(self) -> None:
+        streams, self._streams = self._streams, {}
+        for stream in streams:
+            stream.flush_tokens()
+
+
 class TokenStream:
-    """Writes tokens to the socket from the request's change callback, with no task switch.
+    """Writes tokens directly to the transport, with no task switch.
 
     The handler's task wakes only for keep-alives, back-pressure and the ending. There is no queue: the cursor of a
     slow reader stops advancing until the transport's buffer drains.
@@ -46,7 +69,7 @@ class TokenStream:
         self._wakeup = asyncio.Event()
         self._written_at = monotonic()
 
-    async def send_response(self) -> web.StreamResponse:
+    async def send_response(self, flush_queue: FlushQueue) -> web.StreamResponse:
         response = web.StreamResponse(headers={**SSE_HEADERS, "X-Request-Id": self._state.record.request_id})
         if self._is_chunked:
             response.enable_chunked_encoding()
@@ -54,11 +77,12 @@ class TokenStream:
             response.force_close()
         await response.prepare(self._request)
         self._write_frames(self._format.render_opening(), monotonic())
-        self._state.subscribe(self._handle_change)
+        schedule_flush = functools.partial(flush_queue.add_stream, self)
+        self._state.subscribe(schedule_flush)
         try:
             outcome = await self._stream_until_outcome()
         finally:
-            self._state.unsubscribe(self._handle_change)
+            self._state.unsubscribe(schedule_flush)
         async with asyncio.timeout(WRITE_TIMEOUT_S):
             await response.write_eof(self._render_new_tokens() + self._format.render_ending(outcome))
         return response
@@ -67,7 +91,7 @@ class TokenStream:
         loop = asyncio.get_running_loop()
         while True:
             self._wakeup.clear()
-            self._handle_change()
+            self.flush_tokens()
             if self._state.outcome is not None:
                 return self._state.outcome
             if self._state.is_detached:
@@ -84,7 +108,7 @@ class TokenStream:
             if self._transport.is_closing():
                 raise ConnectionResetError("The client disconnected")
 
-    def _handle_change(self) -> None:
+    def flush_tokens(self) -> None:
         now = monotonic()
         self._timer.record_progress(now)
         if self._state.outcome is not None or self._state.is_detached or self._protocol.writing_paused:
