@@ -27,3 +27,6 @@ A stream's gap is its longest wait overall, so mixed runs blur the kinds. With 1
 The resume promise depends on when all stages were reachable. Taking that only from the cluster's `ready` flag would let a
 cluster that never rewires pass. The fault list is therefore a second source: outside every fault, the stages count as
 reachable whatever the cluster reports. A promise that a run did not exercise is `untested`.
+
+The first resume check was too lenient. It allowed any stall of 10 + 30 s, and passed one of 38.9 s. The 10 s run from when
+the stages became reachable and not from the start of the stall, so a stall in a cluster that was already stable has 30 s.

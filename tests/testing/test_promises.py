@@ -58,11 +58,18 @@ def test_promises_without_evidence_do_not_pass():
         ({"finish_reason": "stop"}, "output"),
         ({"stored_text": " wrong"}, "output"),
         ({"ended_at": 31.0, **REFUSED}, "refusal"),
-        ({"token_times": (1, 2, 43)}, "resume"),
+        ({"token_times": (19, 20, 50.5)}, "resume"),
     ],
 )
 def test_each_stream_violation_fails_its_promise(changes, promise):
     assert select_promises("fail", build_history(build_stream(**changes))) == {promise}
+
+
+@pytest.mark.parametrize(("resumed_at", "expected_failures"), [(59.5, set()), (60.5, {"resume"})])
+def test_resume_deadline_starts_ten_seconds_after_the_fault_ends(resumed_at, expected_failures):
+    fault = FaultRecord(2.5, "kill", "a", ended_at=20.0)
+    history = build_history(build_stream(token_times=(1, 2, resumed_at)), faults=[fault], outage=range(3, 22))
+    assert select_promises("fail", history) == expected_failures
 
 
 def test_late_refusal_fails():

@@ -11,7 +11,9 @@ from stagewire.testing.history import StreamRecord
 Interval = tuple[float, float]
 
 REQUIRED_COPY_COUNT = 2
-RESUME_DEADLINE_S = 10.0 + 30.0  # All stages reachable for 10 s, then 30 s to resume.
+STABLE_PERIOD_S = 10.0  # Once all stages have been reachable for this long, a stall may last `MAX_STALL_S`.
+MAX_STALL_S = 30.0
+RESUME_DEADLINE_S = STABLE_PERIOD_S + MAX_STALL_S
 EARLY_REFUSAL_TOLERANCE_S = 0.5  # The client receives the last token later than the entry node starts its timer.
 LATE_REFUSAL_TOLERANCE_S = 2.0
 
@@ -113,12 +115,12 @@ def find_refusal_violations(
 
 def find_resume_violations(streams: Iterable[StreamRecord], available: Sequence[Interval]) -> list[str]:
     """Find streams that stayed stalled. In `available`, all stages of some pipeline were alive and reachable."""
-    available = _select_longer(available, RESUME_DEADLINE_S)
+    stable = _select_longer([(start + STABLE_PERIOD_S, end) for start, end in available], MAX_STALL_S)
     return [
-        f"{stream.request_id} received nothing for {stalled_s:.1f} s while all stages were reachable"
+        f"{stream.request_id} received nothing for {stalled_s:.1f} s with all stages reachable for over 10 s"
         for stream in streams
-        if stream.ended_at - stream.sent_at > RESUME_DEADLINE_S
-        and (stalled_s := get_longest_wait(stream, available)) > RESUME_DEADLINE_S
+        if stream.ended_at - stream.sent_at > MAX_STALL_S
+        and (stalled_s := get_longest_wait(stream, stable)) > MAX_STALL_S
     ]
 
 
