@@ -202,7 +202,7 @@ async def test_slow_reader_has_a_bounded_buffer_and_receives_every_token(api):
     response = await open_stream(api)
     response.connection.transport.pause_reading()
     state = await api.service.submissions.get()
-    server_transport = state.subscribers[0].__self__._transport
+    server_transport = state.subscribers[0].args[0]._transport
     server_transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**17)
     for _ in range(token_count // 100):
         state.append_tokens(range(100))
