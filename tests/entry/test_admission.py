@@ -1,0 +1,101 @@
+"""Admission under Poisson arrivals, with a mean stream duration of one time unit."""
+
+import heapq
+from collections import Counter
+from random import Random
+
+import pytest
+
+from stagewire.entry.admission import MAX_PROMPT_TOKENS, AdmissionController, compute_fair_share
+from stagewire.entry.errors import OverloadedError
+from tests.support.entry import create_record
+
+
+def simulate_arrivals(capacity, offered_load, choose_caller, entry_count=1, arrival_count=15_000):
+    """Return each caller class's admitted fraction, and its mean share of `capacity`."""
+    random, now, streams = Random(0), 0.0, []
+    controllers = [AdmissionController() for _ in range(entry_count)]
+    sent, admitted, active, occupancy = Counter(), Counter(), Counter(), Counter()
+    for index in range(arrival_count):
+        now += random.expovariate(offered_load * capacity)
+        while streams and streams[0][0] < now:
+            _, controller, record, caller_class = heapq.heappop(streams)
+            controller.remove_request(record)
+            active[caller_class] -= 1
+        if index == arrival_count // 5:
+            sent, admitted, occupancy = Counter(), Counter(), Counter()
+        caller_class, principal, user = choose_caller(random)
+        record, controller = create_record("request", principal=principal, user=user), random.choice(controllers)
+        sent[caller_class] += 1
+        occupancy.update(active)
+        try:
+            controller.check_request(record, len(streams), capacity)
+        except OverloadedError:
+            continue
+        controller.add_request(record)
+        heapq.heappush(streams, (now + random.uniform(0.5, 1.5), controller, record, caller_class))
+        admitted[caller_class] += 1
+        active[caller_class] += 1
+        assert len(streams) <= capacity
+    shares = {name: occupancy[name] / sent.total() / capacity for name in sent}
+    return {name: admitted[name] / sent[name] for name in sent}, shares
+
+
+def create_mix(heavy_fraction):
+    return lambda random: (
+        ("heavy", "key", "heavy") if random.random() < heavy_fraction else ("light", "key", str(random.randrange(200)))
+    )
+
+
+@pytest.mark.parametrize(
+    ("other_counts", "expected"), [([], 30), ([2], 28), ([40], 15), ([2, 20], 14), ([20, 20], 10), ([1, 2, 3], 24)]
+)
+def test_fair_share(other_counts, expected):
+    assert compute_fair_share(30, other_counts) == expected
+
+
+@pytest.mark.parametrize(("capacity", "entry_count"), [(32, 1), (256, 1), (256, 3)])
+def test_user_who_sends_half_of_a_threefold_overload_does_not_displace_light_users(capacity, entry_count):
+    _, shares = simulate_arrivals(capacity, 3, create_mix(0.5), entry_count)
+    # Whenever the load dips below the reserve, every user is admitted, which gives the heavy user a few streams.
+    assert shares["heavy"] < max(0.05, 5 / capacity)
+    assert sum(shares.values()) > 0.9
+
+
+@pytest.mark.parametrize("entry_count", [1, 3])
+def test_heavy_user_gets_the_capacity_that_light_users_leave(entry_count):
+    admitted, shares = simulate_arrivals(256, 3, create_mix(0.9), entry_count)
+    assert admitted["light"] > 0.99
+    assert sum(shares.values()) > 0.88
+
+
+def test_lone_user_may_use_nearly_all_capacity():
+    _, shares = simulate_arrivals(256, 3, create_mix(1.0))
+    assert shares["heavy"] > 0.89
+
+
+def test_api_key_gains_nothing_from_many_user_names():
+    def choose_caller(random):
+        return ("many", "many", str(random.random())) if random.random() < 0.7 else ("one", "one", "")
+
+    _, shares = simulate_arrivals(256, 3, choose_caller)
+    assert shares["one"] > 0.42
+
+
+def test_normal_load_with_zipf_users_is_never_refused():
+    admitted, _ = simulate_arrivals(256, 15 / 32, lambda random: ("all", "key", str(int(random.paretovariate(0.1)))), 3)
+    assert admitted == {"all": 1.0}
+
+
+def test_prompt_tokens_are_bounded_and_one_user_cannot_take_all():
+    controller = AdmissionController()
+    records = [create_record("", user=user, prompt_length=MAX_PROMPT_TOKENS // 10) for user in "abc"]
+    for record in [records[0]] * 9:
+        controller.check_request(record, 0, 1000)
+        controller.add_request(record)
+    with pytest.raises(OverloadedError, match="prompt tokens"):
+        controller.check_request(records[0], 0, 1000)
+    controller.check_request(records[1], 0, 1000)
+    controller.add_request(records[1])
+    with pytest.raises(OverloadedError, match="prompt tokens"):
+        controller.check_request(records[2], 0, 1000)

@@ -1,0 +1,37 @@
+from functools import partial, reduce
+
+import pytest
+from hypothesis import given, strategies
+
+from stagewire.entry.copies import merge_copies
+from stagewire.entry.records import Outcome
+from tests.support.entry import create_copy
+
+TOKEN_IDS = [5, 6, 7, 8]
+STATUSES = [None, "failed", "cancelled", "completed"]
+merge = partial(merge_copies, unix_time=0.0)
+
+
+@strategies.composite
+def draw_copy(draw):
+    status = draw(strategies.sampled_from(STATUSES))
+    token_count = len(TOKEN_IDS) if status == "completed" else draw(strategies.integers(0, len(TOKEN_IDS)))
+    holders = tuple(sorted(draw(strategies.sets(strategies.sampled_from("abcd"), min_size=1))))
+    return create_copy("request", holders, token_ids=TOKEN_IDS[:token_count], outcome=status and Outcome(status))
+
+
+@given(strategies.lists(draw_copy(), min_size=1, max_size=5), strategies.randoms())
+def test_copies_merge_in_any_order_to_the_highest_outcome_and_the_most_tokens(copies, random):
+    merged = reduce(merge, copies)
+    assert reduce(merge, random.sample(copies * 2, 2 * len(copies))) == merged
+    assert merged.token_ids == max(copy.token_ids for copy in copies)
+    expected_status = max((copy.outcome and copy.outcome.status for copy in copies), key=STATUSES.index)
+    assert (merged.outcome and merged.outcome.status) == expected_status
+
+
+@pytest.mark.parametrize("token_ids", [[5, 9], [*TOKEN_IDS, 9]])
+def test_conflict_with_a_completed_copy_is_a_permanent_failure(token_ids):
+    completed = create_copy("request", token_ids=TOKEN_IDS, outcome=Outcome("completed"))
+    failed = merge(completed, create_copy("request", token_ids=token_ids))
+    assert (failed.outcome.error_code, failed.token_ids) == ("token_mismatch", [])
+    assert merge(completed, failed) == merge(failed, completed) == failed

@@ -1,0 +1,152 @@
+"""The request log on a real disk."""
+
+import asyncio
+import shutil
+import sqlite3
+import stat
+from contextlib import asynccontextmanager, closing
+from pathlib import Path
+from random import Random
+from types import SimpleNamespace
+
+import pytest
+
+from stagewire.entry.copies import decode_record
+from stagewire.entry.disk import DATABASE_NAME, DiskError, open_disk
+from stagewire.entry.log_messages import ChangeCursor
+from stagewire.entry.records import Outcome
+from stagewire.entry.replicas import Checkpoint
+from stagewire.entry.request_log import PAGE_ROW_COUNT, RequestLog
+from stagewire.errors import UsageError
+from tests.support.entry import create_copy, create_record
+
+UNIX_TIME = 1_800_000_000.0
+COMPLETED = Outcome("completed", "length", finished_at=UNIX_TIME, cached_token_count=16)
+
+
+@asynccontextmanager
+async def open_log(data_directory, run_id="run", max_page_count=2**20):
+    environment = SimpleNamespace(
+        node_id=run_id,
+        random=Random(),
+        clock=SimpleNamespace(get_unix_time=lambda: UNIX_TIME),
+        log=SimpleNamespace(write_event=lambda event, **fields: None),
+    )
+    disk = open_disk(data_directory)
+    try:
+        await disk.run_transaction(
+            lambda db: db.execute(f"PRAGMA max_page_count = {max_page_count}").close(), durable=False
+        )
+        log = RequestLog(disk, environment, retention_s=60)
+        await log.open()
+        yield log
+    finally:
+        await disk.close()
+
+
+async def test_version_1_log_is_readable(tmp_path):
+    with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection:
+        connection.executescript((Path(__file__).parent / "request_log_v1.sql").read_text())
+    async with open_log(tmp_path) as log:
+        (finished, unfinished), _ = await log.read_copies(["finished", "unfinished"], 2**20)
+        assert log.store_id == "aaaaaaaaaaaaaaaa"
+        assert decode_record(finished.record) == create_record("finished", user="ada", seed=5, stop=("end",))
+        assert (finished.token_ids, finished.outcome) == ([1, 300, 70000], COMPLETED)
+        assert await log.list_unfinished_requests() == [("unfinished", unfinished.holders)]
+        assert log.pop_metadata("roster", dict[str, int]) == dict.fromkeys(unfinished.holders, 0)
+        assert log.pop_metadata("cursors", dict[str, ChangeCursor]) == {"b" * 16: ChangeCursor("peer", 9)}
+        assert log.pop_metadata("checkpoints", dict[str, Checkpoint])["unfinished"].token_ids == [4, 5]
+
+
+async def test_newer_format_is_refused_and_left_unchanged(tmp_path):
+    with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection:
+        connection.executescript("PRAGMA journal_mode = WAL; PRAGMA user_version = 2")
+    content = (tmp_path / DATABASE_NAME).read_bytes()
+    with pytest.raises(UsageError, match="format version 2"):
+        async with open_log(tmp_path):
+            pass
+    assert (tmp_path / DATABASE_NAME).read_bytes() == content
+
+
+def test_file_that_is_not_a_database_is_refused(tmp_path):
+    (tmp_path / DATABASE_NAME).write_text("not a database\n" * 100)
+    with pytest.raises(UsageError, match="not a database"):
+        open_disk(tmp_path)
+
+
+async def test_data_directory_is_private_and_exclusive(tmp_path):
+    data_directory = tmp_path / "parent" / "data"
+    async with open_log(data_directory) as log:
+        assert {stat.S_IMODE(path.stat().st_mode) & 0o77 for path in (data_directory, *data_directory.iterdir())} == {0}
+        with pytest.raises(UsageError, match="in use by another process"):
+            open_disk(data_directory)
+    async with open_log(data_directory) as reopened:
+        assert (reopened.store_id, reopened.is_new) == (log.store_id, False)
+
+
+async def test_repeated_write_still_commits_a_page_so_that_it_is_fsynced(tmp_path):
+    async with open_log(tmp_path) as log:
+        sizes = []
+        for _ in range(2):
+            await log.write_copies([create_copy("request")])
+            sizes.append((tmp_path / f"{DATABASE_NAME}-wal").stat().st_size)
+        assert sizes[1] > sizes[0]
+
+
+async def test_failed_transaction_does_not_fail_its_group(tmp_path):
+    disk = open_disk(tmp_path)
+    statements = ["CREATE TABLE t (x UNIQUE)", *(f"INSERT INTO t VALUES ({x})" for x in (1, 1, 2)), "SELECT x FROM t"]
+    results = await asyncio.gather(
+        *(disk.run_transaction(lambda db, sql=sql: db.execute(sql).fetchall(), durable=True) for sql in statements),
+        return_exceptions=True,
+    )
+    await disk.close()
+    assert isinstance(results[2], sqlite3.IntegrityError)
+    assert results[-1] == [(1,), (2,)]
+
+
+async def test_full_disk_stays_readable_and_recovers_when_requests_expire(tmp_path):
+    expired = Outcome("completed", "length", finished_at=UNIX_TIME - 61)
+    async with open_log(tmp_path, max_page_count=120) as log:
+        await log.write_copies([create_copy("retained")])
+        with pytest.raises(DiskError, match="full"):
+            for index in range(100):
+                await log.write_copies([create_copy(str(index), token_ids=[1] * 30_000, outcome=expired)])
+        await log.probe_disk()
+        assert not log.is_writable
+        assert [copy.request_id for copy in (await log.read_copies(["0", "retained"], 2**20))[0]] == ["retained"]
+        await log.delete_expired_requests()
+        await log.probe_disk()
+        assert log.is_writable
+
+
+async def test_change_feed_and_fetch_are_paged(tmp_path):
+    request_ids = [str(index) for index in range(2 * PAGE_ROW_COUNT + 10)]
+    async with open_log(tmp_path / "source") as source, open_log(tmp_path / "target") as target:
+        await source.write_copies([create_copy("unrelated", ("a", "d")), *map(create_copy, request_ids)])
+        while ("a", "b") in source.holder_sets:
+            await source.add_holders(("a", "b"), ["c"])
+        cursor, has_more = ChangeCursor(), True
+        while has_more:
+            summaries, cursor, has_more = await source.list_changes("c", source.resolve_cursor(cursor))
+            missing_ids = await target.find_outdated_requests(summaries)
+            while missing_ids:
+                copies, missing_ids = await source.read_copies(missing_ids, 10_000)
+                assert len(await target.write_copies(copies)) < 100
+            assert await target.find_outdated_requests(summaries) == []
+        assert dict(await target.list_unfinished_requests()) == dict.fromkeys(request_ids, ("a", "b", "c"))
+
+
+@pytest.mark.parametrize("lost_run_id", ["first", "second"])
+async def test_cursor_misses_no_change_of_a_restored_disk(tmp_path, lost_run_id):
+    cursors = {}
+    for run_id in ("first", "second"):
+        async with open_log(tmp_path / "data", run_id) as log:
+            if run_id == "first":
+                shutil.copytree(tmp_path / "data", tmp_path / "backup")
+            await log.write_copies([create_copy(f"{run_id}-{index}") for index in range(5)])
+            cursors[run_id] = log.get_cursor()
+    async with open_log(tmp_path / "backup", "third") as log:
+        await log.write_copies([create_copy("after-restore")])
+        summaries, _, _ = await log.list_changes("b", log.resolve_cursor(cursors[lost_run_id]))
+        assert "after-restore" in summaries
