@@ -13,6 +13,7 @@ import uvloop
 
 from stagewire.errors import UsageError
 from stagewire.transport.address import format_address
+from stagewire.transport.allocator import configure_allocator
 from stagewire.transport.clock import SystemClock
 from stagewire.transport.event_log import RateLimitedLog, StderrEventLog
 from stagewire.transport.interface import Address, Environment, EventLog
@@ -39,6 +40,7 @@ async def open_environment(
     keys = keys or load_cluster_keys()
     node_id = secrets.token_hex(8)
     raise_descriptor_limit()
+    configure_allocator()
 
     def count_event(event: str, **fields: Any) -> None:
         rate_limited_log.count_event(event, **fields)
