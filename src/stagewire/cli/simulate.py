@@ -37,6 +37,8 @@ def run_simulate(
         f"{sum(result.token_count for result in results)} tokens, "
         f"{sum(result.duration_s for result in results):.0f} s of virtual time"
     )
+    if count := sum(result.has_separate_clusters for result in results):
+        print(f"Seeds with a 404 from an entry node that had not yet heard of any of the request's stores: {count}")
     if failed_seeds:
         print(f"Replay with: stagewire simulate --seeds {failed_seeds[0]} --events")
         raise typer.Exit(1)

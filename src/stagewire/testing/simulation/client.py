@@ -94,8 +94,14 @@ class SimulatedClient:
         was_accepted = self.is_accepted
         response = await capture_response(method(self.record.request_id, self.record.principal))
         if was_accepted and isinstance(response, RequestNotFoundError):
-            self.stream.not_found_at = self._world.now
-            entry.process.write_event("client_not_found", request_id=self.record.request_id)
+            # Entry nodes that have never heard of each other, as in the first second of a start, are separate clusters.
+            known_stores = entry.node.service.actor.stores.roster.versions
+            is_same_cluster = any(store_id in known_stores for store_id in self.stream.recorded_on or ())
+            entry.process.write_event(
+                "client_not_found", request_id=self.record.request_id, is_same_cluster=is_same_cluster
+            )
+            if is_same_cluster:
+                self.stream.not_found_at = self._world.now
         return response
 
     async def _open_stream(self, entry: EntryMachine, connection_number: int) -> None:

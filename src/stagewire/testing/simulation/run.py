@@ -1,11 +1,8 @@
 """One seeded run: a safety phase under faults, then a liveness phase after every fault is undone."""
 
-import hashlib
 import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
-
-import msgspec
 
 from stagewire.entry.request_state import RequestState
 from stagewire.testing import checks
@@ -31,10 +28,10 @@ _SETTLING_TIMEOUT_S = 40.0
 class RunResult:
     seed: int
     violations: list[str]
-    event_digest: str  # Equal for two runs of one seed.
     duration_s: float  # Of virtual time.
     fault_count: int
     token_count: int
+    has_separate_clusters: bool  # An entry node denied a request before it had heard of any store that recorded it.
 
 
 class SeededRun:
@@ -70,8 +67,8 @@ class SeededRun:
         return RunResult(
             seed=self.seed,
             violations=violations,
-            event_digest=hashlib.sha256(msgspec.json.encode(self._world.events)).hexdigest(),
             duration_s=self._world.now,
+            has_separate_clusters=bool(self._world.get_events("client_not_found", is_same_cluster=False)),
             fault_count=self._injector.fault_count,
             token_count=sum(len(client.stream.texts) for client in self.cluster.clients),
         )

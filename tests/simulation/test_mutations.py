@@ -1,0 +1,90 @@
+"""Each scenario passes on the product, and fails the expected check once one safety mechanism is removed."""
+
+import pytest
+
+from stagewire.pipeline.worker import Worker
+from stagewire.testing.simulation.cluster import SimulatedCluster
+from stagewire.testing.simulation.compute_checks import ComputeChecker
+from stagewire.testing.simulation.run import run_seed
+from tests.support import mutations
+
+
+def wait_for_rewiring(cluster, timeout_s):
+    start_count = len(cluster.world.get_events("epoch_started"))
+    return cluster.world.run_until(lambda: len(cluster.world.get_events("epoch_started")) > start_count, timeout_s)
+
+
+def resume_replaced_stage(cluster, monkeypatch):
+    stage = cluster.find_holder(0, 1)
+    stage.process.pause()
+    cluster.start_stage(1, 0)
+    assert wait_for_rewiring(cluster, timeout_s=40)
+    stage.process.resume()
+
+
+def replace_stage_within_its_lease(cluster, monkeypatch):
+    stage = cluster.find_holder(0, 1)
+    stage.process.pause()
+    stage.process.endpoint.close(silent=True)
+    cluster.start_stage(1, 0, host=stage.host)
+    wait_for_rewiring(cluster, timeout_s=4)
+    stage.process.resume()
+
+
+def duplicate_activations(cluster, monkeypatch):
+    """The transport never duplicates a frame, so the fault is injected above it."""
+    worker, accept_activation = cluster.find_holder(0, 1).node.stage.worker, Worker.accept_activation
+
+    def accept_twice(self, sender, activation, payload):
+        if self is worker:
+            accept_activation(self, sender, activation, memoryview(bytearray(payload)))
+        accept_activation(self, sender, activation, payload)
+
+    monkeypatch.setattr(Worker, "accept_activation", accept_twice)
+
+
+def kill_serving_entry(cluster, monkeypatch):
+    cluster.clients[0].entry.process.kill()
+
+
+def find_violated_invariants(inject_fault, monkeypatch):
+    violations = []
+    with SimulatedCluster() as cluster:
+        checker = ComputeChecker(cluster, violations)
+        cluster.start()
+        for _ in range(6):
+            checker.add_reference_states(cluster.submit_request())
+        cluster.wait_until(lambda: all(len(client.stream.texts) > 10 for client in cluster.clients))
+        inject_fault(cluster, monkeypatch)
+        cluster.world.run_until(lambda: violations or all(client.is_finished for client in cluster.clients), 60)
+        return {violation.partition(":")[0] for violation in violations or cluster.find_stream_violations()}
+
+
+@pytest.mark.parametrize(
+    ("mutate", "inject_fault", "invariant"),
+    [
+        (mutations.remove_epoch_fence, resume_replaced_stage, "I4"),
+        (mutations.remove_lease_wait, replace_stage_within_its_lease, "I4"),
+        (mutations.remove_position_check, duplicate_activations, "I5"),
+        (mutations.remove_resume_index, kill_serving_entry, "I8"),
+    ],
+)
+def test_scenario_detects_the_removal(monkeypatch, mutate, inject_fault, invariant):
+    assert find_violated_invariants(inject_fault, monkeypatch) == set()
+    mutate(monkeypatch)
+    assert find_violated_invariants(inject_fault, monkeypatch) == {invariant}
+
+
+@pytest.mark.parametrize(
+    ("mutate", "expected_text"),
+    [
+        (mutations.remove_second_copy, "accepted with 1 fsynced copies"),
+        (mutations.remove_second_fsync, "accepted with 1 fsynced copies"),
+        (mutations.remove_resume_index, "received token 0, expected"),
+        pytest.param(mutations.remove_epoch_fence, "superseded", marks=pytest.mark.extended),
+        pytest.param(mutations.remove_lease_wait, "superseded", marks=pytest.mark.extended),
+    ],
+)
+def test_random_seeds_detect_the_removal(monkeypatch, mutate, expected_text):
+    mutate(monkeypatch)
+    assert any(expected_text in violation for seed in range(300) for violation in run_seed(seed).violations)

@@ -1,0 +1,56 @@
+import os
+import subprocess
+import sys
+
+import pytest
+import typer
+
+from stagewire.cli.simulate import parse_seed_range, run_simulate
+from stagewire.errors import UsageError
+from stagewire.testing.simulation.run import run_seed
+from tests.support import mutations
+
+QUICK_SEED_COUNT = 30
+EXTENDED_SEED_COUNT = 500
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(seed, marks=[pytest.mark.extended] * (seed >= QUICK_SEED_COUNT))
+        for seed in range(EXTENDED_SEED_COUNT)
+    ],
+)
+def test_seed_keeps_every_invariant(seed):
+    assert run_seed(seed).violations == []
+
+
+@pytest.mark.parametrize("seed", [3, 5, *(pytest.param(seed, marks=pytest.mark.extended) for seed in range(10, 30))])
+def test_seed_replays_exactly_in_a_process_with_other_hashes(seed, capsys):
+    run_simulate(str(seed), events=True)
+    expected = capsys.readouterr().out
+    assert "client_finished" in expected
+    for hash_seed in ("1", "2"):
+        command = [sys.executable, "-m", "stagewire", "simulate", "--seeds", str(seed), "--events"]
+        assert subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": hash_seed}, text=True) == expected
+
+
+def test_command_runs_a_range_in_parallel():
+    command = [sys.executable, "-m", "stagewire", "simulate", "--seeds", "0:2", "--jobs", "2"]
+    assert subprocess.check_output(command, text=True).startswith("2 of 2 seeds passed")
+
+
+def test_command_reports_a_violation_and_how_to_replay_it(monkeypatch, capsys):
+    mutations.remove_second_copy(monkeypatch)
+    with pytest.raises(typer.Exit) as error:
+        run_simulate("0", events=True)
+    output = capsys.readouterr().out
+    assert error.value.exit_code == 1
+    assert "seed 0: I7:" in output
+    assert "stagewire simulate --seeds 0 --events" in output
+
+
+@pytest.mark.parametrize("text", ["", "a:b", "-1", "5:5", "9:3", "1:2:3", "0:2000000"])
+def test_invalid_seed_range_is_refused(text):
+    with pytest.raises(UsageError, match="--seeds"):
+        parse_seed_range(text)
