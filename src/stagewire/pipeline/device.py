@@ -16,7 +16,7 @@ SPIN_INPUT = bytes(32 * 1024)  # Hashing this much releases the GIL for some ten
 
 
 class Device(Protocol):
-    def start_pass(self, batch: list[WorkItem], deadline: float) -> bool:
+    def start_pass(self, batch: list[WorkItem], deadline: float, has_backlog: bool) -> bool:
         """Return True if the pass has already ended. Otherwise the device calls `handle_end` later."""
 
     def close(self) -> None: ...
@@ -30,11 +30,11 @@ class InlineDevice:
         self._compute_batch = compute_batch
         self._timer = clock.create_precise_timer(handle_end)
 
-    def start_pass(self, batch: list[WorkItem], deadline: float) -> bool:
+    def start_pass(self, batch: list[WorkItem], deadline: float, has_backlog: bool) -> bool:
         self._compute_batch(batch)
         if self._clock.now() >= deadline:
             return True
-        self._timer.start(deadline)
+        self._timer.start(deadline, is_urgent=has_backlog)  # With a backlog, lateness is lost device time.
         return False
 
     def close(self) -> None:
@@ -56,7 +56,7 @@ class ThreadDevice:
         self._thread = threading.Thread(target=self._run_passes, name="device", daemon=True)
         self._thread.start()
 
-    def start_pass(self, batch: list[WorkItem], deadline: float) -> bool:
+    def start_pass(self, batch: list[WorkItem], deadline: float, has_backlog: bool) -> bool:
         self._passes.put((batch, deadline))
         return False
 

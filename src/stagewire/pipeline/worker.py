@@ -111,7 +111,7 @@ class Worker:
                 return
             batch, duration_s = self._scheduler.take_batch()
             self._running, self._pass_started_at = batch, started_at
-            if not self._device.start_pass(batch, started_at + duration_s):
+            if not self._device.start_pass(batch, started_at + duration_s, self._scheduler.has_work()):
                 return
             self._collect_outputs(batch)
 

@@ -12,6 +12,10 @@ from typing import Any
 
 from stagewire.transport.interface import Clock, PreciseTimer, Timer
 
+MEAN_SPIN_S = 15e-6
+MAX_LEAD_S = 400e-6
+
+_LEAD_GAIN = 0.1
 _TFD_TIMER_ABSTIME = 1
 _TimerSpecification = ctypes.c_long * 4  # struct itimerspec: interval, then expiration, in seconds and nanoseconds.
 
@@ -48,7 +52,11 @@ def _check_result(result: int) -> int:
 
 
 class DescriptorTimer:
-    """A precise timer on Linux's timerfd."""
+    """A precise timer on Linux's timerfd.
+
+    A virtual machine takes 50 to 300 microseconds to wake. For an urgent deadline the timer therefore expires early and
+    spins for the remainder. The lead adapts so that the spin averages `MEAN_SPIN_S`, however loaded the machine is.
+    """
 
     def __init__(self, callback: Callable[[], None]) -> None:
         libc = _load_libc()
@@ -58,11 +66,16 @@ class DescriptorTimer:
         self._specification = _TimerSpecification()
         self._descriptor = _check_result(libc.timerfd_create(time.CLOCK_MONOTONIC, os.O_NONBLOCK | os.O_CLOEXEC))
         self._is_closed = False
+        self._urgent_deadline: float | None = None
+        self._lead_s = 0.0
         self._loop.add_reader(self._descriptor, self._handle_expiration)
 
-    def start(self, deadline: float) -> None:
+    def start(self, deadline: float, is_urgent: bool = False) -> None:
         if self._is_closed:
             return
+        self._urgent_deadline = deadline if is_urgent else None
+        if is_urgent:
+            deadline -= self._lead_s
         deadline_ns = max(math.ceil(deadline * 1e9), 0) + 1  # An expiration of 0 would disarm the timer.
         self._specification[2], self._specification[3] = divmod(deadline_ns, 10**9)
         _check_result(self._set_time(self._descriptor, _TFD_TIMER_ABSTIME, self._specification, None))
@@ -78,6 +91,11 @@ class DescriptorTimer:
             os.read(self._descriptor, 8)
         except BlockingIOError:
             return  # `start` replaced the deadline after the event loop polled the descriptor.
+        if (deadline := self._urgent_deadline) is not None:
+            spin_s = max(deadline - time.monotonic(), 0.0)
+            self._lead_s = min(self._lead_s + (MEAN_SPIN_S - spin_s) * _LEAD_GAIN, MAX_LEAD_S)
+            while time.monotonic() < deadline:
+                pass
         self._callback()
 
 
@@ -90,7 +108,7 @@ class RearmingTimer:
         self._timer: Timer | None = None
         self._is_closed = False
 
-    def start(self, deadline: float) -> None:
+    def start(self, deadline: float, is_urgent: bool = False) -> None:
         if self._timer is not None:
             self._timer.cancel()
         if not self._is_closed:

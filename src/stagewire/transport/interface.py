@@ -21,8 +21,11 @@ class Timer(Protocol):
 class PreciseTimer(Protocol):
     """A reusable one-shot timer with microsecond resolution that never fires early."""
 
-    def start(self, deadline: float) -> None:
-        """Fire once `Clock.now()` reaches `deadline`. Replaces the previous deadline."""
+    def start(self, deadline: float, is_urgent: bool = False) -> None:
+        """Fire once `Clock.now()` reaches `deadline`. Replaces the previous deadline.
+
+        With `is_urgent`, the timer may spend some CPU time to fire less late.
+        """
 
     def close(self) -> None: ...
 
