@@ -9,6 +9,8 @@ from stagewire.pipeline.timing import MIN_PASS_TIME_S, choose_batch_size
 
 # While both kinds of work wait, each second of decode earns prefill this many seconds.
 PREFILL_RATIO = 0.6
+PASS_POSITIONS = 16  # A prefill pass takes waiting chunks until it has this many positions.
+BATCHED_PASS_POSITIONS = 64  # The same, if each pass has a fixed cost.
 
 
 class Scheduler:
@@ -18,6 +20,7 @@ class Scheduler:
         self._decode_delay_s = config.compute.delay_ms / 1000
         self._prefill_delay_s = config.compute.prefill_delay_ms / 1000
         self._batch_delay_s = config.compute.batch_delay_ms / 1000
+        self._prefill_pass_positions = BATCHED_PASS_POSITIONS if self._batch_delay_s else PASS_POSITIONS
         self._decode: deque[WorkItem] = deque()
         self._prefill: deque[WorkItem] = deque()
         self._prefill_credit_s = 0.0
@@ -32,10 +35,14 @@ class Scheduler:
         """Return waiting items of one kind, and the configured duration of their pass in seconds."""
         decode, prefill = self._decode, self._prefill
         if decode and not (prefill and self._prefill_credit_s > 0):
+            if not self._batch_delay_s:
+                return [decode.popleft()], self._decode_delay_s
             batch = _take_items(decode, choose_batch_size(self._config, len(self._sequences)))
             return batch, self._batch_delay_s + len(batch) * self._decode_delay_s
-        batch = _take_items(prefill, 4 if self._batch_delay_s else 1)
-        position_count = sum(len(item.activation.token_ids) for item in batch)
+        batch, position_count = [], 0
+        while prefill and position_count < self._prefill_pass_positions:
+            batch.append(item := prefill.popleft())
+            position_count += len(item.activation.token_ids)
         return batch, self._batch_delay_s + position_count * self._prefill_delay_s
 
     def charge_pass(self, is_decode: bool, elapsed_s: float) -> None:

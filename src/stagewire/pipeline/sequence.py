@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass, field
 
+import msgspec
+
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import KvCache, StageModel
 from stagewire.pipeline.block_manager import Block
@@ -28,8 +30,7 @@ class Sequence:
         return self.cache
 
 
-@dataclass(slots=True, eq=False)
-class WorkItem:
+class WorkItem(msgspec.Struct, eq=False, gc=False):
     sequence: Sequence
     activation: Activation
     payload: memoryview | None  # None on the first stage, until it embeds the tokens.

@@ -27,17 +27,16 @@ from stagewire.pipeline.messages import (
     SequenceSpec,
     SetCopyTargets,
     SetStandby,
-    Tokens,
     TokenSampled,
     unpack_token_ids,
 )
+from stagewire.pipeline.prefill_queue import PrefillQueue
+from stagewire.pipeline.token_outbox import TokenOutbox
 from stagewire.pipeline.worker import Worker
 from stagewire.transport.interface import NodeId
 
-# Together the two windows stay below any one mailbox's capacity, so the ring cannot overflow or deadlock.
-PREFILL_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 8
+# With the prefill window, this stays below any one mailbox's capacity, so the ring cannot overflow or deadlock.
 DECODE_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES // 2
-MAX_WINDOW_CHUNKS = 24
 MAX_RUNNING_ATTEMPTS = 512
 ENTRY_TIMEOUT_S = 5.0
 ADVANCING_WINDOW_S = 2.0  # Waiting attempts count as advancing for this long after any output.
@@ -71,13 +70,11 @@ class Sequencer:
         self._worker = worker
         self._handle_open = handle_open
         self._queued: deque[Attempt] = deque()
-        self._prefilling: deque[Attempt] = deque()
         activation_bytes = context.backend.activation_bytes
-        self._window_positions = min(PREFILL_WINDOW_BYTES // activation_bytes, MAX_WINDOW_CHUNKS * BLOCK_POSITIONS)
+        self.prefill_queue = PrefillQueue(self._clock, context.config, activation_bytes)
         self._max_running_count = min(DECODE_WINDOW_BYTES // activation_bytes, MAX_RUNNING_ATTEMPTS)
-        self._positions_in_flight = 0
         self._output_at = -math.inf
-        self._pending_tokens: dict[ActorAddress, list[tuple[str, int, int | None]]] = {}
+        self._outbox = TokenOutbox(context.actor)
         self._token_time_sum_s = 0.0
         self._token_count = 0
 
@@ -150,9 +147,7 @@ class Sequencer:
             self._token_count += 1
             attempt.progress_at = self._output_at = now
         index = message.next_position - spec.prompt_count
-        if not self._pending_tokens:
-            self._clock.call_soon(self._flush_tokens)
-        self._pending_tokens.setdefault(attempt.entry, []).append((spec.attempt_id, index, token_id))
+        self._outbox.add_token(attempt.entry, spec.attempt_id, index, token_id)
         if token_id is None or index + 1 >= spec.sampling.max_tokens:
             self._remove_attempt(attempt, is_finished=True)
         elif index + 1 >= attempt.token_limit:
@@ -175,9 +170,10 @@ class Sequencer:
 
     def discard_attempts(self) -> None:
         """Forget every attempt at the end of the epoch. The next status tells the entry nodes."""
-        self._flush_tokens()
+        self._outbox.flush_tokens()
         self._queued.clear()
-        self._prefilling.clear()
+        for attempt_id in self.attempts:
+            self.prefill_queue.remove_attempt(attempt_id)
         for attempt in list(self.attempts.values()):
             self._remove_attempt(attempt)
 
@@ -220,25 +216,23 @@ class Sequencer:
             attempt.sent_position = attempt.processed_position = block_count * BLOCK_POSITIONS
             self._broadcast(wiring, RestoreSequence(wiring.pipeline, wiring.epoch, attempt_id, block_count))
             self._actor.send(attempt.entry, PrefixReused(attempt_id, attempt.sent_position))
-        self._prefilling.appendleft(attempt)
+        input_count = attempt.spec.input_count
+        is_resumed = input_count > attempt.spec.prompt_count
+        self.prefill_queue.add_attempt(attempt_id, attempt.sent_position, input_count, is_resumed=is_resumed)
         self._feed_chunks()
 
     def _acknowledge_prefill(self, attempt: Attempt, next_position: int) -> None:
-        self._positions_in_flight -= next_position - attempt.processed_position
+        self.prefill_queue.acknowledge_positions(attempt.spec.attempt_id, next_position)
         attempt.processed_position = next_position
         attempt.progress_at = self._output_at = self._clock.now()
         self._feed_chunks()
 
     def _feed_chunks(self) -> None:
-        """Fill the prefill window with one chunk of each attempt in turn."""
-        while self._prefilling and self._positions_in_flight + BLOCK_POSITIONS <= self._window_positions:
-            attempt = self._prefilling.popleft()
-            spec = attempt.spec
-            count = min(BLOCK_POSITIONS, spec.input_count - attempt.sent_position)
-            self._positions_in_flight += count
-            self._feed_positions(attempt, unpack_token_ids(spec.packed_token_ids, attempt.sent_position, count))
-            if attempt.sent_position < spec.input_count:
-                self._prefilling.append(attempt)
+        for attempt_id, count in iter(self.prefill_queue.take_chunk, None):
+            attempt = self.attempts[attempt_id]
+            if attempt.sent_position == attempt.processed_position:  # Its wait in the queue was not a stall.
+                attempt.progress_at = self._clock.now()
+            self._feed_positions(attempt, unpack_token_ids(attempt.spec.packed_token_ids, attempt.sent_position, count))
 
     def _feed_positions(self, attempt: Attempt, token_ids: tuple[int, ...]) -> None:
         spec, wiring, position = attempt.spec, attempt.wiring, attempt.sent_position
@@ -246,26 +240,20 @@ class Sequencer:
         activation = Activation(wiring.pipeline, wiring.epoch, spec.request_id, spec.attempt_id, position, token_ids)
         self._worker.accept_activation(wiring.predecessor, activation, None)
 
-    def _flush_tokens(self) -> None:
-        pending, self._pending_tokens = self._pending_tokens, {}
-        for entry, tokens in pending.items():
-            self._actor.send(entry, Tokens(tokens))
-
     def _end_attempt(self, attempt: Attempt, reason: EndReason) -> None:
         self._remove_attempt(attempt)
         self._report_end(attempt.entry, attempt.spec.attempt_id, reason)
 
     def _report_end(self, entry: ActorAddress, attempt_id: str, reason: EndReason) -> None:
-        self._flush_tokens()
+        self._outbox.flush_tokens()
         self._actor.send(entry, AttemptEnded(attempt_id, reason))
 
     def _remove_attempt(self, attempt: Attempt, *, is_finished: bool = False) -> None:
         spec, wiring = attempt.spec, attempt.wiring
         del self.attempts[spec.attempt_id]
-        for queue in (self._queued, self._prefilling):
-            if attempt in queue:
-                queue.remove(attempt)
-        self._positions_in_flight -= min(attempt.sent_position, spec.input_count) - attempt.processed_position
+        if attempt in self._queued:
+            self._queued.remove(attempt)
+        self.prefill_queue.remove_attempt(spec.attempt_id)
         if attempt.unopened_count is not None:
             self._reserved_count -= spec.max_block_count
             self._broadcast(wiring, CloseSequence(wiring.pipeline, wiring.epoch, spec.attempt_id, is_finished))

@@ -1,0 +1,102 @@
+"""On the first stage: decides whose prompt positions enter the ring next, and how many may be in flight.
+
+Positions in flight can no longer be reordered, and on a slow link they delay decode. So the window shrinks until a
+chunk's lap takes about two laps of a lone token, and the backlog waits here.
+"""
+
+import itertools
+import math
+from collections import deque
+from dataclasses import dataclass, field
+
+from stagewire.actor import MAILBOX_CAPACITY_BYTES
+from stagewire.config import Config
+from stagewire.pipeline.timing import predict_token_time
+from stagewire.transport.interface import Clock
+
+MAX_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 8
+MAX_WINDOW_POSITIONS = 384
+MIN_CHUNKS_PER_STAGE = 1.5  # The smallest window that keeps every stage and link busy.
+CHUNK_BYTES = 2**18
+MAX_CHUNK_POSITIONS = 16
+LAP_ALLOWANCE_S = 0.02
+OLDEST_TURN_PERIOD = 4  # The oldest attempt gets at least one chunk in this many, so a long prompt cannot starve.
+RING_TIME_WEIGHT = 0.25
+
+
+@dataclass(slots=True)
+class _Prefill:
+    sent_position: int
+    end_position: int
+    is_resumed: bool
+    chunks: deque[tuple[int, int, float]] = field(default_factory=deque)  # In flight: position, count, time sent.
+
+    def get_priority(self) -> tuple[bool, int]:
+        """Return a key that is lowest for an interrupted stream, and then for the fewest remaining positions."""
+        return not self.is_resumed, self.end_position - self.sent_position
+
+
+class PrefillQueue:
+    def __init__(self, clock: Clock, config: Config, activation_bytes: int) -> None:
+        self._clock = clock
+        self._chunk_positions = max(1, min(CHUNK_BYTES // activation_bytes, MAX_CHUNK_POSITIONS))
+        self._max_window = min(MAX_WINDOW_BYTES // activation_bytes, MAX_WINDOW_POSITIONS)
+        min_chunk_count = math.ceil(MIN_CHUNKS_PER_STAGE * config.model.stage_count)
+        self._min_window = min(min_chunk_count * self._chunk_positions, self._max_window)
+        self._window = float(self._max_window)  # In positions.
+        self._in_flight_count = 0
+        self._acknowledged_at = -math.inf
+        self._compute_time_s = predict_token_time(config, sequence_count=1, ring_time_s=0.0)
+        self._ring_time_s = 0.0
+        self._prefills: dict[str, _Prefill] = {}
+        self._priorities: dict[str, tuple[bool, int]] = {}  # Of attempts with unsent positions, oldest first.
+        self._turns = itertools.cycle(range(OLDEST_TURN_PERIOD))
+
+    def add_attempt(self, attempt_id: str, position: int, end_position: int, *, is_resumed: bool) -> None:
+        prefill = self._prefills[attempt_id] = _Prefill(position, end_position, is_resumed)
+        self._priorities[attempt_id] = prefill.get_priority()
+
+    def remove_attempt(self, attempt_id: str) -> None:
+        self._priorities.pop(attempt_id, None)
+        if prefill := self._prefills.pop(attempt_id, None):
+            self._in_flight_count -= sum(count for _, count, _ in prefill.chunks)
+
+    def take_chunk(self) -> tuple[str, int] | None:
+        """Return an attempt id and the number of its positions to send now, or None."""
+        priorities = self._priorities
+        if not priorities or self._in_flight_count + self._chunk_positions > self._window:
+            return None
+        attempt_id = min(priorities, key=priorities.__getitem__) if next(self._turns) else next(iter(priorities))
+        prefill = self._prefills[attempt_id]
+        count = min(self._chunk_positions, prefill.end_position - prefill.sent_position)
+        prefill.chunks.append((prefill.sent_position, count, self._clock.now()))
+        prefill.sent_position += count
+        self._in_flight_count += count
+        if prefill.sent_position < prefill.end_position:
+            priorities[attempt_id] = prefill.get_priority()
+        else:
+            del priorities[attempt_id]
+        return attempt_id, count
+
+    def acknowledge_positions(self, attempt_id: str, next_position: int) -> None:
+        """Record that the last stage has processed the attempt's positions below `next_position`."""
+        chunks = self._prefills[attempt_id].chunks
+        now = self._acknowledged_at = self._clock.now()
+        while chunks and chunks[0][0] < next_position:
+            _, count, sent_at = chunks.popleft()
+            self._in_flight_count -= count
+            self._adjust_window(count, now - sent_at)
+
+    def record_ring_time(self, ring_time_s: float) -> None:
+        """Track the network's latency from a heartbeat's lap. Ignore an increase that prefill may have caused."""
+        was_idle = not self._in_flight_count and self._acknowledged_at < self._clock.now() - ring_time_s
+        if was_idle or ring_time_s < self._ring_time_s:
+            weight = RING_TIME_WEIGHT if self._ring_time_s else 1.0
+            self._ring_time_s += (ring_time_s - self._ring_time_s) * weight
+
+    def _adjust_window(self, count: int, lap_s: float) -> None:
+        """Change the window by at most half of its size in one lap."""
+        target_s = 2 * (self._compute_time_s + self._ring_time_s) + LAP_ALLOWANCE_S
+        if lap_s > target_s or self._priorities:  # A window that limits nothing does not grow.
+            change = count * (target_s - lap_s) / max(target_s, lap_s) / 2
+            self._window = min(max(self._window + change, self._min_window), self._max_window)
