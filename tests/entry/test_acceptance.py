@@ -117,6 +117,20 @@ def test_full_disks_refuse_new_requests_and_lose_no_accepted_one():
         cluster.accept_request(cluster.entries[0], "later")
 
 
+def test_outcome_that_no_disk_recorded_is_recomputed_after_the_driver_dies():
+    with EntryCluster().start() as cluster:
+        state = cluster.accept_request(cluster.entries[0], "request", max_tokens=3)
+        for entry in cluster.entries:
+            entry.disk.is_full = True
+        cluster.wait_until(lambda: state.outcome)
+        cluster.entries[0].process.kill()
+        cluster.world.run_for(1)
+        for entry in cluster.entries:
+            entry.disk.is_full = False
+        cluster.world.run_for(8)
+        cluster.verify_request(cluster.entries[0], "request")
+
+
 def test_overload_is_refused_before_recording_and_a_retry_of_an_accepted_request_is_not():
     with EntryCluster(max_streams_per_pipeline=3).start() as cluster:
         for index in range(3):

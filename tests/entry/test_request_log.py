@@ -137,6 +137,13 @@ async def test_change_feed_and_fetch_are_paged(tmp_path):
         assert dict(await target.list_unfinished_requests()) == dict.fromkeys(request_ids, ("a", "b", "c"))
 
 
+async def test_holders_merged_from_a_feed_are_visible_to_repair(tmp_path):
+    async with open_log(tmp_path) as log:
+        await log.write_copies([create_copy("request", ("a", "b"))])
+        assert await log.find_outdated_requests('[["request", "a,c", 0]]') == []
+        assert ("a", "b", "c") in log.holder_sets
+
+
 @pytest.mark.parametrize("lost_run_id", ["first", "second"])
 async def test_cursor_misses_no_change_of_a_restored_disk(tmp_path, lost_run_id):
     cursors = {}

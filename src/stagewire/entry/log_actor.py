@@ -72,7 +72,9 @@ class LogActor(Actor):
         environment = system.environment
         self.log = RequestLog(disk, environment, config.retention_s)
         self.stores = StoreDirectory(system.membership, self.log)
-        self.context = LogContext(self, environment, environment.clock, self.log, self.stores, self._handle_copy)
+        self.context = LogContext(
+            self, environment, environment.clock, self.log, self.stores, self._handle_copy, self._handle_unstored_copy
+        )
         self.replicator = Replicator(self.context)
         self.synchronizer = Synchronizer(self.context)
         self.repairer = Repairer(self.context, config.retention_s + config.stall_timeout_s)
@@ -89,7 +91,7 @@ class LogActor(Actor):
 
     async def start(self) -> None:
         await self.log.open()
-        await self.replica_table.load_replicas()
+        await self.replica_table.load_replicas(self._drivers)
         self.synchronizer.start()
         self.repairer.check_stores()
         self.call_every(TICK_INTERVAL_S, self._handle_tick)
@@ -149,6 +151,11 @@ class LogActor(Actor):
 
     def _handle_copy(self, copy: RequestCopy) -> None:
         self._drivers.get(copy.request_id, self.replica_table).handle_copy(copy)
+
+    def _handle_unstored_copy(self, copy: RequestCopy) -> None:
+        """A cancel stops the driver. A replica stays, because possibly no store has recorded the outcome."""
+        if driver := self._drivers.get(copy.request_id):
+            driver.handle_copy(copy)
 
     def _handle_progress(self, sender: ActorAddress, batch: ProgressBatch) -> None:
         incomplete_ids = [
@@ -214,8 +221,7 @@ class LogActor(Actor):
             if result.is_conclusive:
                 del self.replica_table.replicas[replica.request_id]
         elif copy.outcome is not None:
-            del self.replica_table.replicas[replica.request_id]
-            self.replicator.replicate_in_background(copy)
+            self.replicator.replicate_in_background(copy)  # The first acknowledgement removes the replica.
         elif result.driver is None or (result.driver.is_stalled and is_stalled):
             self.take_over_request(decode_record(copy.record), result, "driver_stalled" if result.driver else "orphan")
 
@@ -227,5 +233,7 @@ class LogActor(Actor):
             with suppress(DiskError):
                 if not self.log.is_writable:
                     await self.log.probe_disk()
+                    if self.log.is_writable:  # The log may have missed outcomes that have since expired elsewhere.
+                        await self.replica_table.load_replicas(self._drivers)
                 await self.synchronizer.save_metadata()
                 await self.replica_table.save_checkpoints(self._drivers.values())

@@ -19,6 +19,7 @@ class LogContext:
     log: RequestLog
     stores: StoreDirectory
     handle_copy: Callable[[RequestCopy], None]  # Applies a stored copy to the requests in memory.
+    handle_unstored_copy: Callable[[RequestCopy], None]
 
     async def wait_for_event(self, event: asyncio.Event, timeout_s: float) -> None:
         """Return once `event` is set or after `timeout_s`, and clear it."""

@@ -143,8 +143,10 @@ def list_changes(
     return summaries, last_change_number if row_count == row_limit else None
 
 
-def find_outdated_requests(connection: sqlite3.Connection, summaries: str, base_change_number: int) -> list[str]:
-    """Merge the holders in a result of `list_changes`. Return the ids of the copies that are missing or outdated."""
+def find_outdated_requests(
+    connection: sqlite3.Connection, summaries: str, base_change_number: int
+) -> tuple[list[str], list[StoreSet]]:
+    """Merge the holders in a result of `list_changes`. Return the missing or outdated ids, and the merged holders."""
     rows = connection.execute(
         "SELECT key, json_extract(value, '$[0]'), json_extract(value, '$[1]') AS other_holders, holders, "
         "coalesce(precedence < json_extract(value, '$[2]'), TRUE) AS is_outdated "
@@ -152,7 +154,7 @@ def find_outdated_requests(connection: sqlite3.Connection, summaries: str, base_
         "WHERE is_outdated OR holders != other_holders",
         (summaries,),
     ).fetchall()
-    outdated_ids = []
+    outdated_ids, holder_sets = [], []
     for index, request_id, other_holders, holders, is_outdated in rows:
         if is_outdated:
             outdated_ids.append(request_id)
@@ -161,7 +163,8 @@ def find_outdated_requests(connection: sqlite3.Connection, summaries: str, base_
                 "UPDATE requests SET holders = ?, change_number = ? WHERE request_id = ?",
                 (merged, base_change_number + 1 + index, request_id),
             )
-    return outdated_ids
+            holder_sets.append(_parse_store_set(merged))
+    return outdated_ids, holder_sets
 
 
 def replace_holders(

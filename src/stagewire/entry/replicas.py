@@ -1,7 +1,7 @@
 """The unfinished requests that this node holds and does not drive, and the rules for taking them over."""
 
 import zlib
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -55,9 +55,11 @@ class ReplicaTable:
         self._context = context
         self._has_saved_checkpoints = True
 
-    async def load_replicas(self) -> None:
+    async def load_replicas(self, driven_ids: Container[str]) -> None:
         checkpoints = self._context.log.pop_metadata("checkpoints", dict[str, Checkpoint])
         for request_id, holders in await self._context.log.list_unfinished_requests():
+            if request_id in self.replicas or request_id in driven_ids:
+                continue
             replica = self.replicas[request_id] = Replica(request_id, holders)
             if checkpoint := checkpoints.get(request_id):
                 replica.token_ids, replica.recorded_on = checkpoint.token_ids, checkpoint.recorded_on

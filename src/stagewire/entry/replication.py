@@ -81,8 +81,9 @@ class Replicator:
         if not context.stores.is_draining:
             with suppress(DiskError):
                 merged_copies = await context.log.write_copies(copies)
-        for copy in merged_copies or copies:  # A cancel stops this node's driver even if only other stores record it.
-            context.handle_copy(copy)
+        handle_copy = context.handle_copy if merged_copies else context.handle_unstored_copy
+        for copy in merged_copies or copies:
+            handle_copy(copy)
         return [
             StoreReply(merged if merged.precedence > copy.precedence else None)
             for copy, merged in zip(copies, merged_copies, strict=False)

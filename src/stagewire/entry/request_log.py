@@ -125,7 +125,11 @@ class RequestLog:
             return []
         self._check_writable()
         base_change_number = self._allocate_change_numbers(PAGE_ROW_COUNT)
-        return await self._write(log_schema.find_outdated_requests, summaries, base_change_number, durable=False)
+        request_ids, holder_sets = await self._write(
+            log_schema.find_outdated_requests, summaries, base_change_number, durable=False
+        )
+        self.holder_sets |= dict.fromkeys(holder_sets, base_change_number + PAGE_ROW_COUNT)
+        return request_ids
 
     async def add_holders(self, holders: StoreSet, store_ids: Sequence[StoreId]) -> int:
         """Add `store_ids` to the holders of one page of the rows that have `holders`. Return the row count."""
