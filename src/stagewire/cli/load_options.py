@@ -9,7 +9,6 @@ from typing import Annotated
 import typer
 
 from stagewire.testing.workloads import WorkloadName
-from stagewire.transport.keys import read_secret
 
 _WORKLOAD = "Workload"
 
@@ -100,10 +99,6 @@ WorkersOption = Annotated[
         rich_help_panel=_WORKLOAD,
     ),
 ]
-
-
-def read_api_keys() -> list[str]:
-    return (read_secret("STAGEWIRE_API_KEYS") or "").replace(",", " ").split()
 
 
 def choose_output_directory(output_directory: Path | None, command: str, seed: int) -> Path:

@@ -9,6 +9,7 @@ from typing import Annotated
 import typer
 
 from stagewire.cli import load_options as options
+from stagewire.cli.node_options import load_api_keys
 from stagewire.cli.options import ConfigOption
 from stagewire.config import load_config
 from stagewire.testing.local_cluster import LocalCluster
@@ -39,7 +40,7 @@ def run_up(
         spare_count=spare_count,
         http_port=http_port,
         directory=data_directory,
-        api_keys=options.read_api_keys(),
+        api_keys=load_api_keys(),
     )
     typer.echo(f"Starting {cluster.describe_shape()}")
     with contextlib.suppress(KeyboardInterrupt), cluster:
