@@ -65,20 +65,24 @@ def run_coroutine(function, *arguments):
     uvloop.run(function(*arguments))
 
 
+async def send_request(port, request):
+    """Send `request` on a new connection, and return the seconds until the status line."""
+    started_at = time.monotonic()
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    try:
+        writer.write(request)
+        await reader.readline()
+        return time.monotonic() - started_at
+    finally:
+        writer.transport.abort()
+
+
 async def send_requests(port, request, concurrency, duration_s):
-    """Send each request on a new connection, and return the times until the status lines."""
     latencies_s = []
 
     async def repeat_request():
         while True:
-            started_at = time.monotonic()
-            reader, writer = await asyncio.open_connection("127.0.0.1", port)
-            try:
-                writer.write(request)
-                await reader.readline()
-                latencies_s.append(time.monotonic() - started_at)
-            finally:
-                writer.transport.abort()
+            latencies_s.append(await send_request(port, request))
 
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(duration_s):
