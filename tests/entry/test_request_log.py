@@ -120,6 +120,17 @@ async def test_full_disk_stays_readable_and_recovers_when_requests_expire(tmp_pa
         assert log.is_writable
 
 
+async def test_file_size_levels_off_as_requests_expire(tmp_path):
+    expired, sizes = Outcome("completed", "length", finished_at=UNIX_TIME - 61), []
+    for round_index in range(5):
+        async with open_log(tmp_path) as log:
+            request_ids = [f"{round_index}-{index}" for index in range(2 * PAGE_ROW_COUNT + 10)]
+            await log.write_copies([create_copy(key, token_ids=[1] * 900, outcome=expired) for key in request_ids])
+            await log.delete_expired_requests()
+        sizes.append((tmp_path / DATABASE_NAME).stat().st_size)
+    assert sizes[-1] == sizes[1]
+
+
 async def test_change_feed_and_fetch_are_paged(tmp_path):
     request_ids = [str(index) for index in range(2 * PAGE_ROW_COUNT + 10)]
     async with open_log(tmp_path / "source") as source, open_log(tmp_path / "target") as target:

@@ -15,6 +15,7 @@ from stagewire.errors import UsageError
 
 DATABASE_NAME = "requests.sqlite3"
 APPLICATION_ID = 0x53574C47
+MIN_SQLITE_VERSION = (3, 33)  # For UPDATE FROM.
 MAX_GROUP_SIZE = 256
 MAX_QUEUE_LENGTH = 16384
 
@@ -117,6 +118,8 @@ def _resolve_futures(group: list[_Transaction], results: list[Any]) -> None:
 
 def open_disk(data_directory: Path) -> Disk:
     """Open the database in `data_directory`, which only this process may use and only its owner may read."""
+    if sqlite3.sqlite_version_info < MIN_SQLITE_VERSION:
+        raise UsageError(f"an entry node needs SQLite 3.33 or later, but Python uses SQLite {sqlite3.sqlite_version}")
     with ExitStack() as resources:
         try:
             _create_directory(data_directory.absolute())
