@@ -241,13 +241,15 @@ class LocalCluster:
         if timeout_s is None:
             timeout_s = self.ready_timeout_s or (120.0 if self.config.model.backend == "synthetic" else 3600.0)
         deadline = time.monotonic() + timeout_s
-        while not (value := get_value()):
-            if exits := self.find_unexpected_exits():
+        while True:
+            value = get_value()
+            if exits := self.find_unexpected_exits():  # Also after success, since `get_value` may skip an exited node.
                 raise ClusterError(exits[0])
+            if value:
+                return value
             if time.monotonic() > deadline:
                 raise ClusterError(f"timed out after {timeout_s:g} s waiting for {description}")
             time.sleep(0.05 + len(self.nodes) / 2000)
-        return value
 
     def find_unexpected_exits(self) -> list[str]:
         return [node.describe_exit() for node in self.nodes if not node.is_running and not node.is_exit_expected]
