@@ -25,7 +25,8 @@ def resume_replaced_stage(cluster, monkeypatch):
 def replace_stage_within_its_lease(cluster, monkeypatch):
     stage = cluster.find_holder(0, 1)
     stage.process.pause()
-    stage.process.endpoint.close(silent=True)
+    cluster.world.run_for(0.1)
+    stage.process.endpoint.release_address(silent=True)
     cluster.start_stage(1, 0, host=stage.host)
     wait_for_rewiring(cluster, timeout_s=4)
     stage.process.resume()

@@ -162,7 +162,7 @@ class FaultInjector:
         if not isinstance(target, StageMachine):
             return None
         target.process.pause()
-        target.process.endpoint.close(silent=True)
+        target.process.endpoint.release_address(silent=True)
         self._cluster.start_stage(target.stage_index, target.pipeline, host=target.host, site=target.site)
         self._world.call_later(self._random.uniform(0, 8), target.process.resume)
         return target.process.kill

@@ -120,16 +120,17 @@ class Endpoint:
         connection.start_handshake(handler)
         return connection
 
+    def release_address(self, *, silent: bool) -> None:
+        """Stop listening. If `silent`, nothing more is sent, and peers get no answer until the address is reused."""
+        if self.is_open:
+            self.is_open, self.is_powered_off = False, silent
+            del self.network.endpoints[self.address]
+            if silent:
+                self.network.silent_addresses.add(self.address)
+                self.network.schedule_keepalive_check(lambda local, remote: remote is self)
+
     def close(self, *, silent: bool) -> None:
-        """Stop listening and reset every connection. If `silent`, peers get no answer until the address is reused."""
-        if not self.is_open:
-            return
-        self.is_open = False
-        self.is_powered_off = silent
-        del self.network.endpoints[self.address]
-        if silent:
-            self.network.silent_addresses.add(self.address)
-            self.network.schedule_keepalive_check(lambda local, remote: remote is self)
+        self.release_address(silent=silent)
         for connection in list(self.connections):
             connection.abort()
 
