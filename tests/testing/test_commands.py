@@ -14,6 +14,7 @@ import pytest
 
 from stagewire.testing.fault_schedule import FAULT_GROUPS
 from stagewire.testing.namespace_network import find_missing_requirement
+from stagewire.testing.processes import PortAllocator
 
 COMMAND = [sys.executable, "-m", "stagewire"]
 SMALL_CLUSTER = "--config config.toml --pipelines 1 --entries 2 --spares 0"
@@ -79,7 +80,11 @@ def test_up_leaves_no_process(signal_number):
 
 
 def test_up_names_a_port_in_use():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
+    # The second entry node takes the next port, which an outgoing connection may hold in the ephemeral range.
+    with (
+        contextlib.closing(PortAllocator()) as ports,
+        socket.create_server(("127.0.0.1", ports.allocate_port())) as listener,
+    ):
         port = listener.getsockname()[1]
         (line,) = run_command(f"up {SMALL_CLUSTER} --http-port {port}", 2).stderr.splitlines()
     assert str(port) in line and "in use" in line
