@@ -6,6 +6,8 @@ from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.model.interface import SamplingParams
 from tests.support.entry import EntryCluster
 
+MEMBER_DEATH_S = 20  # A store is retired only after membership has declared its process dead.
+
 
 @pytest.mark.parametrize("entry_count", [2, 3, 5])
 @pytest.mark.parametrize("fault", ["kill", "silent", "drain"])
@@ -30,8 +32,9 @@ def test_lost_store_is_replaced_and_retired():
         for expected_roster_size in (4, 3):
             cluster.entries[0].process.kill(silent=True)
             cluster.world.run_for(6)
-            assert cluster.sum_statistic("stores_in_roster") == expected_roster_size**2
             assert cluster.count_copies() == dict.fromkeys(request_ids, 3)
+            cluster.world.run_for(MEMBER_DEATH_S)
+            assert cluster.sum_statistic("stores_in_roster") == expected_roster_size**2
             with pytest.raises(RequestNotFoundError):
                 cluster.find_request(cluster.entries[0], "unknown")
         store_ids = sorted(entry.node.service.store_id for entry in cluster.entries)
@@ -140,7 +143,7 @@ def test_unknown_id_is_undecided_until_the_silent_stores_are_retired(silent_coun
             entry.process.pause()
         with pytest.raises(UnavailableError):
             cluster.find_request(cluster.entries[0], "unknown")
-        cluster.world.run_for(5)
+        cluster.world.run_for(MEMBER_DEATH_S)
         with pytest.raises(expected_error):
             cluster.find_request(cluster.entries[0], "unknown")
 

@@ -151,6 +151,19 @@ def test_takeover_inherits_the_stall_timer():
         assert cluster.find_request(entries[1], "request").outcome.error_code == "stage_unavailable"
 
 
+def test_client_that_is_ahead_of_a_cut_off_holder_gets_the_whole_stall_timeout():
+    with EntryCluster(stall_timeout_s=20).start() as cluster:
+        entry, cut_off_entry, _ = cluster.entries
+        client = cluster.submit_request(sampling=SamplingParams(max_tokens=1500, ignore_eos=True), entry=entry)
+        cluster.wait_until(lambda: client.stream.texts)
+        cluster.isolate_machines(cut_off_entry)
+        cluster.world.run_for(15)
+        client.connect(cut_off_entry)
+        cluster.wait_until(lambda: client.is_finished)
+        assert client.stream.error_code == "stage_unavailable"
+        assert 20 <= client.stream.ended_at - client.stream.token_times[-1] <= 22
+
+
 @pytest.mark.parametrize("entry_index", range(5))
 def test_cancel_at_any_entry_node_stops_the_driver(entry_index):
     with EntryCluster().start(entry_count=5) as cluster:

@@ -2,6 +2,8 @@
 
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from stagewire.entry.copies import (
     QUORUM_SIZE,
     RequestCopy,
@@ -45,6 +47,7 @@ class Driver:
         self._is_heartbeat_due = True
         self._stalled_s_at_heartbeat = hint.stalled_s
         self._is_stall_timer_running = False
+        self._may_reset_stall_timer = True
         self._subscribe_deadline = 0.0
         self._generation = self._start_generation(hint)
         state.recorded_on = list(copy.recorded_on)
@@ -117,6 +120,8 @@ class Driver:
             self.schedule_heartbeat(resend_tokens=True)
 
     def sample_stall_timer(self) -> None:
+        if self._may_reset_stall_timer and self.state.client_token_count > len(self.state.token_ids):
+            self._reset_stall_timer()
         stalled_s = self._generation.get_hint().stalled_s
         self._is_stall_timer_running = stalled_s > self._stalled_s_at_heartbeat
         self._stalled_s_at_heartbeat = stalled_s
@@ -136,7 +141,7 @@ class Driver:
             return
         merged = merge_copies(self.build_copy(), copy, self._context.clock.get_unix_time())
         assert merged.outcome is not None
-        if not is_recoverable_failure(merged.outcome) or self._is_stalled():
+        if not is_recoverable_failure(merged.outcome):
             self.end_request(merged.outcome)
             self.state.append_tokens(merged.token_ids[len(self.state.token_ids) :])
 
@@ -170,6 +175,13 @@ class Driver:
             self.handle_finish("stop")
         else:
             self._generation = self._start_generation(hint)
+
+    def _reset_stall_timer(self) -> None:
+        """A client has newer tokens from another driver. One reset only, so that clients cannot defer the outcome."""
+        self._may_reset_stall_timer, hint = False, self._generation.get_hint()
+        if hint.stalled_s > 0 and self.outcome is None:
+            self._generation.stop()
+            self._generation = self._start_generation(replace(hint, stalled_s=0.0))
 
     def _is_stalled(self) -> bool:
         return self.outcome is None and (self._is_stall_timer_running or self._generation.status == "paused")

@@ -187,7 +187,8 @@ class LogActor(Actor):
         reply = LookupReply(self.log.store_id, stores.roster.active_stores, stores.list_unsynced_stores(), copy)
         if driver := self._drivers.get(request_id):
             reply.copy = driver.build_copy(driver.outcome)
-            reply.hint, reply.driver = driver.update_state(), driver.get_status()
+            if driver.outcome is None:
+                reply.hint, reply.driver = driver.update_state(), driver.get_status()
         elif copy and copy.outcome is None and (replica := self.replica_table.replicas.get(request_id)):
             progress = replace(copy, recorded_on=replica.recorded_on, token_ids=list(replica.token_ids))
             reply.copy, reply.hint = merge_copies(copy, progress, self._clock.get_unix_time()), replica.get_hint()

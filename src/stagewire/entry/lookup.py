@@ -102,7 +102,7 @@ class Lookup:
         copy = reduce(merge, copies) if copies else None
         hint = next((reply.hint for reply in replies if reply.hint), RecoveryHint())
         driver = replies[0].driver if replies else None
-        if copy and is_recoverable_failure(copy.outcome) and driver and not driver.is_stalled:
+        if copy and is_recoverable_failure(copy.outcome) and driver:
             copy = replace(copy, outcome=None)
         return LookupResult(copy, hint, driver, is_conclusive(self._roster, replies), self._is_complete())
 

@@ -22,6 +22,7 @@ class Repairer:
         self._context = context
         self._log, self._stores = context.log, context.stores
         self._retirement_timeout_s = retirement_timeout_s
+        self._repaired_stores: set[StoreId] = set()
         self._task: asyncio.Task[None] | None = None
 
     def check_stores(self) -> None:
@@ -98,10 +99,18 @@ class Repairer:
                     await asyncio.sleep(row_count / REPAIR_ROWS_PER_S)
 
     def _retire_stores(self) -> None:
-        """Two silent stores may hold the only copies of a request, so a repair can retire only a single one."""
+        """Two silent stores may hold the only copies of a request, so a repair covers one store at a time.
+
+        A repaired store stays in the roster while membership has a live process for it, which may accept requests.
+        """
         silent_stores = self._list_silent_stores()
+        self._repaired_stores.intersection_update(silent_stores)
+        unrepaired_stores = [store_id for store_id in silent_stores if store_id not in self._repaired_stores]
+        if len(unrepaired_stores) == 1 and self._is_repair_complete(unrepaired_stores[0]):
+            self._repaired_stores.update(unrepaired_stores)
+        live_stores = {peer.store_id for peer in self._stores.peers.values()}
         for store_id in silent_stores:
-            if len(silent_stores) == 1 and self._is_repair_complete(store_id):
+            if store_id in self._repaired_stores and store_id not in live_stores:
                 reason = "repaired"
             elif self._get_silence_s(store_id) > self._retirement_timeout_s:
                 reason = "retention_elapsed"

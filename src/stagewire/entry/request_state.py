@@ -21,6 +21,7 @@ class RequestState:
         self.pipeline: int | None = None
         self.recorded_on: list[str] = []
         self.cached_token_count = 0
+        self.client_token_count = 0  # The most tokens that a client had received when it attached.
         self.is_detached = False  # This node stopped serving the request. Its clients must resume.
         self.subscribers: tuple[Callable[[], None], ...] = ()
         self.append_tokens(token_ids)
@@ -64,6 +65,7 @@ class StreamCursor:
     def __init__(self, state: RequestState, last_event_id: int | None) -> None:
         self._texts = state.texts
         self.next_index = 0 if last_event_id is None else last_event_id + 1
+        state.client_token_count = max(state.client_token_count, self.next_index)
 
     def read_tokens(self) -> list[tuple[int, str]]:
         """Return the index and the text of each token that the client has not received."""

@@ -1,0 +1,29 @@
+# Fair admission
+
+## Problem
+
+Under overload, first come, first served gives capacity to whoever sends most. A fixed quota per user leaves capacity
+idle, and refuses the busiest Zipf user under normal load.
+
+## Choice
+
+Admit everyone up to 90% of the capacity. Above that, admit only callers below their max-min fair share, first among API
+keys and then among a key's users. Each entry node applies the shares to its own part of the load, so they exchange no
+per-user counts.
+
+Measured with the Poisson model in `tests/entry/test_admission.py`: 3 times overload, 256 streams, 3 entry nodes.
+
+| Heavy user's part of the arrivals | Policy | Light requests admitted | Heavy user's streams | Capacity used |
+|---|---|---|---|---|
+| 50% | No reserve | 33% | 50% | 99.8% |
+| 50% | 10% reserve | 59% | 3% | 93% |
+| 90% | No reserve | 34% | 90% | 99.8% |
+| 90% | 10% reserve | 100% | 60% | 90% |
+
+In the second row the light users alone offer 1.5 times the capacity, so 67% is the ceiling. The idle reserve should cost
+no tokens/s, because 15 streams already saturate a pipeline.
+
+## Wrong guess
+
+The heavy user was expected to hold under 5% at any size. With 32 streams the reserve is 3, the load often dips below
+it, and the heavy user holds 13%, or 4 streams. Preventing that would need refusals while capacity is free.
