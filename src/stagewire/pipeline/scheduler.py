@@ -1,5 +1,6 @@
 """Chooses a stage's next forward pass: decode first, with a share of device time reserved for prefill."""
 
+import math
 from collections import deque
 from collections.abc import Sized
 
@@ -9,8 +10,8 @@ from stagewire.pipeline.timing import MIN_PASS_TIME_S, choose_batch_size
 
 # While both kinds of work wait, each second of decode earns prefill this many seconds.
 PREFILL_RATIO = 0.6
-PASS_POSITIONS = 16  # A prefill pass takes waiting chunks until it has this many positions.
-BATCHED_PASS_POSITIONS = 64  # The same, if each pass has a fixed cost.
+MAX_PASS_POSITIONS = 64
+MAX_CHARGE_S = 0.5  # For one pass, so that a suspension of the process does not starve prefill afterwards.
 
 
 class Scheduler:
@@ -20,10 +21,11 @@ class Scheduler:
         self._decode_delay_s = config.compute.delay_ms / 1000
         self._prefill_delay_s = config.compute.prefill_delay_ms / 1000
         self._batch_delay_s = config.compute.batch_delay_ms / 1000
-        self._prefill_pass_positions = BATCHED_PASS_POSITIONS if self._batch_delay_s else PASS_POSITIONS
         self._decode: deque[WorkItem] = deque()
         self._prefill: deque[WorkItem] = deque()
         self._prefill_credit_s = 0.0
+        self._position_count = 0  # Of the latest prefill pass.
+        self._position_time_s = math.inf  # Measured in the latest prefill pass.
 
     def has_work(self) -> bool:
         return bool(self._decode or self._prefill)
@@ -39,25 +41,38 @@ class Scheduler:
                 return [decode.popleft()], self._decode_delay_s
             batch = _take_items(decode, choose_batch_size(self._config, len(self._sequences)))
             return batch, self._batch_delay_s + len(batch) * self._decode_delay_s
-        batch, position_count = [], 0
-        while prefill and position_count < self._prefill_pass_positions:
-            batch.append(item := prefill.popleft())
-            position_count += len(item.activation.token_ids)
-        return batch, self._batch_delay_s + position_count * self._prefill_delay_s
+        batch = self._take_chunks()
+        return batch, self._batch_delay_s + self._position_count * self._prefill_delay_s
 
     def charge_pass(self, is_decode: bool, elapsed_s: float) -> None:
         """Account for a finished pass. Only time during which the other kind of work waited counts."""
+        if not is_decode:
+            self._position_time_s = max(elapsed_s, MIN_PASS_TIME_S) / self._position_count
         if not self._prefill:
             self._prefill_credit_s = max(self._prefill_credit_s, MIN_PASS_TIME_S) if is_decode else 0.0
         elif is_decode:
             self._prefill_credit_s = min(self._prefill_credit_s, 0.0) + max(elapsed_s, MIN_PASS_TIME_S) * PREFILL_RATIO
         elif self._decode:
-            self._prefill_credit_s -= max(elapsed_s, MIN_PASS_TIME_S)
+            self._prefill_credit_s -= min(max(elapsed_s, MIN_PASS_TIME_S), MAX_CHARGE_S)
         else:
             self._prefill_credit_s = 0.0
 
     def take_all(self) -> list[WorkItem]:
         return _take_items(self._decode, len(self._decode)) + _take_items(self._prefill, len(self._prefill))
+
+    def _take_chunks(self) -> list[WorkItem]:
+        if self._batch_delay_s:
+            position_limit: float = MAX_PASS_POSITIONS
+        elif self._decode:  # Spend the credit in one pass, whose outputs are then sent during the next decode pass.
+            position_limit = min(self._prefill_credit_s / self._position_time_s, MAX_PASS_POSITIONS)
+        else:  # One chunk at a time stays in the CPU's cache, and reaches the next stage soonest.
+            position_limit = 1
+        batch: list[WorkItem] = []
+        self._position_count = 0
+        while self._prefill and (not batch or self._position_count < position_limit):
+            batch.append(item := self._prefill.popleft())
+            self._position_count += len(item.activation.token_ids)
+        return batch
 
 
 def _take_items(queue: deque[WorkItem], max_count: int) -> list[WorkItem]:

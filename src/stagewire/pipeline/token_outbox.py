@@ -5,7 +5,8 @@ import math
 from stagewire.actor import Actor, ActorAddress
 from stagewire.pipeline.messages import Tokens
 
-FLUSH_INTERVAL_S = 0.004  # The longest that a token waits. One that follows a longer pause does not wait.
+INTERVAL_PER_TOKEN_S = 0.001  # So tokens wait only while a pipeline produces more than 1,000 each second.
+MAX_INTERVAL_S = 0.015
 
 
 class TokenOutbox:
@@ -27,6 +28,7 @@ class TokenOutbox:
     def flush_tokens(self) -> None:
         pending, self._pending = self._pending, {}
         if pending:
-            self._next_flush_at = self._clock.now() + FLUSH_INTERVAL_S
+            interval_s = min(sum(map(len, pending.values())) * INTERVAL_PER_TOKEN_S, MAX_INTERVAL_S)
+            self._next_flush_at = self._clock.now() + interval_s
         for entry, tokens in pending.items():
             self._actor.send(entry, Tokens(tokens))

@@ -24,7 +24,7 @@ from stagewire.transport.tls import TlsSession
 HANDSHAKE_TIMEOUT_S = 6.0  # Three round trips of 400 ms, and time for several retransmissions.
 LINGER_TIMEOUT_S = 10.0
 
-_RECEIVE_BUFFER_BYTES = 256 * 2**10
+_RECEIVE_BUFFER_BYTES = 260 * 2**10  # A frame that fits is decrypted without a copy. Allows for a 256 KiB payload.
 _CLOSE_REASONS = {
     RejectionReason.WRONG_RECIPIENT: CloseReason.WRONG_RECIPIENT,
     RejectionReason.UNKNOWN_SERVICE: CloseReason.REFUSED,
