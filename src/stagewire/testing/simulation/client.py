@@ -36,12 +36,14 @@ class SimulatedClient:
         self.stream = StreamRecord(body={}, sent_at=world.now, request_id=record.request_id)
         self.entry: EntryMachine | None = None  # Of the latest connection.
         self.error_codes: list[str] = []  # Of the refused connections.
+        self.backlog_token_count = 0  # The last token below this index already existed when the client attached.
         self.is_cancel_requested = False
         self.is_cancel_acknowledged = False
         self.handle_acceptance: Callable[[SimulatedClient], None] = lambda client: None
         self._world = world
         self._random = world.create_random()
         self._get_entries = get_entries
+        self._separated_entries: list[EntryMachine] = []
         self._connection_number = 0
         self._heard_at = 0.0
         self._unsubscribe: Callable[[], object] | None = None
@@ -94,15 +96,27 @@ class SimulatedClient:
         was_accepted = self.is_accepted
         response = await capture_response(method(self.record.request_id, self.record.principal))
         if was_accepted and isinstance(response, RequestNotFoundError):
-            # Entry nodes that have never heard of each other, as in the first second of a start, are separate clusters.
-            known_stores = entry.node.service.actor.stores.roster.versions
-            is_same_cluster = any(store_id in known_stores for store_id in self.stream.recorded_on or ())
-            entry.process.write_event(
-                "client_not_found", request_id=self.record.request_id, is_same_cluster=is_same_cluster
-            )
-            if is_same_cluster:
+            is_limit = self._is_beyond_roster(entry)
+            entry.process.write_event("client_not_found", request_id=self.record.request_id, is_limit=is_limit)
+            if not is_limit:
                 self.stream.not_found_at = self._world.now
         return response
+
+    def _is_beyond_roster(self, entry: EntryMachine) -> bool:
+        """Return whether the limit of I7 in docs/request-log.md applies, which only a majority could remove.
+
+        The stores that accepted the request were out of touch with `entry` then, and are outside its roster now.
+        """
+        roster = entry.node.service.actor.stores.roster
+        return entry in self._separated_entries and set(roster.active_stores).isdisjoint(self.stream.recorded_on or ())
+
+    def _record_acceptance(self, store_ids: list[str]) -> None:
+        self.stream.accepted_at, self.stream.recorded_on = self._world.now, store_ids
+        for entry in self._get_entries():
+            service = entry.node.service
+            if {service.store_id, *service.actor.stores.responsive_peers}.isdisjoint(store_ids):
+                self._separated_entries.append(entry)
+        self.handle_acceptance(self)
 
     async def _open_stream(self, entry: EntryMachine, connection_number: int) -> None:
         service, stream = entry.node.service, self.stream
@@ -126,8 +140,9 @@ class SimulatedClient:
         self._unsubscribe = partial(entry.process.loop.call_soon, response.unsubscribe, read_stream)
         self._heard_at = self._world.now
         if not self.is_accepted:
-            stream.accepted_at, stream.recorded_on = self._world.now, list(response.recorded_on)
-            self.handle_acceptance(self)
+            self._record_acceptance(list(response.recorded_on))
+        if len(response.texts) > len(stream.texts):
+            self.backlog_token_count = len(response.texts)
         read_stream()
 
     def _read_stream(self, state: RequestState, cursor: StreamCursor, connection_number: int) -> None:

@@ -4,8 +4,11 @@ import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from stagewire.entry.request_state import RequestState
 from stagewire.testing import checks
+from stagewire.testing.history import StreamRecord
 from stagewire.testing.simulation.client import SimulatedClient
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.compute_checks import ComputeChecker
@@ -31,7 +34,7 @@ class RunResult:
     duration_s: float  # Of virtual time.
     fault_count: int
     token_count: int
-    has_separate_clusters: bool  # An entry node denied a request before it had heard of any store that recorded it.
+    reached_roster_limit: bool  # A 404 fell under the limit of I7 that docs/request-log.md states.
 
 
 class SeededRun:
@@ -45,6 +48,7 @@ class SeededRun:
         self._random = cluster.world.create_random()
         self._violations: list[str] = []
         self._outages: list[checks.Interval] = []
+        self._generated_at: dict[tuple[str, int], float] = {}  # By request id and token count. Sampled.
         self._sites = SiteTable(cluster, shape.site_delay_s)
         self._views = ViewChecker(cluster, self._violations)
         self._injector = FaultInjector(cluster, shape, self._sites, self._violations)
@@ -68,7 +72,7 @@ class SeededRun:
             seed=self.seed,
             violations=violations,
             duration_s=self._world.now,
-            has_separate_clusters=bool(self._world.get_events("client_not_found", is_same_cluster=False)),
+            reached_roster_limit=bool(self._world.get_events("client_not_found", is_limit=True)),
             fault_count=self._injector.fault_count,
             token_count=sum(len(client.stream.texts) for client in self.cluster.clients),
         )
@@ -101,6 +105,9 @@ class SeededRun:
             self._world.run_for(_CHECK_INTERVAL_S)
             if was_outage and self._is_stage_outage() and not self._injector.has_entry_fault_after(fault_count):
                 self._outages.append((started_at, self._world.now))
+            for entry in self.cluster.entries:
+                for generation in entry.node.dispatcher.generations:
+                    self._generated_at.setdefault((generation.spec.request_id, len(generation.token_ids)), started_at)
 
     def _is_stage_outage(self) -> bool:
         """Return whether too few stages are alive for any pipeline, while nothing delays the entry nodes."""
@@ -174,10 +181,11 @@ class SeededRun:
         if self._violations:
             return
         streams = [client.stream for client in self._get_attached_clients()]
+        backdated = [self._backdate_last_token(client) for client in self._get_attached_clients()]
         outages, stall_timeout_s = checks.merge_intervals(self._outages), self.shape.config.entry.stall_timeout_s
         self._violations += [
             *self.cluster.find_stream_violations(),
-            *(f"I9: {message}" for message in checks.find_refusal_violations(streams, outages, stall_timeout_s)),
+            *(f"I9: {message}" for message in checks.find_refusal_violations(backdated, outages, stall_timeout_s)),
             *(
                 f"resume: {message}"
                 for message in checks.find_resume_violations(streams, [(healed_at, self._world.now)])
@@ -190,6 +198,14 @@ class SeededRun:
                 self._violations.append(f"resume: {stream.request_id} was never accepted: {client.error_codes[-3:]}")
             elif stream.error_code not in expected_codes:
                 self._violations.append(f"I9: {stream.request_id} failed: {stream.error_code}: {stream.error_message}")
+
+    def _backdate_last_token(self, client: SimulatedClient) -> StreamRecord:
+        """The stall timer starts when a token is generated. A client that attaches later receives that token late."""
+        stream = client.stream
+        generated_at = self._generated_at.get((client.record.request_id, len(stream.texts)))
+        if generated_at is None or stream.outcome != "failed" or client.backlog_token_count < len(stream.texts):
+            return stream
+        return replace(stream, token_times=[min(time, generated_at) for time in stream.token_times])
 
     def _find_unsettled_state(self) -> list[str]:
         copy_counts = count_durable_copies(entry.disk for entry in self.cluster.entries)
