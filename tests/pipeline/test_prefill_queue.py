@@ -72,14 +72,9 @@ def test_slow_link_stays_busy_with_a_short_queue():
 @pytest.mark.parametrize("latency_s", [0.001, 0.4])
 def test_window_recovers_on_a_fast_link_whatever_its_latency(latency_s):
     ring = Ring(positions_per_s=500)
-    ring.queue.add_attempt("first", 0, 3000, is_resumed=False)
-    ring.run_until_processed("first", 2000)
+    ring.queue.add_attempt("long", 0, 30_000, is_resumed=False)
+    ring.run_until_processed("long", 2000)
     assert ring.count_in_flight() < 64
-    ring.run_until_processed("first", 3000)
     ring.positions_per_s, ring.latency_s = 20_000, latency_s
-    for _ in range(10):
-        ring.now += 0.1
-        ring.queue.record_ring_time(latency_s)
-    ring.queue.add_attempt("second", 0, 30_000, is_resumed=False)
-    ring.run_until_processed("second", 4000)
+    ring.run_until_processed("long", 6000)
     assert ring.count_in_flight() > 350

@@ -12,7 +12,7 @@ from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.transport.interface import NodeId
 
 DECODE_LANE = 1
-PREFILL_LANES = (2, 3)  # A sequence uses one of them, which keeps its chunks in order.
+PREFILL_LANES = range(16, 24)  # Chunks are striped over these, so they can arrive out of order.
 BULK_LANES = (4, 5, 6, 7)
 TOKEN_ID_BYTES = 4
 
@@ -134,7 +134,7 @@ class SequenceOpened(EpochMessage):
 
 
 class RestoreSequence(EpochMessage):
-    """Lets all stages rebuild their state at once. The first activation's position carries the same information."""
+    """Lets all stages rebuild their state at once. Every activation carries the same information."""
 
     attempt_id: str
     block_count: int
@@ -162,6 +162,8 @@ class Activation(EpochMessage, gc=False):
     attempt_id: str
     position: int
     token_ids: tuple[int, ...]
+    reused_block_count: int  # The attempt continues after this many KV blocks.
+    lane: int  # For every hop.
 
 
 class ChunkProcessed(EpochMessage):

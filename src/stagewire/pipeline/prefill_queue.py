@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 
 from stagewire.actor import MAILBOX_CAPACITY_BYTES
 from stagewire.config import Config
+from stagewire.pipeline.messages import PREFILL_LANES
 from stagewire.pipeline.timing import predict_token_time
 from stagewire.transport.interface import Clock
 
@@ -22,6 +23,14 @@ MAX_CHUNK_POSITIONS = 16
 LAP_ALLOWANCE_S = 0.02
 OLDEST_TURN_PERIOD = 4  # The oldest attempt gets at least one chunk in this many, so a long prompt cannot starve.
 RING_TIME_WEIGHT = 0.25
+RING_TIME_FACTOR = 4  # On a long link a chunk also waits for TCP's window, and for retransmissions of earlier chunks.
+LONG_RING_TIME_S = 0.2  # More than the smallest window causes by itself, on links of 300 positions/s or faster.
+RING_TIME_PER_LANE_S = 0.015  # The rate of one TCP connection falls with its round trip.
+
+
+def compute_max_window(activation_bytes: int) -> int:
+    """Return the most prefill positions that a pipeline has in flight."""
+    return min(MAX_WINDOW_BYTES // activation_bytes, MAX_WINDOW_POSITIONS)
 
 
 @dataclass(slots=True)
@@ -40,7 +49,7 @@ class PrefillQueue:
     def __init__(self, clock: Clock, config: Config, activation_bytes: int) -> None:
         self._clock = clock
         self._chunk_positions = max(1, min(CHUNK_BYTES // activation_bytes, MAX_CHUNK_POSITIONS))
-        self._max_window = min(MAX_WINDOW_BYTES // activation_bytes, MAX_WINDOW_POSITIONS)
+        self._max_window = compute_max_window(activation_bytes)
         min_chunk_count = math.ceil(MIN_CHUNKS_PER_STAGE * config.model.stage_count)
         self._min_window = min(min_chunk_count * self._chunk_positions, self._max_window)
         self._window = float(self._max_window)  # In positions.
@@ -50,6 +59,7 @@ class PrefillQueue:
         self._ring_time_s = 0.0
         self._prefills: dict[str, _Prefill] = {}
         self._priorities: dict[str, tuple[bool, int]] = {}  # Of attempts with unsent positions, oldest first.
+        self._lane_index = 0
         self._turns = itertools.cycle(range(OLDEST_TURN_PERIOD))
 
     def add_attempt(self, attempt_id: str, position: int, end_position: int, *, is_resumed: bool) -> None:
@@ -78,6 +88,11 @@ class PrefillQueue:
             del priorities[attempt_id]
         return attempt_id, count
 
+    def choose_lane(self) -> int:
+        lane_count = min(1 + int(self._ring_time_s / RING_TIME_PER_LANE_S), len(PREFILL_LANES))
+        self._lane_index = (self._lane_index + 1) % lane_count
+        return PREFILL_LANES[self._lane_index]
+
     def acknowledge_positions(self, attempt_id: str, next_position: int) -> None:
         """Record that the last stage has processed the attempt's positions below `next_position`."""
         chunks = self._prefills[attempt_id].chunks
@@ -90,13 +105,14 @@ class PrefillQueue:
     def record_ring_time(self, ring_time_s: float) -> None:
         """Track the network's latency from a heartbeat's lap. Ignore an increase that prefill may have caused."""
         was_idle = not self._in_flight_count and self._acknowledged_at < self._clock.now() - ring_time_s
-        if was_idle or ring_time_s < self._ring_time_s:
+        is_long = ring_time_s > LONG_RING_TIME_S and self._in_flight_count <= self._window == self._min_window
+        if was_idle or is_long or ring_time_s < self._ring_time_s:
             weight = RING_TIME_WEIGHT if self._ring_time_s else 1.0
             self._ring_time_s += (ring_time_s - self._ring_time_s) * weight
 
     def _adjust_window(self, count: int, lap_s: float) -> None:
         """Change the window by at most half of its size in one lap."""
-        target_s = 2 * (self._compute_time_s + self._ring_time_s) + LAP_ALLOWANCE_S
+        target_s = 2 * self._compute_time_s + RING_TIME_FACTOR * self._ring_time_s + LAP_ALLOWANCE_S
         if lap_s > target_s or self._priorities:  # A window that limits nothing does not grow.
             change = count * (target_s - lap_s) / max(target_s, lap_s) / 2
             self._window = min(max(self._window + change, self._min_window), self._max_window)

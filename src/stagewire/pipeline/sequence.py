@@ -14,10 +14,10 @@ from stagewire.pipeline.messages import Activation, SequenceSpec
 class Sequence:
     spec: SequenceSpec
     input_count: int
-    prefill_lane: int
     root_key: bytes
     blocks: list[Block]  # Pinned.
     unsealed_token_ids: list[int] = field(default_factory=list)
+    early_chunks: dict[int, tuple[Activation, memoryview | None]] = field(default_factory=dict)  # By position.
     cache: KvCache | None = None
     next_position: int = 0
     copy_target: ActorAddress | None = None

@@ -9,7 +9,6 @@ from stagewire.pipeline.block_transfer import BlockTransfer
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.fence import Wiring
 from stagewire.pipeline.messages import (
-    PREFILL_LANES,
     TOKEN_ID_BYTES,
     CloseSequence,
     OpenSequence,
@@ -30,7 +29,6 @@ class SequenceTable:
         self.manager = BlockManager(context.environment.clock, *compute_capacities(context.config, context.backend))
         self.transfer = BlockTransfer(context, self.manager)
         self._context = context
-        self._prefill_lanes = itertools.cycle(PREFILL_LANES)
 
     def open_sequence(self, sender: ActorAddress, message: OpenSequence) -> None:
         """Pin the longest prefix that this stage has or can fetch, and report its length to the first stage."""
@@ -42,7 +40,7 @@ class SequenceTable:
         # The last position is never reused, because its output is needed.
         chunks = (spec.packed_token_ids[end - step : end] for end in range(step, len(spec.packed_token_ids), step))
         keys = list(itertools.accumulate(chunks, compute_block_key, initial=root_key))[1:]
-        sequence = Sequence(spec, spec.input_count, next(self._prefill_lanes), root_key, self.manager.pin_prefix(keys))
+        sequence = Sequence(spec, spec.input_count, root_key, self.manager.pin_prefix(keys))
         self.sequences[spec.attempt_id] = sequence
         self.manager.reserve_blocks(spec.max_block_count)
         sequence.copy_target = self._select_peer(wiring, spec.copy_targets)

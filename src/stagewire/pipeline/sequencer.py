@@ -4,12 +4,14 @@ import math
 from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from stagewire.actor import MAILBOX_CAPACITY_BYTES, ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.fence import Wiring
 from stagewire.pipeline.messages import (
+    DECODE_LANE,
     Activation,
     AttemptEnded,
     ChunkProcessed,
@@ -71,7 +73,8 @@ class Sequencer:
         self._handle_open = handle_open
         self._queued: deque[Attempt] = deque()
         activation_bytes = context.backend.activation_bytes
-        self.prefill_queue = PrefillQueue(self._clock, context.config, activation_bytes)
+        self._create_prefill_queue = partial(PrefillQueue, self._clock, context.config, activation_bytes)
+        self.prefill_queue = self._create_prefill_queue()
         self._max_running_count = min(DECODE_WINDOW_BYTES // activation_bytes, MAX_RUNNING_ATTEMPTS)
         self._output_at = -math.inf
         self._outbox = TokenOutbox(context.actor)
@@ -172,8 +175,7 @@ class Sequencer:
         """Forget every attempt at the end of the epoch. The next status tells the entry nodes."""
         self._outbox.flush_tokens()
         self._queued.clear()
-        for attempt_id in self.attempts:
-            self.prefill_queue.remove_attempt(attempt_id)
+        self.prefill_queue = self._create_prefill_queue()  # The next wiring has other links.
         for attempt in list(self.attempts.values()):
             self._remove_attempt(attempt)
 
@@ -232,12 +234,22 @@ class Sequencer:
             attempt = self.attempts[attempt_id]
             if attempt.sent_position == attempt.processed_position:  # Its wait in the queue was not a stall.
                 attempt.progress_at = self._clock.now()
-            self._feed_positions(attempt, unpack_token_ids(attempt.spec.packed_token_ids, attempt.sent_position, count))
+            token_ids = unpack_token_ids(attempt.spec.packed_token_ids, attempt.sent_position, count)
+            self._feed_positions(attempt, token_ids, self.prefill_queue.choose_lane())
 
-    def _feed_positions(self, attempt: Attempt, token_ids: tuple[int, ...]) -> None:
+    def _feed_positions(self, attempt: Attempt, token_ids: tuple[int, ...], lane: int = DECODE_LANE) -> None:
         spec, wiring, position = attempt.spec, attempt.wiring, attempt.sent_position
         attempt.sent_position += len(token_ids)
-        activation = Activation(wiring.pipeline, wiring.epoch, spec.request_id, spec.attempt_id, position, token_ids)
+        activation = Activation(
+            wiring.pipeline,
+            wiring.epoch,
+            spec.request_id,
+            spec.attempt_id,
+            position,
+            token_ids,
+            attempt.common_block_count,
+            lane,
+        )
         self._worker.accept_activation(wiring.predecessor, activation, None)
 
     def _end_attempt(self, attempt: Attempt, reason: EndReason) -> None:

@@ -8,7 +8,6 @@ from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.device import Device, InlineDevice, ThreadDevice
 from stagewire.pipeline.fence import Wiring
 from stagewire.pipeline.messages import (
-    DECODE_LANE,
     Activation,
     ChunkProcessed,
     EndReason,
@@ -16,6 +15,7 @@ from stagewire.pipeline.messages import (
     SequenceFailed,
     TokenSampled,
 )
+from stagewire.pipeline.prefill_queue import compute_max_window
 from stagewire.pipeline.scheduler import Scheduler
 from stagewire.pipeline.sequence import Sequence, WorkItem
 from stagewire.pipeline.sequence_table import SequenceTable
@@ -35,6 +35,7 @@ class Worker:
         self._fence = context.fence
         self._clock = context.environment.clock
         self._activation_bytes = context.backend.activation_bytes
+        self._window_positions = compute_max_window(self._activation_bytes)
         self._is_last_stage = False
         self._log = RateLimitedLog(context.environment)
         self._scheduler = Scheduler(context.config, self.sequences)
@@ -68,7 +69,9 @@ class Worker:
         for item in (*self._outputs, *(self._running or ()), *self._scheduler.take_all()):
             self._reject_activation(item.activation, "stale_epoch")
         self._outputs.clear()
-        for attempt_id in list(self.sequences):
+        for attempt_id, sequence in list(self.sequences.items()):
+            for activation, _ in sequence.early_chunks.values():
+                self._reject_activation(activation, "stale_epoch")
             self.table.remove_sequence(attempt_id)
 
     def accept_activation(self, sender: ActorAddress, activation: Activation, payload: memoryview | None) -> None:
@@ -83,23 +86,34 @@ class Worker:
             self._fail_sequence(wiring, activation.attempt_id, EndReason.UNKNOWN_ATTEMPT)
         else:
             if not sequence.is_started:
-                self.table.start_sequence(sequence, activation.position // BLOCK_POSITIONS)
-            if self._check_position(wiring, sequence, activation):
-                sequence.next_position += len(activation.token_ids)
-                is_decode = activation.position >= sequence.input_count
-                self._scheduler.add_item(WorkItem(sequence, activation, payload, sequence.next_position, is_decode))
+                self.table.start_sequence(sequence, activation.reused_block_count)
+            if self._check_position(wiring, sequence, activation, payload):
+                self._queue_activation(sequence, activation, payload)
+                while sequence.next_position in sequence.early_chunks:
+                    self._queue_activation(sequence, *sequence.early_chunks.pop(sequence.next_position))
                 if self._running is None:
                     self.run_passes()
 
-    def _check_position(self, wiring: Wiring, sequence: Sequence, activation: Activation) -> bool:
-        if activation.position == sequence.next_position:
+    def _check_position(
+        self, wiring: Wiring, sequence: Sequence, activation: Activation, payload: memoryview | None
+    ) -> bool:
+        """Return whether `activation` is the sequence's next. Hold a prefill chunk that has overtaken another."""
+        position = activation.position
+        if position == sequence.next_position:
             return True
-        if activation.position < sequence.next_position:
+        if position < sequence.next_position or position in sequence.early_chunks:
             self._reject_activation(activation, "duplicate")
+        elif position < min(sequence.input_count, sequence.next_position + self._window_positions):
+            sequence.early_chunks[position] = activation, payload
         else:
             self._reject_activation(activation, "gap")
             self._fail_sequence(wiring, activation.attempt_id, EndReason.GAP)
         return False
+
+    def _queue_activation(self, sequence: Sequence, activation: Activation, payload: memoryview | None) -> None:
+        sequence.next_position += len(activation.token_ids)
+        is_decode = activation.position >= sequence.input_count
+        self._scheduler.add_item(WorkItem(sequence, activation, payload, sequence.next_position, is_decode))
 
     def run_passes(self) -> None:
         """Release finished outputs and keep the device busy, while the lease holds. A lapsed lease discards nothing."""
@@ -167,8 +181,7 @@ class Worker:
             self._fail_sequence(wiring, attempt_id, EndReason.MODEL_ERROR)
             return
         if not self._is_last_stage:
-            lane = DECODE_LANE if item.is_decode else item.sequence.prefill_lane
-            self._actor.send(wiring.successor, item.activation, item.payload, lane)
+            self._actor.send(wiring.successor, item.activation, item.payload, item.activation.lane)
         elif item.next_position >= item.sequence.input_count:
             self._actor.send(
                 wiring.successor, TokenSampled(pipeline, epoch, attempt_id, item.next_position, item.token_id)

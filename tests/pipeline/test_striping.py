@@ -1,0 +1,50 @@
+"""Prefill over several connections, on a simulated cluster. All durations are virtual."""
+
+import msgspec
+import pytest
+
+from stagewire.config import Config, ModelConfig
+from stagewire.model.interface import SamplingParams
+from stagewire.pipeline.prefill_queue import MAX_WINDOW_POSITIONS
+from stagewire.pipeline.worker import Worker
+from stagewire.testing.simulation.cluster import SimulatedCluster
+from stagewire.testing.simulation.links import LinkConditions
+from tests.support.pipelines import count_processed_positions
+
+ACTIVATION_BYTES = 4096
+SAMPLING = SamplingParams(max_tokens=3, ignore_eos=True)
+# Each connection carries 100 positions/s.
+DISTANT_LINK = LinkConditions(delay_s=0.1, jitter_s=0.1, loss_rate=0.01, bytes_per_s=100 * ACTIVATION_BYTES)
+
+
+def test_prompt_and_its_cached_continuation_cross_a_distant_stage_on_several_connections():
+    config = Config(model=ModelConfig(stage_count=3, activation_bytes=ACTIVATION_BYTES, kv_bytes_per_token=16))
+    with SimulatedCluster(config=config) as cluster:
+        cluster.start(pipeline_count=1)
+        cluster.network.add_conditions(DISTANT_LINK, cluster.find_holder(0, 1).host)
+        cluster.world.run_for(5)
+        for prompt_count in (4000, 8000):
+            started_at = cluster.world.now
+            client = cluster.submit_request(range(prompt_count), SAMPLING)
+            cluster.wait_until(lambda client=client: client.is_finished)
+            assert cluster.world.now - started_at < 12
+        cluster.verify_completion()
+        assert count_processed_positions(cluster) < 8100
+        assert cluster.world.get_events("activation_rejected") == []
+
+
+@pytest.mark.parametrize(("position", "shift"), [(16, MAX_WINDOW_POSITIONS), (1000, 1)], ids=["prefill", "decode"])
+def test_position_that_no_reordering_explains_ends_the_attempt(cluster, monkeypatch, position, shift):
+    worker = cluster.start(pipeline_count=1).find_holder(0, 1).node.stage.worker
+    accept_activation, shifts = Worker.accept_activation, {position: shift}
+
+    def shift_position(self, sender, activation, payload):
+        if self is worker and activation.position in shifts:
+            activation = msgspec.structs.replace(activation, position=position + shifts.pop(position))
+        accept_activation(self, sender, activation, payload)
+
+    monkeypatch.setattr(Worker, "accept_activation", shift_position)
+    cluster.submit_request(range(1000), SAMPLING)
+    cluster.verify_completion()
+    assert cluster.world.get_events("activation_rejected")[0]["reason"] == "gap"
+    assert len(cluster.world.get_events("attempt_started")) == 2
