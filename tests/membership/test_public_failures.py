@@ -92,6 +92,8 @@ def test_a_recycled_address_does_not_merge_two_clusters(world, cluster):
     assert cluster.is_converged()
     assert other_cluster.is_converged()
     assert not world.get_events("member_dead")  # The reply from the new process proved the death.
+    rejections = {(event["node_id"], event["reason"]) for event in world.get_events("datagram_rejected")}
+    assert rejections == {(other_cluster.nodes[0].node_id, "wrong_recipient")}
 
 
 def test_staggered_tombstone_collection_brings_no_member_back(world):

@@ -18,7 +18,9 @@ from stagewire.membership.probe import Prober
 from stagewire.membership.records import Claim, MemberRecord, MemberStatus
 from stagewire.membership.settings import MembershipSettings
 from stagewire.membership.table import ChangeCallback, MemberTable
+from stagewire.transport.event_log import RateLimitedLog
 from stagewire.transport.interface import Address, CloseReason, Environment, NodeId, Timer
+from stagewire.transport.protocol import RejectionReason
 
 MAX_RECORD_BYTES = 1100  # A record fits in one datagram at any incarnation.
 JOIN_RETRY_INTERVAL_S = 0.25
@@ -59,6 +61,7 @@ class Membership:
     ) -> None:
         self.environment = environment
         self._settings = settings
+        self._log = RateLimitedLog(environment)
         record = MemberRecord(environment.node_id, environment.network.address, role, site, tags=dict(tags))
         counters = self._counters = Counter(dict.fromkeys(_COUNTER_NAMES, 0))
         table = self._table = MemberTable(environment, settings, _check_record_size(record))
@@ -118,6 +121,7 @@ class Membership:
 
     def stop(self) -> None:
         self._channel.close()
+        self._log.flush()
         for timer in (self._period_timer, self._join_timer):
             if timer:
                 timer.cancel()
@@ -233,6 +237,10 @@ class Membership:
             return
         recipient_id, body = datagram.recipient_id, datagram.body
         if recipient_id is not None and recipient_id != self.environment.node_id:
+            detail = f"a datagram for node {recipient_id} reached node {self.environment.node_id}"
+            self._log.count_event(
+                "datagram_rejected", reason=RejectionReason.WRONG_RECIPIENT, peer=sender_address, detail=detail
+            )
             if isinstance(body, messages.Ping):
                 self._channel.send_message(sender_address, sender_id, messages.WrongRecipient(recipient_id))
             return
