@@ -53,7 +53,7 @@ class WiringParticipant:
         if len(path) < len(holders) and (successor := holders[len(path)]):
             self._add_peer(successor)
             self._actor.send(successor, Prepare(pipeline, epoch, prepare.fingerprint, path, records))
-            for lane in (DECODE_LANE, PREFILL_LANES[0]):
+            for lane in (DECODE_LANE, *PREFILL_LANES):
                 self._actor.open_lane(successor.node_id, lane)
 
     def _find_refusal(
