@@ -64,6 +64,20 @@ def test_isolated_entry_node_accepts_nothing_also_on_a_retry():
         assert cluster.count_copies()["request"] >= 2
 
 
+def test_stall_timer_does_not_run_before_acceptance():
+    with EntryCluster(stall_timeout_s=10).start() as cluster:
+        entry = cluster.entries[0]
+        cluster.isolate_machines(entry)
+        assert_refused(cluster, entry, "request", 3, is_idempotent=True)
+        cluster.world.run_for(15)
+        assert cluster.find_request(entry, "request").outcome is None
+        cluster.network.heal()
+        cluster.wait_until(lambda: cluster.is_ready(1))
+        cluster.accept_request(entry, "request", is_idempotent=True)
+        cluster.world.run_for(5)
+        cluster.verify_request(entry, "request")
+
+
 def test_retry_of_a_request_that_finished_on_one_store_is_refused():
     with EntryCluster().start() as cluster:
         entry, *others = cluster.entries

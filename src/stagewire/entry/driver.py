@@ -47,6 +47,7 @@ class Driver:
         self._is_heartbeat_due = True
         self._stalled_s_at_heartbeat = hint.stalled_s
         self._is_stall_timer_running = False
+        self._is_new_request = not copy.recorded_on
         self._may_reset_stall_timer = True
         self._subscribe_deadline = 0.0
         self._generation = self._start_generation(hint)
@@ -120,7 +121,11 @@ class Driver:
             self.schedule_heartbeat(resend_tokens=True)
 
     def sample_stall_timer(self) -> None:
-        if self._may_reset_stall_timer and self.state.client_token_count > len(self.state.token_ids):
+        if self._is_new_request and len(self.recorded_on) < QUORUM_SIZE:
+            self._reset_stall_timer()  # It starts at the acceptance, which a retry may reach much later.
+        elif self._may_reset_stall_timer and self.state.client_token_count > len(self.state.token_ids):
+            # The client has newer tokens from another driver. One reset only, so that it cannot defer the outcome.
+            self._may_reset_stall_timer = False
             self._reset_stall_timer()
         stalled_s = self._generation.get_hint().stalled_s
         self._is_stall_timer_running = stalled_s > self._stalled_s_at_heartbeat
@@ -177,8 +182,7 @@ class Driver:
             self._generation = self._start_generation(hint)
 
     def _reset_stall_timer(self) -> None:
-        """A client has newer tokens from another driver. One reset only, so that clients cannot defer the outcome."""
-        self._may_reset_stall_timer, hint = False, self._generation.get_hint()
+        hint = self._generation.get_hint()
         if hint.stalled_s > 0 and self.outcome is None:
             self._generation.stop()
             self._generation = self._start_generation(replace(hint, stalled_s=0.0))
