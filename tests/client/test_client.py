@@ -47,6 +47,26 @@ async def test_stream_leaves_a_silent_entry_node(failure):
     assert (resume.path, resume.headers["Last-Event-ID"]) == (f"/v1/requests/{REQUEST_ID}/stream", "1")
 
 
+async def test_stream_that_only_unhealthy_nodes_hold_stays_on_one_and_attracts_no_new_request():
+    async with (
+        serve_scripts(*[[ALL_FRAMES[0], 60.0]] * 100, entry_count=3) as entries,
+        AsyncClient(entries.urls) as client,
+    ):
+        healthy_host, *entries.holder_hosts = (url.removeprefix("http://") for url in entries.urls)
+        entries.host_states = dict.fromkeys(entries.holder_hosts, "unhealthy")
+        async with client.stream_completion("prompt") as stream:
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(stream.read_tokens(), 3)
+        urls = [connection.url for connection in stream.events.connections]
+        assert len(set(urls)) == 1
+        assert 2 <= len(urls) <= 3
+        assert any(request.host == healthy_host and request.method == "GET" for request in entries.requests)
+        entries.holder_hosts = None
+        for _ in entries.urls:
+            async with client.stream_completion("prompt") as stream:
+                assert stream.events.connections[0].url != urls[0]
+
+
 @pytest.mark.parametrize("script", [["freeze"], ["reset"], 503])
 async def test_retry_before_acceptance_keeps_the_idempotency_key(script):
     async with serve_scripts(script) as entries, asyncio.timeout(10):

@@ -32,16 +32,19 @@ class ScriptedEntries:
         self.urls = []
         self.requests = []
         self.probe_count = 0
+        self.holder_hosts = None  # If set, the other hosts answer 503, as they would beyond a partition.
         self._scripts = list(scripts)
-        self._host_states = {}
+        self.host_states = {}
 
     async def handle_request(self, request):
-        if self._host_states.get(request.host) == "freeze":
+        if self.host_states.get(request.host) == "freeze":
             await asyncio.Event().wait()
         if request.path == "/health":
             self.probe_count += 1
-            return web.Response(status=503 if request.host in self._host_states else 200)
+            return web.Response(status=503 if request.host in self.host_states else 200)
         self.requests.append(request)
+        if self.holder_hosts is not None and request.host not in self.holder_hosts:
+            return web.Response(status=503)
         next_index = int(request.headers.get("Last-Event-ID", -1)) + 1
         script = self._scripts.pop(0) if self._scripts else ALL_FRAMES[next_index + 1 if next_index else 0 :]
         if isinstance(script, int):
@@ -57,7 +60,7 @@ class ScriptedEntries:
                 await asyncio.sleep(0.05)
                 request.transport.abort()
             else:
-                self._host_states[request.host] = step
+                self.host_states[request.host] = step
                 await asyncio.Event().wait()
         return response
 

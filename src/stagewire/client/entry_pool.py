@@ -19,6 +19,7 @@ SILENCE_BEFORE_PROBE_S = 0.12
 MIN_PROBE_DEADLINE_S = 0.2
 PROBE_TIMEOUT_S = 3.0
 RECOVERY_PROBE_INTERVAL_S = 1.0
+FALLBACK_PERIOD_S = 2.0  # After the healthier nodes refused a request, an unhealthy one keeps its own for this long.
 CONNECTION_ERRORS = (aiohttp.ClientError, OSError)
 
 T = TypeVar("T")
@@ -43,6 +44,7 @@ class Entry:
     health: Health = Health.HEALTHY
     checked_at: float = 0.0  # When it last sent anything, or a probe of it ended.
     round_trip_s: float = 0.0
+    fallback_ends_at: float = 0.0
     abort_callbacks: set[Callable[[], object]] = field(default_factory=set)  # One for each open request.
     probe_task: asyncio.Task[None] | None = None
     check_task: asyncio.Task[None] | None = None
@@ -77,22 +79,27 @@ class EntryPool:
         await asyncio.gather(*tasks, return_exceptions=True)
         await self.session.close()
 
-    async def try_entries(self, send: Callable[[Entry], Awaitable[T]]) -> T:
-        """Call `send` for each entry node, the healthiest first, until one answers other than with a retryable 5xx."""
+    async def try_entries(self, send: Callable[[Entry], Awaitable[T]], preferred: Entry | None = None) -> T:
+        """Call `send` for each entry node, until one answers other than with a retryable 5xx.
+
+        The healthiest nodes come first, and `preferred` comes first among those of equal health.
+        """
         self._rotation += 1
         remaining = list(self._entries)
         last_error: ClientError | None = None
         while remaining:
             best_health = max(entry.health for entry in remaining)
             candidates = [entry for entry in remaining if entry.health == best_health]
-            entry = candidates[self._rotation % len(candidates)]
+            entry = preferred if preferred in candidates else candidates[self._rotation % len(candidates)]
             remaining.remove(entry)
+            if isinstance(last_error, StatusError) and entry.health == Health.UNHEALTHY:
+                entry.fallback_ends_at = time.monotonic() + FALLBACK_PERIOD_S
             try:
                 return await self._send_abortably(entry, send)
             except StatusError as error:
                 if error.status < 500 or error.headers.get("x-should-retry") == "false":
                     raise
-                entry.health = Health.UNHEALTHY
+                self._start_probe(entry)  # A healthy node answers 503 for a request that is beyond a partition.
                 last_error = error
             except CONNECTION_ERRORS as error:
                 entry.health = Health.UNREACHABLE
@@ -135,7 +142,8 @@ class EntryPool:
         """Abort its requests only if a later probe of another node does better, which rules out a slow client."""
         probe, silent_since = self._start_probe(entry), entry.checked_at
         await asyncio.wait([probe], timeout=max(MIN_PROBE_DEADLINE_S, 3 * entry.round_trip_s))
-        if probe.done() and entry.health == Health.HEALTHY:
+        required_health = Health.UNHEALTHY if time.monotonic() < entry.fallback_ends_at else Health.HEALTHY
+        if probe.done() and entry.health >= required_health:
             return
         pending = {self._start_probe(other): other for other in self._entries if other is not entry}
         while pending:

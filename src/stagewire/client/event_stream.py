@@ -53,6 +53,7 @@ class EventStream:
         self._headers = headers
         self._resume_timeout_s = resume_timeout_s
         self._connection: tuple[Entry, aiohttp.ClientResponse] | None = None
+        self._last_entry: Entry | None = None
         self._parser = EventParser()
         # Events without an id wait for the next token or the end, since a resumed connection sends them again.
         self._held_events: list[ServerEvent] = []
@@ -91,19 +92,20 @@ class EventStream:
             try:
                 chunk = await response.content.readany()
             except CONNECTION_ERRORS:
-                self._handle_connection_loss(entry)
+                self._handle_connection_loss(entry, response)
                 continue
             if chunk:
                 entry.checked_at = time.monotonic()
                 if events := self._accept_events(self._parser.parse_chunk(chunk)):
-                    entry.health = Health.HEALTHY
+                    if entry.health == Health.UNREACHABLE:
+                        entry.health = Health.HEALTHY
                     self._resume_deadline = None
                     return events
                 if chunk.startswith(b":"):
                     self._resume_deadline = None
             else:
                 self.connections[-1].is_truncated = True
-                self._handle_connection_loss(entry)
+                self._handle_connection_loss(entry, response)
         return []
 
     def _accept_events(self, events: list[ServerEvent]) -> list[ServerEvent]:
@@ -146,7 +148,7 @@ class EventStream:
         self.request_id = self.request_id or response.headers.get("X-Request-Id")
         self.response_headers = response.headers
         self.connections.append(ConnectionRecord(entry.url, time.time()))
-        self._connection = entry, response
+        self._connection, self._last_entry = (entry, response), entry
         self._parser = EventParser()
         self._held_events = []
         self._pool.watch_entry(entry, response.close)
@@ -158,8 +160,9 @@ class EventStream:
             entry.abort_callbacks.discard(response.close)
             response.release()
 
-    def _handle_connection_loss(self, entry: Entry) -> None:
-        entry.health = Health.UNREACHABLE
+    def _handle_connection_loss(self, entry: Entry, response: aiohttp.ClientResponse) -> None:
+        if response.close in entry.abort_callbacks:  # Otherwise the pool closed it, and has set the health.
+            entry.health = Health.UNREACHABLE
         self.connections[-1].lost_at = time.time()
         self._disconnect()
 
@@ -174,7 +177,7 @@ class EventStream:
             await asyncio.sleep(self._backoff_s)
             self._backoff_s = min(2 * self._backoff_s, _MAX_BACKOFF_S)
         try:
-            await self._pool.try_entries(self._connect)
+            await self._pool.try_entries(self._connect, self._last_entry)
         except UnreachableError:
             pass
         except StatusError as error:
