@@ -72,6 +72,23 @@ def test_resume_deadline_starts_ten_seconds_after_the_fault_ends(resumed_at, exp
     assert select_promises("fail", history) == expected_failures
 
 
+@pytest.mark.parametrize(
+    ("url", "partitioned_at", "healed_at", "expected_failures"),
+    [
+        ("inside", 15, 60, set()),
+        ("outside", 15, 60, {"resume"}),
+        ("inside", 22, 60, {"resume"}),
+        ("inside", 15, 25, {"resume"}),
+    ],
+)
+def test_only_a_request_accepted_inside_a_partition_may_wait_for_its_end(
+    url, partitioned_at, healed_at, expected_failures
+):
+    stream = build_stream(token_times=(20, 70), connections=[ConnectionRecord(url, 19.6)])
+    history = build_history(stream, faults=[FaultRecord(partitioned_at, "partition", "inside", healed_at)])
+    assert select_promises("fail", history) == expected_failures
+
+
 def test_late_refusal_fails():
     history = build_history(build_stream(ended_at=70.0, **REFUSED), outage=range(2, 200))
     assert select_promises("fail", history) == {"refusal"}

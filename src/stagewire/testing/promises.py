@@ -11,7 +11,7 @@ from stagewire.testing import checks
 from stagewire.testing.attribution import FaultAttribution
 from stagewire.testing.checks import Interval, merge_intervals
 from stagewire.testing.event_logs import Event, select_events
-from stagewire.testing.history import History
+from stagewire.testing.history import History, StreamRecord
 from stagewire.testing.reference_comparison import compare_streams
 
 MAX_SAMPLE_SPACING_S = 2.0  # Nothing is assumed about a longer time between two cluster samples.
@@ -129,8 +129,21 @@ def _verify_resume(history: History, events: Sequence[Event], outages: Sequence[
     evidence = f"{len(resumed)} interrupted streams resumed"
     if resumed:
         evidence += f", after at most {longest_s:.2f} s with all stages reachable"
-    violations = checks.find_resume_violations(streams, available)
+    violations = [
+        violation
+        for stream in streams
+        for violation in checks.find_resume_violations([stream], _select_reachable(history, stream, available))
+    ]
     return _create_verdict("resume", violations, bool(resumed and available), evidence)
+
+
+def _select_reachable(history: History, stream: StreamRecord, available: Sequence[Interval]) -> Sequence[Interval]:
+    """A request that was accepted inside a partition has no copy outside it, where the sampled pipeline may be."""
+    for fault, connection in itertools.product(history.faults, stream.connections[:1]):
+        healed_at = fault.ended_at or math.inf
+        if fault.kind == "partition" and connection.url in fault.nodes and fault.time < stream.sent_at < healed_at:
+            return [(max(start, healed_at), end) for start, end in available if end > healed_at]
+    return available
 
 
 def _find_sampled_intervals(history: History, *, is_ready: bool) -> list[Interval]:
