@@ -1,0 +1,41 @@
+# The cost of the request log
+
+## Problem
+
+One entry node must accept 1,000 prompts/s, stream 30,000 tokens/s, and stay fast with a million retained requests.
+All figures come from `benchmarks/request_log.py`: three processes, real sockets and fsyncs, 1,000-token prompts, no
+HTTP and no pipelines. The 32-core host was overloaded by other work (load average 27 to 160), so tails are pessimistic.
+
+## Acceptance: batch by store
+
+The first version (commit ab1153d) sent one call for each request and store. Its profile had no single hot spot: a
+request cost 6 frames and 7 tasks. Writes and lookups for one store now share a frame, a task and an SQL statement, and
+wait at most 4 ms for each other, only while an earlier batch is in flight. Three alternating runs with 64 clients:
+
+| | Accepted/s | CPU µs per request | With an idempotency key: accepted/s | CPU µs |
+|---|---|---|---|---|
+| One call each | 987, 1,128, 1,015 | 963 to 1,143 | 730, 758, 675 | 1,320 to 1,474 |
+| Batched | 2,780, 2,749, 2,540 | 364 to 409 | 2,260, 2,146, 1,818 | 446 to 496 |
+
+An idempotency key costs a lookup on every store before the write.
+
+## Tokens
+
+At 30,000 tokens/s over 900 streams a token costs 7.3 to 8.1 µs, a quarter of a core. That includes the detokenizer, a
+reading cursor, the batches for two peers, the checkpoint and the benchmark's own loop. All streams' tokens go to disk
+as one value each second, because the disk thread would wait for the GIL after each of 900 row updates.
+
+Inlining the subscriber loop and adding a one-token path to the cursor gave 7.7, 7.1 and 7.1 µs against 7.3, 7.9 and
+7.4. That is within the noise, so neither was kept. The event loop's p99 lag was 4 to 11 ms in these runs.
+
+## Retained requests
+
+One run for each size.
+
+| Retained | Restart | Status p50 / p99 | Resume p50 | 404 p50 | RSS | Copying all to two empty stores |
+|---|---|---|---|---|---|---|
+| 50,000 | 28 ms | 1.7 / 5.6 ms | 1.8 ms | 1.2 ms | 90 MiB | 14 s |
+| 1,000,000 | 28 ms | 2.0 / 4.7 ms | 2.0 ms | 1.8 ms | 91 MiB | 346 s |
+
+A store fetches about 3,000 requests/s, so a drain finishes within its 20 s only up to about 60,000 requests for each
+receiving store. Beyond that, the other holders finish the repair.
