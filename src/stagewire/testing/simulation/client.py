@@ -86,7 +86,8 @@ class SimulatedClient:
         return entry.process.spawn(self._call_service(entry, entry.node.service.find_request))
 
     async def _cancel_request(self, entry: EntryMachine) -> None:
-        if isinstance(await self._call_service(entry, entry.node.service.cancel_request), RequestState):
+        response = await self._call_service(entry, entry.node.service.cancel_request)
+        if isinstance(response, RequestState) and response.status == "cancelled":
             self.is_cancel_acknowledged = True
             entry.process.write_event("client_cancelled", request_id=self.record.request_id)
 
@@ -105,10 +106,11 @@ class SimulatedClient:
     def _is_beyond_roster(self, entry: EntryMachine) -> bool:
         """Return whether the limit of I7 in docs/request-log.md applies, which only a majority could remove.
 
-        The stores that accepted the request were out of touch with `entry` then, and are outside its roster now.
+        `entry` has never heard of the accepting stores, or it could not reach them then and has retired them.
         """
         roster = entry.node.service.actor.stores.roster
-        return entry in self._separated_entries and set(roster.active_stores).isdisjoint(self.stream.recorded_on or ())
+        known_stores = roster.active_stores if entry in self._separated_entries else roster.versions
+        return set(known_stores).isdisjoint(self.stream.recorded_on or ())
 
     def _record_acceptance(self, store_ids: list[str]) -> None:
         self.stream.accepted_at, self.stream.recorded_on = self._world.now, store_ids

@@ -25,6 +25,7 @@ from stagewire.testing.simulation.workload import Workload
 _CHECK_INTERVAL_S = 0.5
 _COMPLETION_TIMEOUT_S = 1800.0  # Only bounds the run. The limit on each wait between tokens is much tighter.
 _SETTLING_TIMEOUT_S = 40.0
+_RECONNECT_TIME_S = 10.0  # Until then, a connection may still wait for a retransmission.
 
 
 @dataclass(frozen=True)
@@ -127,6 +128,7 @@ class SeededRun:
         self._check_streams(healed_at)
         self._wait_for_no_violation(self._find_unsettled_state, _SETTLING_TIMEOUT_S)
         if not self._violations:
+            self._world.run_for(max(0.0, healed_at + _RECONNECT_TIME_S - self._world.now))
             self._violations += find_lookup_violations(self.cluster)
 
     def _wait_for_no_violation(self, find_violations: Callable[[], list[str]], timeout_s: float) -> None:
