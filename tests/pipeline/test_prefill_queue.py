@@ -4,11 +4,11 @@ from types import SimpleNamespace
 import pytest
 
 from stagewire.config import Config
-from stagewire.pipeline.prefill_queue import MAX_WINDOW_BYTES, OLDEST_TURN_PERIOD, PrefillQueue
+from stagewire.pipeline.prefill_queue import MAX_WINDOW_BYTES, OLDEST_TURN_PERIOD, OVERDUE_AGE_S, PrefillQueue
 
 
 class Ring:
-    """A `PrefillQueue` in front of one first-in, first-out link."""
+    """A `PrefillQueue` in front of one link, whose backlog waits in the sender and so delays no heartbeat."""
 
     def __init__(self, positions_per_s=20_000, latency_s=0.001, activation_bytes=65536):
         self.now = 0.0
@@ -35,7 +35,7 @@ class Ring:
             chunk_id, count, self.now = self._chunks.popleft()
             self.processed[chunk_id] += count
             self.queue.acknowledge_positions(chunk_id, self.processed[chunk_id])
-            self.queue.record_ring_time(self.latency_s + max(0.0, self._link_free_at - self.now))
+            self.queue.record_ring_time(self.latency_s)
         return self.now - started_at
 
 
@@ -48,6 +48,15 @@ def test_resumed_attempts_precede_short_prompts_which_precede_long_ones():
     ring.run_until_processed("short", 100)
     assert ring.processed["long"] == 0
     assert ring.processed["oldest"] == pytest.approx(ring.processed.total() / OLDEST_TURN_PERIOD, rel=0.05)
+
+
+def test_overdue_prompt_gets_the_larger_share_except_against_a_resumed_stream():
+    ring = Ring(positions_per_s=500)
+    ring.queue.add_attempt("overdue", 0, 30_000, is_resumed=False)
+    assert ring.run_until_processed("overdue", 3000) > OVERDUE_AGE_S
+    for attempt_id, expected_share in {"new": 0.25, "resumed": 0.75}.items():
+        ring.queue.add_attempt(attempt_id, 0, 2000, is_resumed=attempt_id == "resumed")
+        assert ring.run_until_processed(attempt_id, 2000) == pytest.approx(4 / expected_share, rel=0.05)
 
 
 @pytest.mark.parametrize("activation_bytes", [4, 65536, 2**20])
@@ -69,7 +78,7 @@ def test_slow_link_stays_busy_with_a_short_queue():
     assert ring.run_until_processed("resumed", 8) < 0.15
 
 
-@pytest.mark.parametrize("latency_s", [0.001, 0.4])
+@pytest.mark.parametrize("latency_s", [0.001, 0.14, 0.4])
 def test_window_recovers_on_a_fast_link_whatever_its_latency(latency_s):
     ring = Ring(positions_per_s=500)
     ring.queue.add_attempt("long", 0, 30_000, is_resumed=False)

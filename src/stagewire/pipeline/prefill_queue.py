@@ -1,7 +1,8 @@
 """On the first stage: decides whose prompt positions enter the ring next, and how many may be in flight.
 
-Positions in flight can no longer be reordered, and on a slow link they delay decode. So the window shrinks until a
-chunk's lap takes about two laps of a lone token, and the backlog waits here.
+Positions in flight can no longer be overtaken, and on a slow link they delay decode. So the window shrinks while a
+chunk's lap is much longer than a heartbeat's, and the backlog waits here. Latency that heartbeats also have, from
+distance or from busy CPUs, never shrinks it: that would only lower the rate.
 """
 
 import itertools
@@ -22,10 +23,10 @@ CHUNK_BYTES = 2**18
 MAX_CHUNK_POSITIONS = 16
 LAP_ALLOWANCE_S = 0.02
 OLDEST_TURN_PERIOD = 4  # The oldest attempt gets at least one chunk in this many, so a long prompt cannot starve.
+OVERDUE_AGE_S = 5.0  # From this age, the oldest attempt gets all but one of those chunks.
 RING_TIME_WEIGHT = 0.25
-RING_TIME_FACTOR = 4  # On a long link a chunk also waits for TCP's window, and for retransmissions of earlier chunks.
-LONG_RING_TIME_S = 0.2  # More than the smallest window causes by itself, on links of 300 positions/s or faster.
-RING_TIME_PER_LANE_S = 0.015  # The rate of one TCP connection falls with its round trip.
+RING_TIME_FACTOR = 3  # On a long link a chunk also waits for TCP's window, and for retransmissions of earlier chunks.
+RING_TIME_PER_LANE_S = 0.03  # The rate of one TCP connection falls with its round trip.
 
 
 def compute_max_window(activation_bytes: int) -> int:
@@ -38,6 +39,7 @@ class _Prefill:
     sent_position: int
     end_position: int
     is_resumed: bool
+    added_at: float
     chunks: deque[tuple[int, int, float]] = field(default_factory=deque)  # In flight: position, count, time sent.
 
     def get_priority(self) -> tuple[bool, int]:
@@ -54,7 +56,6 @@ class PrefillQueue:
         self._min_window = min(min_chunk_count * self._chunk_positions, self._max_window)
         self._window = float(self._max_window)  # In positions.
         self._in_flight_count = 0
-        self._acknowledged_at = -math.inf
         self._compute_time_s = predict_token_time(config, sequence_count=1, ring_time_s=0.0)
         self._ring_time_s = 0.0
         self._prefills: dict[str, _Prefill] = {}
@@ -63,7 +64,7 @@ class PrefillQueue:
         self._turns = itertools.cycle(range(OLDEST_TURN_PERIOD))
 
     def add_attempt(self, attempt_id: str, position: int, end_position: int, *, is_resumed: bool) -> None:
-        prefill = self._prefills[attempt_id] = _Prefill(position, end_position, is_resumed)
+        prefill = self._prefills[attempt_id] = _Prefill(position, end_position, is_resumed, self._clock.now())
         self._priorities[attempt_id] = prefill.get_priority()
 
     def remove_attempt(self, attempt_id: str) -> None:
@@ -76,7 +77,7 @@ class PrefillQueue:
         priorities = self._priorities
         if not priorities or self._in_flight_count + self._chunk_positions > self._window:
             return None
-        attempt_id = min(priorities, key=priorities.__getitem__) if next(self._turns) else next(iter(priorities))
+        attempt_id = self._choose_attempt()
         prefill = self._prefills[attempt_id]
         count = min(self._chunk_positions, prefill.end_position - prefill.sent_position)
         prefill.chunks.append((prefill.sent_position, count, self._clock.now()))
@@ -96,19 +97,22 @@ class PrefillQueue:
     def acknowledge_positions(self, attempt_id: str, next_position: int) -> None:
         """Record that the last stage has processed the attempt's positions below `next_position`."""
         chunks = self._prefills[attempt_id].chunks
-        now = self._acknowledged_at = self._clock.now()
+        now = self._clock.now()
         while chunks and chunks[0][0] < next_position:
             _, count, sent_at = chunks.popleft()
             self._in_flight_count -= count
             self._adjust_window(count, now - sent_at)
 
     def record_ring_time(self, ring_time_s: float) -> None:
-        """Track the network's latency from a heartbeat's lap. Ignore an increase that prefill may have caused."""
-        was_idle = not self._in_flight_count and self._acknowledged_at < self._clock.now() - ring_time_s
-        is_long = ring_time_s > LONG_RING_TIME_S and self._in_flight_count <= self._window == self._min_window
-        if was_idle or is_long or ring_time_s < self._ring_time_s:
-            weight = RING_TIME_WEIGHT if self._ring_time_s else 1.0
-            self._ring_time_s += (ring_time_s - self._ring_time_s) * weight
+        weight = RING_TIME_WEIGHT if self._ring_time_s else 1.0
+        self._ring_time_s += (ring_time_s - self._ring_time_s) * weight
+
+    def _choose_attempt(self) -> str:
+        first_id, second_id = min(self._priorities, key=self._priorities.__getitem__), next(iter(self._priorities))
+        is_overdue = self._clock.now() - self._prefills[second_id].added_at > OVERDUE_AGE_S
+        if is_overdue and not self._prefills[first_id].is_resumed:
+            first_id, second_id = second_id, first_id
+        return first_id if next(self._turns) else second_id
 
     def _adjust_window(self, count: int, lap_s: float) -> None:
         """Change the window by at most half of its size in one lap."""
