@@ -29,6 +29,7 @@ Only the last was built, so the first two have no numbers.
   crash on real processes, streams at tokens 120 to 185 restarted from 0, with gaps of 20 to 38 s. A driver now
   replaces a lost holder at its next heartbeat. The same schedule (8 pipelines, 120 streams, 4 crashes, one run on a
   loaded host) then gave a gap of 273 ms at the median and 554 ms at most, against 379 ms at most with no fault.
+  With 8 entry nodes and 6 crashes, at a load average of 112 on 32 cores, it gave 498 and 839 ms against 649 ms.
 - **The in-memory list of holder sets sees every write.** Holders merged from a peer's feed bypassed it, so repair
   missed those rows and they decayed to one copy. The simulator found it.
 - **A replica can be dropped on hearing of an outcome.** With every disk full, no store had recorded the outcome, and

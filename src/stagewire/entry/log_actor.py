@@ -66,7 +66,13 @@ class LogActor(Actor):
     )
 
     def __init__(
-        self, system: ActorSystem, dispatcher: Dispatcher, tokenizer: Tokenizer, disk: Disk, config: EntryConfig
+        self,
+        system: ActorSystem,
+        dispatcher: Dispatcher,
+        fingerprint: str,
+        tokenizer: Tokenizer,
+        disk: Disk,
+        config: EntryConfig,
     ) -> None:
         super().__init__(system, LOG_ACTOR_ID)
         environment = system.environment
@@ -85,6 +91,7 @@ class LogActor(Actor):
         self.takeover_count = 0
         self._drivers = self.driver_table.drivers
         self._lookup_batcher = Batcher(self, self._send_lookups)
+        self._fingerprint = fingerprint
         self._tokenizer = tokenizer
         self._clock = environment.clock
         self._started_at = self._ticked_at = self._clock.now()
@@ -200,7 +207,8 @@ class LogActor(Actor):
         self._ticked_at = now
         self.repairer.check_stores()
         if not self.stores.is_draining and self.replica_table.replicas:
-            has_usable_pipeline = self.driver_table.dispatcher.has_usable_pipeline()
+            views = self.driver_table.dispatcher.router.views.values()
+            has_usable_pipeline = any(view.is_usable(self._fingerprint) for view in views)  # Not a late one.
             for replica in self.replica_table.find_orphans(elapsed_s, has_usable_pipeline):
                 replica.is_takeover_pending = True
                 self.spawn_task(self._recover_orphan(replica))

@@ -36,7 +36,7 @@ class EntryService:
         disk: Disk,
         config: Config,
     ) -> None:
-        self.actor = LogActor(system, dispatcher, tokenizer, disk, config.entry)
+        self.actor = LogActor(system, dispatcher, backend.fingerprint, tokenizer, disk, config.entry)
         self._context, self._stores = self.actor.context, self.actor.stores
         self._drivers = self.actor.driver_table.drivers
         self._dispatcher = dispatcher
