@@ -67,6 +67,7 @@ class AttemptTable:
         if self.attempts.pop(attempt.attempt_id, None) is None:
             return
         del attempt.view.attempt_ids[attempt.attempt_id]
+        attempt.view.replay_sizes.pop(attempt.attempt_id, None)
         generation = attempt.generation
         if generation.attempt is attempt:
             generation.attempt = None

@@ -46,6 +46,7 @@ class Dispatcher(Actor):
         self._backend = backend
         self._config = config
         self._stream_limit = compute_stream_limit(config)
+        self._has_replay_ended = False
         self._unchecked_s = 0.0
         self._ticked_at = self._environment.clock.now()
         self.call_every(TICK_INTERVAL_S, self._handle_tick)
@@ -118,6 +119,8 @@ class Dispatcher(Actor):
                 self._handle_attempt_end(AttemptEnded(attempt_id, EndReason.GAP))
                 continue
             attempt.progress_at, attempt.is_confirmed = now, True
+            if attempt.view.replay_sizes.pop(attempt_id, None):
+                self._has_replay_ended = True
             if attempt.token_limit - index < CREDIT_TOKENS // 2:
                 self._table.send_credits(attempt.view)
             if generation.hedge is not None and index == len(generation.token_ids):  # The first new token decides.
@@ -156,7 +159,8 @@ class Dispatcher(Actor):
         suspended_s = max(0.0, now - self._ticked_at - 3 * TICK_INTERVAL_S)  # Not the fault of any pipeline.
         self._unchecked_s += now - self._ticked_at - suspended_s
         self._ticked_at = now
-        is_check_due = self._unchecked_s >= CHECK_INTERVAL_S
+        is_check_due = self._has_replay_ended or self._unchecked_s >= CHECK_INTERVAL_S
+        self._has_replay_ended = False
         for view in self.router.views.values():
             view.received_at = min(now, view.received_at + suspended_s)
             if view.is_late:

@@ -31,13 +31,17 @@ class FailoverPolicy:
         attempt = generation.hedge
         if generation.pipeline is not None:
             attempt = attempt or self._open_recovery(generation, generation.reason)
-        elif view := self._router.choose_pipeline(generation):
+        elif view := self._router.choose_pipeline(generation, is_replay=generation.has_waited):
             standby = self._router.choose_standby(view)
             generation.standby = standby.status.pipeline if standby else None
             copy_targets = standby.wiring.members if standby else []
             attempt = self._table.open_attempt(generation, view, generation.reason, copy_targets=copy_targets)
+            if generation.has_waited:
+                _record_replay(attempt)
         if attempt:
             self._table.promote_attempt(attempt)
+        generation.has_waited |= attempt is None
+        generation.is_queued = attempt is None and self._has_advancing_pipeline(generation.spec.fingerprint)
 
     def replace_attempt(self, attempt: Attempt, reason: str) -> None:
         self._table.close_attempt(attempt)
@@ -59,7 +63,7 @@ class FailoverPolicy:
         move_counts: Counter[PipelineView] = Counter()
         for generation in list(generations):
             self.route_generation(generation)
-            attempt, is_advancing = generation.attempt, False
+            attempt, is_advancing = generation.attempt, generation.is_queued
             if generation.hedge and _find_hedge_reason(generation.hedge, now, token_times[generation.hedge.view]):
                 self._table.close_attempt(generation.hedge)
             if attempt and (reason := _find_hedge_reason(attempt, now, token_times[attempt.view])):
@@ -96,12 +100,20 @@ class FailoverPolicy:
         router, fingerprint = self._router, generation.spec.fingerprint
         standby = router.find_usable(generation.standby, fingerprint)
         previous = None if generation.attempt else router.find_usable(generation.pipeline, fingerprint)
-        view = (previous if reason == "takeover" else None) or standby or previous or router.choose_pipeline(generation)
+        block_holder = (previous if reason == "takeover" else None) or standby or previous
+        view = block_holder or router.choose_pipeline(generation, is_replay=True)
         if view is None:
             return None
         source = previous if view is standby else standby
         sources = source.wiring.members if source else None if view is standby else []
-        return self._table.open_attempt(generation, view, reason, fetch_sources=sources)
+        attempt = self._table.open_attempt(generation, view, reason, fetch_sources=sources)
+        if block_holder is None:
+            _record_replay(attempt)
+        return attempt
+
+    def _has_advancing_pipeline(self, fingerprint: str) -> bool:
+        views = (view for view in self._router.views.values() if view.is_usable(fingerprint))
+        return any(self._table.attempts[attempt_id].is_confirmed for view in views for attempt_id in view.attempt_ids)
 
     def _update_standby(self, attempt: Attempt, standbys: dict[int, PipelineView]) -> PipelineView | None:
         generation = attempt.generation
@@ -111,6 +123,11 @@ class FailoverPolicy:
         generation.standby = standby.status.pipeline if standby else None
         self._table.set_copy_targets(attempt, standby.wiring.members if standby else [])
         return standby
+
+
+def _record_replay(attempt: Attempt) -> None:
+    generation = attempt.generation
+    attempt.view.replay_sizes[attempt.attempt_id] = len(generation.spec.prompt_ids) + len(generation.token_ids)
 
 
 def _find_hedge_reason(attempt: Attempt, now: float, token_time_s: float) -> str | None:

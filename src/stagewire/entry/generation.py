@@ -75,6 +75,8 @@ class Generation:
         self.reason = "takeover" if token_ids or hint.pipeline is not None else "new"  # For the next attempt.
         self.failure_count = 0
         self.is_stopped = False
+        self.has_waited = False  # It has at some time been without an attempt.
+        self.is_queued = False  # It has no attempt because the replay windows are full.
         self._stalled_s = hint.stalled_s
         self._was_stalled = False
         self._listener = listener
@@ -83,7 +85,7 @@ class Generation:
     @property
     def status(self) -> Literal["queued", "running", "paused"]:
         if self.attempt is None:
-            return "paused"
+            return "queued" if self.is_queued else "paused"
         return "running" if self.token_ids else "queued"
 
     def get_hint(self) -> RecoveryHint:

@@ -20,6 +20,7 @@ class PipelineView:
     peak_lateness_s: float = 0.0
     is_late: bool = False
     attempt_ids: dict[str, None] = field(default_factory=dict)  # Of this entry node.
+    replay_sizes: dict[str, int] = field(default_factory=dict)  # By attempt id, in positions, until its first token.
     standby_counter: int = 0
 
     @property

@@ -14,6 +14,8 @@ MAX_TOKEN_TIME_S = 0.165  # By default a pipeline admits streams until the predi
 STANDBY_COUNT = 5  # The streams of one pipeline are spread over this many others.
 SPREAD_WEIGHT = 0.02  # Cost of each stream on a pipeline, so that load spreads before token times differ.
 AFFINITY_WEIGHT = 0.2  # Discount for a pipeline that has the whole prompt cached.
+REPLAY_WINDOW_POSITIONS = 1024  # For one entry node on one pipeline. More than a pipeline has in flight.
+REPLAY_WINDOW_ATTEMPTS = 16
 
 
 def compute_stream_limit(config: Config) -> int:
@@ -46,11 +48,22 @@ class Router:
         matches = (view for view in self.views.values() if view.status.pipeline == pipeline)
         return next((view for view in matches if view.is_usable(fingerprint)), None)
 
-    def choose_pipeline(self, generation: Generation) -> PipelineView | None:
-        """Return the usable pipeline with the lowest expected token time, other than the current attempt's."""
+    def choose_pipeline(self, generation: Generation, *, is_replay: bool) -> PipelineView | None:
+        """Return the usable pipeline with the lowest expected token time, other than the current attempt's.
+
+        A replay needs room in a fast pipeline's window. Otherwise the first pipeline to recover from an outage would
+        receive every stream of the cluster.
+        """
         candidates = self._list_usable(
             generation.spec.fingerprint, generation.attempt.view if generation.attempt else None
         )
+        if is_replay and candidates:
+            best_s = min(self.estimate_token_time(view, 1) for view in candidates)
+            candidates = [
+                view
+                for view in candidates
+                if _has_replay_room(view) and not self.is_much_slower(self.estimate_token_time(view, 1), best_s)
+            ]
         if not candidates:
             return None
         hashes = hash_prefixes(generation.cache_namespace, generation.packed_prompt)
@@ -87,3 +100,8 @@ class Router:
 
     def _list_usable(self, fingerprint: str, excluded: PipelineView | None) -> list[PipelineView]:
         return [view for view in self.views.values() if view is not excluded and view.is_usable(fingerprint)]
+
+
+def _has_replay_room(view: PipelineView) -> bool:
+    sizes = view.replay_sizes.values()
+    return len(sizes) < REPLAY_WINDOW_ATTEMPTS and sum(sizes) < REPLAY_WINDOW_POSITIONS

@@ -1,0 +1,39 @@
+"""Recovery after every pipeline was lost at once. All durations are virtual."""
+
+from msgspec.structs import replace
+
+from stagewire.config import ComputeConfig, EntryConfig
+from stagewire.model.interface import SamplingParams
+from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from tests.support.pipelines import start_streams
+
+# A link of 1 Gbit/s carries one activation of 64 KiB in 0.5 ms.
+CONFIG = replace(
+    SMALL_CONFIG, model=replace(SMALL_CONFIG.model, stage_count=2), compute=ComputeConfig(prefill_delay_ms=0.5)
+)
+
+
+def test_first_pipeline_to_recover_does_not_receive_every_stream():
+    with SimulatedCluster(config=CONFIG).start(pipeline_count=8) as cluster:
+        clients = start_streams(cluster, 120, prompt_count=1000, max_tokens=512)
+        cluster.network.partition([entry.host for entry in cluster.entries], [stage.host for stage in cluster.stages])
+        cluster.world.run_for(14)
+        token_counts = {client: len(client.stream.texts) for client in clients if not client.is_finished}
+        assert len(token_counts) > 100
+        cluster.network.heal()
+        cluster.wait_until(lambda: all(len(client.stream.texts) > count for client, count in token_counts.items()), 10)
+        assert not cluster.find_actor_failures()
+
+
+def test_wait_for_the_replay_window_is_not_a_stall():
+    config = replace(CONFIG, entry=EntryConfig(stall_timeout_s=4))
+    with SimulatedCluster(config=config).start() as cluster:
+        cluster.find_holder(0, 1).process.kill()
+        cluster.world.run_for(0.5)
+        for number in range(10):
+            cluster.submit_request(range(number, number + 1500), SamplingParams(max_tokens=1), entry=cluster.entries[0])
+        cluster.world.run_for(0.1)
+        for stage_index in range(2):
+            cluster.start_stage(stage_index, 1)
+        cluster.verify_completion()
+        assert not cluster.world.get_events("request_taken_over")
