@@ -16,6 +16,7 @@ import tempfile
 import time
 from contextlib import ExitStack, asynccontextmanager, contextmanager, suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import psutil
 
@@ -57,6 +58,7 @@ class ManualGeneration:
 class ManualDispatcher:
     def __init__(self):
         self.listeners = {}
+        self.router = SimpleNamespace(views={})
 
     def start_generation(self, spec, token_ids, hint, listener):
         self.listeners[spec.request_id] = listener
