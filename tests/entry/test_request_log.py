@@ -13,19 +13,21 @@ import pytest
 
 from stagewire.entry.copies import decode_record
 from stagewire.entry.disk import DATABASE_NAME, DiskError, open_disk
+from stagewire.entry.disk_space import MAX_CHECKPOINT_BYTES
 from stagewire.entry.log_messages import ChangeCursor
 from stagewire.entry.records import Outcome
 from stagewire.entry.replicas import Checkpoint
 from stagewire.entry.request_log import PAGE_ROW_COUNT, RequestLog
 from stagewire.errors import UsageError
 from tests.support.entry import create_copy, create_record
+from tests.support.filesystems import mount_tmpfs, requires_mount
 
 UNIX_TIME = 1_800_000_000.0
 COMPLETED = Outcome("completed", "length", finished_at=UNIX_TIME, cached_token_count=16)
 
 
 @asynccontextmanager
-async def open_log(data_directory, run_id="run", max_page_count=2**20):
+async def open_log(data_directory, run_id="run"):
     environment = SimpleNamespace(
         node_id=run_id,
         random=Random(),
@@ -34,9 +36,6 @@ async def open_log(data_directory, run_id="run", max_page_count=2**20):
     )
     disk = open_disk(data_directory)
     try:
-        await disk.run_transaction(
-            lambda db: db.execute(f"PRAGMA max_page_count = {max_page_count}").close(), durable=False
-        )
         log = RequestLog(disk, environment, retention_s=60)
         await log.open()
         yield log
@@ -84,6 +83,14 @@ async def test_data_directory_is_private_and_exclusive(tmp_path):
         assert (reopened.store_id, reopened.is_new) == (log.store_id, False)
 
 
+async def test_shared_directory_keeps_its_mode(tmp_path):
+    (tmp_path / "other").touch()
+    tmp_path.chmod(0o755)
+    async with open_log(tmp_path):
+        assert stat.S_IMODE(tmp_path.stat().st_mode) == 0o755
+        assert [stat.S_IMODE(path.stat().st_mode) for path in tmp_path.glob(f"{DATABASE_NAME}*")] == [0o600, 0o600]
+
+
 async def test_repeated_write_still_commits_a_page_so_that_it_is_fsynced(tmp_path):
     async with open_log(tmp_path) as log:
         sizes = []
@@ -105,9 +112,14 @@ async def test_failed_transaction_does_not_fail_its_group(tmp_path):
     assert results[-1] == [(1,), (2,)]
 
 
-async def test_full_disk_stays_readable_and_recovers_when_requests_expire(tmp_path):
+async def test_full_disk_stays_readable_and_recovers_when_requests_expire(tmp_path, monkeypatch):
+    def get_disk_usage(path):
+        used_bytes = sum(file.stat().st_size for file in tmp_path.iterdir())
+        return SimpleNamespace(total=2**30, free=2 * MAX_CHECKPOINT_BYTES + 120 * 4096 - used_bytes)
+
+    monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
     expired = Outcome("completed", "length", finished_at=UNIX_TIME - 61)
-    async with open_log(tmp_path, max_page_count=120) as log:
+    async with open_log(tmp_path) as log:
         await log.write_copies([create_copy("retained")])
         with pytest.raises(DiskError, match="full"):
             for index in range(100):
@@ -118,6 +130,31 @@ async def test_full_disk_stays_readable_and_recovers_when_requests_expire(tmp_pa
         await log.delete_expired_requests()
         await log.probe_disk()
         assert log.is_writable
+
+
+@pytest.mark.extended
+@requires_mount
+@pytest.mark.parametrize("size_mib", [8, 200])
+async def test_log_that_filled_its_filesystem_recovers_when_requests_expire(tmp_path, size_mib):
+    expired = Outcome("completed", "length", finished_at=UNIX_TIME - 61)
+    with mount_tmpfs(tmp_path / "data", size_mib):
+        async with open_log(tmp_path / "data") as log:
+            with pytest.raises(DiskError, match="full"):
+                for index in range(10_000):
+                    await log.write_copies([create_copy(str(index), token_ids=[1] * 30_000, outcome=expired)])
+            await log.delete_expired_requests()
+            await log.probe_disk()
+            assert log.is_writable
+
+
+async def test_expired_request_leaves_no_bytes_in_the_file(tmp_path):
+    expired = Outcome("completed", "length", finished_at=UNIX_TIME - 61)
+    async with open_log(tmp_path) as log:
+        await log.write_copies([create_copy("request", token_ids=[*b"secret"] * 5000, outcome=expired)])
+    assert b"secret" in (tmp_path / DATABASE_NAME).read_bytes()
+    async with open_log(tmp_path) as log:
+        await log.delete_expired_requests()
+    assert b"secret" not in (tmp_path / DATABASE_NAME).read_bytes()
 
 
 async def test_file_size_levels_off_as_requests_expire(tmp_path):

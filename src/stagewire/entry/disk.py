@@ -11,6 +11,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol, TypeVar
 
+from stagewire.entry.disk_space import SizeLimiter
 from stagewire.errors import UsageError
 
 DATABASE_NAME = "requests.sqlite3"
@@ -45,8 +46,9 @@ class _Transaction(NamedTuple):
 class SqliteDisk:
     """Transactions that arrive during one commit share the next commit and its fsync."""
 
-    def __init__(self, connection: sqlite3.Connection, resources: ExitStack) -> None:
+    def __init__(self, connection: sqlite3.Connection, size_limiter: SizeLimiter, resources: ExitStack) -> None:
         self._connection = connection
+        self._size_limiter = size_limiter
         self._resources = resources
         self._queue: queue.SimpleQueue[_Transaction | None] = queue.SimpleQueue()
         self._is_closed = False
@@ -90,10 +92,14 @@ class SqliteDisk:
                 self._connection.rollback()
             if len(group) > 1:
                 return [self._run_group([transaction])[0] for transaction in group]
-            is_disk_error = type(error) in (sqlite3.OperationalError, sqlite3.DatabaseError)
+            is_disk_error = isinstance(error, OSError) or type(error) in (
+                sqlite3.OperationalError,
+                sqlite3.DatabaseError,
+            )
             return [DiskError(str(error)) if is_disk_error else error]
 
     def _commit_group(self, group: list[_Transaction]) -> list[Any]:
+        self._size_limiter.update_limits()
         is_durable = any(transaction.is_durable for transaction in group)
         # SQLite skips the fsync of a commit that changed no page. Setting application_id always changes one.
         self._connection.executescript(
@@ -123,7 +129,9 @@ def open_disk(data_directory: Path) -> Disk:
     with ExitStack() as resources:
         try:
             _create_directory(data_directory.absolute())
-            data_directory.chmod(0o700)
+            # A directory with other content, such as /tmp, keeps its mode. The database's files are private anyway.
+            if all(path.name.startswith(DATABASE_NAME) for path in data_directory.iterdir()):
+                data_directory.chmod(0o700)
             descriptor = os.open(data_directory, os.O_RDONLY | os.O_DIRECTORY)
             resources.callback(os.close, descriptor)
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -134,13 +142,14 @@ def open_disk(data_directory: Path) -> Disk:
             resources.callback(connection.close)
             connection.executescript(
                 "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA fullfsync = ON;"
-                "PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16384; PRAGMA wal_autocheckpoint = 4096"
+                "PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16384; PRAGMA secure_delete = ON"
             )
+            size_limiter = SizeLimiter(connection, database_path)
         except BlockingIOError:
             raise UsageError(f"data directory {data_directory} is in use by another process") from None
         except (OSError, sqlite3.Error) as error:
             raise UsageError(f"cannot open data directory {data_directory}: {error}") from error
-        return SqliteDisk(connection, resources.pop_all())
+        return SqliteDisk(connection, size_limiter, resources.pop_all())
 
 
 def _create_directory(directory: Path) -> None:

@@ -179,11 +179,14 @@ def replace_holders(
     ).rowcount
 
 
-def delete_expired_requests(connection: sqlite3.Connection, expiry_time: float, row_limit: int) -> int:
+def delete_expired_requests(connection: sqlite3.Connection, expiry_time: float, row_limit: int, max_bytes: int) -> int:
+    """Delete at most `row_limit` rows of about `max_bytes` in all. Return the row count."""
     return connection.execute(
-        "DELETE FROM requests WHERE change_number IN "
-        "(SELECT change_number FROM requests WHERE finished_at < ? LIMIT ?)",
-        (expiry_time, row_limit),
+        "DELETE FROM requests WHERE change_number IN (SELECT change_number FROM "
+        "(SELECT change_number, sum(size) OVER (ROWS UNBOUNDED PRECEDING) - size AS preceding_size FROM "
+        "(SELECT change_number, length(output) + length(record) AS size FROM requests WHERE finished_at < ? LIMIT ?)) "
+        "WHERE preceding_size < ?)",
+        (expiry_time, row_limit, max_bytes),
     ).rowcount
 
 

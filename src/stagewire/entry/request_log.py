@@ -16,6 +16,7 @@ from stagewire.transport.interface import Environment
 
 PAGE_ROW_COUNT = 256
 MAX_RUN_COUNT = 64
+MAX_DELETE_BYTES = 256 * 1024  # Deleted bytes are overwritten, so they need room in the write-ahead log.
 WRITE_PROBE_BYTES = 256 * 1024  # A disk counts as writable again once it has room for a long prompt.
 
 T = TypeVar("T")
@@ -147,8 +148,8 @@ class RequestLog:
 
     async def delete_expired_requests(self) -> None:
         """Runs also while the disk is full, because deleted rows make room for new ones."""
-        arguments = self._get_expiry_time(), PAGE_ROW_COUNT
-        while await self._write(log_schema.delete_expired_requests, *arguments, durable=False) == PAGE_ROW_COUNT:
+        arguments = self._get_expiry_time(), PAGE_ROW_COUNT, MAX_DELETE_BYTES
+        while await self._write(log_schema.delete_expired_requests, *arguments, durable=False):
             pass
 
     def _get_expiry_time(self) -> float:
