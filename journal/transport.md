@@ -1,4 +1,4 @@
-# Transport: the TLS baseline
+# Transport: from TLS records to AES-GCM frames
 
 ## Problem
 
@@ -52,6 +52,29 @@ the key exchange: the measuring machine's OpenSSL configuration prefers P-384. H
 | Ed25519 | P-256 | 1.3, 1.2, 1.4 |
 | Ed25519 | X25519 | 1.2, 0.9, 1.2 |
 
-The group is not pinned. `set_ecdh_curve("X25519")` would save about 5 ms per connection on such a machine, but it would
-override the operator's configuration and exclude the post-quantum groups of newer OpenSSL versions. Connections are
-long-lived. Reconsider this if handshakes show in the fault gap or in the time of a mass start.
+The first version left the group to the operator's configuration. It is now pinned to X25519: handshakes run on a
+stage's event loop at mass start and at failover, and both ends are always this program. The cost is that the
+post-quantum groups of newer OpenSSL versions are excluded.
+
+## The second design: AES-GCM frames
+
+Commit 7d26318 has the TLS records, and ed775c2 replaced them. TLS now carries only one hello each way, which holds a
+random key for that direction. Three alternating runs of `benchmarks/transport.py` on the same loaded machine:
+
+| CPU, both ends | TLS records, P-384 | AES-GCM frames, X25519 |
+|---|---|---|
+| 64 B frame | 19, 16, 16 µs | 16, 15, 16 µs |
+| 64 KiB frame | 118, 75, 82 µs | 53, 42, 35 µs |
+| Connection | 9.6, 7.9, 5.5 ms | 1.6, 1.6, 1.8 ms |
+
+TLS split an activation into five records and copied it through two memory buffers. A frame is one AEAD call and one
+write. Nothing favoured TLS but having less code of our own, so no switch remains.
+
+- **One AEAD call, after joining the header to the payload.** The join costs 1.0 µs for 64 KiB. A second call for the
+  header would cost 0.7 µs at each end. Encrypting in place is not possible: `cryptography` refuses overlapping buffers.
+- **The size appears twice in the prefix.** The tag is checked only once the whole frame has arrived, so one flipped bit
+  in a size would stall a quiet connection while it waited for up to 32 MiB. The complement closes it at once. An
+  attacker who changes both fields can still stall it, as one who drops packets can.
+- **The nonce is the byte count**, so one counter also schedules the next key, with no message.
+- **No buffer belongs to an idle connection.** The TLS session is dropped after the hellos. All connections read into one
+  buffer, and only an incomplete frame gets its own.
