@@ -16,7 +16,6 @@ import tempfile
 import time
 from contextlib import ExitStack, asynccontextmanager, contextmanager, suppress
 from pathlib import Path
-from types import SimpleNamespace
 
 import psutil
 
@@ -58,7 +57,6 @@ class ManualGeneration:
 class ManualDispatcher:
     def __init__(self):
         self.listeners = {}
-        self.router = SimpleNamespace(views={})
 
     def start_generation(self, spec, token_ids, hint, listener):
         self.listeners[spec.request_id] = listener
@@ -69,6 +67,8 @@ class ManualDispatcher:
 
     def has_usable_pipeline(self):
         return True
+
+    has_ready_pipeline = has_usable_pipeline
 
 
 @asynccontextmanager

@@ -3,7 +3,7 @@
 import pytest
 
 from stagewire.entry.errors import OverloadedError, UnavailableError
-from tests.support.entry import EntryCluster
+from tests.support.entry import EntryCluster, create_record
 
 
 def assert_refused(cluster, entry, request_id, max_duration_s, **options):
@@ -163,3 +163,19 @@ def test_copies_span_two_sites():
         cluster.start(entry_count=0)
         for request_id in cluster.complete_requests(len(entries)):
             assert {holder.site for holder in cluster.list_holders(request_id)} == {"east", "west"}
+
+
+def test_lookup_on_the_driver_shows_an_acknowledged_cancel():
+    with EntryCluster().start() as cluster:
+        entry = cluster.entries[0]
+        cluster.accept_request(entry, "request", max_tokens=400)
+        assert cluster.cancel_request(entry, "request").status == "cancelled"
+        assert cluster.find_request(entry, "request").status == "cancelled"
+
+
+def test_lookup_during_acceptance_waits_for_two_stores():
+    with EntryCluster().start() as cluster:
+        entry = cluster.entries[0]
+        record = create_record("request", fingerprint=cluster.reference.backend.fingerprint)
+        entry.process.spawn(entry.node.service.submit_request(record, is_idempotent=False))
+        assert len(cluster.find_request(entry, "request").recorded_on) >= 2

@@ -10,7 +10,7 @@ from stagewire.model.output_text import OutputText
 
 def append_pieces(pieces, stop, max_tokens):
     tokenizer = SimpleNamespace(create_detokenizer=lambda: SimpleNamespace(decode_token=pieces.__getitem__))
-    output = OutputText(tokenizer, SamplingParams(max_tokens, stop=tuple(stop)))
+    output = OutputText(tokenizer.create_detokenizer(), SamplingParams(max_tokens, stop=tuple(stop)))
     for token_id in range(len(pieces)):
         output.append_token(token_id)
     return output

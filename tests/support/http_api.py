@@ -44,7 +44,7 @@ class ScriptedService:
         if self.error:
             raise self.error
         if record.request_id not in self.states:
-            state = self.states[record.request_id] = RequestState(record, MODEL.tokenizer)
+            state = self.states[record.request_id] = RequestState(record, MODEL.tokenizer.create_detokenizer())
             self.submissions.put_nowait(state)
             if self.is_automatic:
                 output = MODEL.generate(record.prompt_ids, record.sampling)

@@ -70,6 +70,10 @@ class Dispatcher(Actor):
         return stream_count, self._stream_limit * max(1, len(views))
 
     def has_usable_pipeline(self) -> bool:
+        """Return whether a ready pipeline is neither late nor draining."""
+        return any(view.is_usable(self._backend.fingerprint) for view in self.router.views.values())
+
+    def has_ready_pipeline(self) -> bool:
         return any(view.can_serve(self._backend.fingerprint) for view in self.router.views.values())
 
     def describe_pipelines(self) -> list[PipelineSummary]:

@@ -42,10 +42,9 @@ from stagewire.entry.repair import Repairer
 from stagewire.entry.replicas import Replica, ReplicaTable
 from stagewire.entry.replication import Replicator
 from stagewire.entry.request_log import RequestLog
-from stagewire.entry.request_state import RequestState
+from stagewire.entry.state_factory import StateFactory
 from stagewire.entry.stores import Peer, StoreDirectory
 from stagewire.entry.synchronizer import Synchronizer
-from stagewire.model.interface import Tokenizer
 
 MAX_FETCH_BYTES = 256 * 1024
 MAX_LOOKUP_BYTES = 8 * 2**20
@@ -66,13 +65,7 @@ class LogActor(Actor):
     )
 
     def __init__(
-        self,
-        system: ActorSystem,
-        dispatcher: Dispatcher,
-        fingerprint: str,
-        tokenizer: Tokenizer,
-        disk: Disk,
-        config: EntryConfig,
+        self, system: ActorSystem, dispatcher: Dispatcher, state_factory: StateFactory, disk: Disk, config: EntryConfig
     ) -> None:
         super().__init__(system, LOG_ACTOR_ID)
         environment = system.environment
@@ -91,8 +84,7 @@ class LogActor(Actor):
         self.takeover_count = 0
         self._drivers = self.driver_table.drivers
         self._lookup_batcher = Batcher(self, self._send_lookups)
-        self._fingerprint = fingerprint
-        self._tokenizer = tokenizer
+        self._state_factory = state_factory
         self._clock = environment.clock
         self._started_at = self._ticked_at = self._clock.now()
 
@@ -146,7 +138,7 @@ class LogActor(Actor):
         self.replica_table.replicas.pop(record.request_id, None)
         copy = replace(result.copy, holders=merge_store_sets(result.copy.holders, [self.log.store_id]))
         driver = self.driver_table.start_driver(
-            RequestState(record, self._tokenizer, copy.token_ids), copy, result.hint
+            self._state_factory.create_state(record, copy.token_ids), copy, result.hint
         )
         driver.schedule_heartbeat()
         self.replicator.replicate_in_background(copy)
@@ -207,8 +199,7 @@ class LogActor(Actor):
         self._ticked_at = now
         self.repairer.check_stores()
         if not self.stores.is_draining and self.replica_table.replicas:
-            views = self.driver_table.dispatcher.router.views.values()
-            has_usable_pipeline = any(view.is_usable(self._fingerprint) for view in views)  # Not a late one.
+            has_usable_pipeline = self.driver_table.dispatcher.has_usable_pipeline()
             for replica in self.replica_table.find_orphans(elapsed_s, has_usable_pipeline):
                 replica.is_takeover_pending = True
                 self.spawn_task(self._recover_orphan(replica))

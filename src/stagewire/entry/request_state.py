@@ -3,16 +3,16 @@
 from collections.abc import Callable, Iterable
 
 from stagewire.entry.records import Outcome, RequestRecord
-from stagewire.model.interface import Tokenizer
+from stagewire.model.interface import Detokenizer
 from stagewire.model.output_text import OutputText
 
 
 class RequestState:
     """`token_ids` and `texts` are append-only and have the same length. `outcome` is set at most once."""
 
-    def __init__(self, record: RequestRecord, tokenizer: Tokenizer, token_ids: Iterable[int] = ()) -> None:
+    def __init__(self, record: RequestRecord, detokenizer: Detokenizer, token_ids: Iterable[int] = ()) -> None:
         self.record = record
-        self.output_text = OutputText(tokenizer, record.sampling)
+        self.output_text = OutputText(detokenizer, record.sampling)
         self.token_ids: list[int] = []
         self.texts = self.output_text.texts
         self.final_text = ""  # Held back as a possible stop string, and released by the finish chunk.

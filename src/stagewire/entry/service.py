@@ -1,6 +1,7 @@
 """The operations that an entry node offers to its API: submit, resume, find, cancel and drain."""
 
 import asyncio
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -18,6 +19,7 @@ from stagewire.entry.lookup import LookupMode, LookupResult
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.replication import choose_holders, create_quorum_error
 from stagewire.entry.request_state import RequestState
+from stagewire.entry.state_factory import StateFactory
 from stagewire.model.interface import ModelBackend, Tokenizer
 
 DRAIN_TIMEOUT_S = 20.0
@@ -36,11 +38,11 @@ class EntryService:
         disk: Disk,
         config: Config,
     ) -> None:
-        self.actor = LogActor(system, dispatcher, backend.fingerprint, tokenizer, disk, config.entry)
+        self._state_factory = StateFactory(backend, tokenizer)
+        self.actor = LogActor(system, dispatcher, self._state_factory, disk, config.entry)
         self._context, self._stores = self.actor.context, self.actor.stores
         self._drivers = self.actor.driver_table.drivers
         self._dispatcher = dispatcher
-        self._tokenizer = tokenizer
         self._accepted_count = 0
 
     @property
@@ -81,12 +83,17 @@ class EntryService:
     async def find_request(self, request_id: str, principal: str) -> RequestState:
         if driver := self._drivers.get(request_id):
             _check_principal(driver.state.record, principal)
+            with suppress(UnavailableError):  # `recorded_on` then shows that this node has not accepted it.
+                await self._wait_for_quorum(driver)
+            if driver.outcome is not None:
+                return self._create_snapshot(driver.state.record, driver.build_copy(driver.outcome))
+            self._state_factory.check_model(driver.state.record)
             driver.update_state()
             return driver.state
         result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
         state = self._create_snapshot(*_get_request(request_id, principal, result))
         if state.outcome is None:
-            orphan_status = "queued" if self._dispatcher.has_usable_pipeline() else "paused"
+            orphan_status = "queued" if self._dispatcher.has_ready_pipeline() else "paused"
             state.status = result.driver.status if result.driver else orphan_status
             state.pipeline = result.hint.pipeline
             state.cached_token_count = result.hint.cached_token_count or 0
@@ -118,7 +125,7 @@ class EntryService:
             return "insufficient_entry_nodes"
         if not self.actor.synchronizer.has_caught_up:
             return "entry_node_syncing"
-        return None if self._dispatcher.has_usable_pipeline() else "no_pipeline_ready"
+        return None if self._dispatcher.has_ready_pipeline() else "no_pipeline_ready"
 
     def get_statistics(self) -> dict[str, float]:
         return self.actor.driver_table.get_statistics() | {
@@ -166,7 +173,7 @@ class EntryService:
         holders = merge_store_sets(choose_holders(self._context), [self.store_id])
         copy = RequestCopy(record.request_id, encode_record(record), holders)
         self.actor.replica_table.replicas.pop(record.request_id, None)
-        driver = self.actor.driver_table.start_driver(RequestState(record, self._tokenizer), copy, RecoveryHint())
+        driver = self.actor.driver_table.start_driver(self._state_factory.create_state(record), copy, RecoveryHint())
         try:
             state = await self._attach_client(driver, record.principal)
         except UnavailableError as error:
@@ -178,17 +185,22 @@ class EntryService:
 
     async def _attach_client(self, driver: Driver, principal: str) -> RequestState:
         _check_principal(driver.state.record, principal)
-        if len(driver.recorded_on) < QUORUM_SIZE:
-            driver.expect_client()
-            copy = await self.actor.replicator.replicate_copy(driver.build_copy())
-            driver.state.recorded_on = list(merge_store_sets(driver.recorded_on, copy.recorded_on))
+        self._state_factory.check_model(driver.state.record)
+        driver.expect_client()
+        await self._wait_for_quorum(driver)
         driver.expect_client()
         return driver.state
+
+    async def _wait_for_quorum(self, driver: Driver) -> None:
+        if len(driver.recorded_on) < QUORUM_SIZE:
+            copy = await self.actor.replicator.replicate_copy(driver.build_copy())
+            driver.state.recorded_on = list(merge_store_sets(driver.recorded_on, copy.recorded_on))
 
     async def _resume_from_lookup(self, request_id: str, principal: str, result: LookupResult) -> RequestState:
         record, copy = _get_request(request_id, principal, result)
         if copy.outcome is None:
             self._check_serving()
+            self._state_factory.check_model(record)
             driver = self._drivers.get(request_id) or self.actor.take_over_request(record, result, "resume")
             return await self._attach_client(driver, principal)
         if len(copy.recorded_on) < QUORUM_SIZE:
@@ -196,7 +208,10 @@ class EntryService:
         return self._create_snapshot(record, copy)
 
     def _create_snapshot(self, record: RequestRecord, copy: RequestCopy) -> RequestState:
-        state = RequestState(record, self._tokenizer, copy.token_ids)
+        factory = self._state_factory
+        if copy.outcome is None or copy.outcome.status == "completed":  # An error can be reported without the text.
+            factory.check_model(record)
+        state = factory.create_state(record, copy.token_ids if factory.can_decode(record) else ())
         active_stores = [store_id for store_id in copy.recorded_on if store_id in self._stores.roster.active_stores]
         state.recorded_on = active_stores if len(active_stores) >= QUORUM_SIZE else list(copy.recorded_on)
         if copy.outcome is not None:

@@ -83,6 +83,9 @@ class ModelBackend(Protocol):
     def is_blocking(self) -> bool:
         """Whether a forward pass is too slow to run on the event loop."""
 
+    def shares_tokenizer(self, fingerprint: str) -> bool:
+        """Return whether token ids from the model with `fingerprint` have the same text in this model."""
+
     def load_tokenizer(self) -> Tokenizer: ...
 
     def load_stage(self, stage_index: int) -> StageModel: ...

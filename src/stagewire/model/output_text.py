@@ -1,15 +1,15 @@
 """Converts a request's output tokens to the text that its client receives."""
 
-from stagewire.model.interface import SamplingParams, Tokenizer
+from stagewire.model.interface import Detokenizer, SamplingParams
 
 
 class OutputText:
     """`texts` has one element per token. An element never changes, so a possible stop string is held back."""
 
-    def __init__(self, tokenizer: Tokenizer, sampling: SamplingParams) -> None:
+    def __init__(self, detokenizer: Detokenizer, sampling: SamplingParams) -> None:
         self.texts: list[str] = []
         self.is_stopped = False  # A stop string matched.
-        self._detokenizer = tokenizer.create_detokenizer()
+        self._detokenizer = detokenizer
         self._stop_strings = [stop for stop in sampling.stop if stop]
         self._max_tokens = sampling.max_tokens
         self._held_text = ""

@@ -28,7 +28,7 @@ class ReferenceModel:
         self._stages = [self.backend.load_stage(stage_index) for stage_index in range(config.stage_count)]
 
     def generate(self, prompt_ids: Sequence[int], sampling: SamplingParams) -> ReferenceOutput:
-        output = OutputText(self.tokenizer, sampling)
+        output = OutputText(self.tokenizer.create_detokenizer(), sampling)
         token_ids = []
         for token_id in self._generate_token_ids(prompt_ids, sampling):
             token_ids.append(token_id)

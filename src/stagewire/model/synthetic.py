@@ -145,6 +145,9 @@ class SyntheticBackend:
         self.max_context_tokens = config.max_context_tokens
         self.fingerprint = f"synthetic/{config.stage_count}/{config.activation_bytes}/{config.kv_bytes_per_token}"
 
+    def shares_tokenizer(self, fingerprint: str) -> bool:
+        return fingerprint.startswith("synthetic/")
+
     def load_tokenizer(self) -> SyntheticTokenizer:
         return SyntheticTokenizer()
 

@@ -44,6 +44,9 @@ class TransformersBackend:
         identity = f"{self._files.identity}/{self._stage_layers}/{EXPECTED_ARITHMETIC_DIGEST}"
         self.fingerprint = f"transformers/{config.stage_count}/{hashlib.sha256(identity.encode()).hexdigest()[:24]}"
 
+    def shares_tokenizer(self, fingerprint: str) -> bool:
+        return fingerprint == self.fingerprint
+
     def load_tokenizer(self) -> TransformersTokenizer:
         return TransformersTokenizer(self._files)
 
