@@ -3,7 +3,7 @@
     python benchmarks/data_path.py throughput --peers DIRECTORY
     python benchmarks/data_path.py chat --source old/src --source src --repeat 3
 
-Each measurement prints one JSON line. The `slow-link` case and the Ray peers need root on Linux.
+Each measurement prints one JSON line. `slow-link`, `distant-stage` and the Ray peers need root on Linux.
 """
 
 import argparse
@@ -127,12 +127,15 @@ def measure_single_stream(trial):
     return {"gap_p50_ms": report.token_gap.p50_ms}
 
 
-def measure_first_token(trial):
+def measure_first_token(trial, prompt_tokens=1000, request_count=10, is_distant=False):
     records = []
-    with trial.open_cluster(DEFAULT_DELAYS) as scenario:
-        for _ in range(10):
+    with trial.open_cluster(DEFAULT_DELAYS, has_network=is_distant) as scenario:
+        if is_distant:
+            scenario.injector.network.delay_hosts([scenario.cluster.find_stage(0, 3).spec.host])
+            time.sleep(3)
+        for _ in range(request_count):
             time.sleep(0.5)  # Longer than TCP's idle timeout for the congestion window.
-            records.append(trial.send_prompt(scenario.cluster, 1000))
+            records.append(trial.send_prompt(scenario.cluster, prompt_tokens))
     verify_records(records)
     durations = summarize_durations(record.token_times[0] - record.sent_at for record in records)
     return {"first_token_p50_ms": durations.p50_ms, "first_token_max_ms": durations.max_ms}
@@ -198,6 +201,7 @@ CASES = {
     "roofline": measure_roofline,
     "single-stream": measure_single_stream,
     "first-token": measure_first_token,
+    "distant-stage": lambda trial: measure_first_token(trial, 4000, 2, is_distant=True),
     "chat": measure_chat,
     "long-prompt": lambda trial: measure_prompts_under_load(trial, [8000, 16000, 32000]),
     "slow-link": lambda trial: measure_prompts_under_load(trial, [1000, 1000, 4000], SLOW_LINK),

@@ -70,6 +70,17 @@ def test_window_is_bounded_in_bytes_and_a_removed_attempt_frees_it(activation_by
     assert 0 < counts[0] == counts[1] <= MAX_WINDOW_BYTES // activation_bytes
 
 
+@pytest.mark.parametrize(("idle_s", "busy_s", "expected_count"), [(0.002, 0.1, 1), (0.002, 0.3, 8), (0.05, 0.1, 4)])
+def test_distance_adds_lanes_and_queueing_does_not(idle_s, busy_s, expected_count):
+    ring = Ring()
+    ring.queue.record_ring_time(idle_s)
+    ring.queue.add_attempt("long", 0, 30_000, is_resumed=False)
+    ring.fill_window()
+    for _ in range(10):
+        ring.queue.record_ring_time(busy_s)
+    assert len({ring.queue.choose_lane() for _ in range(20)}) == expected_count
+
+
 def test_slow_link_stays_busy_with_a_short_queue():
     ring = Ring(positions_per_s=500)
     ring.queue.add_attempt("long", 0, 30_000, is_resumed=False)

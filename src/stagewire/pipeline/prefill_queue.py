@@ -26,7 +26,8 @@ OLDEST_TURN_PERIOD = 4  # The oldest attempt gets at least one chunk in this man
 OVERDUE_AGE_S = 5.0  # From this age, the oldest attempt gets all but one of those chunks.
 RING_TIME_WEIGHT = 0.25
 RING_TIME_FACTOR = 3  # On a long link a chunk also waits for TCP's window, and for retransmissions of earlier chunks.
-RING_TIME_PER_LANE_S = 0.03  # The rate of one TCP connection falls with its round trip.
+LATENCY_PER_LANE_S = 0.015  # The rate of one TCP connection falls with its round trip.
+LONG_RING_TIME_S = 0.2  # Taken for distance even while prefill is in flight.
 
 
 def compute_max_window(activation_bytes: int) -> int:
@@ -58,6 +59,8 @@ class PrefillQueue:
         self._in_flight_count = 0
         self._compute_time_s = predict_token_time(config, sequence_count=1, ring_time_s=0.0)
         self._ring_time_s = 0.0
+        self._latency_s = 0.0  # The ring time without the queues that prefill builds, which more lanes would lengthen.
+        self._acknowledged_at = -math.inf
         self._prefills: dict[str, _Prefill] = {}
         self._priorities: dict[str, tuple[bool, int]] = {}  # Of attempts with unsent positions, oldest first.
         self._lane_index = 0
@@ -90,14 +93,14 @@ class PrefillQueue:
         return attempt_id, count
 
     def choose_lane(self) -> int:
-        lane_count = min(1 + int(self._ring_time_s / RING_TIME_PER_LANE_S), len(PREFILL_LANES))
+        lane_count = min(1 + int(self._latency_s / LATENCY_PER_LANE_S), len(PREFILL_LANES))
         self._lane_index = (self._lane_index + 1) % lane_count
         return PREFILL_LANES[self._lane_index]
 
     def acknowledge_positions(self, attempt_id: str, next_position: int) -> None:
         """Record that the last stage has processed the attempt's positions below `next_position`."""
         chunks = self._prefills[attempt_id].chunks
-        now = self._clock.now()
+        now = self._acknowledged_at = self._clock.now()
         while chunks and chunks[0][0] < next_position:
             _, count, sent_at = chunks.popleft()
             self._in_flight_count -= count
@@ -106,6 +109,9 @@ class PrefillQueue:
     def record_ring_time(self, ring_time_s: float) -> None:
         weight = RING_TIME_WEIGHT if self._ring_time_s else 1.0
         self._ring_time_s += (ring_time_s - self._ring_time_s) * weight
+        was_idle = not self._in_flight_count and self._acknowledged_at < self._clock.now() - ring_time_s
+        if was_idle or not self._latency_s <= ring_time_s <= LONG_RING_TIME_S:
+            self._latency_s += (ring_time_s - self._latency_s) * weight
 
     def _choose_attempt(self) -> str:
         first_id, second_id = min(self._priorities, key=self._priorities.__getitem__), next(iter(self._priorities))
