@@ -5,9 +5,11 @@ import os
 import pty
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import openai
 import pytest
@@ -147,3 +149,23 @@ def test_curl(cluster, options):
     *chunks, ending = [line.removeprefix("data: ") for line in output.splitlines() if line.startswith("data: ")]
     assert "".join(json.loads(chunk)["choices"][0]["text"] for chunk in chunks) == compute_reference_text(**body)
     assert ending == "[DONE]"
+
+
+def open_http_1_0_stream(url, max_tokens):
+    body = json.dumps({"prompt": "Hello", "max_tokens": max_tokens, "ignore_eos": True, "stream": True})
+    head = f"POST /v1/completions HTTP/1.0\r\nAuthorization: Bearer {API_KEY}\r\nContent-Length: {len(body)}"
+    with socket.create_connection(("127.0.0.1", urlsplit(url).port), timeout=30) as connection:
+        connection.sendall(f"{head}\r\n\r\n{body}".encode())
+        return connection.makefile("rb")
+
+
+def test_crash_resets_an_http_1_0_stream():
+    """Such a stream has no chunks, so a reverse proxy would pass a normal close on as a complete response."""
+    with create_cluster() as cluster:
+        with open_http_1_0_stream(cluster.entries[0].url, 5) as stream:
+            assert stream.read().endswith(b"data: [DONE]\n\n")
+        with open_http_1_0_stream(cluster.entries[0].url, 512) as stream:
+            assert b"id: 1\n" in stream
+            cluster.entries[0].process.kill()
+            with pytest.raises(ConnectionResetError):
+                stream.read()

@@ -1,5 +1,7 @@
+import asyncio
 import contextlib
 import datetime
+import gc
 import ssl
 
 import aiohttp
@@ -10,7 +12,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 from prometheus_client.parser import text_string_to_metric_families
 
 from stagewire.api.metrics import start_metrics_server
-from stagewire.entry.errors import OverloadedError, UnavailableError
+from stagewire.entry.errors import OverloadedError, RequestNotFoundError, UnavailableError
 from stagewire.entry.records import Outcome
 from stagewire.errors import UsageError
 from stagewire.testing.processes import PortAllocator
@@ -155,3 +157,23 @@ async def test_https_stream(tmp_path):
         state.detach_clients()
         with pytest.raises(aiohttp.ClientError):
             await response.read()
+
+
+async def test_error_after_a_disconnect_is_not_an_unhandled_exception(api):
+    has_started, may_fail, contexts = asyncio.Event(), asyncio.Event(), []
+
+    async def find_request(request_id, principal):
+        has_started.set()
+        await may_fail.wait()
+        raise RequestNotFoundError("request_not_found", "No such request.")
+
+    api.service.find_request = find_request
+    asyncio.get_running_loop().set_exception_handler(lambda loop, context: contexts.append(context))
+    task = asyncio.ensure_future(api.session.get(f"/v1/requests/cmpl-{'0' * 32}"))
+    await has_started.wait()
+    task.cancel()
+    await asyncio.sleep(0.05)
+    may_fail.set()
+    await asyncio.sleep(0.01)
+    gc.collect()
+    assert not contexts

@@ -40,6 +40,7 @@ class HttpConnection(web.RequestHandler):
         self._head_timer: asyncio.TimerHandle | None = None
         self._head_bytes: int | None = 0  # None from the end of a head until the end of its response.
         self._head_suffix = b""
+        self._resets_on_close = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -65,7 +66,9 @@ class HttpConnection(web.RequestHandler):
                 return
         super().data_received(data)
 
-    def start_request(self) -> None:
+    def start_request(self, *, is_close_delimited: bool) -> None:
+        """If a close would mark the end of the response, as in HTTP/1.0, a crash must reset the connection."""
+        self._set_reset_on_close(is_close_delimited)
         self._stop_head_timer()
         self._head_bytes = None
         self._idle_connections.pop(self, None)
@@ -73,12 +76,22 @@ class HttpConnection(web.RequestHandler):
     def finish_request(self, *, is_body_complete: bool) -> None:
         if self in self._connections:
             self._idle_connections[self] = None
+            self._set_reset_on_close(False)
         if is_body_complete:
             self._head_bytes, self._head_suffix = 0, b""
 
     def abort_connection(self) -> None:
+        """Close with a TCP reset, which no client can mistake for the end of a response."""
         self._unregister_connection()
-        _reset_transport(self.transport)
+        if self.transport is not None and not self.transport.is_closing():
+            self._set_reset_on_close(True)
+            self.transport.abort()
+
+    def _set_reset_on_close(self, is_enabled: bool) -> None:
+        if is_enabled != self._resets_on_close and self.transport is not None and not self.transport.is_closing():
+            self._resets_on_close, linger = is_enabled, struct.pack("ii", is_enabled, 0)
+            with contextlib.suppress(OSError):
+                self.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
     def _unregister_connection(self) -> None:
         self._connections.discard(self)
@@ -122,12 +135,3 @@ class BoundedReadProtocol(asyncio.BufferedProtocol):
 
     def resume_writing(self) -> None:
         self._connection.resume_writing()
-
-
-def _reset_transport(transport: asyncio.Transport | None) -> None:
-    """Close with a TCP reset, which no client can mistake for the end of a response."""
-    if transport is None or transport.is_closing():
-        return
-    with contextlib.suppress(OSError):
-        transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-    transport.abort()

@@ -6,6 +6,7 @@ aiohttp cancels a handler when its client disconnects, so calls that change the 
 import asyncio
 import functools
 import re
+from collections.abc import Awaitable
 from concurrent.futures import Executor
 from time import monotonic
 
@@ -23,6 +24,7 @@ from stagewire.api.latency import LatencyMetrics, RequestTimer
 from stagewire.api.parsing import Endpoint, ParsedRequest, Presentation, parse_generation_request
 from stagewire.api.sse import parse_index, read_last_event_id
 from stagewire.api.streaming import FlushQueue, TokenStream, wait_for_outcome
+from stagewire.entry.errors import EntryError
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_state import RequestState
 
@@ -64,7 +66,7 @@ class GenerationRoutes:
             raise InvalidRequestError("Last-Event-ID", "A POST with `Last-Event-ID` requires `Idempotency-Key`.")
         parsed, record = await self._read_record(request, endpoint, caller)
         submission = self._service.submit_request(record, is_idempotent=is_idempotent, is_resume=is_resume)
-        state = await asyncio.shield(submission)
+        state = await _shield_call(submission)
         timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
         output_format = _create_format(state, _convert_to_sequence_number(last_event_id))
         if parsed.is_streaming:
@@ -105,21 +107,21 @@ class GenerationRoutes:
         )
 
     async def _get_request(self, request: web.Request) -> web.Response:
-        state = await asyncio.shield(self._service.find_request(*self._identify_request(request)))
+        state = await _shield_call(self._service.find_request(*self._identify_request(request)))
         return _create_response(state, _describe_request(state))
 
     async def _cancel_request(self, request: web.Request) -> web.Response:
-        state = await asyncio.shield(self._service.cancel_request(*self._identify_request(request)))
+        state = await _shield_call(self._service.cancel_request(*self._identify_request(request)))
         return _create_response(state, _describe_request(state))
 
     async def _get_response(self, request: web.Request) -> web.StreamResponse:
         if request.query.get("stream", "").lower() in ("true", "1"):
             return await self._resume_stream(request)
-        state = await asyncio.shield(self._service.find_request(*self._identify_request(request)))
+        state = await _shield_call(self._service.find_request(*self._identify_request(request)))
         return _create_response(state, _create_format(state).build_result())
 
     async def _cancel_response(self, request: web.Request) -> web.Response:
-        state = await asyncio.shield(self._service.cancel_request(*self._identify_request(request)))
+        state = await _shield_call(self._service.cancel_request(*self._identify_request(request)))
         return _create_response(state, _create_format(state).build_result())
 
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
@@ -130,7 +132,7 @@ class GenerationRoutes:
             sequence_number = max(sequence_number, parse_index("starting_after", request.query.get("starting_after")))
             if sequence_number >= FIRST_TOKEN_SEQUENCE_NUMBER:
                 last_event_id = sequence_number - FIRST_TOKEN_SEQUENCE_NUMBER
-        state = await asyncio.shield(self._service.resume_request(request_id, principal))
+        state = await _shield_call(self._service.resume_request(request_id, principal))
         timer = RequestTimer(self._latency, state, None)
         output_format = _create_format(state, sequence_number)
         return await TokenStream(request, state, output_format, last_event_id, timer).send_response(self._flush_queue)
@@ -143,6 +145,21 @@ class GenerationRoutes:
         if not _REQUEST_ID_PATTERN.fullmatch(request_id) or not request_id.startswith(expected_prefix):
             raise ApiError(404, "request_not_found", f"No request has the id {request_id[:64]!r}.")
         return request_id, principal
+
+
+async def _shield_call(call: Awaitable[RequestState]) -> RequestState:
+    """Let `call` finish after a disconnect. The event loop then reports only an unexpected exception."""
+
+    async def capture_error() -> RequestState | EntryError:
+        try:
+            return await call
+        except EntryError as error:
+            return error
+
+    result = await asyncio.shield(capture_error())
+    if isinstance(result, EntryError):
+        raise result
+    return result
 
 
 def _convert_to_sequence_number(token_index: int | None) -> int:

@@ -8,7 +8,7 @@ import ssl
 from collections.abc import AsyncIterator, Callable, Iterable
 from typing import cast
 
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 from aiohttp.typedefs import Handler
 
 from stagewire.api.body_reader import ReadPacer
@@ -108,7 +108,7 @@ async def serve_routes(
     @web.middleware
     async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
         connection = cast(HttpConnection, request.protocol)
-        connection.start_request()
+        connection.start_request(is_close_delimited=request.version < HttpVersion11)
         try:
             response = await handler(request)
         except asyncio.CancelledError:

@@ -148,7 +148,7 @@ def _is_streaming(request: web.Request, body: bytes) -> bool:
     if request.method != "POST":
         return request.path.endswith("/stream") or request.query.get("stream", "").lower() in ("true", "1")
     try:
-        return bool(msgspec.json.decode(body.decode("utf-8-sig"), type=_StreamFlag).stream)
+        return bool(msgspec.json.decode(body.decode("utf-8-sig"), type=_StreamFlag, strict=False).stream)
     except (UnicodeError, msgspec.DecodeError, RecursionError):
         return False  # The entry node reports the cause.
 
