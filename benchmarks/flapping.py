@@ -91,9 +91,11 @@ def summarize_load(history, events):
         "rewirings": report.events.rewiring_count,
         "aborted_epochs": Counter(event["reason"] for event in select_events(during_load, "epoch_aborted")),
         "attempts": report.events.attempts_by_reason,
-        "extra_work_share": report.events.extra_work_share,
+        # The prompt length of an unfinished stream is unknown, so all of its work would count as extra.
+        "extra_work_share": None if "unfinished" in report.outcomes else report.events.extra_work_share,
         "outcomes": report.outcomes,
         "tokens_per_s": round(report.tokens_per_s, 1),
+        "longest_wait_s": round(max(end - start for stream in history.streams for start, end in stream.get_waits()), 1),
         "verdicts": {verdict.promise: verdict.violations[:3] or verdict.status for verdict in verdicts},
         "is_verified": is_verified(verdicts),
     }
@@ -105,6 +107,7 @@ def parse_arguments():
     parser.add_argument("--plain-swim", action="store_true", help="fixed timeouts, without Lifeguard")
     parser.add_argument("--duration", type=float, default=600, help="seconds of load before the first crash")
     parser.add_argument("--pipelines", type=int, default=4)
+    parser.add_argument("--streams", type=int, help="of the closed loop (default: 15 for each pipeline)")
     parser.add_argument("--relay-share", type=float, default=0.25, help="share of stages behind 200 to 400 ms links")
     parser.add_argument("--saturation", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--cores", type=int, nargs="+", default=sorted(os.sched_getaffinity(0)), help="to saturate")
@@ -129,7 +132,7 @@ def main():
             scenario.injector.delay_nodes(relayed)
         if options.saturation:
             saturate_cores(scenario.cluster, options.cores)
-        with scenario.run_load(WorkloadSpec(seed=options.seed)):
+        with scenario.run_load(WorkloadSpec(stream_count=options.streams, seed=options.seed)):
             load_averages = sample_load_averages(options.duration)
         history, events = load_results(options.output_directory)
 

@@ -11,6 +11,7 @@ from http.client import HTTPConnection
 import pytest
 
 from stagewire.client import AsyncClient
+from stagewire.testing.checks import RESUME_DEADLINE_S
 from stagewire.testing.event_logs import select_events
 from stagewire.testing.history import StreamRecord
 from stagewire.testing.namespace_network import find_missing_requirement
@@ -54,10 +55,11 @@ def wait_for_event(cluster, node, name, timeout_s=30):
     return cluster.wait_until(lambda: select_events(node.read_events(), name), description, timeout_s)[0]
 
 
-def wait_for_tokens(cluster, load, token_count=500, timeout_s=40):
-    """Wait until the clients have received `token_count` more tokens."""
-    expected_count = load.get_progress().token_count + token_count
-    cluster.wait_until(lambda: load.get_progress().token_count >= expected_count, f"{token_count} tokens", timeout_s)
+def wait_for_tokens(cluster, load, token_count=500):
+    """Wait until the clients have received `token_count` more tokens. The timeout applies to each token."""
+    start_count = load.get_progress().token_count
+    for count in range(start_count, start_count + token_count):
+        cluster.wait_until(lambda count=count: load.get_progress().token_count > count, "a token", RESUME_DEADLINE_S)
 
 
 def fetch_metric(node, name):
