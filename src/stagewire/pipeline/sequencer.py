@@ -41,6 +41,7 @@ from stagewire.transport.interface import NodeId
 DECODE_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES // 2
 MAX_RUNNING_ATTEMPTS = 512
 ENTRY_TIMEOUT_S = 5.0
+MAX_QUEUE_TIME_S = 10.0
 ADVANCING_WINDOW_S = 2.0  # Waiting attempts count as advancing for this long after any output.
 RING_TIMEOUT_S = 15.0  # Without output for any attempt.
 ATTEMPT_TIMEOUT_S = 60.0  # Without output for one attempt that has positions in flight.
@@ -165,6 +166,15 @@ class Sequencer:
                 self._end_attempt(attempt, EndReason.EXPIRED)
             elif self._is_stalled(attempt, now):
                 self._end_attempt(attempt, EndReason.STALLED)
+        self._preempt_attempts(now)
+
+    def _preempt_attempts(self, now: float) -> None:
+        """Free KV for an attempt that has queued too long. The entry node reopens the preempted ones."""
+        for attempt in list(self.attempts.values()):
+            if not self._queued or now - self._queued[0].progress_at < MAX_QUEUE_TIME_S:
+                return
+            if attempt.processed_position >= attempt.spec.input_count:
+                self._end_attempt(attempt, EndReason.EXPIRED)
 
     def expire_entry(self, entry: ActorAddress) -> None:
         for attempt in list(self.attempts.values()):
