@@ -1,0 +1,53 @@
+# The simulator
+
+## Problem
+
+The promises concern rare interleavings of faults. A run on real processes takes a minute and cannot be replayed.
+
+## Design
+
+- **One event queue, with an asyncio loop for each process.** The product keeps its tasks and timeouts. A single shared
+  loop could not pause or kill one process, or give it its own clock.
+- **Checks observe from outside the mechanism.** The event log's `last_processed_at` comes from the fence itself and is
+  rate-limited, so a wrapper around the model also sees every forward pass. `recorded_on` is the node's own claim, so
+  acceptance is checked against the fsynced disk images.
+- **A disk is two serialized SQLite images,** one written and one fsynced. Power loss and backups are assignments.
+- **Long compute delays instead of long outputs** keep streams open across faults.
+
+The target was 0.5 CPU-seconds per seed. The first version took 0.52 (600 seeds). With KV blocks, hedging and more faults
+it took 0.70 (2,500 seeds, on a machine with a load of 45 to 70 on 32 cores), for 55 s of virtual time and 15 faults. The
+profile is flat: the largest entry, the scheduler's loop, has 5%.
+
+## Wrong guesses
+
+- **Random faults would exercise the lease wait.** With it removed, 0 of 200 seeds broke I4: declaring a death takes longer
+  than a lease. Address reuse, 0.2 s suspicions, duplicate stages and faults triggered by recovery steps were added
+  together. Then 4 of 127 seeds broke I4 without the lease wait.
+- **Random faults would exercise the position check.** With it removed, 0 of 200 seeds broke I5. TCP never duplicates, and
+  a lost connection ends the epoch before a later position is sent. Its test duplicates activations above the transport.
+- Without the epoch fence, 2 of 200 seeds broke I4; without the resume index, 120 broke I8; with a quorum of one, all broke I7.
+
+## Bugs found
+
+A seed's behaviour changes with the code, so these seeds no longer show them.
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| All | Every replica write raised | `ReplicaTable` called a method that it lacked. | Add it. |
+| 70, 353, 423, 546 of 600 | 404 for an accepted request | "All stores but one deny it" assumes that the second copy is on a store that answered. It was on one that had just joined, or that this side had retired. | Every store must deny it. |
+| 436 of 800 | A request decayed to one copy, and was never repaired | Anti-entropy changed a row's holders without updating the in-memory index that repair reads. | Update the index. |
+| 176 of 800 | A request stayed `queued` for ever | With all disks full, an outcome that no store had recorded still removed the replica. | Keep the replica. |
+| 13 of 800 | No token for 40 s and more on a healthy cluster | With KV exhausted, a reopened attempt waited until other streams finished. | Preempt the oldest attempts once one has queued for 10 s. All 13 then passed. |
+| 1723, 1838, 3125 of 3,500 | `stage_unavailable` after 26 to 50 s | The client inherited the stall timer, or the failure, of a cut-off second driver. | A client with newer tokens resets the timer once. A driver ignores another's failure. |
+| 3590 of 2,000 | 404 for an accepted request | An isolated node retired a live store 0.7 s after the cut. | Retire a store only after membership declares it dead. |
+
+One class of 404 remains: two stores accept a request while the asked node has never heard of either, or has retired both
+across a partition. Excluding it needs a majority. The run counts these seeds and does not fail them.
+
+## False alarms
+
+- 36 of 240 seeds broke I4 by about a second: the check compared a skewed wall clock with the true time.
+- A refusal "after 0.0 s": the client attached late, and received old tokens together with the failure. A backlog token
+  now counts from when it was generated.
+- A cancel of a request that had already failed was taken as an acknowledged cancel.
+- Final lookups got 503 directly after a cut had healed, while TCP was still in its retransmission backoff.
