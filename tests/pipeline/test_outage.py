@@ -1,8 +1,8 @@
-"""Recovery after every pipeline was lost at once. All durations are virtual."""
+"""Recovery when many streams need another pipeline at once. All durations are virtual."""
 
 from msgspec.structs import replace
 
-from stagewire.config import ComputeConfig, EntryConfig
+from stagewire.config import ComputeConfig, EntryConfig, StageConfig
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from tests.support.pipelines import start_streams
@@ -37,3 +37,22 @@ def test_wait_for_the_replay_window_is_not_a_stall():
             cluster.start_stage(stage_index, 1)
         cluster.verify_completion()
         assert not cluster.world.get_events("request_taken_over")
+
+
+def test_streams_that_wait_for_kv_capacity_move_to_a_repaired_pipeline():
+    config = replace(
+        CONFIG,
+        model=replace(CONFIG.model, max_context_tokens=1024),
+        compute=ComputeConfig(delay_ms=10),
+        entry=EntryConfig(max_streams_per_pipeline=32),
+        stage=StageConfig(kv_budget_mib=0.35),  # 16 sequences.
+    )
+    with SimulatedCluster(config=config).start(pipeline_count=2) as cluster:
+        clients = start_streams(cluster, 30, max_tokens=512)
+        cluster.find_holder(0, 1).process.kill()
+        cluster.world.run_for(1)
+        token_counts = {client: len(client.stream.texts) for client in clients}
+        cluster.start_stage(1, 0)
+        cluster.wait_until(lambda: cluster.is_ready(2))
+        cluster.wait_until(lambda: all(len(client.stream.texts) > count for client, count in token_counts.items()), 10)
+        cluster.verify_completion(timeout_s=200)

@@ -122,9 +122,10 @@ class Dispatcher(Actor):
             if index > len(generation.token_ids):
                 self._handle_attempt_end(AttemptEnded(attempt_id, EndReason.GAP))
                 continue
-            attempt.progress_at, attempt.is_confirmed = now, True
-            if attempt.view.replay_sizes.pop(attempt_id, None):
-                self._has_replay_ended = True
+            attempt.progress_at = now
+            if not attempt.has_token:
+                attempt.has_token = attempt.is_confirmed = True
+                self._has_replay_ended |= attempt.view.replay_sizes.pop(attempt_id, 0) > 0
             if attempt.token_limit - index < CREDIT_TOKENS // 2:
                 self._table.send_credits(attempt.view)
             if generation.hedge is not None and index == len(generation.token_ids):  # The first new token decides.

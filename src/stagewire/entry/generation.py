@@ -13,6 +13,7 @@ from stagewire.pipeline.messages import pack_token_ids
 
 CACHE_BYPASS_FAILURE_COUNT = 2
 MAX_FAILURE_COUNT = 5  # Consecutive failed attempts on ready pipelines.
+STALL_MARGIN_S = 0.5  # The timer can start before the fault, at a late heartbeat, and a takeover rounds it up.
 
 
 class GenerationSpec(msgspec.Struct, frozen=True):
@@ -47,11 +48,13 @@ class Attempt:
     view: PipelineView
     reason: str
     token_limit: int
+    opened_at: float
     progress_at: float
     copy_targets: list[ActorAddress] | None
     move_reason: str | None = None  # If set, the stream moves to its standby after its next token.
     slow_s: float = 0.0  # How long its pipeline has been much slower than its standby.
     is_confirmed: bool = False  # The pipeline has reported it queued or advancing.
+    has_token: bool = False
 
 
 class Generation:
@@ -124,7 +127,7 @@ class Generation:
         """Count `elapsed_s` if the request had no usable pipeline at both ends of the interval."""
         if is_stalled and self._was_stalled:
             self._stalled_s += elapsed_s
-            if self._stalled_s >= timeout_s:
+            if self._stalled_s >= timeout_s + STALL_MARGIN_S:
                 self._fail("stage_unavailable", f"no pipeline had all of its stages available for {timeout_s:g} s")
         self._was_stalled = is_stalled
 
