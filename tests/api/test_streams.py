@@ -213,3 +213,14 @@ async def test_slow_reader_has_a_bounded_buffer_and_receives_every_token(api):
     while len(event_ids) < token_count:
         event_ids += [event.event_id for event in parser.parse_chunk(await response.content.readany())]
     assert event_ids == list(range(token_count))
+
+
+async def test_failure_follows_the_last_event_of_a_client_that_is_ahead(api):
+    api.service.is_automatic = False
+    (await open_stream(api, "responses")).close()
+    state = await api.service.submissions.get()
+    state.set_outcome(FAILURE)
+    response = await api.session.get(f"/v1/responses/{state.record.request_id}?stream=true&starting_after=20")
+    *events, _ = await read_events(response)
+    numbers = {event.name: json.loads(event.data)["sequence_number"] for event in events}
+    assert numbers == {b"response.failed": 21, b"error": 22}

@@ -70,7 +70,9 @@ def test_stall_timer_does_not_run_before_acceptance():
         cluster.isolate_machines(entry)
         assert_refused(cluster, entry, "request", 3, is_idempotent=True)
         cluster.world.run_for(15)
-        assert cluster.find_request(entry, "request").outcome is None
+        assert entry.node.service.actor.driver_table.drivers["request"].outcome is None
+        with pytest.raises(UnavailableError):
+            cluster.find_request(entry, "request")
         cluster.network.heal()
         cluster.wait_until(lambda: cluster.is_ready(1))
         cluster.accept_request(entry, "request", is_idempotent=True)

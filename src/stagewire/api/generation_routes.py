@@ -187,7 +187,7 @@ def _describe_request(state: RequestState) -> dict[str, object]:
     return {
         "id": state.record.request_id,
         "status": state.status,
-        "text": "".join(state.texts) + state.final_text,
+        "text": state.get_text(),
         "token_count": len(state.texts),
         "finish_reason": outcome and outcome.finish_reason,
         "error": error,

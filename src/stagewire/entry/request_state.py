@@ -26,6 +26,9 @@ class RequestState:
         self.subscribers: tuple[Callable[[], None], ...] = ()
         self.append_tokens(token_ids)
 
+    def get_text(self) -> str:
+        return "".join(self.texts) + self.final_text
+
     def subscribe(self, callback: Callable[[], None]) -> None:
         """Attach a client. `callback` runs synchronously after each change."""
         self.subscribers = (*self.subscribers, callback)

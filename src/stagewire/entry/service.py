@@ -1,7 +1,6 @@
 """The operations that an entry node offers to its API: submit, resume, find, cancel and drain."""
 
 import asyncio
-from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -83,15 +82,14 @@ class EntryService:
     async def find_request(self, request_id: str, principal: str) -> RequestState:
         if driver := self._drivers.get(request_id):
             _check_principal(driver.state.record, principal)
-            with suppress(UnavailableError):  # `recorded_on` then shows that this node has not accepted it.
-                await self._wait_for_quorum(driver)
+            await self._wait_for_quorum(driver)
             if driver.outcome is not None:
                 return self._create_snapshot(driver.state.record, driver.build_copy(driver.outcome))
             self._state_factory.check_model(driver.state.record)
             driver.update_state()
             return driver.state
         result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
-        state = self._create_snapshot(*_get_request(request_id, principal, result))
+        state = await self._create_recorded_snapshot(*_get_request(request_id, principal, result))
         if state.outcome is None:
             orphan_status = "queued" if self._dispatcher.has_ready_pipeline() else "paused"
             state.status = result.driver.status if result.driver else orphan_status
@@ -203,6 +201,9 @@ class EntryService:
             self._state_factory.check_model(record)
             driver = self._drivers.get(request_id) or self.actor.take_over_request(record, result, "resume")
             return await self._attach_client(driver, principal)
+        return await self._create_recorded_snapshot(record, copy)
+
+    async def _create_recorded_snapshot(self, record: RequestRecord, copy: RequestCopy) -> RequestState:
         if len(copy.recorded_on) < QUORUM_SIZE:
             copy = await self.actor.replicator.replicate_copy(copy)
         return self._create_snapshot(record, copy)

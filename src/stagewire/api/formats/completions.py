@@ -52,7 +52,7 @@ class CompletionFormat:
         return frames + DONE_FRAME
 
     def build_result(self) -> dict[str, object]:
-        text = "".join(self._state.texts) + self._state.final_text
+        text = self._state.get_text()
         result = {**self._envelope, "usage": self._build_usage()}
         if not self._is_chat:
             return {**result, "choices": [self._build_choice({"text": text})]}

@@ -45,12 +45,13 @@ class ResponseFormat:
         sequence_number = FIRST_TOKEN_SEQUENCE_NUMBER + len(self._state.texts)
         response = self.build_result()
         if outcome.status != "completed":
+            sequence_number = max(sequence_number, self._starting_after + 1)  # The client may have more tokens.
             code, message = get_error(outcome)
             fields = {"type": "error", "sequence_number": sequence_number + 1, "code": code, "message": message}
             failure = self._render_events([("response.failed", {"response": response})], sequence_number)
             return failure + render_error_frames(code, message, fields)
         final_text = self._state.final_text
-        text = "".join(self._state.texts) + final_text
+        text = self._state.get_text()
         status = _get_final_status(outcome)
         events: list[_Event] = [
             ("response.output_text.done", {**self._location, "text": text, "logprobs": []}),
@@ -69,7 +70,7 @@ class ResponseFormat:
         status = _get_final_status(outcome)
         item_status = "completed" if status == "completed" else "incomplete"
         response = self._build_response(status)
-        response["output"] = [self._build_item(item_status, "".join(state.texts) + state.final_text)]
+        response["output"] = [self._build_item(item_status, state.get_text())]
         response["usage"] = {
             "input_tokens": len(state.record.prompt_ids),
             "input_tokens_details": {"cached_tokens": outcome.cached_token_count, "cache_write_tokens": 0},
