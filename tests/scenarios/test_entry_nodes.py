@@ -3,8 +3,6 @@
 import contextlib
 import errno
 import os
-import subprocess
-import sys
 import time
 
 import pytest
@@ -13,6 +11,7 @@ from stagewire.config import Config
 from stagewire.testing.event_logs import select_events
 from stagewire.testing.scenario import open_scenario
 from stagewire.testing.workloads import WorkloadSpec
+from tests.support.filesystems import mount_tmpfs, requires_mount
 from tests.support.scenarios import (
     collect_detached_stream,
     get_longest_wait,
@@ -27,16 +26,6 @@ from tests.support.scenarios import (
 pytestmark = pytest.mark.extended
 
 WORKLOAD = WorkloadSpec(output_tokens=64, stream_count=8)
-
-
-@contextlib.contextmanager
-def mount_tmpfs(directory):
-    directory.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=32m,mode=700", "tmpfs", directory], check=True)
-    try:
-        yield
-    finally:
-        subprocess.run(["umount", directory], check=True)
 
 
 def fill_disk(filler_path):
@@ -99,7 +88,7 @@ def test_replacing_every_entry_node_in_turn_with_an_empty_disk_loses_nothing(tmp
     print_measurement(f"{len(streams)} requests retained, longest wait {get_longest_wait(history):.2f} s")
 
 
-@pytest.mark.skipif(sys.platform != "linux" or os.geteuid() != 0, reason="mounting a tmpfs needs root on Linux")
+@requires_mount
 @pytest.mark.parametrize("full_count", [1, 3])
 def test_full_disks_lose_nothing_and_recover_when_space_is_freed(tmp_path, full_count):
     directories = [tmp_path / f"entry-{index}" for index in range(full_count)]

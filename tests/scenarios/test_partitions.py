@@ -118,14 +118,16 @@ def test_split_heals_after_every_seed_has_moved_to_a_new_address(tmp_path):
 
 
 def run_blocked_link(directory, stage_indexes, duration_s, **cluster_options):
-    """Drop TCP between two stages of pipeline 0 for `duration_s`, and return the finished scenario."""
+    """Drop TCP between two stages of the busiest pipeline for `duration_s`, and return the finished scenario."""
     with (
         open_scenario(directory, Config(), has_network=True, **cluster_options) as scenario,
         scenario.run_load(WORKLOAD, warmup_s=0) as load,
     ):
         cluster = scenario.cluster
         wait_for_tokens(cluster, load)
-        fault = scenario.injector.block_tcp(*(cluster.find_stage(0, index) for index in stage_indexes))
+        view = cluster.wait_until(lambda: cluster.fetch_json(cluster.entries[0], "/v1/cluster"), "the cluster view")
+        pipeline = max(view["pipelines"], key=lambda summary: summary["sequence_count"])["pipeline"]
+        fault = scenario.injector.block_tcp(*(cluster.find_stage(pipeline, index) for index in stage_indexes))
         time.sleep(duration_s)
         fault.heal()
         cluster.wait_until_ready(timeout_s=RESUME_DEADLINE_S)
