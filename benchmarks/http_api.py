@@ -14,7 +14,7 @@ import psutil
 import typer
 import uvloop
 
-from stagewire.testing.processes import raise_open_file_limit
+from stagewire.transport.sockets import raise_descriptor_limit
 from tests.support.http_api import serve_scripted_api
 
 LIVENESS_REQUEST = b"GET /live HTTP/1.1\r\nHost: localhost\r\n\r\n"
@@ -91,7 +91,7 @@ async def send_requests(port, request, concurrency, duration_s):
 
 
 def run_benchmark(stream_count: int = 900, tokens_per_s: int = 30_000, duration_s: float = 3.0):
-    raise_open_file_limit()
+    raise_descriptor_limit()
     context = multiprocessing.get_context("spawn")
     pipe, server_pipe = context.Pipe()
     arguments = (serve_tokens, server_pipe, stream_count, tokens_per_s)

@@ -96,10 +96,10 @@ def main():
         start_cpu_s = sum_cpu_s(processes)
         time.sleep(REST_DURATION_S)
         result["rest_cpu_percent_per_node"] = 100 * (sum_cpu_s(processes) - start_cpu_s) / REST_DURATION_S / node_count
-        victim_indexes = set(random.sample(range(node_count), max(1, node_count // 10)))
-        for index in victim_indexes:
+        crashed_indexes = set(random.sample(range(node_count), max(1, node_count // 10)))
+        for index in crashed_indexes:
             processes[index].kill()
-        survivor_indexes = set(range(node_count)) - victim_indexes
+        survivor_indexes = set(range(node_count)) - crashed_indexes
         result["mass_crash_s"] = wait_until(lambda: all(counts[i] == len(survivor_indexes) for i in survivor_indexes))
     print(json.dumps({name: round(value, 3) for name, value in result.items()}))
 

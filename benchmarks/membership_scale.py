@@ -57,10 +57,10 @@ def spread_claims(cluster, count, registries=()):
 
 
 def kill_nodes(cluster, count):
-    victims = cluster.world.random.sample(cluster.live_nodes, count)
-    for victim in victims:
-        victim.process.kill(silent=True)
-    cluster.wait_until(lambda: cluster.is_declared_dead(victims), TIMEOUT_S)
+    crashed_nodes = cluster.world.random.sample(cluster.live_nodes, count)
+    for crashed_node in crashed_nodes:
+        crashed_node.process.kill(silent=True)
+    cluster.wait_until(lambda: cluster.is_declared_dead(crashed_nodes), TIMEOUT_S)
 
 
 def add_relay_links(cluster):

@@ -7,19 +7,19 @@ from tests.support.membership import RELAY_LINK, MembershipCluster, get_hosts
 
 @pytest.mark.parametrize("node_count", [2, 3, 4, 11, 32])
 def test_a_crash_is_declared_within_10_s(world, cluster, node_count):
-    victim = cluster.start_nodes(node_count)[-1]
-    victim.process.kill(silent=True)
-    cluster.wait_until(lambda: cluster.is_declared_dead([victim]), 10)
+    crashed_node = cluster.start_nodes(node_count)[-1]
+    crashed_node.process.kill(silent=True)
+    cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node]), 10)
     for event in ("member_suspected", "member_dead"):
-        assert {record["member_id"] for record in world.get_events(event)} == {victim.node_id}
+        assert {record["member_id"] for record in world.get_events(event)} == {crashed_node.node_id}
 
 
 def test_a_tenth_of_the_nodes_is_declared_within_12_s(world, cluster):
-    victims = cluster.preload_nodes(80)[::10]
-    for victim in victims:
-        victim.process.kill(silent=True)
-    cluster.wait_until(lambda: cluster.is_declared_dead(victims), 12)
-    assert {event["member_id"] for event in world.get_events("member_dead")} == {node.node_id for node in victims}
+    crashed_nodes = cluster.preload_nodes(80)[::10]
+    for crashed_node in crashed_nodes:
+        crashed_node.process.kill(silent=True)
+    cluster.wait_until(lambda: cluster.is_declared_dead(crashed_nodes), 12)
+    assert {event["member_id"] for event in world.get_events("member_dead")} == {node.node_id for node in crashed_nodes}
 
 
 def test_a_crash_is_declared_although_the_wall_clocks_disagree(world, cluster):
@@ -43,10 +43,12 @@ def test_connection_failures_start_one_probe_at_once_and_prove_nothing(world, cl
 
 
 def test_a_wrong_recipient_proves_a_death_to_every_node(cluster):
-    observer, victim, *_ = cluster.preload_nodes(16)
-    victim.process.kill()
-    observer.process.run(observer.membership.report_connection_failure, victim.node_id, CloseReason.WRONG_RECIPIENT)
-    cluster.wait_until(lambda: cluster.is_declared_dead([victim]), 0.5)
+    observer, crashed_node, *_ = cluster.preload_nodes(16)
+    crashed_node.process.kill()
+    observer.process.run(
+        observer.membership.report_connection_failure, crashed_node.node_id, CloseReason.WRONG_RECIPIENT
+    )
+    cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node]), 0.5)
 
 
 @pytest.mark.parametrize("node_count", [2, 16])

@@ -9,14 +9,14 @@ from tests.support.membership import RELAY_LINK, MembershipCluster, get_hosts
 
 
 def test_a_joiner_has_every_claim_when_it_is_synced(world, cluster):
-    *survivors, victim = cluster.preload_nodes(5)
-    victim.process.kill()
-    cluster.wait_until(lambda: cluster.is_declared_dead([victim]), 10)
+    *survivors, crashed_node = cluster.preload_nodes(5)
+    crashed_node.process.kill()
+    cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node]), 10)
     joiner = cluster.start_node(9)
     joiner.process.run_until_complete(joiner.membership.wait_until_synced(), timeout_s=0.1)
     assert all(joiner.has_current_record(node) for node in survivors)
-    expected = victim.membership.local_record.replace_status(MemberStatus.DEAD)
-    assert joiner.membership.get_member(victim.node_id) == expected
+    expected = crashed_node.membership.local_record.replace_status(MemberStatus.DEAD)
+    assert joiner.membership.get_member(crashed_node.node_id) == expected
 
 
 def test_a_node_without_an_answering_seed_is_synced_after_2_s_and_joins_later(world, cluster):

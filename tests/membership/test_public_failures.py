@@ -9,25 +9,25 @@ SHORT_RETENTION = MembershipSettings(tombstone_retention_s=60)
 
 
 def test_a_late_alive_record_does_not_revive_a_dead_member(world, cluster):
-    *survivors, victim = cluster.start_nodes(6)
-    alive_record = victim.membership.local_record
-    victim.process.kill()
-    cluster.wait_until(lambda: cluster.is_declared_dead([victim]), 10)
+    *survivors, crashed_node = cluster.start_nodes(6)
+    alive_record = crashed_node.membership.local_record
+    crashed_node.process.kill()
+    cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node]), 10)
     for node in survivors:
         node.process.run(node.membership.merge_records, [alive_record])
-    assert not world.run_until(lambda: not cluster.is_declared_dead([victim]), 10)
+    assert not world.run_until(lambda: not cluster.is_declared_dead([crashed_node]), 10)
 
 
 def test_old_death_notices_do_not_outrank_a_restarted_node(world, cluster):
-    observer, *_, victim = cluster.start_nodes(6)
+    observer, *_, crashed_node = cluster.start_nodes(6)
     for epoch in range(5):
-        victim.publish_claim(epoch)
+        crashed_node.publish_claim(epoch)
     world.run_for(1)
-    victim.process.kill()
+    crashed_node.process.kill()
     restarted = cluster.start_node(5)
     cluster.wait_until_converged(1)
     for node in cluster.live_nodes:
-        node.process.run(node.membership.merge_records, [observer.membership.get_member(victim.node_id)])
+        node.process.run(node.membership.merge_records, [observer.membership.get_member(crashed_node.node_id)])
     assert not world.run_until(lambda: not cluster.is_converged(), 20, interval_s=0.1)
     assert restarted.membership.local_record.incarnation == 0
 
@@ -82,12 +82,12 @@ def test_replaced_seeds_are_found_again(world):
 
 
 def test_a_recycled_address_does_not_merge_two_clusters(world, cluster):
-    victim = cluster.start_nodes(5)[4]
-    victim.process.kill()
+    crashed_node = cluster.start_nodes(5)[4]
+    crashed_node.process.kill()
     other_cluster = MembershipCluster(world)
     for index in (4, 10, 11):
         other_cluster.start_node(index, seeds=[f"{get_host(10)}:7000"])
-    cluster.wait_until(lambda: cluster.is_declared_dead([victim]), 10)
+    cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node]), 10)
     world.run_for(60)
     assert cluster.is_converged()
     assert other_cluster.is_converged()
@@ -98,20 +98,20 @@ def test_a_recycled_address_does_not_merge_two_clusters(world, cluster):
 
 def test_staggered_tombstone_collection_brings_no_member_back(world):
     cluster = MembershipCluster(world, settings=SHORT_RETENTION)
-    observer, *_, paused, victim = cluster.start_nodes(6)
+    observer, *_, paused, crashed_node = cluster.start_nodes(6)
     statuses = []
     observer.membership.subscribe(
-        lambda old, new: (old or new).node_id == victim.node_id and statuses.append(new and new.status)
+        lambda old, new: (old or new).node_id == crashed_node.node_id and statuses.append(new and new.status)
     )
-    paused.process.pause()  # This node keeps the victim's ALIVE record beyond the retention period.
-    victim.process.kill()
+    paused.process.pause()  # This node keeps the crashed node's ALIVE record beyond the retention period.
+    crashed_node.process.kill()
     for index in range(6, 16):  # Joiners copy the tombstone at different ages.
         world.run_for(8)
         cluster.start_node(index)
     paused.process.resume()
     cluster.wait_until_converged(8)
     assert statuses == [MemberStatus.SUSPECT, MemberStatus.DEAD, None]
-    assert all(node.get_status(victim) is None for node in cluster.live_nodes)
+    assert all(node.get_status(crashed_node) is None for node in cluster.live_nodes)
 
 
 def test_datagrams_do_not_grow_with_the_member_count(world, cluster):

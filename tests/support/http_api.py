@@ -81,7 +81,6 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
         service=service,
         dispatcher=SimpleNamespace(describe_pipelines=list, recent_failovers=[]),
         membership=SimpleNamespace(environment=environment, get_members=list, subscribe=lambda callback: None),
-        registry=None,
         backend=MODEL.backend,
         tokenizer=MODEL.tokenizer,
         config=CONFIG,

@@ -91,9 +91,11 @@ class MembershipCluster:
             node.has_current_record(other) for other in nodes for node in nodes
         )
 
-    def is_declared_dead(self, victims, observers=None):
+    def is_declared_dead(self, crashed_nodes, observers=None):
         observers = observers or self.live_nodes
-        return all(node.get_status(victim) is MemberStatus.DEAD for node in observers for victim in victims)
+        return all(
+            node.get_status(crashed_node) is MemberStatus.DEAD for node in observers for crashed_node in crashed_nodes
+        )
 
     def wait_until(self, predicate, timeout_s, interval_s=0.1):
         """Return the virtual time that passed until `predicate` held."""

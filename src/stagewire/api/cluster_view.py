@@ -11,7 +11,7 @@ from stagewire.pipeline.names import parse_stage_name
 MAX_RECENT_EVENTS = 100
 
 
-class ClusterView:
+class ClusterReporter:
     def __init__(self, context: ApiContext) -> None:
         self._context = context
         self._events: deque[dict[str, object]] = deque(maxlen=MAX_RECENT_EVENTS)

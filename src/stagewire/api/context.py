@@ -8,7 +8,6 @@ from stagewire.entry.dispatcher import Dispatcher
 from stagewire.entry.service import EntryService
 from stagewire.membership import Membership
 from stagewire.model.interface import ModelBackend, Tokenizer
-from stagewire.registry import Registry
 
 
 @dataclass(frozen=True)
@@ -16,7 +15,6 @@ class ApiContext:
     service: EntryService
     dispatcher: Dispatcher
     membership: Membership
-    registry: Registry
     backend: ModelBackend
     tokenizer: Tokenizer
     config: Config

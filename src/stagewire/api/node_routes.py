@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from stagewire.api.authentication import Authenticator
-from stagewire.api.cluster_view import ClusterView
+from stagewire.api.cluster_view import ClusterReporter
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import RETRY_HEADERS, ApiError
 from stagewire.api.latency import BUCKET_BOUNDS_S, LatencyMetrics
@@ -28,7 +28,7 @@ class NodeRoutes:
         self._context = context
         self._authenticator = authenticator
         self._latency = latency
-        self._cluster_view = ClusterView(context)
+        self._reporter = ClusterReporter(context)
         self._started_at = int(context.membership.environment.clock.get_unix_time())
         asset_directory = resources.files("stagewire.api") / "dashboard"
         self._assets = {path.name: path.read_bytes() for path in asset_directory.iterdir()}
@@ -57,7 +57,7 @@ class NodeRoutes:
 
     async def _get_cluster(self, request: web.Request) -> web.Response:
         self._authenticator.identify_caller(request)
-        return _create_response(self._cluster_view.describe_cluster())
+        return _create_response(self._reporter.describe_cluster())
 
     async def _get_activity(self, request: web.Request) -> web.Response:
         self._authenticator.identify_caller(request)
@@ -66,7 +66,7 @@ class NodeRoutes:
             "token_count": self._latency.token_count,
             "bucket_bounds_s": BUCKET_BOUNDS_S,
             "histograms": {histogram.name: histogram.bucket_counts for histogram in self._latency.histograms},
-            "events": self._cluster_view.list_recent_events(),
+            "events": self._reporter.list_recent_events(),
         }
         return _create_response(activity)
 

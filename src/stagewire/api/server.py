@@ -4,7 +4,7 @@ import contextlib
 import functools
 import ssl
 import traceback
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from stagewire.api.authentication import Authenticator
@@ -21,13 +21,17 @@ from stagewire.errors import UsageError
 from stagewire.transport.interface import EventLog
 
 
+def check_http_address(http_address: str, api_keys: Sequence[str]) -> None:
+    if not api_keys and not is_loopback_address(http_address):
+        raise UsageError(f"--http {http_address} is not a loopback address, so STAGEWIRE_API_KEYS must be set")
+
+
 @contextlib.asynccontextmanager
 async def serve_api(
     context: ApiContext, http_address: str, *, ssl_context: ssl.SSLContext | None = None
 ) -> AsyncIterator[int]:
     """Serve the API until the block exits, and yield the port."""
-    if not context.api_keys and not is_loopback_address(http_address):
-        raise UsageError(f"--http {http_address} is not a loopback address, so STAGEWIRE_API_KEYS must be set")
+    check_http_address(http_address, context.api_keys)
     authenticator = Authenticator(context.api_keys)
     latency = LatencyMetrics()
     translate_error = functools.partial(_translate_error, context.membership.environment.log)

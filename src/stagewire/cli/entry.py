@@ -5,8 +5,8 @@ import ssl
 from pathlib import Path
 
 from stagewire.api.context import ApiContext
-from stagewire.api.server import serve_api
-from stagewire.api.sockets import is_loopback_address, open_listening_socket
+from stagewire.api.server import check_http_address, serve_api
+from stagewire.api.sockets import open_listening_socket
 from stagewire.cli.node_lifecycle import run_node_process, serve_until_stopped, start_node
 from stagewire.cli.node_options import API_KEYS_VARIABLE, add_address_option, create_node_parser, load_api_keys
 from stagewire.config import load_config
@@ -30,7 +30,9 @@ def run_entry(arguments: list[str]) -> None:
     keys = load_cluster_keys()
     api_keys = load_api_keys()
     ssl_context = _create_ssl_context(options.tls_cert, options.tls_key)
-    _check_http_address(options.http, api_keys)
+    # Fail before the node joins, because the other entry nodes would add its store to their rosters.
+    check_http_address(options.http, api_keys)
+    open_listening_socket(options.http).close()
     backend = create_backend(config.model)
 
     async def serve_entry() -> int:
@@ -54,20 +56,12 @@ def _create_api_context(node: EntryNode, api_keys: list[str]) -> ApiContext:
         service=node.service,
         dispatcher=node.dispatcher,
         membership=node.membership,
-        registry=node.registry,
         backend=node.backend,
         tokenizer=node.tokenizer,
         config=node.config,
         api_keys=api_keys,
         get_statistics=node.get_statistics,
     )
-
-
-def _check_http_address(http_address: str, api_keys: list[str]) -> None:
-    """Fail before the node joins, because the other entry nodes would add its store to their rosters."""
-    if not api_keys and not is_loopback_address(http_address):
-        raise UsageError(f"--http {http_address} is not a loopback address, so {API_KEYS_VARIABLE} must be set")
-    open_listening_socket(http_address).close()
 
 
 def _create_ssl_context(certificate_path: Path | None, key_path: Path | None) -> ssl.SSLContext | None:

@@ -8,9 +8,9 @@ import typer
 
 from stagewire.client import AsyncClient
 from stagewire.client.proxy import serve_proxy
-from stagewire.testing.processes import raise_open_file_limit
 from stagewire.transport.address import format_address, parse_address
 from stagewire.transport.environment import run_event_loop
+from stagewire.transport.sockets import raise_descriptor_limit
 
 
 def run_proxy(
@@ -18,7 +18,7 @@ def run_proxy(
     http: Annotated[str, typer.Option(metavar="HOST:PORT", help="The address to serve.")] = "127.0.0.1:8080",
 ) -> None:
     """Run a local proxy through which any OpenAI client survives the loss of an entry node."""
-    raise_open_file_limit()
+    raise_descriptor_limit()
     run_event_loop(_serve_until_signal(AsyncClient(entries), http))
 
 

@@ -29,8 +29,9 @@ from stagewire.testing.history import (
     StreamRecord,
 )
 from stagewire.testing.load_worker import WorkerPlan, WorkerProgress
-from stagewire.testing.processes import ProcessGroup, get_core_count, raise_open_file_limit
+from stagewire.testing.processes import ProcessGroup, get_core_count
 from stagewire.testing.workloads import STREAMS_PER_PIPELINE, Workload, WorkloadSpec
+from stagewire.transport.sockets import raise_descriptor_limit
 
 STREAMS_PER_WORKER = 150
 REQUESTS_PER_S_PER_WORKER = 20
@@ -92,7 +93,7 @@ class LoadRun:
 
     def __enter__(self) -> Self:
         Workload(self.workload, self.config.model)  # Reports an invalid trace before any process starts.
-        raise_open_file_limit()
+        raise_descriptor_limit()
         model_id, ready_count = asyncio.run(self._inspect_cluster())
         if not self.workload.stream_count and not self.workload.requests_per_s:
             stream_count = STREAMS_PER_PIPELINE * max(1, ready_count)

@@ -23,8 +23,9 @@ from stagewire.errors import UsageError
 from stagewire.pipeline.names import ENTRY_ROLE, STAGE_ROLE
 from stagewire.testing.event_logs import Event, load_event_logs
 from stagewire.testing.node_process import Host, NodeProcess, NodeSpec
-from stagewire.testing.processes import PortAllocator, ProcessGroup, raise_open_file_limit
+from stagewire.testing.processes import PortAllocator, ProcessGroup
 from stagewire.transport.keys import generate_cluster_key
+from stagewire.transport.sockets import raise_descriptor_limit
 
 Placement = Literal["pinned", "stage", "free"]
 DiskState = Literal["same", "old", "empty"]
@@ -106,7 +107,7 @@ class LocalCluster:
 
     def start(self) -> None:
         """Start every node, without waiting for any."""
-        raise_open_file_limit()
+        raise_descriptor_limit()
         directory = self.directory or self._exit_stack.enter_context(tempfile.TemporaryDirectory(prefix="stagewire-"))
         self.root_directory = Path(directory).resolve()
         self.log_directory = self.root_directory / "logs"

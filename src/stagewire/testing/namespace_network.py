@@ -23,7 +23,8 @@ import msgspec
 from stagewire.errors import UsageError
 from stagewire.testing.delay_relay import LinkConditions
 from stagewire.testing.node_process import Host
-from stagewire.testing.processes import ProcessGroup, raise_open_file_limit
+from stagewire.testing.processes import ProcessGroup
+from stagewire.transport.sockets import raise_descriptor_limit
 
 Undo = Callable[[], None]
 
@@ -60,7 +61,7 @@ class NamespaceNetwork:
     def __enter__(self) -> Self:
         if requirement := find_missing_requirement():
             raise UsageError(f"network faults need {requirement}")
-        raise_open_file_limit()
+        raise_descriptor_limit()
         self._exit_stack = contextlib.ExitStack()
         with self._exit_stack:
             self._router_fd = self._create_namespace()

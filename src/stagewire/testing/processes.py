@@ -1,9 +1,7 @@
 """Child processes that never outlive their parent, and the ports that they listen on."""
 
-import contextlib
 import os
 import random
-import resource
 import socket
 import subprocess
 import sys
@@ -14,7 +12,6 @@ from stagewire.errors import UsageError
 
 # Below the ephemeral range, so that no outgoing connection takes the port of a node that is not running.
 PORT_RANGE = range(10_000, 32_768)
-_OPEN_FILE_TARGET = 10_240
 
 
 class ProcessGroup:
@@ -73,15 +70,6 @@ class PortAllocator:
     def close(self) -> None:
         for reservation in self._reservations.values():
             reservation.close()
-
-
-def raise_open_file_limit() -> None:
-    """Allow hundreds of nodes or streams where the soft limit is 256 or 1,024."""
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    target = _OPEN_FILE_TARGET if hard_limit == resource.RLIM_INFINITY else min(hard_limit, _OPEN_FILE_TARGET)
-    if 0 <= soft_limit < target:
-        with contextlib.suppress(ValueError, OSError):
-            resource.setrlimit(resource.RLIMIT_NOFILE, (target, hard_limit))
 
 
 def get_core_count() -> int:
