@@ -140,8 +140,14 @@ def run_blocked_link(directory, stage_indexes, duration_s, **cluster_options):
 @requires_network
 @pytest.mark.parametrize(
     ("stage_indexes", "pipeline_count", "spare_count"),
-    [((3, 4), 2, 0), ((3, 4), 1, 1), ((0, 1), 1, 1), ((7, 0), 1, 1)],
-    ids=["second_pipeline", "spare_for_middle_link", "spare_for_first_link", "spare_for_return_link"],
+    [((3, 4), 2, 0), ((3, 4), 1, 1), ((0, 1), 1, 1), ((7, 0), 1, 1), ((0, 4), 1, 1)],
+    ids=[
+        "second_pipeline",
+        "spare_for_middle_link",
+        "spare_for_first_link",
+        "spare_for_return_link",
+        "spare_for_control_link",
+    ],
 )
 def test_streams_continue_around_a_blocked_link(tmp_path, stage_indexes, pipeline_count, spare_count):
     scenario = run_blocked_link(

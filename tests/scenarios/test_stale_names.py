@@ -10,6 +10,7 @@ from stagewire.testing.event_logs import select_events
 from stagewire.testing.scenario import open_scenario
 from stagewire.testing.workloads import WorkloadSpec
 from tests.support.scenarios import (
+    fetch_metric,
     print_measurement,
     requires_network,
     verify_scenario,
@@ -31,7 +32,7 @@ def get_last_processing_time(node):
 @pytest.mark.parametrize("joiner_index", [0, 3])
 def test_late_joiner_with_a_view_10_seconds_old_is_not_wired_to_its_retired_successor(tmp_path, joiner_index):
     with (
-        open_scenario(tmp_path, Config(), has_network=True, pipeline_count=1) as scenario,
+        open_scenario(tmp_path, Config(), has_network=True, has_metrics=True, pipeline_count=1) as scenario,
         scenario.run_load(WORKLOAD, warmup_s=0) as load,
     ):
         cluster, injector = scenario.cluster, scenario.injector
@@ -52,6 +53,7 @@ def test_late_joiner_with_a_view_10_seconds_old_is_not_wired_to_its_retired_succ
         pause.heal()
         wait_for_event(cluster, joiner, "name_claimed")
         assert select_events(retired.read_events(), "claim_lost") == []
+        assert fetch_metric(joiner, "membership_live_members") == len(cluster.entries + cluster.stages) - 1
         heal_partition()
         vacancy.ended_at = time.time()
         wiring = wait_for_event(cluster, joiner, "epoch_started")
@@ -59,6 +61,7 @@ def test_late_joiner_with_a_view_10_seconds_old_is_not_wired_to_its_retired_succ
         wait_for_tokens(cluster, load)
     verify_scenario(scenario, exercised=["resume"])
     assert wiring["members"][joiner_index + 1] == successor.node_id
+    assert joiner_index != 0 or select_events(joiner.read_events(), "epoch_aborted")[0]["time"] < wiring["time"]
     assert get_last_processing_time(retired) < successor.started_at
     print_measurement(f"wired {wiring['time'] - vacancy.ended_at:.2f} s after the joiner reached the cluster")
 
