@@ -14,6 +14,17 @@ def test_a_crash_is_declared_within_10_s(world, cluster, node_count):
         assert {record["member_id"] for record in world.get_events(event)} == {crashed_node.node_id}
 
 
+@pytest.mark.parametrize("suspicion_age_s", [0.5, 2.5, 3.5, 4.5])
+def test_a_node_that_joins_during_a_suspicion_learns_the_death_with_its_peers(world, cluster, suspicion_age_s):
+    *peers, crashed_node = cluster.start_nodes(11)
+    crashed_node.process.kill(silent=True)
+    cluster.wait_until(lambda: world.get_events("member_suspected"), 5)
+    world.run_for(suspicion_age_s)
+    joiner = cluster.start_node(11)
+    cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node], peers), 10)
+    cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node], [joiner]), 1)
+
+
 def test_a_tenth_of_the_nodes_is_declared_within_12_s(world, cluster):
     crashed_nodes = cluster.preload_nodes(80)[::10]
     for crashed_node in crashed_nodes:

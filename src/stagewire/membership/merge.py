@@ -54,11 +54,12 @@ class RecordMerger:
         current = self._table.records.get(node_id)
         if not is_newer_record(record, current):
             return
+        was_seen_alive = current is not None and current.is_live and not self.suspicions.is_inherited(node_id)
         if node_id == self._environment.node_id:
             self.refute_status(*record.precedence)
         elif current is None and record.is_live and record.address == self._table.local_record.address:
             self._store_death(record, Verdict.REPLACED)
-        elif record.status is MemberStatus.DEAD and current and current.is_live:
+        elif record.status is MemberStatus.DEAD and was_seen_alive:
             # The death may have been declared across a partition, so the member gets the time to refute it.
             if is_newer_record(record.replace_status(MemberStatus.SUSPECT), current):
                 self._store_suspicion(record, ())
@@ -89,6 +90,7 @@ class RecordMerger:
         if record is None or record.incarnation != accusation.incarnation:
             return
         is_corroborated = self.suspicions.get_age_s(record.node_id) >= self._settings.min_corroboration_s
+        is_corroborated |= self.suspicions.is_inherited(record.node_id)  # This node has no evidence to the contrary.
         if accusation.verdict is Verdict.REPLACED or (accusation.verdict is Verdict.TIMED_OUT and is_corroborated):
             self._store_death(record, accusation.verdict)
         elif record.status is MemberStatus.ALIVE:

@@ -21,6 +21,7 @@ class _Suspicion:
     record: MemberRecord
     start_time: float
     timer: Timer
+    is_inherited: bool
     accuser_ids: tuple[NodeId, ...] = ()
     sent_ping_count: int = 0
 
@@ -52,6 +53,11 @@ class SuspicionTimers:
         suspicion = self._suspicions.get(node_id)
         return self._clock.now() - suspicion.start_time if suspicion else 0.0
 
+    def is_inherited(self, node_id: NodeId) -> bool:
+        """Return whether the member was already a suspect when this node first heard of it."""
+        suspicion = self._suspicions.get(node_id)
+        return suspicion is not None and suspicion.is_inherited
+
     def get_accuser_ids(self, node_id: NodeId) -> tuple[NodeId, ...]:
         suspicion = self._suspicions.get(node_id)
         return suspicion.accuser_ids if suspicion else ()
@@ -76,7 +82,7 @@ class SuspicionTimers:
         if new and new.status is MemberStatus.SUSPECT:
             delay_s = self._get_verification_delay(self._settings.min_suspicion_timeout_s)
             timer = self._clock.call_later(delay_s, self._check_timeout, new.node_id)
-            self._suspicions[new.node_id] = _Suspicion(new, self._clock.now(), timer)
+            self._suspicions[new.node_id] = _Suspicion(new, self._clock.now(), timer, is_inherited=old is None)
 
     def _get_verification_delay(self, remaining_s: float) -> float:
         return max(0.0, remaining_s - self._settings.verification_ping_count * self._settings.verification_interval_s)
