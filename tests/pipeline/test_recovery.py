@@ -70,6 +70,16 @@ def test_streams_leave_a_pipeline_that_turned_slow(cluster):
     assert "slow_pipeline" in get_attempt_reasons(cluster)
 
 
+def test_waiting_prompts_leave_a_pipeline_with_a_slow_link(cluster):
+    cluster.start(pipeline_count=2).world.run_for(1)
+    hosts = cluster.find_holder(0, 1).host, cluster.find_holder(0, 2).host
+    cluster.network.add_conditions(LinkConditions(bytes_per_s=10_000), *hosts, one_way=True)
+    for number in range(16):
+        cluster.submit_request(range(number, number + PROMPT_COUNT), SamplingParams(max_tokens=1))
+    cluster.verify_completion(timeout_s=15)  # The slow link alone needs about a minute for its 8 prompts.
+    assert "backlog" in get_attempt_reasons(cluster)
+
+
 def test_prefix_cache_serves_the_same_api_key_only(cluster):
     entry = cluster.start(pipeline_count=3).entries[0]
     for principal in ("first", "first", "second"):

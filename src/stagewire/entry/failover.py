@@ -15,6 +15,7 @@ HEDGE_REFILL_TIME_S = 10.0  # In this time the budget grows by one hedge for eac
 STANDBY_GRACE_S = 0.75  # A standby that is late by less keeps its copies.
 MIN_SLOW_DURATION_S = 2.0
 BACKLOG_TIMEOUT_S = 8.0  # Above the time that a recovery takes over 400 ms links.
+LONG_PREFILL_S = 5.0  # Prompts may leave a pipeline whose backlog takes longer.
 MAX_MOVES_PER_CHECK = 1  # Off one slow pipeline.
 
 
@@ -37,6 +38,7 @@ class FailoverPolicy:
             generation.standby = standby.status.pipeline if standby else None
             copy_targets = standby.wiring.members if standby else []
             attempt = self._table.open_attempt(generation, view, generation.reason, copy_targets=copy_targets)
+            view.status.backlog_positions += len(generation.spec.prompt_ids)  # Until the next status includes it.
             if generation.has_waited:
                 _record_replay(attempt)
         if attempt:
@@ -61,6 +63,9 @@ class FailoverPolicy:
             and not view.status.is_draining
             and not (view.is_late and view.get_lateness(now) > STANDBY_GRACE_S)
         }
+        for view in token_times:
+            if view.estimate_prefill_time() > LONG_PREFILL_S:
+                self._move_newest_prompt(view)
         move_counts: Counter[PipelineView] = Counter()
         for generation in list(generations):
             self.route_generation(generation)
@@ -91,6 +96,19 @@ class FailoverPolicy:
                     attempt.move_reason = "slow_pipeline"
             if not generation.is_stopped:
                 generation.advance_stall_timer(elapsed_s, not is_advancing, self._stall_timeout_s)
+
+    def _move_newest_prompt(self, view: PipelineView) -> None:
+        """Move the prompt that would wait longest on `view` to a pipeline that finishes it in half the time."""
+        waiting = (attempt for attempt in reversed(self._table.list_attempts(view)) if not attempt.has_token)
+        attempt = next((attempt for attempt in waiting if attempt.reason == "new"), None)
+        if attempt is None or attempt.generation.hedge:
+            return
+        generation, position_count = attempt.generation, len(attempt.generation.spec.prompt_ids)
+        target = self._router.choose_pipeline(generation, is_replay=False)
+        if target and 2 * target.estimate_prefill_time(position_count) < view.estimate_prefill_time():
+            target.status.backlog_positions += position_count
+            generation.standby = target.status.pipeline
+            self.replace_attempt(attempt, "backlog")
 
     def _hedge_attempt(self, attempt: Attempt, reason: str) -> None:
         generation = attempt.generation

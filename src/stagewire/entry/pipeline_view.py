@@ -36,6 +36,9 @@ class PipelineView:
         """How late a status may be, by this pipeline's own history, before its streams are hedged."""
         return min(max(MIN_TOLERANCE_S + 2 * self.status.ring_time_s, 1.5 * self.peak_lateness_s), MAX_TOLERANCE_S)
 
+    def estimate_prefill_time(self, added_positions: int = 0) -> float:
+        return (self.status.backlog_positions + added_positions) * self.status.position_time_s
+
     def can_serve(self, fingerprint: str) -> bool:
         return self.is_ready and self.wiring.fingerprint == fingerprint
 

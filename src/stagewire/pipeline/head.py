@@ -65,6 +65,8 @@ class PipelineHead:
         status.is_draining, status.interval_s = heartbeat.is_draining, heartbeat.interval_s
         if status.is_ready:
             self.coordinator.clear_failures()
+        status.backlog_positions = self.sequencer.prefill_queue.count_unsent_positions()
+        status.position_time_s = self.sequencer.prefill_queue.position_time_s
         self._update_slowdown()
         self._publish_status()
         if is_first_lap:  # The other stages get their leases on the second lap.

@@ -114,6 +114,7 @@ class SequenceSpec(msgspec.Struct, array_like=True):
     cache_namespace: str
     copy_targets: list[ActorAddress] | None = None
     fetch_sources: list[ActorAddress] | None = None
+    is_resumed: bool = False  # The request had an earlier attempt.
 
     @property
     def max_block_count(self) -> int:
@@ -244,6 +245,8 @@ class PipelineStatus(EpochMessage):
     interval_s: float = 0.0  # Until the next status is due.
     ring_time_s: float = 0.0
     slowdown: float = 1.0  # Measured token time divided by `predict_token_time`.
+    backlog_positions: int = 0  # Waiting for prefill.
+    position_time_s: float = 0.0  # For the prefill of one position.
     other_sequence_count: int = 0  # Attempts of entry nodes other than the recipient.
     advancing_attempt_ids: list[str] = msgspec.field(default_factory=list)  # Queued or in prefill.
     blocked_link: tuple[NodeId, NodeId] | None = None

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from stagewire.actor import MAILBOX_CAPACITY_BYTES
 from stagewire.config import Config
 from stagewire.pipeline.messages import PREFILL_LANES
-from stagewire.pipeline.timing import predict_token_time
+from stagewire.pipeline.timing import MIN_PASS_TIME_S, predict_token_time
 from stagewire.transport.interface import Clock
 
 MAX_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 8
@@ -28,6 +28,7 @@ RING_TIME_WEIGHT = 0.25
 RING_TIME_FACTOR = 3  # On a long link a chunk also waits for TCP's window, and for retransmissions of earlier chunks.
 LATENCY_PER_LANE_S = 0.015  # The rate of one TCP connection falls with its round trip.
 LONG_RING_TIME_S = 0.2  # Taken for distance even while prefill is in flight.
+RATE_WINDOW_POSITIONS = 256  # The measured time per position is an average over about this many.
 
 
 def compute_max_window(activation_bytes: int) -> int:
@@ -50,6 +51,7 @@ class _Prefill:
 
 class PrefillQueue:
     def __init__(self, clock: Clock, config: Config, activation_bytes: int) -> None:
+        self.position_time_s = MIN_PASS_TIME_S + config.compute.prefill_delay_ms / 1000  # Measured under a backlog.
         self._clock = clock
         self._chunk_positions = max(1, min(CHUNK_BYTES // activation_bytes, MAX_CHUNK_POSITIONS))
         self._max_window = compute_max_window(activation_bytes)
@@ -74,6 +76,9 @@ class PrefillQueue:
         self._priorities.pop(attempt_id, None)
         if prefill := self._prefills.pop(attempt_id, None):
             self._in_flight_count -= sum(count for _, count, _ in prefill.chunks)
+
+    def count_unsent_positions(self) -> int:
+        return sum(position_count for _, position_count in self._priorities.values())
 
     def take_chunk(self) -> tuple[str, int] | None:
         """Return an attempt id and the number of its positions to send now, or None."""
@@ -100,11 +105,15 @@ class PrefillQueue:
     def acknowledge_positions(self, attempt_id: str, next_position: int) -> None:
         """Record that the last stage has processed the attempt's positions below `next_position`."""
         chunks = self._prefills[attempt_id].chunks
-        now = self._acknowledged_at = self._clock.now()
+        now = self._clock.now()
         while chunks and chunks[0][0] < next_position:
             _, count, sent_at = chunks.popleft()
             self._in_flight_count -= count
             self._adjust_window(count, now - sent_at)
+            if self._priorities and sent_at <= self._acknowledged_at:
+                error_s = now - self._acknowledged_at - count * self.position_time_s
+                self.position_time_s += error_s / RATE_WINDOW_POSITIONS
+            self._acknowledged_at = now
 
     def record_ring_time(self, ring_time_s: float) -> None:
         weight = RING_TIME_WEIGHT if self._ring_time_s else 1.0

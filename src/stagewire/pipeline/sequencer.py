@@ -228,9 +228,8 @@ class Sequencer:
             attempt.sent_position = attempt.processed_position = block_count * BLOCK_POSITIONS
             self._broadcast(wiring, RestoreSequence(wiring.pipeline, wiring.epoch, attempt_id, block_count))
             self._actor.send(attempt.entry, PrefixReused(attempt_id, attempt.sent_position))
-        input_count = attempt.spec.input_count
-        is_resumed = input_count > attempt.spec.prompt_count
-        self.prefill_queue.add_attempt(attempt_id, attempt.sent_position, input_count, is_resumed=is_resumed)
+        spec = attempt.spec
+        self.prefill_queue.add_attempt(attempt_id, attempt.sent_position, spec.input_count, is_resumed=spec.is_resumed)
         self._feed_chunks()
 
     def _acknowledge_prefill(self, attempt: Attempt, next_position: int) -> None:
