@@ -51,6 +51,7 @@ class CallTable:
             return await reply
         finally:
             timer.cancel()
+            del reply  # Its exception refers to this frame, and that cycle would keep `message` in memory.
             del calls[call_id]
             if not calls:
                 del self._calls[to.node_id]
