@@ -14,7 +14,6 @@ MIN_HEDGE_BURST = 32
 HEDGE_REFILL_TIME_S = 10.0  # In this time the budget grows by one hedge for each stream.
 STANDBY_GRACE_S = 0.75  # A standby that is late by less keeps its copies.
 MIN_SLOW_DURATION_S = 2.0
-BACKLOG_TIMEOUT_S = 8.0  # Above the time that a recovery takes over 400 ms links.
 LONG_PREFILL_S = 5.0  # Prompts may leave a pipeline whose backlog takes longer.
 MAX_MOVES_PER_CHECK = 1  # Off one slow pipeline.
 
@@ -80,10 +79,6 @@ class FailoverPolicy:
                 standby = self._update_standby(attempt, standbys)
                 if standby is None or standby.is_late:
                     attempt.move_reason = None
-                elif _is_backlogged(attempt, standby, now) and not self._router.is_much_slower(
-                    token_times[standby], token_times[attempt.view]
-                ):
-                    self.replace_attempt(attempt, "backlog")
                 elif attempt.view.status.is_draining:
                     attempt.move_reason = "drain"
                 elif not self._router.is_much_slower(token_times[attempt.view], token_times[standby]):
@@ -151,12 +146,6 @@ class FailoverPolicy:
 def _record_replay(attempt: Attempt) -> None:
     generation = attempt.generation
     attempt.view.replay_sizes[attempt.attempt_id] = len(generation.spec.prompt_ids) + len(generation.token_ids)
-
-
-def _is_backlogged(attempt: Attempt, standby: PipelineView, now: float) -> bool:
-    """Return whether an interrupted stream has waited long, as for KV capacity, while `standby` has fewer streams."""
-    is_waiting = not attempt.has_token and attempt.reason != "new" and now - attempt.opened_at > BACKLOG_TIMEOUT_S
-    return is_waiting and standby.sequence_count + 1 < attempt.view.sequence_count
 
 
 def _find_hedge_reason(attempt: Attempt, now: float, token_time_s: float) -> str | None:
