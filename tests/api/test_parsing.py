@@ -110,7 +110,7 @@ def test_invalid_parameter_is_named(name, value):
         b'{"prompt": ["a", "b"]}',
         b'{"prompt": [1]}',
         b'{"prompt": "a", "temperature": 1e999}',
-        pytest.param(b'{"prompt": "a", "x": ' + b"[" * 100_000 + b"]" * 100_000 + b"}", id="nested"),
+        pytest.param(b'{"prompt": "a", "x": ' + b"[" * 2_000_000 + b"]" * 2_000_000 + b"}", id="nested"),
         pytest.param(b'{"prompt": "a", "x": [' + b'"\\\\",' * 200_000 + b'""]}', id="many-strings"),
     ],
 )
