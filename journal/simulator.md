@@ -42,7 +42,7 @@ A seed's behaviour changes with the code, so these seeds no longer show them.
 | 3590 of 2,000 | 404 for an accepted request | An isolated node retired a live store 0.7 s after the cut. | Retire a store only after membership declares it dead. |
 
 One class of 404 remains: two stores accept a request while the asked node has never heard of either, or has retired both
-across a partition. Excluding it needs a majority. The run counts these seeds and does not fail them.
+across a partition. Excluding it needs a majority. The run counts these seeds and does not fail them: 28 of 5,000.
 
 ## False alarms
 
@@ -51,3 +51,5 @@ across a partition. Excluding it needs a majority. The run counts these seeds an
   now counts from when it was generated.
 - A cancel of a request that had already failed was taken as an acknowledged cancel.
 - Final lookups got 503 directly after a cut had healed, while TCP was still in its retransmission backoff.
+- Seed 94 ended with a completed request reported as failed. The injector had destroyed both disks with the outcome, while
+  the third holder was cut off and could not be repaired. It now counts only copies that have the outcome.

@@ -86,6 +86,7 @@ def test_scenario_detects_the_removal(monkeypatch, mutate, inject_fault, invaria
         pytest.param(mutations.remove_lease_wait, "superseded", marks=pytest.mark.extended),
     ],
 )
+@pytest.mark.timeout(1200)
 def test_random_seeds_detect_the_removal(monkeypatch, mutate, expected_text):
     mutate(monkeypatch)
-    assert any(expected_text in violation for seed in range(300) for violation in run_seed(seed).violations)
+    assert any(expected_text in violation for seed in range(1000) for violation in run_seed(seed).violations)

@@ -201,7 +201,6 @@ class SimulatedConnection:
             return
         assert self._peer is not None and self._handler is not None
         self._peer._unread_bytes -= size
-        self._endpoint.received_bytes += size + FRAME_OVERHEAD_BYTES
         self._handler.handle_frame(header, memoryview(bytearray(payload)) if payload else None)
 
     def _fail(self, reason: CloseReason) -> None:

@@ -12,7 +12,7 @@ from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMac
 from stagewire.testing.simulation.scheduler import Handle
 from stagewire.testing.simulation.shape import RunShape
 from stagewire.testing.simulation.sites import SiteTable
-from stagewire.testing.simulation.storage_checks import count_durable_copies
+from stagewire.testing.simulation.storage_checks import count_newest_copies
 from stagewire.transport.interface import NodeId
 
 Undo = Callable[[], object]
@@ -190,7 +190,7 @@ class FaultInjector:
 
     def _replace_disk(self, target: EntryMachine, disk: SimulatedDisk) -> Undo | None:
         """The fault model allows the loss of one disk at a time: the previous loss must have been repaired."""
-        copy_counts = count_durable_copies(entry.disk for entry in self._cluster.entries)
+        copy_counts = count_newest_copies(entry.disk for entry in self._cluster.entries)
         accepted_ids = [client.record.request_id for client in self._cluster.clients if client.is_accepted]
         is_repaired = all(copy_counts[request_id] >= 2 for request_id in accepted_ids)
         if not is_repaired or self._world.now - self._disk_lost_at < MIN_DISK_LOSS_INTERVAL_S:

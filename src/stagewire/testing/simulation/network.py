@@ -74,7 +74,6 @@ class Endpoint:
         self.sent_datagram_count = 0
         self.sent_datagram_bytes = 0
         self.sent_stream_bytes = 0
-        self.received_bytes = 0
         self._datagram_handler: DatagramHandler | None = None
         self._buffered_datagram_count = 0
         network.endpoints[self.address] = self
@@ -136,6 +135,5 @@ class Endpoint:
 
     def _receive_datagram(self, sender: "Endpoint", payload: bytes) -> None:
         self._buffered_datagram_count = 0
-        self.received_bytes += len(payload) + DATAGRAM_OVERHEAD_BYTES
         if self._datagram_handler is not None:
             self._datagram_handler(sender.node_id, sender.address, payload)

@@ -43,7 +43,6 @@ class Scheduler:
 
     def __init__(self) -> None:
         self.now = 0.0
-        self.callback_count = 0
         self.ready: deque[Handle] = deque()
         self.failed_tasks: list[asyncio.Task[Any]] = []
         self._timers: list[tuple[float, int, Handle]] = []
@@ -77,7 +76,6 @@ class Scheduler:
                     if time > self.now:
                         self.now = time
                         if time > window_end:
-                            self.callback_count += window_count
                             window_end, window_count = time + 0.001, 0
                 callback, loop = handle.callback, handle.loop
                 if callback is None:
@@ -160,9 +158,6 @@ class VirtualEventLoop(asyncio.BaseEventLoop):
 
     def call_exception_handler(self, context: dict[str, Any]) -> None:
         """Ignore reports from finalizers, whose timing is not deterministic. The scheduler reports failed tasks."""
-
-    def get_task_count(self) -> int:
-        return len(self._tasks)
 
     def defer_handle(self, handle: Handle) -> None:
         if not self._is_killed:

@@ -12,12 +12,23 @@ from stagewire.testing.simulation.disk import SimulatedDisk
 
 def count_durable_copies(disks: Iterable[SimulatedDisk]) -> Counter[str]:
     """Return, for each request id, the number of `disks` on which it would survive a power loss."""
-    return Counter(
-        request_id
+    return Counter(request_id for request_id, _ in _read_durable_copies(disks))
+
+
+def count_newest_copies(disks: Iterable[SimulatedDisk]) -> Counter[str]:
+    """Like `count_durable_copies`, but count only the copies that have the request's highest outcome."""
+    copies = sorted(_read_durable_copies(disks))
+    highest_precedences = dict(copies)
+    return Counter(request_id for request_id, precedence in copies if precedence == highest_precedences[request_id])
+
+
+def _read_durable_copies(disks: Iterable[SimulatedDisk]) -> list[tuple[str, int]]:
+    return [
+        row
         for disk in dict.fromkeys(disks)
         if disk.query_durable_rows("SELECT 1 FROM sqlite_master WHERE name = 'requests'")
-        for (request_id,) in disk.query_durable_rows("SELECT request_id FROM requests")
-    )
+        for row in disk.query_durable_rows("SELECT request_id, precedence FROM requests")
+    ]
 
 
 def find_lookup_violations(cluster: SimulatedCluster) -> list[str]:
