@@ -1,4 +1,4 @@
-"""Times the pure planner function. Usage: python benchmarks/planner.py [NODE_COUNT]"""
+"""Times the pure planner function. Usage: python benchmarks/planner.py [node_count]"""
 
 import statistics
 import sys
