@@ -81,7 +81,7 @@ class Generation:
         self.is_queued = False  # It has no attempt because the replay windows are full.
         self._stalled_s = hint.stalled_s
         self._was_stalled = False
-        self._listener = listener
+        self._listener: GenerationListener | None = listener
         self._handle_stop = handle_stop
 
     @property
@@ -96,6 +96,7 @@ class Generation:
     def stop(self) -> None:
         if not self.is_stopped:
             self.is_stopped = True
+            self._listener = None  # A reference cycle would keep the prompt in memory until a full garbage collection.
             self._handle_stop(self)
 
     def accept_token(self, index: int, token_id: int | None) -> None:
@@ -105,7 +106,7 @@ class Generation:
                 self._fail("token_mismatch", f"two attempts produced different tokens at index {index}")
         elif token_id is None:
             self._finish("stop")
-        else:
+        elif self._listener is not None:
             self.token_ids.append(token_id)
             self._stalled_s, self._was_stalled, self.failure_count = 0.0, False, 0
             self._listener.handle_token(token_id)
@@ -131,10 +132,11 @@ class Generation:
         self._was_stalled = is_stalled
 
     def _finish(self, finish_reason: FinishReason) -> None:
-        if not self.is_stopped:
+        if (listener := self._listener) is not None:
             self.stop()
-            self._listener.handle_finish(finish_reason)
+            listener.handle_finish(finish_reason)
 
     def _fail(self, code: str, message: str) -> None:
-        self.stop()
-        self._listener.handle_error(code, message)
+        if (listener := self._listener) is not None:
+            self.stop()
+            listener.handle_error(code, message)
