@@ -147,3 +147,11 @@ def test_entry_urls_are_normalized():
 def test_invalid_entry_urls_are_refused(urls):
     with pytest.raises(UsageError):
         AsyncClient(urls)
+
+
+async def test_accepted_stream_ends_with_404_only_if_every_entry_node_denies_it():
+    async with serve_scripts([*ALL_FRAMES[:3], "reset"], 404) as entries:
+        assert await read_completion(entries.urls) == FULL_TEXT
+    async with serve_scripts([*ALL_FRAMES[:3], "reset"], 404, 404) as entries:
+        with pytest.raises(StatusError, match="404"):
+            await read_completion(entries.urls)

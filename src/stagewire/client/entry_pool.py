@@ -68,6 +68,7 @@ class EntryPool:
 
     def __init__(self, urls: Sequence[str], session: aiohttp.ClientSession) -> None:
         self.session = session
+        self.entry_count = len(urls)
         self._entries = [Entry(url) for url in urls]
         self._rotation = random.randrange(len(urls))
         self._monitor_task: asyncio.Task[None] | None = None

@@ -47,6 +47,7 @@ class EventStream:
         self.last_event_id = last_event_id
         self.response_headers: Mapping[str, str] = {}
         self.connections: list[ConnectionRecord] = []
+        self.not_found_times: dict[str, float] = {}  # By URL: Unix seconds of a 404 after the acceptance.
         self._pool = pool
         self._path = path
         self._body = body
@@ -144,6 +145,10 @@ class EventStream:
         )
         if response.status != 200:
             async with response:
+                if response.status == 404 and self.connections:
+                    self.not_found_times[entry.url] = time.time()
+                    if len(self.not_found_times) < self._pool.entry_count:  # The holders may be beyond a partition.
+                        raise ConnectionError(f"it does not know request {self.request_id}")
                 raise StatusError(response.status, response.headers, await response.read())
         self.request_id = self.request_id or response.headers.get("X-Request-Id")
         self.response_headers = response.headers

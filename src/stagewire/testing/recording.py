@@ -23,6 +23,7 @@ async def record_stream(client: AsyncClient, record: StreamRecord, accepted: asy
         _record_error(error, record)
     finally:
         record.ended_at = time.time()
+        record.not_found_at = min(stream.events.not_found_times.values(), default=record.not_found_at)
 
 
 async def look_up_request(client: AsyncClient, record: StreamRecord) -> None:
