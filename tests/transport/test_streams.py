@@ -41,6 +41,22 @@ async def test_frames_arrive_in_order_in_both_directions(start_node):
     assert (accepted.peer_id, accepted.peer_address) == (client.node_id, client.address)
 
 
+async def test_backlog_on_one_connection_lets_other_callbacks_run(start_node):
+    client, server = await start_node(), await start_node()
+    burst_sizes = [0]
+
+    def handle_frame(header, payload):
+        burst_sizes[-1] += 1
+        asyncio.get_running_loop().call_soon(burst_sizes.append, 0)
+
+    server.handler.handle_frame = handle_frame
+    connection, _ = client.dial_address(server.address)
+    for _ in range(200):
+        connection.send_frame(b"chunk", bytes(2**18))
+    await wait_until(lambda: sum(burst_sizes) == 200)
+    assert max(burst_sizes) <= 2
+
+
 async def test_array_payload_arrives_writable_and_aligned(start_node):
     client, server = await start_node(), await start_node()
     connection, _ = client.dial_address(server.address)

@@ -32,9 +32,11 @@ class InlineDevice:
 
     def start_pass(self, batch: list[WorkItem], deadline: float, has_backlog: bool) -> bool:
         self._compute_batch(batch)
-        if self._clock.now() >= deadline:
+        is_overdue = self._clock.now() >= deadline
+        if is_overdue and batch[0].is_decode:
             return True
-        self._timer.start(deadline, is_urgent=has_backlog)  # With a backlog, lateness is lost device time.
+        # Even an overdue prefill pass ends from the event loop, which first reads any decode work that has arrived.
+        self._timer.start(deadline, is_urgent=has_backlog and not is_overdue)
         return False
 
     def close(self) -> None:

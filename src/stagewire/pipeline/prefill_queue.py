@@ -98,8 +98,7 @@ class PrefillQueue:
         return attempt_id, count
 
     def choose_lane(self) -> int:
-        lane_count = min(1 + int(self._latency_s / LATENCY_PER_LANE_S), len(PREFILL_LANES))
-        self._lane_index = (self._lane_index + 1) % lane_count
+        self._lane_index = (self._lane_index + 1) % self._count_lanes()
         return PREFILL_LANES[self._lane_index]
 
     def acknowledge_positions(self, attempt_id: str, next_position: int) -> None:
@@ -122,6 +121,9 @@ class PrefillQueue:
         if was_idle or not self._latency_s <= ring_time_s <= LONG_RING_TIME_S:
             self._latency_s += (ring_time_s - self._latency_s) * weight
 
+    def _count_lanes(self) -> int:
+        return min(1 + int(self._latency_s / LATENCY_PER_LANE_S), len(PREFILL_LANES))
+
     def _choose_attempt(self) -> str:
         first_id, second_id = min(self._priorities, key=self._priorities.__getitem__), next(iter(self._priorities))
         is_overdue = self._clock.now() - self._prefills[second_id].added_at > OVERDUE_AGE_S
@@ -132,6 +134,8 @@ class PrefillQueue:
     def _adjust_window(self, count: int, lap_s: float) -> None:
         """Change the window by at most half of its size in one lap."""
         target_s = 2 * self._compute_time_s + RING_TIME_FACTOR * self._ring_time_s + LAP_ALLOWANCE_S
-        if lap_s > target_s or self._priorities:  # A window that limits nothing does not grow.
+        if self._count_lanes() == len(PREFILL_LANES):  # Over a long distance, TCP needs a backlog to raise its rate.
+            self._window = self._max_window
+        elif lap_s > target_s or self._priorities:  # A window that limits nothing does not grow.
             change = count * (target_s - lap_s) / max(target_s, lap_s) / 2
             self._window = min(max(self._window + change, self._min_window), self._max_window)

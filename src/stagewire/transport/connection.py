@@ -25,6 +25,7 @@ HANDSHAKE_TIMEOUT_S = 6.0  # Three round trips of 400 ms, and time for several r
 LINGER_TIMEOUT_S = 10.0
 
 _RECEIVE_BUFFER_BYTES = 260 * 2**10  # A frame that fits is decrypted without a copy. Allows for a 256 KiB payload.
+_LARGE_READ_BYTES = 128 * 2**10
 _CLOSE_REASONS = {
     RejectionReason.WRONG_RECIPIENT: CloseReason.WRONG_RECIPIENT,
     RejectionReason.UNKNOWN_SERVICE: CloseReason.REFUSED,
@@ -113,6 +114,8 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
 
     def buffer_updated(self, nbytes: int) -> None:
         decoder = self._decoder
+        if nbytes >= _LARGE_READ_BYTES and nbytes == len(self.get_buffer(-1)):
+            self._defer_next_read()
         try:
             if decoder is None:
                 self._advance_handshake(self._endpoint.receive_buffer[:nbytes])
@@ -138,6 +141,16 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
     @abstractmethod
     def _handle_hello(self, encoded_hello: bytes) -> None:
         """Process the peer's hello. Raises `ProtocolError` to reject the connection."""
+
+    def _defer_next_read(self) -> None:
+        """Let timers and other connections run. After a read that fills its buffer, uvloop makes up to 31 more."""
+        if self._transport is not None and not self._transport.is_closing():
+            self._transport.pause_reading()
+            self._loop.call_soon(self._resume_reading)
+
+    def _resume_reading(self) -> None:
+        if self._transport is not None and not self._transport.is_closing():
+            self._transport.resume_reading()
 
     def _advance_handshake(self, data: memoryview) -> None:
         if (tls := self._tls) is None:
