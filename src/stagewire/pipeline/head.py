@@ -67,6 +67,8 @@ class PipelineHead:
             self.coordinator.clear_failures()
         status.backlog_positions = self.sequencer.prefill_queue.count_unsent_positions()
         status.position_time_s = self.sequencer.prefill_queue.position_time_s
+        if heartbeat.is_computing:
+            self.sequencer.record_progress()
         self._update_slowdown()
         self._publish_status()
         if is_first_lap:  # The other stages get their leases on the second lap.

@@ -80,6 +80,7 @@ class Heartbeat(EpochMessage):
     kv_capacity: int  # In blocks: the smallest of the stages so far.
     lease_count: int = 0
     is_draining: bool = False
+    is_computing: bool = False  # A stage is in a forward pass that has not timed out.
 
 
 class EpochLeft(EpochMessage):

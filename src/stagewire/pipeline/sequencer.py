@@ -159,6 +159,10 @@ class Sequencer:
         else:
             self._feed_positions(attempt, (token_id,))
 
+    def record_progress(self) -> None:
+        """Count a forward pass like an output, because a slow model's outputs are many seconds apart."""
+        self._output_at = self._clock.now()
+
     def check_deadlines(self) -> None:
         now = self._clock.now()
         for attempt in list(self.attempts.values()):

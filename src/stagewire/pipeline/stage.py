@@ -156,6 +156,7 @@ class StageActor(Actor):
         if wiring is None or sender != wiring.predecessor:
             return
         self.participant.accept_heartbeat(wiring, heartbeat)
+        heartbeat.is_computing |= self.worker.is_computing()
         if self.head:
             self.head.handle_heartbeat(wiring, heartbeat)
         else:

@@ -21,6 +21,8 @@ from stagewire.pipeline.sequence import Sequence, WorkItem
 from stagewire.pipeline.sequence_table import SequenceTable
 from stagewire.transport.event_log import RateLimitedLog
 
+PASS_TIMEOUT_S = 15.0  # A longer forward pass no longer counts as progress.
+
 
 class Worker:
     model: StageModel  # Set before the stage claims a name.
@@ -56,6 +58,9 @@ class Worker:
     def stop(self) -> None:
         self._device.close()
         self._log.flush()
+
+    def is_computing(self) -> bool:
+        return self._running is not None and self._clock.now() - self._pass_started_at < PASS_TIMEOUT_S
 
     def restore_sequence(self, sender: ActorAddress, message: RestoreSequence) -> None:
         sequence = self.sequences.get(message.attempt_id)

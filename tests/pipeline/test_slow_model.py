@@ -1,0 +1,19 @@
+"""A healthy pipeline whose outputs are many seconds apart, as with a large model on CPUs."""
+
+import pytest
+from msgspec.structs import replace
+
+from stagewire.config import ComputeConfig
+from stagewire.model.interface import SamplingParams
+from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from tests.support.pipelines import get_attempt_reasons
+
+
+@pytest.mark.parametrize("prefill_delay_ms", [100, 400])
+def test_slow_prefill_is_neither_hedged_nor_refused(prefill_delay_ms):
+    config = replace(SMALL_CONFIG, compute=ComputeConfig(prefill_delay_ms=prefill_delay_ms))
+    with SimulatedCluster(config=config).start(pipeline_count=2) as cluster:
+        for number in range(2):
+            cluster.submit_request(range(number, number + 200), SamplingParams(max_tokens=5, ignore_eos=True))
+        cluster.verify_completion(timeout_s=200)
+        assert get_attempt_reasons(cluster) == {"new"}
