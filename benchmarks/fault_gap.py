@@ -1,18 +1,21 @@
 """Measure what faults cost clients, on a local cluster of real processes under the `chat` workload.
 
 Each case prints one JSON line. Every stream is compared with the reference. The cases with a slow link need root.
+`KIND_gap_ms` is the fault gap: the p50, p99 and maximum of each touched stream's longest wait. Two secondary figures
+split it: `recovery_wait_ms` covers the waits in which a stream changed its attempt, `other_wait_ms` all the others.
 Example: python benchmarks/fault_gap.py kill pause
 """
 
 import argparse
 import contextlib
+import itertools
 import json
 import random
 import shlex
 import tempfile
 import time
-from collections import Counter
-from collections.abc import Callable, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -20,16 +23,37 @@ from typing import Any
 
 from stagewire.config import ClusterConfig, Config, ModelConfig
 from stagewire.testing.delay_relay import LinkConditions
+from stagewire.testing.event_logs import Event, select_events
 from stagewire.testing.fault_schedule import FaultTiming, ScheduleRunner, plan_faults
+from stagewire.testing.history import History
 from stagewire.testing.local_cluster import DEFAULT_NODE_COMMAND
 from stagewire.testing.promises import verify_promises
-from stagewire.testing.report import build_report
+from stagewire.testing.report import Distribution, build_report, summarize_durations
 from stagewire.testing.scenario import Scenario, load_results, open_scenario
 from stagewire.testing.workloads import WorkloadSpec
 
 STAGE_COUNT = 8
 WARMUP_S = 8.0
+TOKEN_DELIVERY_S = 0.01  # A planned move starts before the client has received the preceding token.
 LONG_LINK = LinkConditions(min_round_trip_s=0.3, max_round_trip_s=0.3, loss_probability=0.0)
+
+
+def round_percentiles(durations: Distribution | None) -> list[float] | None:
+    return [round(ms, 0) for ms in (durations.p50_ms, durations.p99_ms, durations.max_ms)] if durations else None
+
+
+def summarize_waits(history: History, events: Sequence[Event]) -> dict[str, list[float] | None]:
+    attempt_times = defaultdict(list)
+    for event in select_events(events, "attempt_started"):
+        attempt_times[event["request_id"]].append(event["time"])
+    waits: dict[str, list[float]] = {"recovery_wait_ms": [], "other_wait_ms": []}
+    for stream in history.accepted_streams:
+        for start, end in itertools.pairwise(stream.token_times):
+            is_recovery = any(
+                start - TOKEN_DELIVERY_S < opened_at < end for opened_at in attempt_times[stream.request_id]
+            )
+            waits["recovery_wait_ms" if is_recovery else "other_wait_ms"].append(end - start)
+    return {name: round_percentiles(summarize_durations(durations)) for name, durations in waits.items()}
 
 
 @dataclass
@@ -54,12 +78,11 @@ class Run:
             "outcomes": report.outcomes,
             "tokens_per_s": round(report.tokens_per_s),
             "token_ms": report.token_time and round(report.token_time.p50_ms),
+            "first_token_ms": round_percentiles(report.time_to_first_token),
+            **summarize_waits(self.history, self.events),
         }
         for kind, summary in report.faults.items():
-            if summary.gap:
-                self.figures[f"{kind}_gap_ms"] = [
-                    round(ms, 0) for ms in (summary.gap.p50_ms, summary.gap.p99_ms, summary.gap.max_ms)
-                ]
+            self.figures |= {f"{kind}_gap_ms": round_percentiles(summary.gap), f"{kind}_touched": summary.touched_count}
 
     @contextlib.contextmanager
     def send_load(self, scenario: Scenario, warmup_s: float = WARMUP_S, **options: Any) -> Iterator[None]:
@@ -69,15 +92,16 @@ class Run:
 
 
 def measure_faults(
-    run: Run, kind: str, pipeline_count: int = 8, prompt_tokens: int | None = None, **options: Any
+    run: Run, kinds: Sequence[str], pipeline_count: int = 8, prompt_tokens: int | None = None, **options: Any
 ) -> None:
-    """Inject `run.fault_count` faults, spread over the stage indexes. A lost node is replaced after 1 s."""
+    """Inject `run.fault_count` faults of each kind, over all stage indexes. A lost node is replaced after 1 s."""
     timing = FaultTiming(interval_s=4.0 if pipeline_count >= 8 else 9.0, duration_s=3.0, replacement_delay_s=1.0)
     with (
-        run.open_cluster(pipeline_count, has_network=kind == "silent-loss", **options) as scenario,
+        run.open_cluster(pipeline_count, has_network="silent-loss" in kinds, **options) as scenario,
         run.send_load(scenario, 30.0 if prompt_tokens else WARMUP_S, prompt_tokens=prompt_tokens),
     ):
-        ScheduleRunner(scenario.injector, plan_faults([kind], run.fault_count, STAGE_COUNT, run.seed), timing).run()
+        plan = plan_faults(kinds, run.fault_count * len(kinds), STAGE_COUNT, run.seed)
+        ScheduleRunner(scenario.injector, plan, timing).run()
 
 
 def measure_rolling_replacement(run: Run) -> None:
@@ -182,10 +206,11 @@ def measure_overload(run: Run) -> None:
 
 
 CASES: dict[str, Callable[[Run], None]] = {
-    **{kind: partial(measure_faults, kind=kind) for kind in ("kill", "pause", "silent-loss", "drain", "entry-kill")},
+    **{kind: partial(measure_faults, kinds=[kind]) for kind in ("kill", "pause", "silent-loss", "drain", "entry-kill")},
+    "pause-and-silent-loss": partial(measure_faults, kinds=["pause", "silent-loss"]),
     "rolling": measure_rolling_replacement,
-    "long-context": partial(measure_faults, kind="kill", prompt_tokens=8000),
-    "large-kv": partial(measure_faults, kind="kill", pipeline_count=3, kv_bytes_per_token=65536),
+    "long-context": partial(measure_faults, kinds=["kill"], prompt_tokens=8000),
+    "large-kv": partial(measure_faults, kinds=["kill"], pipeline_count=3, kv_bytes_per_token=65536),
     "distant-replacement": measure_distant_replacement,
     "regroup": measure_regrouping,
     "two-sites": measure_two_sites,
