@@ -1,12 +1,11 @@
 """Runs the callbacks, timers and tasks of one actor, and handles their exceptions."""
 
 import asyncio
-import os
-import traceback
 from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
+from stagewire.transport.event_log import list_error_locations
 from stagewire.transport.interface import Environment, Timer
 
 MAX_FAILURE_COUNT = 20  # Within FAILURE_WINDOW_S.
@@ -79,13 +78,11 @@ class Supervisor:
             self.handle_error(error)
 
     def _log_error(self, error: Exception) -> None:
-        """Log the type and the locations only: the text of an exception may quote a prompt."""
-        locations = [
-            f"{os.path.basename(frame.f_code.co_filename)}:{line_number} in {frame.f_code.co_name}"
-            for frame, line_number in traceback.walk_tb(error.__traceback__)
-        ]
         self._environment.log.write_event(
-            "actor_failed", actor_id=self._actor_id, error_type=type(error).__name__, traceback=locations
+            "actor_failed",
+            actor_id=self._actor_id,
+            error_type=type(error).__name__,
+            traceback=list_error_locations(error),
         )
 
     def _escalate_failure(self, description: str, error: Exception) -> None:

@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import ssl
-import traceback
 from collections.abc import AsyncIterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -18,6 +17,7 @@ from stagewire.api.node_routes import NodeRoutes
 from stagewire.api.sockets import is_loopback_address
 from stagewire.entry.errors import EntryError, OverloadedError, RequestNotFoundError
 from stagewire.errors import UsageError
+from stagewire.transport.event_log import list_error_locations
 from stagewire.transport.interface import EventLog
 
 
@@ -55,7 +55,5 @@ def _translate_error(log: EventLog, error: Exception) -> ApiError:
     if isinstance(error, EntryError):
         status = 429 if isinstance(error, OverloadedError) else 503
         return ApiError(status, error.code, error.message, headers=RETRY_HEADERS)
-    # The exception's message is omitted, because it may quote a prompt.
-    locations = [f"{frame.filename}:{frame.lineno}" for frame in traceback.extract_tb(error.__traceback__)]
-    log.write_event("http_handler_failed", error_type=type(error).__name__, traceback=locations)
+    log.write_event("http_handler_failed", error_type=type(error).__name__, traceback=list_error_locations(error))
     return ApiError(500, "internal_error", "The entry node failed. Its log has an `http_handler_failed` event.")

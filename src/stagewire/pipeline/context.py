@@ -13,10 +13,6 @@ from stagewire.registry import Registry
 from stagewire.transport.interface import Environment
 
 
-def resolve_holders(registry: Registry, pipeline: int, stage_count: int) -> list[ActorAddress | None]:
-    return [registry.resolve_name(str(StageName(pipeline, stage))) for stage in range(stage_count)]
-
-
 @dataclass(frozen=True, slots=True)
 class StageContext:
     actor: Actor
@@ -28,7 +24,8 @@ class StageContext:
     fence: Fence
 
     def resolve_holders(self, pipeline: int) -> list[ActorAddress | None]:
-        return resolve_holders(self.registry, pipeline, self.config.model.stage_count)
+        stages = range(self.config.model.stage_count)
+        return [self.registry.resolve_name(str(StageName(pipeline, stage))) for stage in stages]
 
     def collect_records(self, pipeline: int) -> list[MemberRecord]:
         """Return the local record, and the newest record of each node that claims a name in `pipeline`."""

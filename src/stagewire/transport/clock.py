@@ -7,7 +7,7 @@ import os
 import sys
 import time
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 from stagewire.transport.interface import Clock, PreciseTimer, Timer
@@ -15,13 +15,17 @@ from stagewire.transport.interface import Clock, PreciseTimer, Timer
 MEAN_SPIN_S = 15e-6
 MAX_LEAD_S = 400e-6
 
+# Linux's CLOCK_MONOTONIC stops while the machine is suspended, so a lease would outlast the suspension.
+_CLOCK_ID: int = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
+_read_clock = partial(time.clock_gettime, _CLOCK_ID)
+
 _LEAD_GAIN = 0.1
 _TFD_TIMER_ABSTIME = 1
 _TimerSpecification = ctypes.c_long * 4  # struct itimerspec: interval, then expiration, in seconds and nanoseconds.
 
 
 class SystemClock:
-    now = staticmethod(time.monotonic)
+    now = staticmethod(_read_clock)
     get_unix_time = staticmethod(time.time)
 
     def __init__(self) -> None:
@@ -64,7 +68,7 @@ class DescriptorTimer:
         self._loop = asyncio.get_running_loop()
         self._set_time = libc.timerfd_settime
         self._specification = _TimerSpecification()
-        self._descriptor = _check_result(libc.timerfd_create(time.CLOCK_MONOTONIC, os.O_NONBLOCK | os.O_CLOEXEC))
+        self._descriptor = _check_result(libc.timerfd_create(_CLOCK_ID, os.O_NONBLOCK | os.O_CLOEXEC))
         self._is_closed = False
         self._urgent_deadline: float | None = None
         self._lead_s = 0.0
@@ -92,9 +96,9 @@ class DescriptorTimer:
         except BlockingIOError:
             return  # `start` replaced the deadline after the event loop polled the descriptor.
         if (deadline := self._urgent_deadline) is not None:
-            spin_s = max(deadline - time.monotonic(), 0.0)
+            spin_s = max(deadline - _read_clock(), 0.0)
             self._lead_s = min(self._lead_s + (MEAN_SPIN_S - spin_s) * _LEAD_GAIN, MAX_LEAD_S)
-            while time.monotonic() < deadline:
+            while _read_clock() < deadline:
                 pass
         self._callback()
 

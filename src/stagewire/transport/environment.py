@@ -3,7 +3,6 @@
 import asyncio
 import os
 import secrets
-import traceback
 from collections.abc import AsyncIterator, Coroutine, Mapping
 from contextlib import AsyncExitStack, asynccontextmanager
 from random import Random
@@ -15,7 +14,7 @@ from stagewire.errors import UsageError
 from stagewire.transport.address import format_address
 from stagewire.transport.allocator import configure_allocator
 from stagewire.transport.clock import SystemClock
-from stagewire.transport.event_log import RateLimitedLog, StderrEventLog
+from stagewire.transport.event_log import RateLimitedLog, StderrEventLog, list_error_locations
 from stagewire.transport.interface import Address, Environment, EventLog
 from stagewire.transport.keys import ClusterKeys, load_cluster_keys
 from stagewire.transport.network import SocketNetwork
@@ -82,7 +81,8 @@ def log_unhandled_exceptions(environment: Environment) -> None:
         if error is None:
             environment.log.write_event("event_loop_warning", detail=context["message"])
             return
-        locations = [f"{frame.filename}:{frame.lineno}" for frame in traceback.extract_tb(error.__traceback__)]
-        environment.log.write_event("unhandled_exception", error_type=type(error).__name__, traceback=locations)
+        environment.log.write_event(
+            "unhandled_exception", error_type=type(error).__name__, traceback=list_error_locations(error)
+        )
 
     asyncio.get_running_loop().set_exception_handler(handle_exception)

@@ -3,6 +3,7 @@
 import json
 import os
 import time
+import traceback
 
 import msgspec
 
@@ -13,6 +14,14 @@ RATE_LIMIT_INTERVAL_S = 1.0
 MAX_RATE_LIMITED_KEYS = 256
 
 _EventKey = tuple[str, tuple[tuple[str, object], ...]]
+
+
+def list_error_locations(error: BaseException) -> list[str]:
+    """Return the traceback without the exception's message, which may quote a prompt."""
+    return [
+        f"{os.path.basename(frame.f_code.co_filename)}:{line_number} in {frame.f_code.co_name}"
+        for frame, line_number in traceback.walk_tb(error.__traceback__)
+    ]
 
 
 def _encode_json(value: object) -> str:
