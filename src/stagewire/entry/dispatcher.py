@@ -27,7 +27,7 @@ from stagewire.registry import Registry
 TICK_INTERVAL_S = 0.05
 CHECK_INTERVAL_S = 0.25
 CREDIT_INTERVAL_S = 1.0
-MAX_PREFILL_TIME_S = 20.0  # A pipeline with a longer backlog admits only `BACKLOGGED_STREAM_LIMIT` streams.
+MAX_PREFILL_TIME_S = 8.0  # Above this median backlog, only `BACKLOGGED_STREAM_LIMIT` streams per pipeline are admitted.
 BACKLOGGED_STREAM_LIMIT = 8
 PROGRESS_TIMEOUT_S = 20.0
 
@@ -69,11 +69,10 @@ class Dispatcher(Actor):
         """Return the streams in flight in the cluster, and the number that it should admit."""
         views = [view for view in self.router.views.values() if view.status.is_ready]
         stream_count = len(self.generations) + sum(view.status.other_sequence_count for view in views)
-        reduced_limit = min(self._stream_limit, BACKLOGGED_STREAM_LIMIT)
-        limits = (
-            self._stream_limit if view.estimate_prefill_time() < MAX_PREFILL_TIME_S else reduced_limit for view in views
-        )
-        return stream_count, sum(limits) or self._stream_limit
+        backlogged_count = sum(view.estimate_prefill_time() > MAX_PREFILL_TIME_S for view in views)
+        if 2 * backlogged_count > len(views):
+            return stream_count, min(self._stream_limit, BACKLOGGED_STREAM_LIMIT) * len(views)
+        return stream_count, self._stream_limit * max(1, len(views))
 
     def has_usable_pipeline(self) -> bool:
         """Return whether a ready pipeline is neither late nor draining."""

@@ -64,7 +64,7 @@ class FailoverPolicy:
         }
         for view in token_times:
             if view.estimate_prefill_time() > LONG_PREFILL_S:
-                self._move_newest_prompt(view)
+                self._move_newest_prompt(view, now)
         move_counts: Counter[PipelineView] = Counter()
         for generation in list(generations):
             self.route_generation(generation)
@@ -92,10 +92,13 @@ class FailoverPolicy:
             if not generation.is_stopped:
                 generation.advance_stall_timer(elapsed_s, not is_advancing, self._stall_timeout_s)
 
-    def _move_newest_prompt(self, view: PipelineView) -> None:
+    def _move_newest_prompt(self, view: PipelineView, now: float) -> None:
         """Move the prompt that would wait longest on `view` to a pipeline that finishes it in half the time."""
-        waiting = (attempt for attempt in reversed(self._table.list_attempts(view)) if not attempt.has_token)
-        attempt = next((attempt for attempt in waiting if attempt.reason == "new"), None)
+        waiting = (attempt for attempt in reversed(self._table.list_attempts(view)) if not attempt.generation.token_ids)
+        movable = (
+            attempt for attempt in waiting if attempt.reason == "new" or now - attempt.opened_at > LONG_PREFILL_S
+        )
+        attempt = next(movable, None)
         if attempt is None or attempt.generation.hedge:
             return
         generation, position_count = attempt.generation, len(attempt.generation.spec.prompt_ids)

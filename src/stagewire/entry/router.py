@@ -15,7 +15,7 @@ STANDBY_COUNT = 5  # The streams of one pipeline are spread over this many other
 SPREAD_WEIGHT = 0.02  # Cost of each stream on a pipeline, so that load spreads before token times differ.
 AFFINITY_WEIGHT = 0.2  # Discount for a pipeline that has the whole prompt cached.
 SLOWDOWN_NOISE = 1.5  # Link latency and prefill alone cause slowdowns up to this value, so routing ignores them.
-PREFILL_WEIGHT = 1 / 100  # A second until the first token costs as much as 10 ms on every token.
+PREFILL_WEIGHT = 0.004  # For the squared seconds until the first token: 5 s cost as much as 100 ms on every token.
 REPLAY_WINDOW_POSITIONS = 1024  # For one entry node on one pipeline. More than a pipeline has in flight.
 REPLAY_WINDOW_ATTEMPTS = 16
 
@@ -75,7 +75,7 @@ class Router:
             # The random term keeps entry nodes with equal views from all choosing one pipeline.
             spread_factor = 1 + SPREAD_WEIGHT * (view.sequence_count + self._random.random())
             discount = AFFINITY_WEIGHT * cached_share if view.status.pipeline == cached_pipeline else 0.0
-            prefill_cost = PREFILL_WEIGHT * view.estimate_prefill_time(len(generation.spec.prompt_ids))
+            prefill_cost = PREFILL_WEIGHT * view.estimate_prefill_time(len(generation.spec.prompt_ids)) ** 2
             token_time_s = self.estimate_token_time(view, 1) * max(1.0, SLOWDOWN_NOISE / view.status.slowdown)
             return (token_time_s * spread_factor + prefill_cost) * (1 - discount)
 
