@@ -68,10 +68,8 @@ class BlockTransfer:
 
     async def fetch_blocks(
         self, source: ActorAddress, keys: list[bytes], timeout_s: float
-    ) -> AsyncIterator[tuple[bytes, bytes]]:
-        """Yield (key, data) for the longest prefix of `keys` that `source` delivers, striped over the bulk lanes."""
-        clock = self._actor.system.environment.clock
-        deadline = clock.now() + timeout_s
+    ) -> AsyncIterator[list[tuple[bytes, bytes]]]:
+        """Yield lists of (key, data) for the longest prefix of `keys` that `source` delivers over the bulk lanes."""
         round_blocks = self._message_blocks * len(BULK_LANES)
         for start in range(0, len(keys), round_blocks):
             round_keys = keys[start : start + round_blocks]
@@ -79,14 +77,12 @@ class BlockTransfer:
                 round_keys[index : index + self._message_blocks]
                 for index in range(0, len(round_keys), self._message_blocks)
             )
-            replies = await asyncio.gather(
-                *(self._fetch_batch(source, batch, deadline - clock.now()) for batch in batches)
-            )
+            replies = await asyncio.gather(*(self._fetch_batch(source, batch, timeout_s) for batch in batches))
             fetched = decode_blocks(itertools.chain.from_iterable(replies))
-            for key in round_keys:
-                if key not in fetched:
-                    return
-                yield key, fetched[key]
+            if blocks := [(key, fetched[key]) for key in itertools.takewhile(fetched.__contains__, round_keys)]:
+                yield blocks
+            if len(blocks) < len(round_keys):
+                return
 
     async def _fetch_batch(self, source: ActorAddress, keys: list[bytes], timeout_s: float) -> list[BlockData]:
         with contextlib.suppress(CallError):

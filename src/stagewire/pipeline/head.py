@@ -111,7 +111,7 @@ class PipelineHead:
     def _publish_status(self) -> None:
         context, status = self._context, self._status
         status.blocked_link, status.refusal = self.coordinator.blocked_link, self.coordinator.refusal
-        attempt_counts, advancing_ids = self.sequencer.summarize_attempts()
+        attempt_counts, advancing_ids = self.sequencer.summarize_attempts(status.ring_time_s)
         for node_id, dispatcher in self._dispatchers.items():
             if node_id not in self._announced and (wiring := context.fence.wiring):
                 self._announced.add(node_id)

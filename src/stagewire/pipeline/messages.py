@@ -13,7 +13,7 @@ from stagewire.transport.interface import NodeId
 
 DECODE_LANE = 1
 PREFILL_LANES = range(16, 24)  # Chunks are striped over these, so they can arrive out of order.
-BULK_LANES = (4, 5, 6, 7)
+BULK_LANES = range(4, 12)
 TOKEN_ID_BYTES = 4
 
 
@@ -133,6 +133,12 @@ class OpenSequence(EpochMessage):
 class SequenceOpened(EpochMessage):
     attempt_id: str
     block_count: int  # Pinned on the sender.
+
+
+class FetchAdvanced(EpochMessage):
+    """The sender is still rebuilding the sequence's blocks, and has not yet sent `SequenceOpened`."""
+
+    attempt_id: str
 
 
 class RestoreSequence(EpochMessage):

@@ -11,6 +11,7 @@ from stagewire.pipeline.fence import Wiring
 from stagewire.pipeline.messages import (
     TOKEN_ID_BYTES,
     CloseSequence,
+    FetchAdvanced,
     OpenSequence,
     SequenceOpened,
     SetCopyTargets,
@@ -19,7 +20,7 @@ from stagewire.pipeline.messages import (
 from stagewire.pipeline.sequence import Sequence
 
 MIN_FETCH_BLOCKS = 3  # Fewer missing blocks are replayed.
-FETCH_TIMEOUT_S = 10.0
+FETCH_TIMEOUT_S = 10.0  # For each reply. A KV row is no larger than an activation, so a replay would not be faster.
 COPY_RETRY_DELAY_S = 0.2
 
 
@@ -54,6 +55,7 @@ class SequenceTable:
         """Continue after at most `block_count` of the pinned blocks."""
         self.manager.unpin_blocks(sequence.blocks[block_count:], sequence.spec.request_id)
         sequence.blocks = sequence.blocks[:block_count]
+        sequence.copied_count = min(sequence.copied_count, block_count)
         sequence.next_position, sequence.is_started = len(sequence.blocks) * BLOCK_POSITIONS, True
         if sequence.blocks:
             self.transfer.schedule_copy(sequence)
@@ -115,11 +117,15 @@ class SequenceTable:
         return peer
 
     async def _fetch_prefix(self, wiring: Wiring, sequence: Sequence, source: ActorAddress, keys: list[bytes]) -> None:
-        async for key, data in self.transfer.fetch_blocks(source, keys, FETCH_TIMEOUT_S):
+        async for blocks in self.transfer.fetch_blocks(source, keys, FETCH_TIMEOUT_S):
             if sequence.is_closed:
-                self.manager.retain_blocks(sequence.spec.request_id, [(key, data)])
-            else:
-                sequence.blocks.append(self.manager.pin_block(key, data))
+                self.manager.retain_blocks(sequence.spec.request_id, blocks)
+                return
+            sequence.blocks += [self.manager.pin_block(key, data) for key, data in blocks]
+            if source == sequence.copy_target:
+                sequence.copied_count = len(sequence.blocks)
+            advanced = FetchAdvanced(wiring.pipeline, wiring.epoch, sequence.spec.attempt_id)
+            self._context.actor.send(wiring.members[0], advanced)
         self._report_opened(wiring, sequence)
 
     def _report_opened(self, wiring: Wiring, sequence: Sequence) -> None:

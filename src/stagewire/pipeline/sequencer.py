@@ -20,6 +20,7 @@ from stagewire.pipeline.messages import (
     Credits,
     EndReason,
     EpochMessage,
+    FetchAdvanced,
     OpenAttempt,
     OpenSequence,
     PrefixReused,
@@ -43,6 +44,7 @@ MAX_RUNNING_ATTEMPTS = 512
 ENTRY_TIMEOUT_S = 5.0
 MAX_QUEUE_TIME_S = 10.0
 ADVANCING_WINDOW_S = 2.0  # Waiting attempts count as advancing for this long after any output.
+ADVANCING_LAP_COUNT = 12  # Also for this many ring times after their own last step, which covers TCP slow start.
 RING_TIMEOUT_S = 15.0  # Without output for any attempt.
 ATTEMPT_TIMEOUT_S = 60.0  # Without output for one attempt that has positions in flight.
 
@@ -130,6 +132,10 @@ class Sequencer:
         if attempt.unopened_count == 0:
             self._start_prefill(attempt)
 
+    def handle_fetch_progress(self, sender: ActorAddress, message: FetchAdvanced) -> None:
+        if attempt := self.attempts.get(message.attempt_id):
+            attempt.progress_at = self._output_at = self._clock.now()
+
     def handle_failed(self, sender: ActorAddress, message: SequenceFailed) -> None:
         if attempt := self.attempts.get(message.attempt_id):
             self._end_attempt(attempt, message.reason)
@@ -193,11 +199,13 @@ class Sequencer:
         for attempt in list(self.attempts.values()):
             self._remove_attempt(attempt)
 
-    def summarize_attempts(self) -> tuple[Counter[NodeId], dict[NodeId, list[str]]]:
+    def summarize_attempts(self, ring_time_s: float) -> tuple[Counter[NodeId], dict[NodeId, list[str]]]:
         """Return, by entry node, the number of attempts and the ids of those that precede their first token."""
         advancing_ids: dict[NodeId, list[str]] = {}
-        is_advancing = self._clock.now() - self._output_at < ADVANCING_WINDOW_S
+        now = self._clock.now()
+        has_recent_output = now - self._output_at < ADVANCING_WINDOW_S
         for attempt_id, attempt in self.attempts.items():
+            is_advancing = has_recent_output or now - attempt.progress_at < ADVANCING_LAP_COUNT * ring_time_s
             if is_advancing and attempt.processed_position < attempt.spec.input_count:
                 advancing_ids.setdefault(attempt.entry.node_id, []).append(attempt_id)
         return Counter(attempt.entry.node_id for attempt in self.attempts.values()), advancing_ids
