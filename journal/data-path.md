@@ -1,0 +1,82 @@
+# The cost of a hop
+
+## Problem
+
+The first version needed 175 µs of CPU per hop, where a bare uvloop ring with AES-GCM (the floor) needed 61.
+
+Figures are from `benchmarks/data_path.py` on 32-core AMD EPYC virtual machines with Python 3.11.7, built without PGO.
+The *dedicated* machine ran nothing else, but had a busy host: the floor cost 107 to 130 µs per hop there. The *shared*
+machine ran other tests, and the floor cost 59 to 96 µs. Compare only within a row. In an accidental comparison of two
+identical trees, the median first token differed by up to 13%.
+
+## Roofline
+
+| Bound | Arithmetic |
+|---|---|
+| Work per 64 KiB, warm | Encrypt 7.1 µs, decrypt 4.3 to 6.4, transform 5.5 to 8.7. |
+| Cores | A stage is serial, so a pipeline makes at most one token per hop time: 17,000/s at 59 µs, 8,000/s at 125. |
+| Default delays | 200 tokens/s. A lone token takes 40 ms. 1,000 prompt positions take 50 ms, or 133 ms beside decode. |
+| First token | A hop costs more CPU than the 50 µs prefill delay, so the cores bind: 1,000 positions at 125 µs take 125 ms. |
+
+## Results on the dedicated machine
+
+Ranges of three runs. Light cases ran side by side. The commit is the one measured.
+
+| Case | `baseline` | Now | Commit | Target |
+|---|---|---|---|---|
+| `throughput`, tokens/s | 3,566-3,572 | 4,388-4,539 | fd87a79 | |
+| The same, share of the floor | 51-58% | 65-72% | fd87a79 | 70%: missed |
+| The same, last measurement | | 4,268-4,429; 62-63% | 7d4ae0c | |
+| The same, times xoscar | 2.2 | 2.7-2.8 | fd87a79 | 4: missed |
+| The same, times Ray Compiled Graph | 0.9-1.3 | 1.1-1.6 | fd87a79 | 2: missed |
+| CPU per hop, times the floor | 1.9-2.1 | 1.52-1.54 | 7d4ae0c | 1.3: missed |
+| `roofline` | 97.3-97.9% | 97.7-97.8% | 7d4ae0c | 97% |
+| `single-stream`, above the floor | 1.6-2.2% | -0.1 to 1.8% | 94b127e | 3% |
+| `first-token`, median | 339-417 ms | 226-229 ms | 22cef15 | 150 ms: missed |
+| `chat`, slowest first token of 54 to 78 | 1.6-3.3 s | 1.8-2.6 s | 22cef15 | 1 s: missed |
+| `chat`, p99 gap over the median | 2.6-3.5 | 1.7-1.9 | 22cef15 | 2 |
+| `chat`, CPU per hop | 216-217 µs | 213-241 µs | 22cef15 | |
+| `long-prompt`, p99 gap (76 ms before) | 192-235 ms | 129, 130, 164 ms | 7d4ae0c | 152 ms: two of three |
+| `long-prompt`, 8,000 / 16,000 / 32,000 tokens, medians | 2.3 / 4.3 / 8.8 s | 2.8 / 4.9 / 9.9 s | 7d4ae0c | linear |
+| `idle`: RSS, CPU | 66 MiB, 0.12-0.16% | 56 MiB, 0.13-0.16% | 94b127e | 80 MiB, 1% |
+| `kv-copies`, lost tokens/s | no copies | -3.9, 1.1, 2.9% | fd87a79 | 5% |
+
+The host delayed the baseline's `chat` runs more (11 to 68 s of CPU wait, against 2 to 53 s), which overstates that gain.
+An earlier `long-prompt` series overlapped the verification of a `chat` run on all cores, and had p99 gaps of 141, 302 and
+407 ms. The cause of the lower share of the floor at 7d4ae0c was not isolated.
+
+## Each change by itself
+
+| Change | Without | With | Machine, runs |
+|---|---|---|---|
+| AES-GCM frames (see transport.md), CPU per hop | 175 µs | 113 µs | shared, 1 |
+| glibc keeps freed buffers, prefill with 1 MiB chunks | 268 µs, 24-56 page faults per position | 89 µs, under 2 | shared, 1 |
+| The same with 256 KiB chunks | 115-131 µs | 120-144 µs | dedicated, 3 |
+| Tokens to entry nodes in batches (4 ms version), CPU per hop | 168, 194, 198 µs | 151, 176, 190 µs | dedicated, 3 |
+| The same, entry node CPU per token | 106 µs | 57 µs | shared, 1 |
+| Timer expires early and spins, share of the roofline | 97.3, 97.8, 97.6% | 97.7, 98.2, 98.1% | dedicated, 3 |
+| Event loop turn after each prefill chunk, `chat` p99 gap | 251, 214, 155 ms | 249, 167, 144 ms | shared, 3 |
+| The same, `long-prompt` p99 gap (94b127e, 7d4ae0c) | 151-166 ms | 129-164 ms | dedicated, 3 |
+| The same, first token of 32,000 | 7.7-7.9 s | 9.2-10.6 s | dedicated, 3 |
+
+The allocator setting and the smaller chunk remove the same page faults, so their gains do not add. The setting stays for
+larger activations and KV messages. The timer's lead adapts to a mean spin of 15 µs and not to a quantile of lateness,
+which would spin longest on a saturated machine. No pass is backdated to the previous deadline.
+
+## What failed
+
+- **Smaller chunks did not save CPU.** 1 MiB chunks cost 89 to 132 µs per position, and 256 KiB 120 to 144. The smaller
+  ones stay for their first token (215-231 ms against 227-261) and because they hold a link or a stage more briefly.
+- **Coalescing the writes of one loop iteration** gave 1,056 and 1,627 tokens/s against 1,819 and 3,227 (shared), with no
+  CPU saved. With 15 streams on 8 stages, a batch leaves other stages idle.
+- **CUBIC instead of BBR** looked like a gain in one run (74 against 94 µs per position). In three dedicated runs it was
+  within the noise. Neither `SO_RCVLOWAT` for incomplete frames nor four connections on loopback showed a gain.
+- **Ending an overdue pass between two reads** left the `chat` p99 gap no better (377-810 ms against 406-484, on a
+  saturated machine). It pointed to the cause: uvloop makes up to 32 reads of one socket before it polls any other.
+
+## The last profile
+
+A middle stage in `throughput`, from `perf`: kernel 40%, interpreter 26%, AES-GCM 17%, numpy and xxhash 9%, libc 5%.
+Outside encryption, the socket write and the model, no Python function has more than 4%. The rest of the distance to the
+floor is spread over about 35 small calls for the actor envelope, the fence and the scheduler. Garbage collection did not
+appear. At default delays every hop starts from sleep, and even the floor then costs 320 to 390 µs.
