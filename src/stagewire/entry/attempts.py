@@ -31,8 +31,8 @@ class AttemptTable:
     ) -> Attempt:
         environment, spec, pipeline, epoch = self._environment, generation.spec, view.status.pipeline, view.status.epoch
         attempt_id = f"{environment.node_id}:{next(self._attempt_counter)}"
-        token_limit = len(generation.token_ids) + CREDIT_TOKENS
-        attempt = Attempt(attempt_id, generation, view, reason, token_limit, environment.clock.now(), copy_targets)
+        token_limit, now = len(generation.token_ids) + CREDIT_TOKENS, environment.clock.now()
+        attempt = Attempt(attempt_id, generation, view, reason, token_limit, now, now, copy_targets)
         self.attempts[attempt_id] = attempt
         view.attempt_ids[attempt_id] = None
         sequence = SequenceSpec(
