@@ -80,6 +80,17 @@ def test_waiting_prompts_leave_a_pipeline_with_a_slow_link(cluster):
     assert "backlog" in get_attempt_reasons(cluster)
 
 
+def test_prompt_that_failed_over_to_a_slow_pipeline_moves_again(cluster):
+    cluster.start(pipeline_count=3).world.run_for(1)
+    hosts = cluster.find_holder(0, 1).host, cluster.find_holder(0, 2).host
+    cluster.network.add_conditions(LinkConditions(bytes_per_s=10_000), *hosts, one_way=True)
+    for number in range(24):
+        cluster.submit_request(range(number, number + PROMPT_COUNT), SamplingParams(max_tokens=1))
+    cluster.world.run_for(0.05)
+    cluster.find_holder(1, 1).process.kill()
+    cluster.verify_completion(timeout_s=20)
+
+
 def test_prefix_cache_serves_the_same_api_key_only(cluster):
     entry = cluster.start(pipeline_count=3).entries[0]
     for principal in ("first", "first", "second"):
