@@ -4,9 +4,7 @@ import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.model.interface import SamplingParams
-from tests.support.entry import EntryCluster
-
-MEMBER_DEATH_S = 20  # A store is retired only after membership has declared its process dead.
+from tests.support.entry import MEMBER_DEATH_S, EntryCluster
 
 
 @pytest.mark.parametrize("entry_count", [2, 3, 5])
@@ -26,16 +24,16 @@ def test_replacing_every_entry_node_with_an_empty_disk_loses_nothing(fault, entr
             cluster.verify_request(cluster.entries[0], request_id)
 
 
-def test_lost_store_is_replaced_and_retired():
+def test_lost_stores_are_replaced_and_only_one_counts_as_a_denial():
     with EntryCluster().start(entry_count=5) as cluster:
         request_ids = cluster.complete_requests(20)
-        for expected_roster_size in (4, 3):
+        for expected_roster_size, expected_error in ((4, RequestNotFoundError), (3, UnavailableError)):
             cluster.entries[0].process.kill(silent=True)
             cluster.world.run_for(6)
             assert cluster.count_copies() == dict.fromkeys(request_ids, 3)
             cluster.world.run_for(MEMBER_DEATH_S)
             assert cluster.sum_statistic("stores_in_roster") == expected_roster_size**2
-            with pytest.raises(RequestNotFoundError):
+            with pytest.raises(expected_error):
                 cluster.find_request(cluster.entries[0], "unknown")
         store_ids = sorted(entry.node.service.store_id for entry in cluster.entries)
         assert cluster.find_request(cluster.entries[0], request_ids[0]).recorded_on == store_ids

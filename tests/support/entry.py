@@ -9,6 +9,7 @@ from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.storage_checks import count_durable_copies
 
 PRINCIPAL = "principal"
+MEMBER_DEATH_S = 20  # A store is lost only after membership has declared its process dead.
 
 
 def create_record(request_id, *, principal=PRINCIPAL, user="", fingerprint="model", prompt_length=20, **sampling):

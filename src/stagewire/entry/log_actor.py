@@ -51,6 +51,7 @@ MAX_LOOKUP_BYTES = 8 * 2**20
 TICK_INTERVAL_S = 0.25
 MAINTENANCE_INTERVAL_S = 1.0
 STARTUP_SYNC_TIMEOUT_S = 10.0  # Then a restarted node serves its unfinished requests even if no peer answers.
+DISCOVERY_TIMEOUT_S = 5.0  # Covers two rounds of pings to the seeds that started later than this node.
 
 
 class LogActor(Actor):
@@ -126,6 +127,9 @@ class LogActor(Actor):
     async def look_up_request(self, request_id: str, mode: LookupMode) -> LookupResult:
         """Raise `UnavailableError` if the result is unfinished only according to a disk that may be old."""
         result = await Lookup(self.context, self._lookup_batcher, request_id).wait_for_result(mode)
+        if mode is not LookupMode.SUBMIT and result.copy is None and result.is_complete and self._is_discovering():
+            await asyncio.sleep(TICK_INTERVAL_S)
+            return await self.look_up_request(request_id, mode)
         is_starting = not self.log.is_new and self._clock.now() - self._started_at < STARTUP_SYNC_TIMEOUT_S
         is_unconfirmed = result.copy and not (result.copy.outcome or result.driver or result.is_conclusive)
         if is_starting and is_unconfirmed and self.stores.list_unsynced_stores():
@@ -147,6 +151,11 @@ class LogActor(Actor):
             "request_taken_over", request_id=record.request_id, token_count=len(copy.token_ids), reason=reason
         )
         return driver
+
+    def _is_discovering(self) -> bool:
+        """Nodes that start together first form separate groups, each of which may accept requests."""
+        is_starting = self._clock.now() - self._started_at < DISCOVERY_TIMEOUT_S
+        return is_starting and not self.driver_table.dispatcher.has_ready_pipeline()
 
     def _handle_copy(self, copy: RequestCopy) -> None:
         self._drivers.get(copy.request_id, self.replica_table).handle_copy(copy)
@@ -183,7 +192,14 @@ class LogActor(Actor):
 
     def _build_lookup_reply(self, request_id: str, copy: RequestCopy | None) -> LookupReply:
         stores = self.stores
-        reply = LookupReply(self.log.store_id, stores.roster.active_stores, stores.list_unsynced_stores(), copy)
+        reply = LookupReply(
+            self.log.store_id,
+            stores.roster.active_stores,
+            stores.list_unsynced_stores(),
+            stores.list_lost_stores(),
+            stores.is_roster_complete(),
+            copy,
+        )
         if driver := self._drivers.get(request_id):
             reply.copy = driver.build_copy(driver.outcome)
             if driver.outcome is None:

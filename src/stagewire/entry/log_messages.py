@@ -59,6 +59,8 @@ class LookupReply(msgspec.Struct, array_like=True, gc=False):
     store_id: StoreId
     roster: StoreSet
     unsynced_stores: StoreSet  # The sender may have lost requests that it shared with these stores.
+    lost_stores: StoreSet
+    is_roster_complete: bool
     copy: RequestCopy | None = None
     hint: RecoveryHint | None = None
     driver: DriverStatus | None = None  # Set if the sender drives the request.

@@ -66,7 +66,7 @@ class Lookup:
             is_found = any(reply.copy for reply in self._replies.values())
             if self._has_enough_replies(mode, is_found):
                 break
-            if is_found:
+            if is_found and not (mode is LookupMode.INSPECT and self._may_miss_outcome()):
                 has_tokens = any(reply.copy and reply.copy.token_ids for reply in self._replies.values())
                 is_urgent = has_tokens and mode is not LookupMode.INSPECT
                 straggler_timeout_s = STRAGGLER_TIMEOUT_S + (0 if is_urgent else network_time_s)
@@ -84,10 +84,23 @@ class Lookup:
         return self._is_complete()
 
     def _is_complete(self) -> bool:
-        """Even one silent store may share a request with a store that joined after it fell silent."""
-        stores = self._context.stores
-        roster = (*self._roster, *stores.roster.active_stores)
-        return not stores.starting_nodes and is_conclusive(roster, self._replies.values(), max_silent_count=0)
+        """Even one silent store may share a request with a store that joined after it fell silent.
+
+        Only one lost store is tolerated, because two may have accepted a request together since their repair.
+        """
+        stores, replies = self._context.stores, self._replies.values()
+        lost_stores = set(stores.list_lost_stores()).union(*(reply.lost_stores for reply in replies))
+        return (
+            len(lost_stores.difference(self._replies)) < QUORUM_SIZE
+            and stores.is_roster_complete()
+            and all(reply.is_roster_complete for reply in replies)
+            and is_conclusive((*self._roster, *stores.roster.active_stores), replies, max_silent_count=0)
+        )
+
+    def _may_miss_outcome(self) -> bool:
+        """Return whether two stores that have not answered may have acknowledged a cancel."""
+        replies = self._replies.values()
+        return not (any(reply.copy and reply.copy.outcome for reply in replies) or is_conclusive(self._roster, replies))
 
     def _handle_reply(self, store_id: StoreId, reply: LookupReply | None) -> None:
         if reply is not None:

@@ -11,6 +11,7 @@ from stagewire.entry.disk import DiskError
 from stagewire.entry.log_context import LogContext
 from stagewire.entry.log_messages import StoreStatus, SyncNotice
 from stagewire.entry.replication import choose_replacements
+from stagewire.entry.roster import StoreState
 
 REPAIR_DELAY_S = 1.5  # A store that is silent for less time is not replaced.
 REPAIR_ROWS_PER_S = 10_000
@@ -32,6 +33,7 @@ class Repairer:
                 self._stores.roster.add_store(store_id)
         if (self._task is None or self._task.done()) and self._plan_repairs():
             self._task = self._context.actor.spawn_task(self._repair_copies())
+        self._mark_lost_stores()
         self._retire_stores()
 
     def get_status(self) -> StoreStatus:
@@ -98,10 +100,10 @@ class Repairer:
                         self._context.actor.send(peer.address, SyncNotice())
                     await asyncio.sleep(row_count / REPAIR_ROWS_PER_S)
 
-    def _retire_stores(self) -> None:
+    def _mark_lost_stores(self) -> None:
         """Two silent stores may hold the only copies of a request, so a repair covers one store at a time.
 
-        A repaired store stays in the roster while membership has a live process for it, which may accept requests.
+        A repaired store stays active while membership has a live process for it, which may accept requests.
         """
         silent_stores = self._list_silent_stores()
         self._repaired_stores.intersection_update(silent_stores)
@@ -111,13 +113,25 @@ class Repairer:
         live_stores = {peer.store_id for peer in self._stores.peers.values()}
         for store_id in silent_stores:
             if store_id in self._repaired_stores and store_id not in live_stores:
-                reason = "repaired"
+                self._stores.roster.set_state(store_id, StoreState.LOST)
+                self._context.environment.log.write_event("store_lost", store_id=store_id)
+
+    def _retire_stores(self) -> None:
+        """A stopped store stays lost while another store may be alive, and hold a request that the two accepted."""
+        roster = self._stores.roster
+        store_ids = [*self._list_silent_stores(), *roster.lost_stores]
+        have_all_stopped = all(map(self._stores.has_store_stopped, store_ids))
+        for store_id in store_ids:
+            if have_all_stopped and store_id in roster.lost_stores:
+                reason = "stopped"
             elif self._get_silence_s(store_id) > self._retirement_timeout_s:
                 reason = "retention_elapsed"
             else:
                 continue
-            self._stores.roster.retire_store(store_id)
+            roster.set_state(store_id, StoreState.RETIRED)
             self._context.environment.log.write_event("store_retired", store_id=store_id, reason=reason)
+            for peer in self._stores.responsive_peers.values():
+                self._context.actor.send(peer.address, SyncNotice())
 
     def _is_repair_complete(self, store_id: StoreId) -> bool:
         statuses = [self.get_status(), *(peer.status for peer in self._stores.responsive_peers.values())]

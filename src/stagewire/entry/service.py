@@ -18,6 +18,7 @@ from stagewire.entry.lookup import LookupMode, LookupResult
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.replication import choose_holders, create_quorum_error
 from stagewire.entry.request_state import RequestState
+from stagewire.entry.roster import StoreState
 from stagewire.entry.state_factory import StateFactory
 from stagewire.model.interface import ModelBackend, Tokenizer
 
@@ -80,15 +81,18 @@ class EntryService:
         return await self._resume_from_lookup(request_id, principal, result)
 
     async def find_request(self, request_id: str, principal: str) -> RequestState:
+        """Ask the other stores even if this node drives the request, because they may have acknowledged a cancel."""
+        result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
         if driver := self._drivers.get(request_id):
             _check_principal(driver.state.record, principal)
+            if result.copy is not None:
+                driver.handle_copy(result.copy)
             await self._wait_for_quorum(driver)
             if driver.outcome is not None:
                 return self._create_snapshot(driver.state.record, driver.build_copy(driver.outcome))
             self._state_factory.check_model(driver.state.record)
             driver.update_state()
             return driver.state
-        result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
         state = await self._create_recorded_snapshot(*_get_request(request_id, principal, result))
         if state.outcome is None:
             orphan_status = "queued" if self._dispatcher.has_ready_pipeline() else "paused"
@@ -160,7 +164,7 @@ class EntryService:
         if self._drivers or self.actor.log.pending_write_count or not repairer.find_replica_stores():
             return False
         if len(repairer.get_status().replicated_on) >= QUORUM_SIZE:
-            self._stores.roster.retire_store(self.store_id)
+            self._stores.roster.set_state(self.store_id, StoreState.RETIRED)
             self.actor.synchronizer.publish_store()
         return True
 

@@ -5,13 +5,14 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from stagewire.actor import ActorAddress
-from stagewire.entry.copies import StoreId, StoreSet
+from stagewire.entry.copies import StoreId, StoreSet, merge_store_sets
 from stagewire.entry.log_messages import StoreStatus
 from stagewire.entry.request_log import RequestLog
 from stagewire.entry.roster import Roster
-from stagewire.membership import Membership
+from stagewire.membership import MemberRecord, Membership, MemberStatus
 from stagewire.transport.interface import NodeId
 
+STORE_TAG = "store"  # "STORE_ID:ROSTER_VERSION" in an entry node's member record.
 CALL_TIMEOUT_S = 2.0  # Plus four round trips.
 MAX_ROUND_TRIP_S = 1.0
 
@@ -43,11 +44,12 @@ class StoreDirectory:
         self.roster = Roster()
         self.peers: dict[NodeId, Peer] = {}
         self.responsive_peers: dict[StoreId, Peer] = {}  # Those that answered their last `SyncRequest`.
-        self.starting_nodes: set[NodeId] = set()  # Live entry nodes whose store ids are not known yet.
+        self.entry_records: dict[NodeId, MemberRecord] = {}  # Including this node and the tombstones.
         self.last_reply_times: dict[StoreId, float] = {}
         self.synced_stores: dict[StoreId, None] = {}  # This run has read their feeds to the end.
         self.is_draining = False
         self._log = log
+        self._membership = membership
         self._site = membership.local_record.site
 
     def mark_unresponsive(self, peer: Peer) -> None:
@@ -71,6 +73,38 @@ class StoreDirectory:
             store_id
             for store_id in self.roster.active_stores
             if store_id != self._log.store_id and store_id not in self.synced_stores
+        )
+
+    def is_roster_complete(self) -> bool:
+        """Return whether membership has synced, and the store id of each live entry node is known."""
+        records = self.entry_records.values()
+        return self._membership.is_synced and all(STORE_TAG in record.tags for record in records if record.is_live)
+
+    def list_lost_stores(self) -> StoreSet:
+        """Return the inactive stores that may be alive. A store whose id is unknown is named by its node's address."""
+        addresses = {
+            record.address
+            for record in self.entry_records.values()
+            if STORE_TAG not in record.tags and not record.is_live and not self._has_process_exited(record)
+        }
+        return merge_store_sets(self.roster.lost_stores, addresses)
+
+    def has_store_stopped(self, store_id: StoreId) -> bool:
+        """Return whether every known process of the store has exited. A timeout is no evidence of that."""
+        records = [
+            record for record in self.entry_records.values() if record.tags.get(STORE_TAG, "").startswith(store_id)
+        ]
+        return bool(records) and all(map(self._has_process_exited, records))
+
+    def _has_process_exited(self, record: MemberRecord) -> bool:
+        """Return whether the process announced its exit, or another entry node answers at its address."""
+        node_ids = (
+            self._membership.local_record.node_id,
+            *(peer.address.node_id for peer in self.responsive_peers.values()),
+        )
+        return record.status is MemberStatus.LEFT or any(
+            other.address == record.address and other.is_live and not record.is_live
+            for other in filter(None, map(self.entry_records.get, node_ids))
         )
 
     def get_site(self, store_id: StoreId) -> str:

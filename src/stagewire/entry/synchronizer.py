@@ -20,14 +20,15 @@ from stagewire.entry.log_messages import (
     SyncReply,
     SyncRequest,
 )
-from stagewire.entry.stores import Peer
+from stagewire.entry.roster import StoreState
+from stagewire.entry.stores import STORE_TAG, Peer
 from stagewire.membership import MemberRecord
 from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.transport.interface import NodeId
 
-STORE_TAG = "store"  # "STORE_ID:ROSTER_VERSION" in an entry node's member record.
 SYNC_INTERVAL_S = 0.5
 FAST_SYNC_INTERVAL_S = 0.02  # While the peer drains or repairs.
+REPLACEMENT_TIMEOUT_S = 6.0  # The longest `Peer.timeout_s`: by then every peer has noticed a stopped store.
 
 
 class Synchronizer:
@@ -39,11 +40,13 @@ class Synchronizer:
         self._membership = context.actor.system.membership
         self._cursors: dict[StoreId, ChangeCursor] = {}
         self._saved_metadata: dict[str, object] = {}
+        self._started_at = 0.0
 
     def start(self) -> None:
+        self._started_at = self._context.clock.now()
         self._cursors = self._log.pop_metadata("cursors", dict[StoreId, ChangeCursor])
         self._stores.roster.merge_versions(self._log.pop_metadata("roster", dict[StoreId, int]))
-        self._stores.roster.activate_store(self._log.store_id)
+        self._stores.roster.set_state(self._log.store_id, StoreState.ACTIVE)
         self.publish_store()
         self._membership.subscribe(self._handle_member_change)
         for record in list(self._membership.get_members()):
@@ -72,8 +75,9 @@ class Synchronizer:
     async def save_metadata(self) -> None:
         """Persist the roster and the cursors if they changed, and forget the stores that were retired."""
         stores = self._stores
+        retained_stores = stores.roster.get_versions()
         for table in (self._cursors, stores.synced_stores, stores.last_reply_times):
-            for store_id in [store_id for store_id in table if store_id not in stores.roster.active_stores]:
+            for store_id in [store_id for store_id in table if store_id not in retained_stores]:
                 del table[store_id]
         for key, value in (("roster", dict(stores.roster.versions)), ("cursors", dict(self._cursors))):
             if value != self._saved_metadata.get(key):
@@ -83,25 +87,33 @@ class Synchronizer:
     def _mark_peer_settled(self, peer: Peer) -> None:
         """A new store also waits for silent peers to time out, because it may have to replace one of them."""
         stores, peer.is_settled = self._stores, True
+        if self.has_caught_up or self._is_replacing_store():
+            return
         peers = stores.peers.values() if self._log.is_new else stores.responsive_peers.values()
-        self.has_caught_up |= bool(stores.responsive_peers) and all(
+        self.has_caught_up = bool(stores.responsive_peers) and all(
             other.is_settled for other in peers if other.store_id in stores.roster.active_stores
         )
+
+    def _is_replacing_store(self) -> bool:
+        """A stopped store is no peer of a new store, but the other stores may still count its copies."""
+        if not self._log.is_new or self._context.clock.now() - self._started_at > REPLACEMENT_TIMEOUT_S:
+            return False
+        stores = self._stores
+        return not self._membership.is_synced or any(map(stores.has_store_stopped, stores.roster.active_stores))
 
     def _merge_roster(self, versions: dict[StoreId, int]) -> None:
         self._stores.roster.merge_versions(versions)
         if not self._stores.is_draining and self._log.store_id not in self._stores.roster.active_stores:
-            self._stores.roster.activate_store(self._log.store_id)
+            self._stores.roster.set_state(self._log.store_id, StoreState.ACTIVE)
             self._actor.call_later(0, self.publish_store)
 
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
         if old is not None:
-            self._stores.starting_nodes.discard(old.node_id)
+            self._stores.entry_records.pop(old.node_id, None)
         if new is None or new.role != ENTRY_ROLE:
             return
+        self._stores.entry_records[new.node_id] = new
         if STORE_TAG not in new.tags:
-            if new.is_live:
-                self._stores.starting_nodes.add(new.node_id)
             return
         store_id, version = new.tags[STORE_TAG].split(":")
         self._merge_roster({store_id: int(version)})

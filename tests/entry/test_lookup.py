@@ -1,0 +1,125 @@
+"""A lookup denies no request that two live stores may hold, and misses no acknowledged cancel."""
+
+import pytest
+
+from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from stagewire.testing.simulation.disk import SimulatedDisk
+from tests.support.entry import MEMBER_DEATH_S, EntryCluster
+
+
+def assert_unknown_id_is_denied(cluster):
+    for entry in cluster.entries:
+        started_at = cluster.world.now
+        with pytest.raises(RequestNotFoundError):
+            cluster.find_request(entry, "unknown")
+        assert cluster.world.now - started_at < 0.1
+
+
+def assert_unavailable(cluster, entry, request_id="request"):
+    for operation in (cluster.find_request, cluster.resume_request, cluster.cancel_request):
+        with pytest.raises(UnavailableError):
+            operation(entry, request_id)
+
+
+def accept_on_two_lost_stores(cluster):
+    *_, first, second = cluster.entries
+    cluster.isolate_machines(first)
+    cluster.world.run_for(MEMBER_DEATH_S)
+    cluster.network.heal()
+    cluster.isolate_machines(first, second)
+    cluster.world.run_for(3 * MEMBER_DEATH_S)
+    assert cluster.entries[0].node.service.get_statistics()["stores_in_roster"] == len(cluster.entries) - 2
+    cluster.accept_request(first, "request")
+    return first, second
+
+
+def test_request_on_two_stores_that_were_lost_in_turn_is_not_denied():
+    with EntryCluster().start(entry_count=4) as cluster:
+        lost_entries = accept_on_two_lost_stores(cluster)
+        assert_unavailable(cluster, cluster.entries[0])
+        entries = cluster.entries[:2]
+        for entry in entries:
+            entry.lose_power()
+        entries = [*map(cluster.restart_entry, entries), cluster.start_entry()]
+        cluster.isolate_machines(*lost_entries)
+        cluster.world.run_for(5)
+        for entry in entries:
+            assert_unavailable(cluster, entry)
+        cluster.network.heal()
+        cluster.world.run_for(30)
+        cluster.verify_request(entries[0], "request")
+        assert_unknown_id_is_denied(cluster)
+
+
+def test_request_is_not_denied_after_one_of_its_two_lost_stores_was_replaced():
+    with EntryCluster().start(entry_count=4) as cluster:
+        first, second = accept_on_two_lost_stores(cluster)
+        cluster.restart_entry(first, SimulatedDisk(cluster.world))
+        cluster.network.heal()
+        cluster.isolate_machines(second)
+        cluster.world.run_for(MEMBER_DEATH_S)
+        assert_unavailable(cluster, cluster.entries[0])
+
+
+def test_request_on_two_dead_members_with_unknown_stores_is_not_denied():
+    with EntryCluster().start(entry_count=2) as cluster:
+        disks = [SimulatedDisk(cluster.world) for _ in range(2)]
+        for disk in disks:
+            disk.fsync_latency_s = 4.0
+        entries = [cluster.start_entry(disk) for disk in disks]
+        cluster.world.run_for(1)
+        assert not any(entry.is_started for entry in entries)
+        cluster.isolate_machines(*entries)
+        for disk in disks:
+            disk.fsync_latency_s = 0.002
+        cluster.world.run_for(2 * MEMBER_DEATH_S)
+        cluster.accept_request(entries[0], "request")
+        assert_unavailable(cluster, cluster.entries[0])
+
+
+def test_request_of_another_group_is_found_during_a_cold_start():
+    with EntryCluster() as cluster:
+        entries = [cluster.start_entry() for _ in range(4)]
+        cluster.isolate_machines(*entries[::2])
+        cluster.world.run_for(1)
+        cluster.accept_request(entries[0], "request")
+        cluster.network.heal()
+        assert cluster.find_request(entries[1], "request").status == "paused"
+
+
+def test_lost_stores_are_retired_after_the_retention_period():
+    with EntryCluster(retention_s=30).start(entry_count=4) as cluster:
+        for entry in cluster.entries[2:]:
+            entry.lose_power()
+            cluster.world.run_for(MEMBER_DEATH_S)
+        assert_unavailable(cluster, cluster.entries[0], "unknown")
+        cluster.world.run_for(cluster.config.entry.stall_timeout_s)
+        assert_unknown_id_is_denied(cluster)
+
+
+@pytest.mark.parametrize("request_count", [0, 5])
+@pytest.mark.parametrize("entry_count", [2, 3, 5])
+@pytest.mark.parametrize("fault", ["kill", "silent", "drain"])
+def test_replacing_every_entry_node_in_turn_keeps_requests_and_denies_unknown_ids(fault, entry_count, request_count):
+    with EntryCluster().start(entry_count=entry_count) as cluster:
+        request_ids = cluster.complete_requests(request_count)
+        for entry in cluster.entries:
+            entry.drain() if fault == "drain" else entry.process.kill(silent=fault == "silent")
+            cluster.wait_until(lambda entry=entry: not entry.process.is_alive, 2)
+            cluster.start_entry(host=None if fault == "drain" else entry.host)
+            cluster.wait_until(lambda: cluster.is_ready(1))
+        assert all(cluster.count_copies()[request_id] >= min(3, entry_count) for request_id in request_ids)
+        assert_unknown_id_is_denied(cluster)
+
+
+@pytest.mark.parametrize("entry_count", [3, 5])
+def test_driver_reports_a_cancel_that_two_other_stores_acknowledged(entry_count):
+    with EntryCluster().start(entry_count=entry_count) as cluster:
+        entry = cluster.entries[0]
+        cluster.accept_request(entry, "request", max_tokens=400)
+        cluster.world.run_for(0.3)
+        entry.disk.fsync_latency_s = 0.5
+        assert cluster.cancel_request(cluster.entries[1], "request").status == "cancelled"
+        assert [cluster.find_request(other, "request").status for other in cluster.entries] == [
+            "cancelled"
+        ] * entry_count
