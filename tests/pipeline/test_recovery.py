@@ -91,6 +91,14 @@ def test_prompt_that_failed_over_to_a_slow_pipeline_moves_again(cluster):
     cluster.verify_completion(timeout_s=20)
 
 
+def test_streams_of_full_pipelines_move_to_one_that_joins_later(cluster):
+    start_streams(cluster.start(pipeline_count=2), 48)
+    for stage_index in range(3):
+        cluster.start_stage(stage_index, 2)
+    cluster.wait_until(lambda: cluster.world.get_events("attempt_started", pipeline=2, reason="slow_pipeline"), 5)
+    cluster.verify_completion()
+
+
 def test_prefix_cache_serves_the_same_api_key_only(cluster):
     entry = cluster.start(pipeline_count=3).entries[0]
     for principal in ("first", "first", "second"):

@@ -1,5 +1,6 @@
 """Decides when a generation gets an attempt, a hedge, a standby or another pipeline."""
 
+import math
 from collections import Counter
 from collections.abc import Collection
 
@@ -62,9 +63,12 @@ class FailoverPolicy:
             and not view.status.is_draining
             and not (view.is_late and view.get_lateness(now) > STANDBY_GRACE_S)
         }
+        best_token_time_s = min((token_times[view] for view in standbys.values()), default=math.inf)
         for view in token_times:
             if view.estimate_prefill_time() > LONG_PREFILL_S:
                 self._move_newest_prompt(view, now)
+            if self._router.is_much_slower(token_times[view], best_token_time_s):
+                self._assign_faster_standby(view, standbys, token_times)
         move_counts: Counter[PipelineView] = Counter()
         for generation in list(generations):
             self.route_generation(generation)
@@ -91,6 +95,25 @@ class FailoverPolicy:
                     attempt.move_reason = "slow_pipeline"
             if not generation.is_stopped:
                 generation.advance_stall_timer(elapsed_s, not is_advancing, self._stall_timeout_s)
+
+    def _assign_faster_standby(
+        self, view: PipelineView, standbys: dict[int, PipelineView], token_times: dict[PipelineView, float]
+    ) -> None:
+        """Give one stream on the slow `view` a standby that is worth moving to, unless one has such a standby."""
+
+        def is_much_faster(other: PipelineView | None) -> bool:
+            return other is not None and self._router.is_much_slower(token_times[view], token_times[other])
+
+        generations = [attempt.generation for attempt in self._table.list_attempts(view) if attempt.has_token]
+        if not generations or any(
+            is_much_faster(standbys.get(generation.standby))
+            for generation in generations
+            if generation.standby is not None
+        ):
+            return
+        target = self._router.choose_pipeline(generations[-1], is_replay=False)
+        if target and is_much_faster(target):
+            generations[-1].standby = target.status.pipeline
 
     def _move_newest_prompt(self, view: PipelineView, now: float) -> None:
         """Move the prompt that would wait longest on `view` to a pipeline that finishes it in half the time."""

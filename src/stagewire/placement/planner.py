@@ -22,6 +22,7 @@ STARTUP_DELAY_S = 0.5  # Lets entry nodes that start together learn of each othe
 REVIEW_INTERVAL_S = 1.0
 REBALANCE_INTERVAL_S = 3.0
 BLOCKED_LINK_TIMEOUT_S = 8.0
+REVIVAL_QUIET_PERIOD_S = 2.0  # When a partition heals, members revive one at a time and whole pipelines look broken.
 BACKUP_DELAY_S = 5.0  # Times the rank. A backup acts on a plan that the leader, perhaps cut off, has left undone.
 
 Link = tuple[NodeId, NodeId]
@@ -48,6 +49,7 @@ class Planner(Actor):
         self._limits = self._view.get_limits()
         self._plan: Plan = {}  # Computed and not yet submitted.
         self._plan_count = 0
+        self._suspended_until = float("-inf")
         self._is_update_scheduled = False
         self._updated_at = self._plan_changed_at = self._rebalanced_at = self._clock.now()
         self._balanced_slow_pipelines: list[int] | None = None  # None if the view changed since the last rebalancing.
@@ -80,6 +82,8 @@ class Planner(Actor):
         self.call_every(REVIEW_INTERVAL_S, self._review_pipelines)
 
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
+        if old and new and new.is_live and not old.is_live:
+            self._suspended_until = self._clock.now() + REVIVAL_QUIET_PERIOD_S
         self._view.handle_member_change(old, new)
         if record := new or old:
             self._suggestions.handle_member_change(record.node_id)
@@ -91,7 +95,8 @@ class Planner(Actor):
 
     def _run_update(self) -> None:
         self._is_update_scheduled = False
-        self._update_plan()
+        if self._clock.now() >= self._suspended_until:
+            self._update_plan()
 
     def _update_plan(self) -> None:
         view, now = self._view, self._clock.now()
@@ -116,6 +121,8 @@ class Planner(Actor):
             self._view.refresh_candidates()
 
     def _review_pipelines(self) -> None:
+        if self._clock.now() < self._suspended_until:
+            return
         self._view.expire_hold_downs()
         self._update_plan()
         if self._view.rank > 0:
