@@ -18,7 +18,9 @@ run with 6 pauses at load average 158 made 28 moves and repeated 4.8%.
 **Routing by token time alone.** On 1-core machines a chain carries 520 activations/s, and less with a saturated member.
 Sixty `chat` prompts at once were spread evenly, and those on the slow pipeline waited up to 53 s for a first token while
 the others had finished. Stage 0 now reports its prefill backlog and measured time per position. Routing counts them,
-waiting prompts move to a pipeline that would finish in half the time, and admission shrinks behind a 20 s backlog.
+waiting prompts move to a pipeline that would finish in half the time, and admission closes behind a backlog. The first
+threshold (20 s, and always 8 streams per pipeline) still let 149 of 1,610 prompts wait over 30 s on 480 machines. It is now
+a median of 6 s, and 8 streams in the whole cluster.
 
 **Congestion control, no change.** Guess: BBR's pacing causes the tail of the token gap. On 8-core machines with 3
 pipelines of `chat`, three runs each:

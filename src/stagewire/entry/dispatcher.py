@@ -27,8 +27,8 @@ from stagewire.registry import Registry
 TICK_INTERVAL_S = 0.05
 CHECK_INTERVAL_S = 0.25
 CREDIT_INTERVAL_S = 1.0
-MAX_PREFILL_TIME_S = 8.0  # Above this median backlog, only `BACKLOGGED_STREAM_LIMIT` streams per pipeline are admitted.
-BACKLOGGED_STREAM_LIMIT = 8
+MAX_PREFILL_TIME_S = 6.0  # Above this median backlog, the cluster counts as full.
+BACKLOGGED_STREAM_LIMIT = 8  # Admitted even then, so that one long prompt does not close a small cluster.
 PROGRESS_TIMEOUT_S = 20.0
 
 
@@ -71,7 +71,7 @@ class Dispatcher(Actor):
         stream_count = len(self.generations) + sum(view.status.other_sequence_count for view in views)
         backlogged_count = sum(view.estimate_prefill_time() > MAX_PREFILL_TIME_S for view in views)
         if 2 * backlogged_count > len(views):
-            return stream_count, min(self._stream_limit, BACKLOGGED_STREAM_LIMIT) * len(views)
+            return stream_count, min(self._stream_limit, BACKLOGGED_STREAM_LIMIT)
         return stream_count, self._stream_limit * max(1, len(views))
 
     def has_usable_pipeline(self) -> bool:
