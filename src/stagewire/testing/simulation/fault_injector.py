@@ -12,7 +12,7 @@ from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMac
 from stagewire.testing.simulation.scheduler import Handle
 from stagewire.testing.simulation.shape import RunShape
 from stagewire.testing.simulation.sites import SiteTable
-from stagewire.testing.simulation.storage_checks import count_newest_copies
+from stagewire.testing.simulation.storage_checks import count_durable_copies, read_highest_precedences
 from stagewire.transport.interface import NodeId
 
 Undo = Callable[[], object]
@@ -26,6 +26,7 @@ _TRIGGER_EVENTS = (
     "client_attached",
     "client_cancelled",
     "request_taken_over",
+    "store_lost",
     "store_retired",
 )
 _MAX_TRIGGERED_FAULTS = 10
@@ -189,10 +190,15 @@ class FaultInjector:
         return self._replace_disk(target, self._random.choice(self._snapshots[target.disk]))
 
     def _replace_disk(self, target: EntryMachine, disk: SimulatedDisk) -> Undo | None:
-        """The fault model allows the loss of one disk at a time: the previous loss must have been repaired."""
-        copy_counts = count_newest_copies(entry.disk for entry in self._cluster.entries)
+        """The previous loss of a disk must have been repaired, and the last copy of an outcome is never destroyed."""
+        disks = [entry.disk for entry in self._cluster.entries]
+        copy_counts, precedences = count_durable_copies(disks), read_highest_precedences(disks)
+        remaining_precedences = read_highest_precedences(other for other in disks if other is not target.disk)
         accepted_ids = [client.record.request_id for client in self._cluster.clients if client.is_accepted]
-        is_repaired = all(copy_counts[request_id] >= 2 for request_id in accepted_ids)
+        is_repaired = all(
+            copy_counts[request_id] >= 2 and remaining_precedences[request_id] == precedences[request_id]
+            for request_id in accepted_ids
+        )
         if not is_repaired or self._world.now - self._disk_lost_at < MIN_DISK_LOSS_INTERVAL_S:
             return None
         self._disk_lost_at = self._world.now

@@ -108,7 +108,9 @@ class SeededRun:
                 self._outages.append((started_at, self._world.now))
             for entry in self.cluster.entries:
                 for generation in entry.node.dispatcher.generations:
-                    self._generated_at.setdefault((generation.spec.request_id, len(generation.token_ids)), started_at)
+                    self._generated_at.setdefault(
+                        (generation.spec.request_id, len(generation.token_ids)), self._world.now
+                    )
 
     def _is_stage_outage(self) -> bool:
         """Return whether too few stages are alive for any pipeline, while nothing delays the entry nodes."""

@@ -15,11 +15,9 @@ def count_durable_copies(disks: Iterable[SimulatedDisk]) -> Counter[str]:
     return Counter(request_id for request_id, _ in _read_durable_copies(disks))
 
 
-def count_newest_copies(disks: Iterable[SimulatedDisk]) -> Counter[str]:
-    """Like `count_durable_copies`, but count only the copies that have the request's highest outcome."""
-    copies = sorted(_read_durable_copies(disks))
-    highest_precedences = dict(copies)
-    return Counter(request_id for request_id, precedence in copies if precedence == highest_precedences[request_id])
+def read_highest_precedences(disks: Iterable[SimulatedDisk]) -> dict[str, int]:
+    """Return, for each request id, the precedence of the highest outcome that `disks` have fsynced."""
+    return dict(sorted(_read_durable_copies(disks)))
 
 
 def _read_durable_copies(disks: Iterable[SimulatedDisk]) -> list[tuple[str, int]]:
