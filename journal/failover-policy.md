@@ -22,6 +22,10 @@ waiting prompts move to a pipeline that would finish in half the time, and admis
 threshold (20 s, and always 8 streams per pipeline) still let 149 of 1,610 prompts wait over 30 s on 480 machines. It is now
 a median of 6 s, and 8 streams in the whole cluster.
 
+**Hedges on a late heartbeat alone.** On 480 link-bound machines, heartbeats queue behind prefill: 1,610 `chat` requests
+drew 1,990 hedges, and 1,659 hedges lost to the original attempt. A hedge now also needs the stream itself to have been
+silent for two token times. Its gain was not measured at that size.
+
 **Congestion control, no change.** Guess: BBR's pacing causes the tail of the token gap. On 8-core machines with 3
 pipelines of `chat`, three runs each:
 

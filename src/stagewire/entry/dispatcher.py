@@ -174,6 +174,7 @@ class Dispatcher(Actor):
         for view in self.router.views.values():
             view.received_at = min(now, view.received_at + suspended_s)
             if view.is_late:
+                is_check_due |= bool(view.attempt_ids)
                 if view.status.is_ready and view.has_expired(now):
                     self._abandon_pipeline(view, "lease_expired")
             elif (lateness_s := view.get_lateness(now)) > 0 and lateness_s > view.tolerance_s:

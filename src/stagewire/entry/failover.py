@@ -9,6 +9,7 @@ from stagewire.entry.generation import Attempt, Generation
 from stagewire.entry.pipeline_view import PipelineView
 from stagewire.entry.router import Router
 
+HEDGE_TOKEN_TIMES = 2  # A stream with a more recent token is not hedged, even if its pipeline is late.
 DEADLINE_TOKEN_TIMES = 5
 MIN_DEADLINE_S = 1.0
 MIN_HEDGE_BURST = 32
@@ -76,7 +77,9 @@ class FailoverPolicy:
             if generation.hedge and _find_hedge_reason(generation.hedge, now, token_times[generation.hedge.view]):
                 self._table.close_attempt(generation.hedge)
             if attempt and (reason := _find_hedge_reason(attempt, now, token_times[attempt.view])):
-                self._hedge_attempt(attempt, reason)
+                min_silence_s = HEDGE_TOKEN_TIMES * token_times[attempt.view]
+                if now - attempt.progress_at > min_silence_s:
+                    self._hedge_attempt(attempt, reason)
                 is_advancing = generation.hedge is not None and generation.hedge.is_confirmed
             elif attempt and attempt.is_confirmed:
                 is_advancing = True
