@@ -18,7 +18,7 @@ def test_long_prompt_advances_and_less_than_doubles_the_gaps_of_other_streams(cl
     long_prompt = cluster.submit_request(range(5000, 13_000), SamplingParams(max_tokens=1, ignore_eos=True))
     cluster.wait_until(lambda: long_prompt.stream.texts)
     device_time_s = 8000 * cluster.config.compute.prefill_delay_ms / 1000
-    assert device_time_s < cluster.world.now - started_at < 3 * device_time_s
+    assert device_time_s < cluster.world.now - started_at < 5 * device_time_s
     cluster.verify_completion()
     assert find_longest_gap(clients) < 2 * median_gap_s
 
@@ -40,3 +40,29 @@ def test_each_pass_occupies_its_stage_for_the_configured_delays(cluster, monkeyp
         for (previous_end, _), (ended_at, duration_s) in itertools.pairwise(records)
     ]
     assert min(margins_s) == pytest.approx(0, abs=1e-8)
+
+
+def test_overdue_prompt_gets_a_larger_share(cluster, monkeypatch):
+    monkeypatch.setattr("stagewire.pipeline.scheduler.OVERDUE_AGE_S", 0.1)
+    start_streams(cluster.start(pipeline_count=1), 15)
+    started_at = cluster.world.now
+    long_prompt = cluster.submit_request(range(5000, 13_000), SamplingParams(max_tokens=1, ignore_eos=True))
+    cluster.wait_until(lambda: long_prompt.stream.texts)
+    assert cluster.world.now - started_at < 3 * 8000 * cluster.config.compute.prefill_delay_ms / 1000
+
+
+def test_short_replay_overtakes_decode_and_prefill(cluster):
+    clients = start_streams(cluster.start(pipeline_count=2), 30)
+    for first_token_id in (5000, 6000):
+        cluster.submit_request(range(first_token_id, first_token_id + 8000), SamplingParams(max_tokens=1))
+    cluster.world.run_for(0.3)
+    cluster.find_holder(0, 1).process.kill()
+    cluster.world.run_for(0.01)
+    events = cluster.world.get_events("attempt_started")
+    moved_ids = {event["request_id"] for event in events if event["reason"] != "new"}
+    moved_at = cluster.world.now
+    moved = [(client.stream, len(client.stream.texts)) for client in clients if client.stream.request_id in moved_ids]
+    assert len(moved) > 10
+    cluster.wait_until(lambda: all(len(stream.texts) > token_count for stream, token_count in moved))
+    assert cluster.world.now - moved_at < 0.055
+    cluster.verify_completion()

@@ -5,12 +5,16 @@ from collections import deque
 from collections.abc import Sized
 
 from stagewire.config import Config
+from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.pipeline.prefill_queue import OVERDUE_AGE_S
 from stagewire.pipeline.sequence import WorkItem
 from stagewire.pipeline.timing import MIN_PASS_TIME_S, choose_batch_size
 
 # While both kinds of work wait, each second of decode earns prefill this many seconds.
-PREFILL_RATIO = 0.6
+PREFILL_RATIO = 0.3
+OVERDUE_PREFILL_RATIO = 0.6  # For an interrupted request, or a prompt older than `OVERDUE_AGE_S`.
 MAX_PASS_POSITIONS = 64
+MAX_URGENT_POSITIONS = 3 * BLOCK_POSITIONS  # An interrupted stream's replay of at most this many precedes all work.
 MAX_CHARGE_S = 0.5  # For one pass, so that a suspension of the process does not starve prefill afterwards.
 
 
@@ -21,6 +25,7 @@ class Scheduler:
         self._decode_delay_s = config.compute.delay_ms / 1000
         self._prefill_delay_s = config.compute.prefill_delay_ms / 1000
         self._batch_delay_s = config.compute.batch_delay_ms / 1000
+        self._urgent: deque[WorkItem] = deque()
         self._decode: deque[WorkItem] = deque()
         self._prefill: deque[WorkItem] = deque()
         self._prefill_credit_s = 0.0
@@ -28,15 +33,18 @@ class Scheduler:
         self._position_time_s = math.inf  # Measured in the latest prefill pass.
 
     def has_work(self) -> bool:
-        return bool(self._decode or self._prefill)
+        return bool(self._decode or self._prefill or self._urgent)
 
     def add_item(self, item: WorkItem) -> None:
-        (self._decode if item.is_decode else self._prefill).append(item)
+        if item.is_decode:
+            self._decode.append(item)
+        else:
+            (self._urgent if _is_short_replay(item) else self._prefill).append(item)
 
     def take_batch(self) -> tuple[list[WorkItem], float]:
         """Return waiting items of one kind, and the configured duration of their pass in seconds."""
         decode, prefill = self._decode, self._prefill
-        if decode and not (prefill and self._prefill_credit_s > 0):
+        if decode and not self._urgent and not (prefill and self._prefill_credit_s > 0):
             if not self._batch_delay_s:
                 return [decode.popleft()], self._decode_delay_s
             batch = _take_items(decode, choose_batch_size(self._config, len(self._sequences)))
@@ -44,24 +52,30 @@ class Scheduler:
         batch = self._take_chunks()
         return batch, self._batch_delay_s + self._position_count * self._prefill_delay_s
 
-    def charge_pass(self, is_decode: bool, elapsed_s: float) -> None:
+    def charge_pass(self, is_decode: bool, started_at: float, now: float) -> None:
         """Account for a finished pass. Only time during which the other kind of work waited counts."""
+        elapsed_s = now - started_at
         if not is_decode:
             self._position_time_s = max(elapsed_s, MIN_PASS_TIME_S) / self._position_count
         if not self._prefill:
             self._prefill_credit_s = max(self._prefill_credit_s, MIN_PASS_TIME_S) if is_decode else 0.0
         elif is_decode:
-            self._prefill_credit_s = min(self._prefill_credit_s, 0.0) + max(elapsed_s, MIN_PASS_TIME_S) * PREFILL_RATIO
+            sequence = self._prefill[0].sequence
+            is_overdue = sequence.spec.is_resumed or now - sequence.opened_at > OVERDUE_AGE_S
+            ratio = OVERDUE_PREFILL_RATIO if is_overdue else PREFILL_RATIO
+            self._prefill_credit_s = min(self._prefill_credit_s, 0.0) + max(elapsed_s, MIN_PASS_TIME_S) * ratio
         elif self._decode:
             self._prefill_credit_s -= min(max(elapsed_s, MIN_PASS_TIME_S), MAX_CHARGE_S)
         else:
             self._prefill_credit_s = 0.0
 
     def take_all(self) -> list[WorkItem]:
-        return _take_items(self._decode, len(self._decode)) + _take_items(self._prefill, len(self._prefill))
+        queues = self._urgent, self._decode, self._prefill
+        return [item for queue in queues for item in _take_items(queue, len(queue))]
 
     def _take_chunks(self) -> list[WorkItem]:
-        if self._batch_delay_s:
+        queue = self._urgent or self._prefill
+        if self._batch_delay_s or self._urgent:
             position_limit: float = MAX_PASS_POSITIONS
         elif self._decode:  # Spend the credit in one pass, whose outputs are then sent during the next decode pass.
             position_limit = min(self._prefill_credit_s / self._position_time_s, MAX_PASS_POSITIONS)
@@ -69,10 +83,16 @@ class Scheduler:
             position_limit = 1
         batch: list[WorkItem] = []
         self._position_count = 0
-        while self._prefill and (not batch or self._position_count < position_limit):
-            batch.append(item := self._prefill.popleft())
+        while queue and (not batch or self._position_count < position_limit):
+            batch.append(item := queue.popleft())
             self._position_count += len(item.activation.token_ids)
         return batch
+
+
+def _is_short_replay(item: WorkItem) -> bool:
+    """The result is the same for every chunk of an attempt, so its chunks stay in order."""
+    replay_count = item.sequence.input_count - item.activation.reused_block_count * BLOCK_POSITIONS
+    return item.sequence.spec.is_resumed and replay_count <= MAX_URGENT_POSITIONS
 
 
 def _take_items(queue: deque[WorkItem], max_count: int) -> list[WorkItem]:

@@ -16,6 +16,7 @@ class Sequence:
     input_count: int
     root_key: bytes
     blocks: list[Block]  # Pinned.
+    opened_at: float
     unsealed_token_ids: list[int] = field(default_factory=list)
     early_chunks: dict[int, tuple[Activation, memoryview | None]] = field(default_factory=dict)  # By position.
     cache: KvCache | None = None

@@ -41,7 +41,8 @@ class SequenceTable:
         # The last position is never reused, because its output is needed.
         chunks = (spec.packed_token_ids[end - step : end] for end in range(step, len(spec.packed_token_ids), step))
         keys = list(itertools.accumulate(chunks, compute_block_key, initial=root_key))[1:]
-        sequence = Sequence(spec, spec.input_count, root_key, self.manager.pin_prefix(keys))
+        now = self._context.environment.clock.now()
+        sequence = Sequence(spec, spec.input_count, root_key, self.manager.pin_prefix(keys), now)
         self.sequences[spec.attempt_id] = sequence
         self.manager.reserve_blocks(spec.max_block_count)
         sequence.copy_target = self._select_peer(wiring, spec.copy_targets)

@@ -161,7 +161,7 @@ class Worker:
 
     def _collect_outputs(self, batch: list[WorkItem]) -> None:
         self._running = None
-        self._scheduler.charge_pass(batch[0].is_decode, self._clock.now() - self._pass_started_at)
+        self._scheduler.charge_pass(batch[0].is_decode, self._pass_started_at, self._clock.now())
         self._outputs.extend(batch)
 
     def _release_outputs(self) -> bool:
