@@ -128,7 +128,7 @@ class Dispatcher(Actor):
                 self._handle_attempt_end(AttemptEnded(attempt_id, EndReason.GAP))
                 continue
             attempt.progress_at = now
-            if not attempt.has_token:
+            if is_first_token := not attempt.has_token:
                 attempt.has_token = attempt.is_confirmed = True
                 self._has_replay_ended |= attempt.view.replay_sizes.pop(attempt_id, 0) > 0
             if attempt.token_limit - index < CREDIT_TOKENS // 2:
@@ -139,7 +139,7 @@ class Dispatcher(Actor):
                 else:
                     self._table.close_attempt(generation.hedge)
             generation.accept_token(index, token_id)
-            if attempt.move_reason is not None:
+            if attempt.move_reason is not None and not is_first_token:  # Copies of a prompt trail its first token.
                 self._policy.replace_attempt(attempt, attempt.move_reason)
 
     def _handle_status(self, view: PipelineView, status: PipelineStatus) -> None:

@@ -12,6 +12,7 @@ from stagewire.pipeline.timing import predict_token_time
 
 MAX_TOKEN_TIME_S = 0.165  # By default a pipeline admits streams until the predicted token time reaches this value.
 STANDBY_COUNT = 5  # The streams of one pipeline are spread over this many others.
+STANDBY_LOAD_MARGIN = 3  # A standby whose stream count exceeds the mean of those by more is skipped.
 SPREAD_WEIGHT = 0.02  # Cost of each stream on a pipeline, so that load spreads before token times differ.
 AFFINITY_WEIGHT = 0.2  # Discount for a pipeline that has the whole prompt cached.
 SLOWDOWN_NOISE = 1.5  # Link latency and prefill alone cause slowdowns up to this value, so routing ignores them.
@@ -98,9 +99,12 @@ class Router:
         fast = [view for view, lap_time_s in lap_times.items() if not self.is_much_slower(lap_time_s, best_s)]
         remote = [view for view in fast if view.wiring.site != primary.wiring.site]
         candidates = sorted(remote if len(remote) > 1 else fast, key=lambda view: view.status.pipeline)
+        offsets = range(min(STANDBY_COUNT, len(candidates)))
+        standbys = [candidates[(primary.status.pipeline + offset) % len(candidates)] for offset in offsets]
+        max_count = sum(view.sequence_count for view in standbys) / len(standbys) + STANDBY_LOAD_MARGIN
+        standbys = [view for view in standbys if view.sequence_count <= max_count]
         primary.standby_counter += 1
-        offset = (self._rotation_offset + primary.standby_counter) % min(STANDBY_COUNT, len(candidates))
-        return candidates[(primary.status.pipeline + offset) % len(candidates)]
+        return standbys[(self._rotation_offset + primary.standby_counter) % len(standbys)]
 
     def _list_usable(self, fingerprint: str, excluded: PipelineView | None) -> list[PipelineView]:
         return [view for view in self.views.values() if view is not excluded and view.is_usable(fingerprint)]
