@@ -49,7 +49,6 @@ class Attempt:
     reason: str
     token_limit: int
     opened_at: float
-    opened_at: float
     progress_at: float
     copy_targets: list[ActorAddress] | None
     move_reason: str | None = None  # If set, the stream moves to its standby after its next token.
