@@ -38,3 +38,43 @@ Only the last was built, so the first two have no numbers.
   healthy node refused prompts. Probes and writes now share a connection.
 - **A takeover always inherits the stall timer.** A client that moved to a cut-off holder was refused 44 s after its
   last token. A `Last-Event-ID` ahead of the driver now resets the timer once.
+
+## Narrowing the false 404
+
+The simulator exempted a false 404 in 3 of seeds 0 to 999, and the documents said that only a majority could remove it.
+Scripted tests (`tests/entry/test_lookup.py`) showed three cases that need none.
+
+| Case | Change |
+|---|---|
+| Two stores were retired one after the other, then accepted a request together. | A repaired store is now *lost*, and a 404 tolerates one. The cost: after two crashes, unknown ids get 503 for up to `retention_s + stall_timeout_s`. |
+| One of those two was then replaced at its address. | Retiring each store as soon as its address answers would leave one lost store, which has the request. Lost stores retire only once all have stopped. |
+| Two nodes were declared dead before their store ids arrived. | Each counts as a lost store. Blocking every 404 would last 20 minutes after one failed start. |
+
+- **Wrong guess: these cases are the simulator's seeds.** All three seeds were cold starts, in which nodes form separate
+  groups for a second or two. Delaying a 404 for a node's first 5 s, unless it sees a ready pipeline, removed one.
+  Seeds 0 to 2,999 now have 8, all in the first 1.5 s, on a side with a ready pipeline. An unconditional delay was not
+  tried, because it slows the 404 of a healthy cluster. Nor was a delay while a seed address has not answered.
+- One lost store and one unknown node look exactly like the loss of one node, so that case remains as well.
+- **Replacing each node at its own address lost copies.** The new node knew its predecessor only as a tombstone, so it
+  did not wait for it to time out, and was healthy while the others still counted the old store. After silent losses
+  of 3 or 5 nodes in turn, requests had fewer than three copies. In 12 more of the 18 variants, unknown ids got 503,
+  because two stores were silent at once. A new store now waits up to 6 s until no stopped store is active.
+
+## A lookup after a cancel
+
+A driver answered lookups from memory, and applied a cancel only after its own fsync, which two other stores could
+precede. With an fsync of 0.5 s it reported `running` after the acknowledgement. A driver now asks the other stores too,
+which costs one round trip, and a lookup waits up to 1 s while two stores that may hold a cancel have not answered.
+
+## Review of changed fault tests
+
+| Change | Verdict |
+|---|---|
+| eb25533, full disk | As strict: the same 120 pages and assertions, now through the production limiter. |
+| 6229e0f, stall timer | Stricter: the same assertion on the driver, and a 503 for the lookup. |
+| a8846ad, blocked link; 45b9966 | Stricter: the busiest pipeline, one more link, two more assertions. |
+| a8846ad, missing stage | Weaker: no kill during a prefill remained. The original test resumed in 3.0 s on 32 shared cores and failed with 9.4 s on 2, because its 5 s included whole prefills. Its timing and workload are back as a second case. There, 5 s applies to streams with a token (1.25 s on 2 cores), and the `resume` promise to the others. |
+| `_backdate_last_token` | The rule is right, but sampling added up to 0.5 s to the tolerance. That is removed. |
+| Cancel acknowledgement | Right: a cancel that returns `failed` acknowledges nothing. |
+| 0d45a14, disk destruction | Weaker than needed: it spared every disk while an outcome had one copy. It now spares only that copy's disk. |
+| 0d45a14, mutation seeds from 300 to 1,000 | Weaker, but it measures the simulator and not the system, so it stays. The two rare mutations are found at seeds 83 and 193. |
