@@ -22,7 +22,6 @@ RowBytes = Annotated[int, Meta(ge=4, le=MAX_ACTIVATION_BYTES, multiple_of=4)]
 DelayMilliseconds = Annotated[float, Meta(ge=0, le=60_000)]
 Seconds = Annotated[float, Meta(gt=0, le=10**9)]
 Name = Annotated[str, Meta(min_length=1, max_length=4096)]
-RecoveryDesign = Literal["replay", "retained_activations", "kv_copies"]
 
 
 class ClusterConfig(msgspec.Struct, frozen=True):
@@ -55,8 +54,6 @@ class EntryConfig(msgspec.Struct, frozen=True):
 
 class StageConfig(msgspec.Struct, frozen=True):
     kv_budget_mib: Annotated[float, Meta(gt=0, le=2**24)] | None = None  # None derives the budget.
-    # The other two designs exist to be measured against the default. See benchmarks/recovery_designs.py.
-    recovery: RecoveryDesign = "kv_copies"
 
 
 class Config(msgspec.Struct, frozen=True):

@@ -42,7 +42,7 @@ class Dispatcher(Actor):
         self._table = AttemptTable(self)
         self.attempts = self._table.attempts
         self.recent_failovers = self._table.recent_failovers
-        self._policy = FailoverPolicy(self.router, self._table, config.entry.stall_timeout_s, config.stage.recovery)
+        self._policy = FailoverPolicy(self.router, self._table, config.entry.stall_timeout_s)
         self._environment = system.environment
         self._registry = registry
         self._backend = backend

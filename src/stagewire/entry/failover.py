@@ -4,7 +4,6 @@ import math
 from collections import Counter
 from collections.abc import Collection
 
-from stagewire.config import RecoveryDesign
 from stagewire.entry.attempts import AttemptTable
 from stagewire.entry.generation import Attempt, Generation
 from stagewire.entry.pipeline_view import PipelineView
@@ -17,14 +16,12 @@ MIN_HEDGE_BURST = 32
 HEDGE_REFILL_TIME_S = 10.0  # In this time the budget grows by one hedge for each stream.
 STANDBY_GRACE_S = 0.75  # A standby that is late by less keeps its copies.
 MIN_SLOW_DURATION_S = 2.0
-REPLACEMENT_TIMEOUT_S = 30.0  # With retained activations, a stream waits this long for its own pipeline.
 LONG_PREFILL_S = 5.0  # Prompts may leave a pipeline whose backlog takes longer.
 MAX_MOVES_PER_CHECK = 1  # Off one slow pipeline.
 
 
 class FailoverPolicy:
-    def __init__(self, router: Router, table: AttemptTable, stall_timeout_s: float, design: RecoveryDesign) -> None:
-        self._awaits_replacement = design == "retained_activations"
+    def __init__(self, router: Router, table: AttemptTable, stall_timeout_s: float) -> None:
         self._router = router
         self._table = table
         self._stall_timeout_s = stall_timeout_s
@@ -49,7 +46,6 @@ class FailoverPolicy:
             self._table.promote_attempt(attempt)
         generation.has_waited |= attempt is None
         generation.is_queued = attempt is None and self._has_advancing_pipeline(generation.spec.fingerprint)
-        generation.is_queued &= not self._awaits_replacement  # The stall timer limits that wait.
 
     def replace_attempt(self, attempt: Attempt, reason: str) -> None:
         self._table.close_attempt(attempt)
@@ -151,11 +147,6 @@ class FailoverPolicy:
         router, fingerprint = self._router, generation.spec.fingerprint
         standby = router.find_usable(generation.standby, fingerprint)
         previous = None if generation.attempt else router.find_usable(generation.pipeline, fingerprint)
-        if self._awaits_replacement and generation.token_ids and reason not in ("drain", "slow_pipeline"):
-            if previous:
-                return self._table.open_attempt(generation, previous, reason, fetch_sources=[])
-            if generation.get_hint().stalled_s < REPLACEMENT_TIMEOUT_S:
-                return None
         block_holder = (previous if reason == "takeover" else None) or standby or previous
         view = block_holder or router.choose_pipeline(generation, is_replay=True)
         if view is None:

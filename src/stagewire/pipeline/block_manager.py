@@ -49,7 +49,6 @@ class Block:
     data: bytes
     pin_count: int = 0
     request_id: str | None = None  # The live request for which the block is retained.
-    outputs: bytes = b""  # The activations that this stage sent for the block's positions, while the request is live.
 
 
 class BlockManager:
@@ -133,8 +132,6 @@ class BlockManager:
     def _assign_block(self, block: Block, request_id: str | None) -> None:
         self._get_queue(block).pop(block.key, None)
         block.request_id = request_id
-        if request_id is None and block.pin_count == 0:
-            block.outputs = b""
         if block.pin_count == 0:
             self._get_queue(block)[block.key] = None
 

@@ -35,11 +35,9 @@ def decode_blocks(blocks: Iterable[BlockData]) -> dict[bytes, bytes]:
 class BlockTransfer:
     def __init__(self, context: StageContext, manager: BlockManager) -> None:
         self.copied_bytes = 0
-        self.fetched_bytes = 0
         self._actor = context.actor
         self._manager = manager
         self._message_blocks = max(1, MAX_MESSAGE_BYTES // (BLOCK_POSITIONS * context.backend.kv_bytes_per_token))
-        self._output_message_blocks = max(1, MAX_MESSAGE_BYTES // (BLOCK_POSITIONS * context.backend.activation_bytes))
         self._fetch_lanes = itertools.cycle(BULK_LANES)
         self._pending: dict[Sequence, None] = {}
         self._releases: dict[ActorAddress, list[str]] = {}
@@ -64,22 +62,20 @@ class BlockTransfer:
 
     def answer_fetch(self, message: FetchBlocks) -> FetchedBlocks:
         stored = self._manager.blocks
-        blocks = [stored[key] for key in itertools.takewhile(stored.__contains__, message.keys)]
-        if message.is_for_outputs:
-            blocks = [Block(block.key, block.outputs) for block in blocks if block.outputs]
-        return FetchedBlocks(encode_blocks(blocks))
+        return FetchedBlocks(
+            encode_blocks(stored[key] for key in itertools.takewhile(stored.__contains__, message.keys))
+        )
 
     async def fetch_blocks(
-        self, source: ActorAddress, keys: list[bytes], timeout_s: float, *, is_for_outputs: bool = False
+        self, source: ActorAddress, keys: list[bytes], timeout_s: float
     ) -> AsyncIterator[list[tuple[bytes, bytes]]]:
         """Yield lists of (key, data) for the longest prefix of `keys` that `source` delivers over the bulk lanes."""
-        message_blocks = self._output_message_blocks if is_for_outputs else self._message_blocks
-        round_blocks = message_blocks * len(BULK_LANES)
+        round_blocks = self._message_blocks * len(BULK_LANES)
         for start in range(0, len(keys), round_blocks):
             round_keys = keys[start : start + round_blocks]
             batches = (
-                FetchBlocks(round_keys[index : index + message_blocks], is_for_outputs)
-                for index in range(0, len(round_keys), message_blocks)
+                round_keys[index : index + self._message_blocks]
+                for index in range(0, len(round_keys), self._message_blocks)
             )
             replies = await asyncio.gather(*(self._fetch_batch(source, batch, timeout_s) for batch in batches))
             fetched = decode_blocks(itertools.chain.from_iterable(replies))
@@ -88,10 +84,9 @@ class BlockTransfer:
             if len(blocks) < len(round_keys):
                 return
 
-    async def _fetch_batch(self, source: ActorAddress, request: FetchBlocks, timeout_s: float) -> list[BlockData]:
+    async def _fetch_batch(self, source: ActorAddress, keys: list[bytes], timeout_s: float) -> list[BlockData]:
         with contextlib.suppress(CallError):
-            reply = await self._actor.call(source, request, FetchedBlocks, timeout_s, next(self._fetch_lanes))
-            self.fetched_bytes += sum(len(block.data) for block in reply.blocks)
+            reply = await self._actor.call(source, FetchBlocks(keys), FetchedBlocks, timeout_s, next(self._fetch_lanes))
             return reply.blocks
         return []
 

@@ -201,7 +201,6 @@ class CopyBlocks(Message):
 
 class FetchBlocks(Message):
     keys: list[bytes]
-    is_for_outputs: bool = False  # Selects the blocks' retained output activations instead of their KV rows.
 
 
 class FetchedBlocks(Message):

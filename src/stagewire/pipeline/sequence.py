@@ -18,19 +18,13 @@ class Sequence:
     blocks: list[Block]  # Pinned.
     opened_at: float
     unsealed_token_ids: list[int] = field(default_factory=list)
-    unsealed_outputs: list[memoryview] = field(default_factory=list)  # One for each position.
     early_chunks: dict[int, tuple[Activation, memoryview | None]] = field(default_factory=dict)  # By position.
     cache: KvCache | None = None
     next_position: int = 0
     copy_target: ActorAddress | None = None
     copied_count: int = 0
-    is_fetching_inputs: bool = False
     is_started: bool = False
     is_closed: bool = False
-
-    @property
-    def is_resumed(self) -> bool:
-        return self.input_count > self.spec.prompt_count
 
     def restore_cache(self, model: StageModel) -> KvCache:
         self.cache = model.create_cache([block.data for block in self.blocks])

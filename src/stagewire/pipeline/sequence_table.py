@@ -1,7 +1,6 @@
 """The open sequences of a stage: finds their cached prefixes, seals their blocks and chooses where copies go."""
 
 import itertools
-from collections.abc import Callable
 
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
@@ -11,17 +10,14 @@ from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.fence import Wiring
 from stagewire.pipeline.messages import (
     TOKEN_ID_BYTES,
-    Activation,
     CloseSequence,
     FetchAdvanced,
     OpenSequence,
     SequenceOpened,
-    SequenceSpec,
     SetCopyTargets,
     pack_token_ids,
-    unpack_token_ids,
 )
-from stagewire.pipeline.sequence import Sequence, WorkItem
+from stagewire.pipeline.sequence import Sequence
 
 MIN_FETCH_BLOCKS = 3  # Fewer missing blocks are replayed.
 FETCH_TIMEOUT_S = 10.0  # For each reply. A KV row is no larger than an activation, so a replay would not be faster.
@@ -29,29 +25,29 @@ COPY_RETRY_DELAY_S = 0.2
 
 
 class SequenceTable:
-    def __init__(self, context: StageContext, queue_item: Callable[[WorkItem], None]) -> None:
+    def __init__(self, context: StageContext) -> None:
         self.sequences: dict[str, Sequence] = {}
         self.manager = BlockManager(context.environment.clock, *compute_capacities(context.config, context.backend))
         self.transfer = BlockTransfer(context, self.manager)
         self._context = context
-        self._queue_item = queue_item
-        self._design = context.config.stage.recovery
 
     def open_sequence(self, sender: ActorAddress, message: OpenSequence) -> None:
         """Pin the longest prefix that this stage has or can fetch, and report its length to the first stage."""
         wiring, spec = self._context.fence.check_epoch(message), message.spec
         if wiring is None:
             return
-        root_key, *keys = self._compute_keys(spec, wiring.stage)
+        root_key = compute_root_key(self._context.backend.fingerprint, wiring.stage, spec.cache_namespace)
+        step = BLOCK_POSITIONS * TOKEN_ID_BYTES
+        # The last position is never reused, because its output is needed.
+        chunks = (spec.packed_token_ids[end - step : end] for end in range(step, len(spec.packed_token_ids), step))
+        keys = list(itertools.accumulate(chunks, compute_block_key, initial=root_key))[1:]
         now = self._context.environment.clock.now()
         sequence = Sequence(spec, spec.input_count, root_key, self.manager.pin_prefix(keys), now)
         self.sequences[spec.attempt_id] = sequence
         self.manager.reserve_blocks(spec.max_block_count)
         sequence.copy_target = self._select_peer(wiring, spec.copy_targets)
         missing_keys = keys[len(sequence.blocks) :]
-        if self._design == "retained_activations" and spec.fetch_sources == [] and sequence.is_resumed and missing_keys:
-            self._context.actor.spawn_task(self._replay_prefix(wiring, sequence))
-        elif len(missing_keys) >= MIN_FETCH_BLOCKS and (source := self._select_peer(wiring, spec.fetch_sources)):
+        if len(missing_keys) >= MIN_FETCH_BLOCKS and (source := self._select_peer(wiring, spec.fetch_sources)):
             self._context.actor.spawn_task(self._fetch_prefix(wiring, sequence, source, missing_keys))
         else:
             self._report_opened(wiring, sequence)
@@ -72,8 +68,6 @@ class SequenceTable:
         key = compute_block_key(previous_key, pack_token_ids(sequence.unsealed_token_ids[:BLOCK_POSITIONS]))
         del sequence.unsealed_token_ids[:BLOCK_POSITIONS]
         sequence.blocks.append(self.manager.pin_block(key, sequence.cache.read_block(len(sequence.blocks))))
-        sequence.blocks[-1].outputs = b"".join(sequence.unsealed_outputs[:BLOCK_POSITIONS])
-        del sequence.unsealed_outputs[:BLOCK_POSITIONS]
         self.transfer.schedule_copy(sequence)
 
     def set_copy_targets(self, sender: ActorAddress, message: SetCopyTargets) -> None:
@@ -108,56 +102,6 @@ class SequenceTable:
         """Return whether any sequence has, or may yet get, a standby pipeline."""
         return any(sequence.spec.copy_targets != [] for sequence in self.sequences.values())
 
-    def report_replay(self, wiring: Wiring, sequence: Sequence) -> None:
-        """Report progress to the first stage, or that the sequence is open once every input has been replayed."""
-        if sequence.is_fetching_inputs or len(sequence.blocks) * BLOCK_POSITIONS < sequence.next_position:
-            advanced = FetchAdvanced(wiring.pipeline, wiring.epoch, sequence.spec.attempt_id)
-            self._context.actor.send(wiring.members[0], advanced)
-        else:
-            sequence.cache = None  # The attempt may start from a shorter prefix.
-            self._report_opened(wiring, sequence)
-
-    def _compute_keys(self, spec: SequenceSpec, stage_index: int) -> list[bytes]:
-        """Return the root key, then the key of each reusable block."""
-        root_key = compute_root_key(self._context.backend.fingerprint, stage_index, spec.cache_namespace)
-        step = BLOCK_POSITIONS * TOKEN_ID_BYTES
-        # The last position is never reused, because its output is needed.
-        chunks = (spec.packed_token_ids[end - step : end] for end in range(step, len(spec.packed_token_ids), step))
-        return list(itertools.accumulate(chunks, compute_block_key, initial=root_key))
-
-    async def _replay_prefix(self, wiring: Wiring, sequence: Sequence) -> None:
-        """Recompute the missing blocks on this stage alone, from the predecessor's outputs or from the token ids."""
-        keys = self._compute_keys(sequence.spec, wiring.stage - 1)[1 + len(sequence.blocks) :]
-        sequence.next_position, sequence.is_fetching_inputs = len(sequence.blocks) * BLOCK_POSITIONS, True
-        if wiring.stage == 0:
-            for _ in keys:
-                self._queue_replay(wiring, sequence, None)
-        else:
-            inputs = self.transfer.fetch_blocks(wiring.predecessor, keys, FETCH_TIMEOUT_S, is_for_outputs=True)
-            async for blocks in inputs:
-                if sequence.is_closed:
-                    return
-                for _, data in blocks:
-                    self._queue_replay(wiring, sequence, memoryview(bytearray(data)))
-        sequence.is_fetching_inputs = False
-        self.report_replay(wiring, sequence)
-
-    def _queue_replay(self, wiring: Wiring, sequence: Sequence, payload: memoryview | None) -> None:
-        spec, position = sequence.spec, sequence.next_position
-        token_ids = unpack_token_ids(spec.packed_token_ids, position, BLOCK_POSITIONS)
-        activation = Activation(
-            wiring.pipeline,
-            wiring.epoch,
-            spec.request_id,
-            spec.attempt_id,
-            position,
-            token_ids,
-            reused_block_count=0,
-            lane=0,
-        )
-        sequence.next_position += BLOCK_POSITIONS
-        self._queue_item(WorkItem(sequence, activation, payload, sequence.next_position, is_decode=False))
-
     def _restart_copy(self, sequence: Sequence, expected_target: ActorAddress | None = None) -> None:
         if not sequence.is_closed and expected_target in (None, sequence.copy_target):
             sequence.copied_count = 0
@@ -165,7 +109,7 @@ class SequenceTable:
                 self.transfer.schedule_copy(sequence)
 
     def _select_peer(self, wiring: Wiring, stages: list[ActorAddress] | None) -> ActorAddress | None:
-        if stages is None or self._design != "kv_copies":
+        if stages is None:
             return None
         peer = stages[wiring.stage] if stages else wiring.successor
         if peer == self._context.actor.address:

@@ -95,18 +95,7 @@ class StageActor(Actor):
 
     def get_statistics(self) -> dict[str, float]:
         table = self.worker.table
-        blocks, sequences = table.manager.blocks.values(), table.sequences.values()
         return {
-            "recovery_memory_bytes": sum(
-                len(block.outputs) + (len(block.data) if block.request_id and not block.pin_count else 0)
-                for block in blocks
-            ),
-            "recovery_bytes_total": table.transfer.fetched_bytes + self.worker.resent_bytes,
-            "positions_replayed_total": self.worker.replayed_count,
-            "positions_live": sum(sequence.next_position for sequence in sequences),
-            "sequences_recovering": sum(
-                sequence.is_resumed and sequence.next_position <= sequence.input_count for sequence in sequences
-            ),
             "kv_cache_usage_perc": table.manager.reserved_count / table.manager.capacity,
             "kv_blocks_stored": len(table.manager.blocks),
             "kv_copied_bytes_total": table.transfer.copied_bytes,

@@ -28,13 +28,10 @@ class Worker:
     model: StageModel  # Set before the stage claims a name.
 
     def __init__(self, context: StageContext) -> None:
-        self.table = SequenceTable(context, self._queue_item)
+        self.table = SequenceTable(context)
         self.sequences = self.table.sequences
         self.processed_count = 0
         self.rejected_count = 0
-        self.replayed_count = 0
-        self.resent_bytes = 0
-        self._retains_outputs = context.config.stage.recovery == "retained_activations"
         self._context = context
         self._actor = context.actor
         self._fence = context.fence
@@ -101,11 +98,6 @@ class Worker:
                     self._queue_activation(sequence, *sequence.early_chunks.pop(sequence.next_position))
                 if self._running is None:
                     self.run_passes()
-
-    def _queue_item(self, item: WorkItem) -> None:
-        self._scheduler.add_item(item)
-        if self._running is None:
-            self.run_passes()
 
     def _check_position(
         self, wiring: Wiring, sequence: Sequence, activation: Activation, payload: memoryview | None
@@ -193,17 +185,7 @@ class Worker:
             self._log.count_event("model_failed", error=type(item.error).__name__)
             self._fail_sequence(wiring, attempt_id, EndReason.MODEL_ERROR)
             return
-        is_replay = not item.is_decode and item.sequence.is_resumed
-        self.replayed_count += is_replay * len(item.activation.token_ids)
-        if self._retains_outputs and not self._is_last_stage and (payload := item.payload):
-            size = self._activation_bytes
-            item.sequence.unsealed_outputs += [payload[start : start + size] for start in range(0, len(payload), size)]
-        if not item.sequence.is_started:  # The other stages already have these positions.
-            self._seal_blocks(item)
-            self.table.report_replay(wiring, item.sequence)
-            return
         if not self._is_last_stage:
-            self.resent_bytes += is_replay * len(item.activation.token_ids) * self._activation_bytes
             self._actor.send(wiring.successor, item.activation, item.payload, item.activation.lane)
         elif item.next_position >= item.sequence.input_count:
             self._actor.send(
@@ -211,9 +193,6 @@ class Worker:
             )
         else:
             self._actor.send(wiring.successor, ChunkProcessed(pipeline, epoch, attempt_id, item.next_position))
-        self._seal_blocks(item)
-
-    def _seal_blocks(self, item: WorkItem) -> None:
         unsealed_token_ids = item.sequence.unsealed_token_ids
         unsealed_token_ids += item.activation.token_ids
         while len(unsealed_token_ids) >= BLOCK_POSITIONS:
