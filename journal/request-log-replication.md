@@ -73,7 +73,7 @@ which costs one round trip, and a lookup waits up to 1 s while two stores that m
 | eb25533, full disk | As strict: the same 120 pages and assertions, now through the production limiter. |
 | 6229e0f, stall timer | Stricter: the same assertion on the driver, and a 503 for the lookup. |
 | a8846ad, blocked link; 45b9966 | Stricter: the busiest pipeline, one more link, two more assertions. |
-| a8846ad, missing stage | Weaker: no kill during a prefill remained. The original test resumed in 3.0 s on 32 shared cores and failed with 9.4 s on 2, because its 5 s included whole prefills. Its timing and workload are back as a second case. There, 5 s applies to streams with a token (1.25 s on 2 cores), and the `resume` promise to the others. |
+| a8846ad, missing stage | Weaker: no kill during a prefill remained. The original test resumed in 3.0 s on 32 shared cores and failed with 7.3 and 9.4 s on 2, because its 5 s included whole prefills. Its timing and workload are back as a second case. There, 5 s applies to streams with a token (1.25 s on 2 cores), and the `resume` promise to the others. |
 | `_backdate_last_token` | The rule is right, but sampling added up to 0.5 s to the tolerance. That is removed. |
 | Cancel acknowledgement | Right: a cancel that returns `failed` acknowledges nothing. |
 | 0d45a14, disk destruction | Weaker than needed: it spared every disk while an outcome had one copy. It now spares only that copy's disk. |
