@@ -10,8 +10,7 @@ logs of both nodes, and a new connection must be usable quickly over links with 
 **`ssl.SSLObject` on a plain TCP transport, instead of uvloop's TLS transport.** This choice came from reading uvloop
 0.24's source; the alternative was not built or timed. uvloop closes after a failed handshake without sending the TLS
 alert, so only one side would learn that the keys differ. It also allocates a read buffer per connection, where one per
-node is enough. `TlsRecordLayer` does no I/O and `FrameDecoder` knows no cipher, so another record layer can replace
-TLS after the handshake.
+node is enough. The TLS code does no I/O, so another record layer can replace it after the handshake.
 
 **Frames follow the hello without waiting for its reply.** The first frame arrives after 2.5 round trips instead of 3.5.
 The acceptor checks the recipient id before it delivers anything. A rejecting side half-closes and discards its input,
@@ -52,9 +51,13 @@ the key exchange: the measuring machine's OpenSSL configuration prefers P-384. H
 | Ed25519 | P-256 | 1.3, 1.2, 1.4 |
 | Ed25519 | X25519 | 1.2, 0.9, 1.2 |
 
-The first version left the group to the operator's configuration. It is now pinned to X25519: handshakes run on a
+The first version left the group to the operator's configuration. It is now pinned: handshakes run on a
 stage's event loop at mass start and at failover, and both ends are always this program. The cost is that the
 post-quantum groups of newer OpenSSL versions are excluded.
+
+The first pinned group was X25519. No node then started on Debian 12's Python 3.11.2, whose `set_ecdh_curve` rejects that
+name, although 3.11.7 accepts it. A fallback would leave nodes on different Python versions with no common group, so
+every node uses P-256.
 
 ## The second design: AES-GCM frames
 

@@ -17,7 +17,8 @@ def create_tls_context(keys: ClusterKeys, *, is_server: bool) -> ssl.SSLContext:
     """Return a context that presents the primary key's certificate and trusts only those of `keys`."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.set_ecdh_curve("X25519")  # Some systems prefer P-384, which blocks the event loop six times as long.
+    # Some systems prefer P-384, which blocks the event loop five times as long. Python 3.11.2 cannot select X25519.
+    context.set_ecdh_curve("prime256v1")
     context.check_hostname = False  # The certificate identifies the cluster. The hello identifies the node.
     context.verify_mode = ssl.CERT_REQUIRED
     if is_server:
