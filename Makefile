@@ -8,8 +8,9 @@ install: $(VENV)/.installed
 demo: $(VENV)/.installed
 	$(VENV)/bin/stagewire demo
 
+# nproc respects the CPU affinity, which "--numprocesses auto" ignores.
 test: $(VENV)/.installed-test
-	$(VENV)/bin/pytest --numprocesses auto --maxprocesses 8
+	$(VENV)/bin/pytest --numprocesses $$(nproc) --maxprocesses 8
 
 lint: $(VENV)/.installed-lint
 	$(VENV)/bin/ruff check .
