@@ -41,8 +41,9 @@ A seed's behaviour changes with the code, so these seeds no longer show them.
 | 1723, 1838, 3125 of 3,500 | `stage_unavailable` after 26 to 50 s | The client inherited the stall timer, or the failure, of a cut-off second driver. | A client with newer tokens resets the timer once. A driver ignores another's failure. |
 | 3590 of 2,000 | 404 for an accepted request | An isolated node retired a live store 0.7 s after the cut. | Retire a store only after membership declares it dead. |
 
-One class of 404 remains: two stores accept a request while the asked node has never heard of either, or has retired both
-across a partition. Excluding it needs a majority. The run counts these seeds and does not fail them: 28 of 5,000.
+One class of 404 remained: two stores accept a request while the asked node has never heard of either, or has retired both
+across a partition. The run counted these seeds and did not fail them: 28 of 5,000. That class was
+[narrowed later](request-log-replication.md#narrowing-the-false-404).
 
 ## False alarms
 

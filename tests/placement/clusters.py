@@ -1,4 +1,4 @@
-"""Helpers for placement scenarios in the simulator."""
+"""Utilities for placement scenarios in the simulator."""
 
 import asyncio
 from contextlib import contextmanager

@@ -1,4 +1,4 @@
-"""Helpers for fault scenarios on real processes."""
+"""Utilities for fault scenarios on real processes."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""Options and helpers that the commands for local clusters and load tests share."""
+"""Options and functions that the commands for local clusters and load tests share."""
 
 import math
 import signal
