@@ -90,7 +90,7 @@ class FailoverPolicy:
                     attempt.move_reason = "drain"
                 elif not self._router.is_much_slower(token_times[attempt.view], token_times[standby]):
                     attempt.slow_s = 0.0
-                elif attempt.slow_s < MIN_SLOW_DURATION_S:
+                elif attempt.slow_s < MIN_SLOW_DURATION_S or standby.estimate_prefill_time() > LONG_PREFILL_S:
                     attempt.slow_s += elapsed_s
                 elif move_counts[attempt.view] < MAX_MOVES_PER_CHECK and self._hedge_budget > burst / 2:
                     move_counts[attempt.view] += 1
@@ -151,7 +151,7 @@ class FailoverPolicy:
         view = block_holder or router.choose_pipeline(generation, is_replay=True)
         if view is None:
             return None
-        source = previous if view is standby else standby
+        source = (previous or router.find_draining(generation.pipeline)) if view is standby else standby
         sources = source.wiring.members if source else None if view is standby else []
         attempt = self._table.open_attempt(generation, view, reason, fetch_sources=sources)
         if block_holder is None:

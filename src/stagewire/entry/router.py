@@ -51,6 +51,10 @@ class Router:
         matches = (view for view in self.views.values() if view.status.pipeline == pipeline)
         return next((view for view in matches if view.is_usable(fingerprint)), None)
 
+    def find_draining(self, pipeline: int | None) -> PipelineView | None:
+        matches = (view for view in self.views.values() if view.status.pipeline == pipeline)
+        return next((view for view in matches if view.status.is_draining and view.is_ready and not view.is_late), None)
+
     def choose_pipeline(self, generation: Generation, *, is_replay: bool) -> PipelineView | None:
         """Return the usable pipeline with the lowest expected token time, other than the current attempt's.
 
