@@ -113,6 +113,15 @@ def test_chat_reads_a_prompt_from_standard_input(cluster):
     assert process.returncode != 0
 
 
+@pytest.fixture
+def default_sigint_handler():
+    """A shell's background job ignores SIGINT, and child processes would inherit that."""
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, previous_handler)
+
+
+@pytest.mark.usefixtures("default_sigint_handler")
 def test_chat_keeps_history_and_omits_a_cancelled_turn(cluster):
     first = compute_reference_text(messages=MESSAGES, max_tokens=100)
     history = [*MESSAGES, {"role": "assistant", "content": first}, {"role": "user", "content": "More"}]
