@@ -22,6 +22,10 @@ waiting prompts move to a pipeline that would finish in half the time, and admis
 threshold (20 s, and always 8 streams per pipeline) still let 149 of 1,610 prompts wait over 30 s on 480 machines. It is now
 a median of 6 s, and 8 streams in the whole cluster.
 
+**Prompts that kept moving.** With unlimited moves, 134 prompts on relay links moved 447 times, and 9,565 on 480 machines
+8,564 times. A moved prompt also had the priority of an interrupted stream, which starved older prompts. A prompt now
+moves at most twice, after its pipeline has had a second to be measured, and gains no priority.
+
 **Hedges on a late heartbeat alone.** On 480 link-bound machines, heartbeats queue behind prefill: 1,610 `chat` requests
 drew 1,990 hedges, and 1,659 hedges lost to the original attempt. A hedge now also needs the stream itself to have been
 silent for two token times. Its gain was not measured at that size.

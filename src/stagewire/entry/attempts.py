@@ -44,7 +44,7 @@ class AttemptTable:
             generation.cache_namespace,
             copy_targets,
             fetch_sources,
-            is_resumed=reason != "new",
+            is_resumed=reason not in ("new", "backlog"),
         )
         self._actor.send(view.head, OpenAttempt(pipeline, epoch, spec.fingerprint, sequence, token_limit))
         self._log_placement("attempt_started", attempt, reason=reason)

@@ -17,6 +17,8 @@ HEDGE_REFILL_TIME_S = 10.0  # In this time the budget grows by one hedge for eac
 STANDBY_GRACE_S = 0.75  # A standby that is late by less keeps its copies.
 MIN_SLOW_DURATION_S = 2.0
 LONG_PREFILL_S = 5.0  # Prompts may leave a pipeline whose backlog takes longer.
+# The time that a prompt spends on a pipeline before its first and its second move. Each move puts it last in a queue.
+PROMPT_MOVE_DELAYS_S = (1.0, 5.0, math.inf)
 MAX_MOVES_PER_CHECK = 1  # Off one slow pipeline.
 
 
@@ -122,7 +124,9 @@ class FailoverPolicy:
         """Move the prompt that would wait longest on `view` to a pipeline that finishes it in half the time."""
         waiting = (attempt for attempt in reversed(self._table.list_attempts(view)) if not attempt.generation.token_ids)
         movable = (
-            attempt for attempt in waiting if attempt.reason == "new" or now - attempt.opened_at > LONG_PREFILL_S
+            attempt
+            for attempt in waiting
+            if now - attempt.opened_at > PROMPT_MOVE_DELAYS_S[attempt.generation.move_count]
         )
         attempt = next(movable, None)
         if attempt is None or attempt.generation.hedge:
@@ -131,6 +135,7 @@ class FailoverPolicy:
         target = self._router.choose_pipeline(generation, is_replay=False)
         if target and 2 * target.estimate_prefill_time(position_count) < view.estimate_prefill_time():
             target.status.backlog_positions += position_count
+            generation.move_count += 1
             generation.standby = target.status.pipeline
             self.replace_attempt(attempt, "backlog")
 

@@ -77,6 +77,7 @@ class Generation:
         self.cached_token_count = hint.cached_token_count
         self.reason = "takeover" if token_ids or hint.pipeline is not None else "new"  # For the next attempt.
         self.failure_count = 0
+        self.move_count = 0  # Away from a prefill backlog.
         self.is_stopped = False
         self.has_waited = False  # It has at some time been without an attempt.
         self.is_queued = False  # It has no attempt because the replay windows are full.
