@@ -1,0 +1,61 @@
+# One hour of churn
+
+The question was whether memory, sockets, member records and the request log level off.
+
+`benchmarks/soak.py` runs 3 pipelines of 8 stages and 3 entry nodes on about 2 cores: 45 `multi-turn` streams, 1 KiB
+activations, doubled delays and `retention_s = 300`. About every 16 s it kills, drains or pauses a node, and after 1 to 11 s
+replaces or resumes it. An entry node returns with an empty disk. The load is at the admission limit, so new requests are
+refused while a pipeline is down. The 32-core machine had unrelated work.
+
+Eight stages and one entry node are never replaced. The tables hold the highest sample among them in each interval.
+
+## First run: the entry node leaked
+
+On `17a6d13`:
+
+| Up to minute | 5 | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|---|
+| Entry RSS, MiB | 91.0 | 95.6 | 102.9 | 110.0 | 112.8 | 119.3 | 123.1 |
+| Stage RSS, MiB | 126 | 130 | 138 | 141 | 141 | 141 | 141 |
+| Load average (mean) | 103 | 77 | 93 | 80 | 65 | 40 | 38 |
+
+After 217 faults, all 3,560 accepted streams (887,079 tokens) had completed and equalled the reference.
+There were 0 false deaths, and 5,761 requests were refused with 429.
+
+RSS rose in steps at entry node replacements, so the first guess was allocator fragmentation from synchronization. But
+in a short reproduction, one forced garbage collection freed 4 MiB by finding only 596 objects. A census with
+`gc.DEBUG_SAVEALL` showed two reference cycles:
+
+- A `Driver` and its `Generation`, which held the prompt of every finished request (`b29bc59`).
+- A failed call's future, exception and frame, which held the call's message.
+
+CPython schedules a full collection by the number of container objects, not by their size. A prompt is one list, so the
+reproduction ran for 75 s under load without one. With both cycles broken, the unreachable objects after two entry node
+replacements fell from 2,831 to 16.
+
+## Second run
+
+On `45b9966` with those two fixes:
+
+| Up to minute | 5 | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|---|
+| Entry RSS, MiB | 82.3 | 85.5 | 88.1 | 89.2 | 89.8 | 91.0 | 91.8 |
+| Stage RSS, MiB | 127 | 133 | 135 | 137 | 138 | 138 | 138 |
+| KV blocks of a stage | 13,321 | 13,714 | 14,011 | 14,595 | 15,851 | 14,535 | 14,481 |
+| Entry sockets | 41 | 49 | 50 | 48 | 46 | 54 | 51 |
+| Stage sockets | 36 | 36 | 37 | 37 | 37 | 37 | 37 |
+| Live member records | 27 | 27 | 27 | 27 | 27 | 27 | 27 |
+| Tombstones | 13 | 27 | 53 | 58 | 59 | 66 | 69 |
+| Request log with its WAL, MiB | 18.2 | 19.7 | 20.6 | 20.9 | 21.0 | 21.0 | 21.2 |
+| Load average (mean) | 92 | 67 | 61 | 43 | 37 | 32 | 8 |
+
+After 217 faults, all 3,552 accepted streams (893,040 tokens) had completed and equalled the reference.
+There were 0 false deaths, and 5,295 requests were refused with 429.
+In both runs `durability`, `output`, `epochs` and `resume` passed, and nothing tested `refusal`.
+
+Sockets, the request log and stage RSS level off. Two figures are not flat, and their causes were not isolated:
+
+- Entry RSS rose by 2.6 MiB in the second half hour, against 13.1 MiB in the first run. The router's prefix index, which is
+  bounded at 50,000 entries, was not yet full.
+- The entry node held 54 or 55 tombstones once their retention of 20 minutes had passed, but the highest count on a stage
+  rose to 69. About 160 processes ended in the hour, so stages do collect them, but later.
