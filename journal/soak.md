@@ -57,5 +57,6 @@ Sockets, the request log and stage RSS level off. Two figures are not flat, and 
 
 - Entry RSS rose by 2.6 MiB in the second half hour, against 13.1 MiB in the first run. The router's prefix index, which is
   bounded at 50,000 entries, was not yet full.
-- The entry node held 54 or 55 tombstones once their retention of 20 minutes had passed, but the highest count on a stage
-  rose to 69. About 160 processes ended in the hour, so stages do collect them, but later.
+- The entry node held 54 or 55 tombstones once their retention of 20 minutes had passed, but stages went from 54 to between
+  61 and 69 and were still rising. The count is nearly equal within a pipeline. The likely cause is that wiring messages carry the
+  records of dead claimants with no age, so a recipient stores them as new. `max_tombstone_count` (4,096) bounds the growth.
