@@ -54,3 +54,13 @@ across a partition. The run counted these seeds and did not fail them: 28 of 5,0
 - Final lookups got 503 directly after a cut had healed, while TCP was still in its retransmission backoff.
 - Seed 94 ended with a completed request reported as failed. The injector had destroyed both disks with the outcome, while
   the third holder was cut off and could not be repaired. It now counts only copies that have the outcome.
+
+## 10,000 seeds on one commit
+
+At a51da41, seeds 0 to 9,999 took 153 CPU-minutes, with 157,106 faults and 4.5 million tokens. 9,999 pass, 23 of them
+with a 404 under the roster's stated limit.
+
+Seed 3896 fails, and is open. An entry node that was cut off took a request over, and recorded `stage_unavailable` after
+its own 60 s. Meanwhile the client's entry node produced 4 tokens and then lost power. The recorded failure stood, so the
+client got it 30 s after its last token (79 s of pause in all). The fix is to treat a failure with fewer tokens than
+another copy as no outcome, which needs the failure's token count in the stored record.
