@@ -7,6 +7,7 @@ streams that is nearly the maximum. In every run in the table, all accepted stre
 
 | Case | Target | Each run | Faults per run; seeds | Commit |
 |---|---|---|---|---|
+| `kill` | 300 ms | 222, 277, 214 ms | 8; 11-13 | 442ff4e |
 | `kill`, contended host | 300 ms: missed | 406, 357, 319 ms | 8; 11-13 | b76f8ad |
 | `kill`, [baseline](baseline.md) | | 10,820 and 9,011 ms | 8; 11-12 | 78ddc20 |
 | `pause-and-silent-loss`: pause | 750 ms | 517, 540 ms | 10; 11-12 | b76f8ad |
@@ -28,6 +29,9 @@ streams that is nearly the maximum. In every run in the table, all accepted stre
 
 "Contended" means that the virtual CPUs waited for the host: 971 s over the three `kill` runs and 439 s over the three
 `drain` runs, against at most 59 s for any other run, the baseline's too. Those `kill` runs also rejected 33 to 266 requests.
+The `kill` series was therefore repeated once, with the same seeds (63 s of CPU wait in all). Its maxima were 229, 277 and
+232 ms, at 996, 1,027 and 1,092 tokens/s, with 18 of 695 requests rejected. The p99 of the waits that span a recovery was
+214 to 216 ms. Other waits had a p99 of 153 to 178 ms and a maximum of 282 ms. `drain` was not repeated.
 
 ## What changed
 
