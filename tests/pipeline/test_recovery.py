@@ -123,3 +123,18 @@ def test_request_that_breaks_the_model_fails_alone(cluster, monkeypatch):
     cluster.clients.remove(client)
     cluster.verify_completion()
     assert len(cluster.world.get_events("epoch_started")) == 3
+
+
+def test_entry_node_behind_its_client_adopts_a_peers_tokens_when_a_partition_heals(cluster):
+    first, second, third = cluster.start(pipeline_count=2).entries
+    client = cluster.submit_request(sampling=SamplingParams(max_tokens=4000, ignore_eos=True), entry=first)
+    cluster.wait_until(lambda: client.stream.texts)
+    isolation = cluster.network.cut_links(second.host)
+    cluster.wait_until(lambda: len(client.stream.texts) >= 2000)
+    cluster.network.cut_links(second.host, [first.host, third.host])
+    cluster.network.remove_rule(isolation)
+    client.connect(second)
+    cluster.world.run_for(6)
+    cluster.network.heal()
+    cluster.verify_completion(timeout_s=120)
+    assert find_longest_gap([client]) < 15  # Regenerating 2,000 tokens takes 32 s.

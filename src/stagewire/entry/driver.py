@@ -28,6 +28,7 @@ from stagewire.transport.interface import NodeId
 if TYPE_CHECKING:
     from stagewire.entry.driver_table import DriverTable
 
+MAX_TOKEN_LAG = 32  # A driver that is further behind another adopts its tokens.
 SUBSCRIBE_TIMEOUT_S = 1.0  # A client that was given the state counts as attached for this long.
 
 
@@ -157,14 +158,15 @@ class Driver:
             self.end_request(create_mismatch_outcome(self._context.clock.get_unix_time()))
         if self.outcome is not None:
             return True
+        token_lag = progress.start_index + len(progress.token_ids) - token_count
         if other := progress.driver:
             self._merge_stores(other.holders, other.recorded_on)
             status, local_id = self.get_status(), self._context.environment.node_id
             is_outranked = (not status.is_stalled, False, local_id) < (not other.is_stalled, other.has_client, node_id)
-            if is_outranked and not status.has_client:
+            if is_outranked and not status.has_client and token_lag >= -MAX_TOKEN_LAG:
                 self.release_request()
                 return True
-        if not self._is_stalled():
+        if not self._is_stalled() and token_lag <= MAX_TOKEN_LAG:
             return True
         if progress.start_index > token_count:
             return False
@@ -173,7 +175,7 @@ class Driver:
         return True
 
     def _relay_tokens(self, token_ids: list[int], hint: RecoveryHint) -> None:
-        """Serve this node's clients from the other driver, while this node reaches no pipeline."""
+        """Serve this node's clients from the other driver, while this node reaches no pipeline or lags."""
         self._generation.stop()
         self.state.append_tokens(token_ids)
         if self.state.output_text.is_stopped:
