@@ -37,7 +37,7 @@ class Disk(Protocol):
     async def close(self) -> None: ...
 
 
-class _Transaction(NamedTuple):
+class Transaction(NamedTuple):
     function: Callable[[sqlite3.Connection], Any]
     is_durable: bool
     future: "asyncio.Future[Any]"
@@ -50,7 +50,7 @@ class SqliteDisk:
         self._connection = connection
         self._size_limiter = size_limiter
         self._resources = resources
-        self._queue: queue.SimpleQueue[_Transaction | None] = queue.SimpleQueue()
+        self._queue: queue.SimpleQueue[Transaction | None] = queue.SimpleQueue()
         self._is_closed = False
         self._thread = threading.Thread(target=self._process_queue, name="request-log", daemon=True)
         self._thread.start()
@@ -61,7 +61,7 @@ class SqliteDisk:
         if self._queue.qsize() >= MAX_QUEUE_LENGTH:
             raise DiskError(f"{MAX_QUEUE_LENGTH} transactions already wait for the disk")
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
-        self._queue.put(_Transaction(function, durable, future))
+        self._queue.put(Transaction(function, durable, future))
         return await future
 
     async def close(self) -> None:
@@ -79,11 +79,11 @@ class SqliteDisk:
                 if group := [item for item in items if item is not None]:
                     results = self._run_group(group)
                     with suppress(RuntimeError):  # The event loop is closed.
-                        group[0].future.get_loop().call_soon_threadsafe(_resolve_futures, group, results)
+                        group[0].future.get_loop().call_soon_threadsafe(resolve_futures, group, results)
                 if items[-1] is None:
                     return
 
-    def _run_group(self, group: list[_Transaction]) -> list[Any]:
+    def _run_group(self, group: list[Transaction]) -> list[Any]:
         """Return each transaction's result or exception. One failure does not fail the rest of the group."""
         try:
             return self._commit_group(group)
@@ -98,7 +98,7 @@ class SqliteDisk:
             )
             return [DiskError(str(error)) if is_disk_error else error]
 
-    def _commit_group(self, group: list[_Transaction]) -> list[Any]:
+    def _commit_group(self, group: list[Transaction]) -> list[Any]:
         self._size_limiter.update_limits()
         is_durable = any(transaction.is_durable for transaction in group)
         # SQLite skips the fsync of a commit that changed no page. Setting application_id always changes one.
@@ -112,7 +112,7 @@ class SqliteDisk:
         return results
 
 
-def _resolve_futures(group: list[_Transaction], results: list[Any]) -> None:
+def resolve_futures(group: list[Transaction], results: list[Any]) -> None:
     for transaction, result in zip(group, results, strict=True):
         if transaction.future.cancelled():
             continue

@@ -4,9 +4,9 @@ import asyncio
 import sqlite3
 from collections.abc import Callable
 from contextlib import closing
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
-from stagewire.entry.disk import Disk, DiskError
+from stagewire.entry.disk import Disk, DiskError, Transaction, resolve_futures
 from stagewire.testing.simulation.world import SimulatedProcess, World
 
 T = TypeVar("T")
@@ -52,12 +52,6 @@ def _load_image(image: bytes) -> sqlite3.Connection:
     return connection
 
 
-class _Transaction(NamedTuple):
-    function: Callable[[sqlite3.Connection], Any]
-    is_durable: bool
-    future: asyncio.Future[Any]
-
-
 class _OpenDisk:
     """As on a real disk, transactions that arrive during one commit share the next commit."""
 
@@ -65,7 +59,7 @@ class _OpenDisk:
         self._disk = disk
         self._loop = process.loop
         self._connection = _load_image(disk.image)
-        self._queue: list[_Transaction] = []
+        self._queue: list[Transaction] = []
         self._is_busy = False
         self._is_closed = False
 
@@ -73,7 +67,7 @@ class _OpenDisk:
         if self._is_closed:
             raise DiskError("the request log is closed")
         future: asyncio.Future[T] = self._loop.create_future()
-        self._queue.append(_Transaction(function, durable, future))
+        self._queue.append(Transaction(function, durable, future))
         if not self._is_busy:
             self._is_busy = True
             self._loop.call_later(_WRITE_LATENCY_S, self._write_group)
@@ -110,16 +104,10 @@ class _OpenDisk:
             return error
         return result
 
-    def _finish_group(self, group: list[_Transaction], results: list[Any], is_synced: bool) -> None:
+    def _finish_group(self, group: list[Transaction], results: list[Any], is_synced: bool) -> None:
         if is_synced:
             self._disk.durable_image = self._disk.image
-        for transaction, result in zip(group, results, strict=True):
-            if transaction.future.cancelled():
-                continue
-            if isinstance(result, Exception):
-                transaction.future.set_exception(result)
-            else:
-                transaction.future.set_result(result)
+        resolve_futures(group, results)
         self._is_busy = bool(self._queue)
         if self._is_busy:
             self._loop.call_later(_WRITE_LATENCY_S, self._write_group)
