@@ -85,3 +85,9 @@ At 0812c49 all 28 scenarios passed, in 12 min 37 s with 4 workers. The load aver
 | Blocked link, with neither | Refused after at most 61.1 s; ready 1.0 s after the link returned |
 
 At 22cef15, the 27 scenarios other than the 5-minute splits passed.
+
+## The 5 s limit covers every stream
+
+For a time, the scenario that kills a stage during the first prefills applied its 5 s limit only to streams that already
+had a token. It covers all 15 again: they resumed after 3.07, 3.07 and 3.10 s on 32 cores. On 2 cores the remaining
+prefills take 7 to 9 s, and the scenario fails.

@@ -39,12 +39,7 @@ def run_outage(directory, phase, replacement_delay_s):
 def test_streams_resume_within_5_seconds_of_a_replacement_that_joins_40_seconds_late(tmp_path, phase):
     streams, _, replaced_at = run_outage(tmp_path, phase, 40)
     assert {stream.outcome for stream in streams} == {"completed"}
-    if phase == "prefill":  # A first token takes as long as its prefill, and is subject to the `resume` promise.
-        streams = [stream for stream in streams if stream.token_times[0] < replaced_at]
-    resumed_at = max(
-        (min(arrival for arrival in stream.token_times if arrival > replaced_at) for stream in streams),
-        default=replaced_at,
-    )
+    resumed_at = max(min(arrival for arrival in stream.token_times if arrival > replaced_at) for stream in streams)
     print_measurement(f"{len(streams)} streams resumed {resumed_at - replaced_at:.2f} s after the replacement started")
     assert resumed_at - replaced_at < 5
 
