@@ -10,8 +10,8 @@ from xxhash import xxh3_64_intdigest
 from stagewire.actor import ActorAddress, CallError
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.block_manager import Block, BlockManager
+from stagewire.pipeline.block_messages import BULK_LANES, BlockData, CopyBlocks, FetchBlocks, FetchedBlocks
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.messages import BULK_LANES, BlockData, CopyBlocks, FetchBlocks, FetchedBlocks
 from stagewire.pipeline.sequence import Sequence
 
 MAX_MESSAGE_BYTES = 2**20

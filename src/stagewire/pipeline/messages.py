@@ -13,7 +13,6 @@ from stagewire.transport.interface import NodeId
 
 DECODE_LANE = 1
 PREFILL_LANES = range(16, 24)  # Chunks are striped over these, so they can arrive out of order.
-BULK_LANES = range(4, 12)
 TOKEN_ID_BYTES = 4
 
 
@@ -183,28 +182,6 @@ class TokenSampled(EpochMessage, gc=False):
     attempt_id: str
     next_position: int
     token_id: int | None  # None is the end of the sequence.
-
-
-# KV blocks
-
-
-class BlockData(msgspec.Struct, array_like=True, gc=False):
-    key: bytes
-    data: bytes
-    checksum: int
-
-
-class CopyBlocks(Message):
-    blocks: list[tuple[str, list[BlockData]]]  # By request id.
-    released_request_ids: list[str]
-
-
-class FetchBlocks(Message):
-    keys: list[bytes]
-
-
-class FetchedBlocks(Message):
-    blocks: list[BlockData]
 
 
 # Attempts, between an entry node and the first stage

@@ -8,7 +8,7 @@ from stagewire.actor import Actor, ActorAddress, ActorSystem, Message
 from stagewire.config import Config
 from stagewire.membership.records import MemberRecord
 from stagewire.model.interface import ModelBackend
-from stagewire.pipeline import messages
+from stagewire.pipeline import block_messages, messages
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.fence import Fence
 from stagewire.pipeline.head import PipelineHead
@@ -47,8 +47,8 @@ class StageActor(Actor):
         messages.SetStandby,
         messages.SetCopyTargets,
         messages.RestoreSequence,
-        messages.CopyBlocks,
-        messages.FetchBlocks,
+        block_messages.CopyBlocks,
+        block_messages.FetchBlocks,
     )
 
     def __init__(self, system: ActorSystem, registry: Registry, backend: ModelBackend, config: Config) -> None:
@@ -134,7 +134,7 @@ class StageActor(Actor):
             messages.CloseSequence: table.close_sequence,
             messages.RestoreSequence: self.worker.restore_sequence,
             messages.SetCopyTargets: table.set_copy_targets,
-            messages.CopyBlocks: table.transfer.handle_copy,
+            block_messages.CopyBlocks: table.transfer.handle_copy,
         }
         if self.head:
             coordinator, sequencer = self.head.coordinator, self.head.sequencer
