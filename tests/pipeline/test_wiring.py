@@ -2,6 +2,7 @@
 
 import pytest
 
+from stagewire.membership import MembershipSettings
 from stagewire.pipeline.endorsements import compute_lease_wait
 from stagewire.pipeline.epochs import choose_epoch
 from stagewire.pipeline.messages import Endorsement
@@ -86,3 +87,20 @@ def test_blocked_link_is_reported_and_its_member_replaced(cluster):
         lambda: dispatcher.describe_pipelines()[0].reason == "the link from stage 1 to stage 2 is blocked"
     )
     cluster.verify_completion()
+
+
+@pytest.mark.parametrize("placement", ["pinned", "free"])
+def test_rewiring_does_not_extend_the_retention_of_a_tombstone(cluster, placement):
+    cluster.membership_settings = MembershipSettings(tombstone_retention_s=60)
+    cluster.start(placement=placement)
+    death_times = {}
+    for index in range(10):
+        stage = cluster.find_holder(0, index % 3)
+        stage.process.kill()
+        cluster.start_stage(stage.stage_index, stage.pipeline)
+        cluster.world.run_for(13)
+        assert cluster.is_ready(1)
+        death_times[stage.node_id] = cluster.world.now
+    for machine in cluster.live_machines:
+        tombstones = [record for record in machine.node.membership.get_members() if not record.is_live]
+        assert max(cluster.world.now - death_times[record.node_id] for record in tombstones) <= 60

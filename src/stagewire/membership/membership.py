@@ -135,6 +135,15 @@ class Membership:
         """Return a view of all records, which includes this node and the retained tombstones."""
         return self._table.records.values()
 
+    def is_shareable(self, node_id: NodeId) -> bool:
+        """Return whether another protocol may send the member's record to a peer's `merge_records`.
+
+        An old tombstone, or one whose age is unknown, is excluded. Peers would return it to each other for ever.
+        """
+        record = self.get_member(node_id)
+        oldest_time = self.environment.clock.now() - self._settings.max_shared_age_s
+        return record is not None and (record.is_live or self._table.get_death_time(node_id) > oldest_time)
+
     def get_round_trip_s(self, node_id: NodeId) -> float | None:
         """Return None until a ping to the member was answered. Each peer is probed about once in N periods."""
         estimate = self._channel.round_trips.get(node_id)

@@ -70,6 +70,9 @@ class MemberTable:
     def is_provisional(self, node_id: NodeId) -> bool:
         return node_id in self._provisional_ids
 
+    def get_death_time(self, node_id: NodeId) -> float:
+        return self._death_times[node_id]
+
     def get_tombstone(self, node_id: NodeId) -> Tombstone:
         age_s = self._environment.clock.now() - self._death_times[node_id]
         return Tombstone(self.records[node_id], age_s, self.is_provisional(node_id))

@@ -72,7 +72,8 @@ class SuggestionTracker:
     def _send_suggestion(self, node_id: NodeId) -> None:
         move, address = self._moves[node_id], ActorAddress(node_id, CLAIMANT_ACTOR_ID)
         record_ids = [*move.notify_ids, *(self._view.list_recent_holders(move.name) if move.name else ())]
-        records = [record for other_id in record_ids if (record := self._membership.get_member(other_id))]
+        shareable_ids = filter(self._membership.is_shareable, record_ids)
+        records = [record for other_id in shareable_ids if (record := self._membership.get_member(other_id))]
         move.timer = self._actor.call_later(SUGGESTION_TIMEOUT_S, self.fail_move, node_id)
         self.sent_count += 1
         self._actor.monitor(address)

@@ -49,8 +49,9 @@ class Registry:
         return self._membership.local_record.claims
 
     def get_claimant_records(self, name: str) -> list[MemberRecord]:
-        """Return the records that claim `name`, including those of dead members."""
-        return [record for _, record in self._claims.get(name, {}).values()]
+        """Return the records that claim `name`, including those of members that died recently."""
+        claims = self._claims.get(name, {})
+        return [record for node_id, (_, record) in claims.items() if self._membership.is_shareable(node_id)]
 
     def get_highest_epoch(self, name: str) -> int:
         """Return the highest epoch in any claim seen for `name`, including withdrawn ones."""
