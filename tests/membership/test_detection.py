@@ -1,8 +1,9 @@
 import pytest
 
 from stagewire.membership.settings import PLAIN_SWIM_SETTINGS
+from stagewire.testing.simulation.links import LinkConditions
 from stagewire.transport.interface import CloseReason
-from tests.support.membership import RELAY_LINK, MembershipCluster, get_hosts
+from tests.support.membership import RELAY_LINK, MembershipCluster, get_host, get_hosts
 
 
 @pytest.mark.parametrize("node_count", [2, 3, 4, 11, 32])
@@ -23,6 +24,28 @@ def test_a_node_that_joins_during_a_suspicion_learns_the_death_with_its_peers(wo
     joiner = cluster.start_node(11)
     cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node], peers), 10)
     cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node], [joiner]), 1)
+
+
+@pytest.mark.parametrize("join_delay_s", [1.3, 1.5, 1.7, 1.8, 1.85, 1.9, 1.95])
+def test_a_node_that_joins_just_before_a_suspicion_learns_the_death_with_its_peers(world, cluster, join_delay_s):
+    *peers, crashed_node = cluster.preload_nodes(27)
+    crashed_node.process.kill()
+    for peer in peers[1:4]:  # All confirmations arrive with the first accusation.
+        peer.process.run(peer.membership.report_connection_failure, crashed_node.node_id, CloseReason.RESET)
+    world.run_for(join_delay_s)  # The probe fails after 2 s.
+    world.network.add_conditions(LinkConditions(delay_s=0.02), get_host(27))
+    joiner = cluster.start_node(27)
+    cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node], peers), 10)
+    cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node], [joiner]), 1)
+
+
+def test_a_node_that_missed_every_accusation_applies_the_minimum_timeout_to_a_reported_death(world, cluster):
+    *peers, observer, crashed_node = cluster.start_nodes(8)
+    observer.membership._merger.merge_accusation = lambda accusation: None
+    crashed_node.process.kill()
+    cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node], peers), 10)
+    observer.process.run(observer.membership.merge_records, [peers[0].membership.get_member(crashed_node.node_id)])
+    assert cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node]), 5.5) >= 4.5
 
 
 def test_a_tenth_of_the_nodes_is_declared_within_12_s(world, cluster):

@@ -43,6 +43,7 @@ class _Exchange:
     """The handler of one connection."""
 
     connection: Connection
+    joiner_id: NodeId | None = None  # The initiator, if it was no live member when its request arrived.
 
     def __init__(self, owner: "AntiEntropy", environment: Environment) -> None:
         self._owner = owner
@@ -137,6 +138,8 @@ class AntiEntropy:
         return exchange
 
     def _handle_request(self, exchange: _Exchange, request: SyncRequest) -> None:
+        if (peer_id := exchange.connection.peer_id) and not self._table.get_live_peer(peer_id):
+            exchange.joiner_id = peer_id
         digests = self._table.bucket_digests
         indexes = [index for index, digest in enumerate(request.bucket_digests) if digest != digests[index]]
         match_count = sum(0 != digest == digests[index] for index, digest in enumerate(request.bucket_digests))
@@ -157,6 +160,10 @@ class AntiEntropy:
             ]
             self._send_state(exchange, [], records)
             difference_count += sum(record.is_live for record in records)
+        elif exchange.joiner_id:
+            # Until its first probe it is no other node's contact, and the digest cannot reveal a missed suspicion.
+            self._contacts.add_contact(exchange.joiner_id)
+            self._merger.repeat_suspicions(exchange.start_time)
         exchange.connection.close()
         self.remove_exchange(exchange)
         if difference_count >= BULK_RECORD_COUNT and self._follow_up_timer is None:

@@ -63,6 +63,7 @@ class RecordMerger:
             # The death may have been declared across a partition, so the member gets the time to refute it.
             if is_newer_record(record.replace_status(MemberStatus.SUSPECT), current):
                 self._store_suspicion(record, ())
+            self.suspicions.mark_confirmed(node_id)
         else:
             if should_gossip:
                 self._broadcasts.add_rumour(node_id, Announcement(record))
@@ -97,6 +98,8 @@ class RecordMerger:
             self._store_suspicion(record, accusation.accuser_ids)
         elif self.suspicions.add_accusers(record.node_id, accusation.accuser_ids):
             self._gossip_verdict(record, Verdict.SUSPECTED, self.suspicions.get_accuser_ids(record.node_id))
+        if accusation.verdict is Verdict.TIMED_OUT:
+            self.suspicions.mark_confirmed(record.node_id)
 
     def suspect_member(self, record: MemberRecord) -> None:
         """Handle the failure of this node's own probe, which started when `record` was current."""
@@ -105,6 +108,11 @@ class RecordMerger:
             self._environment.log.write_event("member_suspected", member_id=record.node_id)
         accuser_ids = (self._environment.node_id,)
         self.merge_accusation(Accusation(record.node_id, record.incarnation, Verdict.SUSPECTED, accuser_ids))
+
+    def repeat_suspicions(self, start_time: float) -> None:
+        """Gossip again the suspicions that began at or after `start_time`."""
+        for record in self.suspicions.list_suspects(start_time):
+            self._gossip_verdict(record, Verdict.SUSPECTED, self.suspicions.get_accuser_ids(record.node_id))
 
     def mark_replaced(self, node_id: NodeId) -> None:
         if record := self._table.get_live_peer(node_id):

@@ -24,6 +24,7 @@ class _Suspicion:
     is_inherited: bool
     accuser_ids: tuple[NodeId, ...] = ()
     sent_ping_count: int = 0
+    is_confirmed: bool = False
 
 
 class SuspicionTimers:
@@ -72,6 +73,15 @@ class SuspicionTimers:
         suspicion.accuser_ids = merged_ids[: self._settings.expected_confirmation_count + 1]
         return suspicion.accuser_ids != known_ids
 
+    def mark_confirmed(self, node_id: NodeId) -> None:
+        """Use the minimum timeout. A peer has declared the member dead, so no further accusation will arrive."""
+        if suspicion := self._suspicions.get(node_id):
+            suspicion.is_confirmed = True
+
+    def list_suspects(self, start_time: float) -> list[MemberRecord]:
+        """Return the members whose suspicion began at or after `start_time`."""
+        return [suspicion.record for suspicion in self._suspicions.values() if suspicion.start_time >= start_time]
+
     def stop(self) -> None:
         for suspicion in self._suspicions.values():
             suspicion.timer.cancel()
@@ -93,6 +103,8 @@ class SuspicionTimers:
         health_multiplier = self._awareness.local_health_multiplier
         multiplier = compute_doubt_multiplier(self._settings, health_multiplier, len(self), peer_count)
         confirmation_count = max(0, len(suspicion.accuser_ids) - 1)
+        if suspicion.is_confirmed:
+            confirmation_count = self._settings.expected_confirmation_count
         timeout_s = compute_suspicion_timeout(self._settings, confirmation_count, peer_count - len(self), multiplier)
         delay_s = self._get_verification_delay(timeout_s - self.get_age_s(node_id))
         if delay_s > _TIMER_RESOLUTION_S:
