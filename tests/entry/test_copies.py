@@ -35,3 +35,23 @@ def test_conflict_with_a_completed_copy_is_a_permanent_failure(token_ids):
     failed = merge(completed, create_copy("request", token_ids=token_ids))
     assert (failed.outcome.error_code, failed.token_ids) == ("token_mismatch", [])
     assert merge(completed, failed) == merge(failed, completed) == failed
+
+
+STALL_OUTCOMES = [
+    None,
+    Outcome("failed", error_code="stage_unavailable"),
+    Outcome("failed", error_code="stage_unavailable", client_token_count=9),
+    Outcome("failed", error_code="generation_failed"),
+]
+
+
+@given(
+    strategies.lists(strategies.tuples(strategies.integers(0, 3), strategies.integers(0, 3)), min_size=1, max_size=5),
+    strategies.randoms(),
+)
+def test_stall_failure_survives_a_merge_only_if_no_copy_has_a_later_token(cases, random):
+    copies = [
+        create_copy("request", token_ids=TOKEN_IDS[:count], outcome=STALL_OUTCOMES[index]) for count, index in cases
+    ]
+    expected_index = 3 if any(index == 3 for _, index in cases) else max(cases)[1]
+    assert reduce(merge, random.sample(copies * 2, 2 * len(copies))).outcome == STALL_OUTCOMES[expected_index]

@@ -164,6 +164,35 @@ def test_client_that_is_ahead_of_a_cut_off_holder_gets_the_whole_stall_timeout()
         assert 20 <= client.stream.ended_at - client.stream.token_times[-1] <= 22
 
 
+def stream_past_a_cut_off_holder(cluster):
+    """Return a client that is still streaming, and a cut-off holder whose own driver has just failed."""
+    entry, cut_off_entry, _ = cluster.entries
+    client = cluster.submit_request(sampling=SamplingParams(max_tokens=1800, ignore_eos=True), entry=entry)
+    cluster.wait_until(lambda: client.stream.texts)
+    cluster.isolate_machines(cut_off_entry)
+    drivers = cut_off_entry.node.service.actor.driver_table.drivers
+    cluster.wait_until(lambda: drivers)
+    (driver,) = drivers.values()
+    cluster.wait_until(lambda: driver.outcome)
+    assert driver.outcome.error_code == "stage_unavailable"
+    return client, cut_off_entry
+
+
+@pytest.mark.parametrize("sync_time_s", [0, 8])
+def test_failure_of_a_cut_off_holder_does_not_end_a_request_that_has_later_tokens(sync_time_s):
+    with EntryCluster(stall_timeout_s=5).start() as cluster:
+        client, cut_off_entry = stream_past_a_cut_off_holder(cluster)
+        cluster.network.heal()
+        cut_off_entry = cluster.restart_entry(cut_off_entry)
+        cluster.world.run_for(sync_time_s)
+        assert not client.is_finished
+        client.disconnect()
+        client.entry.process.kill()
+        cluster.world.run_for(35)
+        cluster.isolate_machines(cut_off_entry)
+        cluster.verify_request(cut_off_entry, client.record.request_id)
+
+
 @pytest.mark.parametrize("entry_index", range(5))
 def test_cancel_at_any_entry_node_stops_the_driver(entry_index):
     with EntryCluster().start(entry_count=5) as cluster:

@@ -12,6 +12,7 @@ StoreSet = tuple[StoreId, ...]  # Sorted, without duplicates.
 REPLICA_COUNT = 3
 QUORUM_SIZE = 2
 TOKEN_MISMATCH = "token_mismatch"
+STAGE_UNAVAILABLE = "stage_unavailable"
 
 _OUTCOME_RANKS = {"failed": 1, "cancelled": 2, "completed": 3}
 _MISMATCH_RANK = 4
@@ -46,6 +47,18 @@ def is_recoverable_failure(outcome: Outcome | None) -> bool:
     return get_outcome_rank(outcome) == _OUTCOME_RANKS["failed"]
 
 
+def is_stall_failure(outcome: Outcome | None) -> bool:
+    return outcome is not None and outcome.error_code == STAGE_UNAVAILABLE
+
+
+def is_stale_failure(copy: RequestCopy, client_token_count: int) -> bool:
+    """Whether the stall timer that failed `copy` started before the last of a client's `client_token_count` tokens."""
+    if copy.outcome is None or not is_stall_failure(copy.outcome):
+        return False
+    known_count = max(len(copy.token_ids), copy.outcome.client_token_count)
+    return known_count < client_token_count <= decode_record(copy.record).sampling.max_tokens
+
+
 def merge_store_sets(store_ids: StoreSet, other_ids: Iterable[StoreId]) -> StoreSet:
     return store_ids if store_ids == other_ids else tuple(sorted({*store_ids, *other_ids}))
 
@@ -60,9 +73,18 @@ def create_mismatch_outcome(unix_time: float) -> Outcome:
     return Outcome("failed", None, TOKEN_MISMATCH, "two copies of the request have different tokens", unix_time)
 
 
+def _get_merge_rank(copy: RequestCopy) -> tuple[int, ...]:
+    """A later token disproves `stage_unavailable`, so that failure loses to an unfinished copy with more tokens."""
+    if copy.outcome is None:
+        return 0, len(copy.token_ids), -1
+    if is_stall_failure(copy.outcome):
+        return 0, len(copy.token_ids), copy.outcome.client_token_count
+    return (get_outcome_rank(copy.outcome),)
+
+
 def merge_copies(copy: RequestCopy, other: RequestCopy, unix_time: float) -> RequestCopy:
     """Return the longer token list with the higher outcome, or a failure if the token lists conflict."""
-    winner = other if get_outcome_rank(other.outcome) > get_outcome_rank(copy.outcome) else copy
+    winner = max(copy, other, key=_get_merge_rank)
     shorter, longer = sorted((copy, other), key=lambda candidate: len(candidate.token_ids))
     is_shorter_complete = shorter.outcome is not None and shorter.outcome.status == "completed"
     token_ids, outcome = longer.token_ids, winner.outcome

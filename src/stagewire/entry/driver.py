@@ -1,5 +1,6 @@
 """Runs one request on this entry node, from its acceptance or takeover to its outcome (I8, I9)."""
 
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from stagewire.entry.copies import (
     get_outcome_rank,
     has_token_mismatch,
     is_recoverable_failure,
+    is_stale_failure,
     merge_copies,
     merge_store_sets,
 )
@@ -49,7 +51,7 @@ class Driver:
         self._stalled_s_at_heartbeat = hint.stalled_s
         self._is_stall_timer_running = False
         self._is_new_request = not copy.recorded_on
-        self._may_reset_stall_timer = True
+        self._client_token_count = 0  # At the last reset of the stall timer for a client that was ahead.
         self._subscribe_deadline = 0.0
         self._generation = self._start_generation(hint)
         state.recorded_on = list(copy.recorded_on)
@@ -71,7 +73,8 @@ class Driver:
 
     def handle_error(self, code: str, message: str) -> None:
         unix_time = self._context.clock.get_unix_time()
-        self.end_request(Outcome("failed", None, code, message, unix_time, self.state.cached_token_count))
+        token_counts = self.state.cached_token_count, self._client_token_count
+        self.end_request(Outcome("failed", None, code, message, unix_time, *token_counts))
 
     def end_request(self, outcome: Outcome) -> None:
         if self.outcome is None:
@@ -122,11 +125,13 @@ class Driver:
             self.schedule_heartbeat(resend_tokens=True)
 
     def sample_stall_timer(self) -> None:
+        state = self.state
+        known_count = max(len(state.token_ids), self._client_token_count)
         if self._is_new_request and len(self.recorded_on) < QUORUM_SIZE:
             self._reset_stall_timer()  # It starts at the acceptance, which a retry may reach much later.
-        elif self._may_reset_stall_timer and self.state.client_token_count > len(self.state.token_ids):
-            # The client has newer tokens from another driver. One reset only, so that it cannot defer the outcome.
-            self._may_reset_stall_timer = False
+        elif known_count < state.client_token_count <= state.record.sampling.max_tokens:
+            # The client has newer tokens from another driver. Each count resets once, so a reconnect defers nothing.
+            self._client_token_count = state.client_token_count
             self._reset_stall_timer()
         stalled_s = self._generation.get_hint().stalled_s
         self._is_stall_timer_running = stalled_s > self._stalled_s_at_heartbeat
@@ -146,8 +151,7 @@ class Driver:
         if get_outcome_rank(copy.outcome) <= get_outcome_rank(self.outcome):
             return
         merged = merge_copies(self.build_copy(), copy, self._context.clock.get_unix_time())
-        assert merged.outcome is not None
-        if not is_recoverable_failure(merged.outcome):
+        if merged.outcome is not None and not is_recoverable_failure(merged.outcome):
             self.end_request(merged.outcome)
             self.state.append_tokens(merged.token_ids[len(self.state.token_ids) :])
 
@@ -207,13 +211,18 @@ class Driver:
             self._table.announce_acceptance(self)
 
     async def _record_outcome(self) -> None:
-        is_replicated = False
+        is_replicated = is_stale = False
         try:
-            await self._table.replicator.replicate_copy(self.build_copy(self.outcome))
-            is_replicated = True
-        except UnavailableError:
-            pass  # Peers fetch it later from this store. If no store has it, a takeover recomputes it.
+            # Without a quorum, peers fetch it later from this store. If no store has it, a takeover recomputes it.
+            with suppress(UnavailableError):
+                copy = await self._table.replicator.replicate_copy(self.build_copy(self.outcome))
+                is_replicated = copy.outcome is not None
+            is_stale = is_stale_failure(self.build_copy(self.outcome), self.state.client_token_count)
         finally:
             assert self.outcome is not None
-            self._table.remove_driver(self, is_finished=is_replicated)
-            self.state.set_outcome(self.outcome)
+            if is_stale:  # A client with newer tokens has attached since the last heartbeat.
+                self.outcome, self._client_token_count = None, self.state.client_token_count
+                self._generation = self._start_generation(replace(self._generation.get_hint(), stalled_s=0.0))
+            else:
+                self._table.remove_driver(self, is_finished=is_replicated)
+                self.state.set_outcome(self.outcome)

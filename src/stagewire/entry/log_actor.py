@@ -13,6 +13,7 @@ from stagewire.entry.copies import (
     RequestCopy,
     create_mismatch_outcome,
     decode_record,
+    is_stall_failure,
     merge_copies,
     merge_store_sets,
 )
@@ -73,7 +74,14 @@ class LogActor(Actor):
         self.log = RequestLog(disk, environment, config.retention_s)
         self.stores = StoreDirectory(system.membership, self.log)
         self.context = LogContext(
-            self, environment, environment.clock, self.log, self.stores, self._handle_copy, self._handle_unstored_copy
+            self,
+            environment,
+            environment.clock,
+            self.log,
+            self.stores,
+            self._handle_copy,
+            self._handle_unstored_copy,
+            self._discard_stale_failure,
         )
         self.replicator = Replicator(self.context)
         self.synchronizer = Synchronizer(self.context)
@@ -165,6 +173,19 @@ class LogActor(Actor):
         if driver := self._drivers.get(copy.request_id):
             driver.handle_copy(copy)
 
+    def _discard_stale_failure(self, copy: RequestCopy) -> RequestCopy:
+        return self._merge_known_tokens(copy) if is_stall_failure(copy.outcome) else copy
+
+    def _merge_known_tokens(self, copy: RequestCopy) -> RequestCopy:
+        """Add the tokens that this node has only in memory."""
+        if driver := self._drivers.get(copy.request_id):
+            progress = driver.build_copy()
+        elif replica := self.replica_table.replicas.get(copy.request_id):
+            progress = replace(copy, recorded_on=replica.recorded_on, token_ids=list(replica.token_ids), outcome=None)
+        else:
+            return copy
+        return merge_copies(copy, progress, self._clock.get_unix_time())
+
     def _handle_progress(self, sender: ActorAddress, batch: ProgressBatch) -> None:
         incomplete_ids = [
             progress.request_id
@@ -200,13 +221,13 @@ class LogActor(Actor):
             stores.is_roster_complete(),
             copy,
         )
+        can_continue = copy is not None and (copy.outcome is None or is_stall_failure(copy.outcome))
         if driver := self._drivers.get(request_id):
             reply.copy = driver.build_copy(driver.outcome)
             if driver.outcome is None:
                 reply.hint, reply.driver = driver.update_state(), driver.get_status()
-        elif copy and copy.outcome is None and (replica := self.replica_table.replicas.get(request_id)):
-            progress = replace(copy, recorded_on=replica.recorded_on, token_ids=list(replica.token_ids))
-            reply.copy, reply.hint = merge_copies(copy, progress, self._clock.get_unix_time()), replica.get_hint()
+        elif copy and can_continue and (replica := self.replica_table.replicas.get(request_id)):
+            reply.copy, reply.hint = self._merge_known_tokens(copy), replica.get_hint()
         return reply
 
     def _handle_tick(self) -> None:

@@ -20,6 +20,14 @@ class LogContext:
     stores: StoreDirectory
     handle_copy: Callable[[RequestCopy], None]  # Applies a stored copy to the requests in memory.
     handle_unstored_copy: Callable[[RequestCopy], None]
+    discard_stale_failure: Callable[[RequestCopy], RequestCopy]  # Compares a copy with the tokens in memory.
+
+    async def write_copies(self, copies: list[RequestCopy]) -> list[RequestCopy]:
+        """Merge `copies` into the log and into the requests in memory. Return the merged copies after an fsync."""
+        merged_copies = await self.log.write_copies(list(map(self.discard_stale_failure, copies)))
+        for copy in merged_copies:
+            self.handle_copy(copy)
+        return merged_copies
 
     async def wait_for_event(self, event: asyncio.Event, timeout_s: float) -> None:
         """Return once `event` is set or after `timeout_s`, and clear it."""

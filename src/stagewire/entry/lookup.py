@@ -1,15 +1,23 @@
 """Asks every store for a request, and decides whether its absence is proven (I7)."""
 
 import asyncio
+import dataclasses
 import enum
 from collections.abc import Collection
-from dataclasses import dataclass
 from functools import partial, reduce
 
 from msgspec.structs import replace
 
 from stagewire.entry.batching import Batcher
-from stagewire.entry.copies import QUORUM_SIZE, RequestCopy, StoreId, StoreSet, is_recoverable_failure, merge_copies
+from stagewire.entry.copies import (
+    QUORUM_SIZE,
+    RequestCopy,
+    StoreId,
+    StoreSet,
+    is_recoverable_failure,
+    is_stale_failure,
+    merge_copies,
+)
 from stagewire.entry.generation import RecoveryHint
 from stagewire.entry.log_context import LogContext
 from stagewire.entry.log_messages import DriverStatus, LookupReply
@@ -24,13 +32,19 @@ class LookupMode(enum.Enum):
     INSPECT = enum.auto()  # The result should include the driver's tokens and every holder.
 
 
-@dataclass(frozen=True, slots=True)
+@dataclasses.dataclass(frozen=True, slots=True)
 class LookupResult:
     copy: RequestCopy | None
     hint: RecoveryHint
     driver: DriverStatus | None
     is_conclusive: bool  # The replies include everything that was ever fsynced on two stores of the roster.
     is_complete: bool  # Every store answered. Only then is a missing request absent.
+
+    def discard_stale_failure(self, client_token_count: int) -> "LookupResult":
+        """Remove a `stage_unavailable` outcome if the client received a later token from another driver."""
+        if self.copy is None or not is_stale_failure(self.copy, client_token_count):
+            return self
+        return dataclasses.replace(self, copy=replace(self.copy, outcome=None), hint=replace(self.hint, stalled_s=0.0))
 
 
 def is_conclusive(roster: StoreSet, replies: Collection[LookupReply], max_silent_count: int = QUORUM_SIZE - 1) -> bool:
@@ -113,11 +127,18 @@ class Lookup:
         copies = [reply.copy for reply in replies if reply.copy]
         merge = partial(merge_copies, unix_time=self._context.clock.get_unix_time())
         copy = reduce(merge, copies) if copies else None
-        hint = next((reply.hint for reply in replies if reply.hint), RecoveryHint())
+        hint = _choose_hint(replies, len(copy.token_ids) if copy else 0)
         driver = replies[0].driver if replies else None
         if copy and is_recoverable_failure(copy.outcome) and driver:
             copy = replace(copy, outcome=None)
         return LookupResult(copy, hint, driver, is_conclusive(self._roster, replies), self._is_complete())
+
+
+def _choose_hint(replies: list[LookupReply], token_count: int) -> RecoveryHint:
+    """Return the first hint. Its stall timer is inherited only if it started after the last of `token_count` tokens."""
+    hints = [(reply.hint, len(reply.copy.token_ids)) for reply in replies if reply.hint and reply.copy]
+    stalled_s = next((hint.stalled_s for hint, count in hints if count == token_count), 0.0)
+    return replace(hints[0][0], stalled_s=stalled_s) if hints else RecoveryHint()
 
 
 def _get_progress(reply: LookupReply) -> tuple[int, int, float]:

@@ -27,3 +27,5 @@ class Outcome(msgspec.Struct, frozen=True, omit_defaults=True):
     error_message: str | None = None
     finished_at: float = 0.0  # Unix seconds.
     cached_token_count: int = 0
+    # Of a failure: the tokens that a client had when the stall timer started, if the driver had fewer.
+    client_token_count: int = 0

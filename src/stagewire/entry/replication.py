@@ -80,12 +80,12 @@ class Replicator:
         context, merged_copies = self._context, []
         if not context.stores.is_draining:
             with suppress(DiskError):
-                merged_copies = await context.log.write_copies(copies)
-        handle_copy = context.handle_copy if merged_copies else context.handle_unstored_copy
-        for copy in merged_copies or copies:
-            handle_copy(copy)
+                merged_copies = await context.write_copies(copies)
+        if not merged_copies:
+            for copy in copies:
+                context.handle_unstored_copy(copy)
         return [
-            StoreReply(merged if merged.precedence > copy.precedence else None)
+            StoreReply(merged if merged.precedence != copy.precedence else None)
             for copy, merged in zip(copies, merged_copies, strict=False)
         ]
 

@@ -175,7 +175,6 @@ class Synchronizer:
     async def _fetch_copies(self, peer: Peer, request_ids: list[str]) -> list[str]:
         request = FetchCopies(request_ids)
         reply = await self._actor.call(peer.address, request, FetchReply, 2 * peer.timeout_s, FETCH_LANE)
-        for copy in await self._log.write_copies(reply.copies):
-            self._context.handle_copy(copy)
+        await self._context.write_copies(reply.copies)
         self.fetched_copy_count += len(reply.copies)
         return reply.remaining_ids
