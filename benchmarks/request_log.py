@@ -21,6 +21,7 @@ import psutil
 
 from stagewire.actor import ActorSystem
 from stagewire.config import Config, EntryConfig
+from stagewire.entry.admission import ClusterLoad
 from stagewire.entry.copies import RequestCopy, encode_record
 from stagewire.entry.disk import DATABASE_NAME, open_disk
 from stagewire.entry.errors import RequestNotFoundError
@@ -62,8 +63,8 @@ class ManualDispatcher:
         self.listeners[spec.request_id] = listener
         return ManualGeneration()
 
-    def get_load(self):
-        return 0, 10_000
+    def estimate_load(self, position_count, entry_count):
+        return ClusterLoad(stream_count=0, stream_limit=10_000, queue_time_s=0.0)
 
     def has_usable_pipeline(self):
         return True

@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from stagewire.entry.admission import MAX_PROMPT_TOKENS, AdmissionController, compute_fair_share
+from stagewire.entry.admission import MAX_PROMPT_TOKENS, AdmissionController, ClusterLoad, compute_fair_share
 from stagewire.entry.errors import OverloadedError
 from tests.support.entry import create_record
 
@@ -29,7 +29,7 @@ def simulate_arrivals(capacity, offered_load, choose_caller, entry_count=1, arri
         sent[caller_class] += 1
         occupancy.update(active)
         try:
-            controller.check_request(record, len(streams), capacity)
+            controller.check_request(record, ClusterLoad(len(streams), capacity, queue_time_s=0))
         except OverloadedError:
             continue
         controller.add_request(record)
@@ -91,11 +91,11 @@ def test_prompt_tokens_are_bounded_and_one_user_cannot_take_all():
     controller = AdmissionController()
     records = [create_record("", user=user, prompt_length=MAX_PROMPT_TOKENS // 10) for user in "abc"]
     for record in [records[0]] * 9:
-        controller.check_request(record, 0, 1000)
+        controller.check_request(record, ClusterLoad(0, 1000, queue_time_s=0))
         controller.add_request(record)
     with pytest.raises(OverloadedError, match="prompt tokens"):
-        controller.check_request(records[0], 0, 1000)
-    controller.check_request(records[1], 0, 1000)
+        controller.check_request(records[0], ClusterLoad(0, 1000, queue_time_s=0))
+    controller.check_request(records[1], ClusterLoad(0, 1000, queue_time_s=0))
     controller.add_request(records[1])
     with pytest.raises(OverloadedError, match="prompt tokens"):
-        controller.check_request(records[2], 0, 1000)
+        controller.check_request(records[2], ClusterLoad(0, 1000, queue_time_s=0))

@@ -1,12 +1,24 @@
 """Refuses new requests under overload, with max-min fair shares for each API key, then for each of its users."""
 
-from collections.abc import Iterable
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import RequestRecord
 
 RESERVE_FRACTION = 0.1  # Of the capacity. Only callers below their fair share may use it.
 MAX_PROMPT_TOKENS = 2**23  # In all the requests that one entry node drives: at most 320 MiB as Python integers.
+MAX_QUEUE_TIME_S = 8.0  # Leaves 22 s of the promised 30 s for a prompt's own prefill, and for a failover.
+MAX_ADMISSION_DELAY_S = 5.0  # How long a request waits, before its acceptance, for the prefill backlog to shrink.
+POLL_INTERVAL_S = 0.05
+
+
+class ClusterLoad(NamedTuple):
+    stream_count: int
+    stream_limit: int
+    queue_time_s: float  # For which other prompts would delay the prefill of a new one.
 
 
 def compute_fair_share(capacity: float, other_counts: Iterable[int]) -> float:
@@ -29,10 +41,26 @@ class AdmissionController:
         self._request_count = 0
         self._prompt_token_count = 0
         self._user_counts: dict[str, dict[str, int]] = {}  # By principal, then by user.
+        self._delayed_count = 0
+        self._delay_lock = asyncio.Lock()  # Orders the delayed requests.
 
-    def check_request(self, record: RequestRecord, stream_count: int, capacity: int) -> None:
-        """Raise `OverloadedError` unless `record` may join the cluster's `stream_count` streams."""
-        if reason := self._find_refusal_reason(record, max(stream_count, self._request_count), capacity):
+    async def wait_for_backlog(self, estimate_load: Callable[[], ClusterLoad]) -> None:
+        """Delay a request that only the prefill backlog would refuse, so that a short burst is not refused."""
+        max_time_s, load = MAX_QUEUE_TIME_S * (1 - RESERVE_FRACTION), estimate_load()
+        if load.queue_time_s < max_time_s or load.stream_count + self._delayed_count >= load.stream_limit:
+            return
+        self._delayed_count += 1
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(MAX_ADMISSION_DELAY_S), self._delay_lock:
+                    while estimate_load().queue_time_s >= max_time_s:
+                        await asyncio.sleep(POLL_INTERVAL_S)
+        finally:
+            self._delayed_count -= 1
+
+    def check_request(self, record: RequestRecord, load: ClusterLoad) -> None:
+        """Raise `OverloadedError` unless `record` may be added to `load`."""
+        if reason := self._find_refusal_reason(record, load):
             self.refused_count += 1
             raise OverloadedError("overloaded", reason)
 
@@ -42,14 +70,21 @@ class AdmissionController:
     def remove_request(self, record: RequestRecord) -> None:
         self._update_counts(record, -1)
 
-    def _find_refusal_reason(self, record: RequestRecord, stream_count: int, capacity: int) -> str | None:
+    def _find_refusal_reason(self, record: RequestRecord, load: ClusterLoad) -> str | None:
         user_counts = self._user_counts.get(record.principal, {})
         user_count = user_counts.get(record.user, 0)
         token_limit = MAX_PROMPT_TOKENS * (1 - RESERVE_FRACTION) if user_count else MAX_PROMPT_TOKENS
         if self._request_count and self._prompt_token_count + len(record.prompt_ids) > token_limit:
             return f"this entry node already holds {self._prompt_token_count} prompt tokens of unfinished requests"
+        stream_count, capacity = max(load.stream_count, self._request_count), load.stream_limit
         if stream_count >= capacity:
             return f"the cluster is at its limit of {capacity} streams"
+        if load.queue_time_s >= MAX_QUEUE_TIME_S:
+            return (
+                f"the cluster needs {load.queue_time_s:.0f} s for earlier prompts; the limit is {MAX_QUEUE_TIME_S:g} s"
+            )
+        if load.queue_time_s >= MAX_QUEUE_TIME_S * (1 - RESERVE_FRACTION):  # The backlog binds before the stream limit.
+            capacity = min(capacity, int(stream_count * MAX_QUEUE_TIME_S / load.queue_time_s))
         reserve = round(capacity * RESERVE_FRACTION)
         if stream_count < capacity - reserve or not user_counts:
             return None

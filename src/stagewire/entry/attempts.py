@@ -28,11 +28,14 @@ class AttemptTable:
         *,
         copy_targets: list[ActorAddress] | None = None,
         fetch_sources: list[ActorAddress] | None = None,
+        max_backlog_positions: int | None = None,
     ) -> Attempt:
         environment, spec, pipeline, epoch = self._environment, generation.spec, view.status.pipeline, view.status.epoch
         attempt_id = f"{environment.node_id}:{next(self._attempt_counter)}"
         token_limit, now = len(generation.token_ids) + CREDIT_TOKENS, environment.clock.now()
-        attempt = Attempt(attempt_id, generation, view, reason, token_limit, now, now, copy_targets)
+        attempt = Attempt(
+            attempt_id, generation, view, reason, token_limit, now, now, copy_targets, generation.get_hint()
+        )
         self.attempts[attempt_id] = attempt
         view.attempt_ids[attempt_id] = None
         sequence = SequenceSpec(
@@ -45,8 +48,13 @@ class AttemptTable:
             copy_targets,
             fetch_sources,
             is_resumed=reason not in ("new", "backlog"),
+            waited_s=generation.waited_s,
         )
-        self._actor.send(view.head, OpenAttempt(pipeline, epoch, spec.fingerprint, sequence, token_limit))
+        self._actor.send(
+            view.head, OpenAttempt(pipeline, epoch, spec.fingerprint, sequence, token_limit, max_backlog_positions)
+        )
+        if max_backlog_positions is not None:
+            view.add_backlog(generation.position_count)
         self._log_placement("attempt_started", attempt, reason=reason)
         self.counters["attempts_total"] += 1
         return attempt
@@ -68,7 +76,6 @@ class AttemptTable:
         if self.attempts.pop(attempt.attempt_id, None) is None:
             return
         del attempt.view.attempt_ids[attempt.attempt_id]
-        attempt.view.replay_sizes.pop(attempt.attempt_id, None)
         generation = attempt.generation
         if generation.attempt is attempt:
             generation.attempt = None

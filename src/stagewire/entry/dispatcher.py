@@ -5,6 +5,7 @@ from typing import Any
 
 from stagewire.actor import CONTROL_LANE, Actor, ActorAddress, ActorSystem
 from stagewire.config import Config
+from stagewire.entry.admission import ClusterLoad
 from stagewire.entry.attempts import CREDIT_TOKENS, AttemptTable
 from stagewire.entry.failover import FailoverPolicy
 from stagewire.entry.generation import Generation, GenerationListener, GenerationSpec, RecoveryHint
@@ -27,8 +28,6 @@ from stagewire.registry import Registry
 TICK_INTERVAL_S = 0.05
 CHECK_INTERVAL_S = 0.25
 CREDIT_INTERVAL_S = 1.0
-MAX_PREFILL_TIME_S = 6.0  # Above this median backlog, the cluster counts as full.
-BACKLOGGED_STREAM_LIMIT = 8  # Admitted even then, so that one long prompt does not close a small cluster.
 PROGRESS_TIMEOUT_S = 20.0
 
 
@@ -48,7 +47,6 @@ class Dispatcher(Actor):
         self._backend = backend
         self._config = config
         self._stream_limit = compute_stream_limit(config)
-        self._has_replay_ended = False
         self._unchecked_s = 0.0
         self._ticked_at = self._environment.clock.now()
         self.call_every(TICK_INTERVAL_S, self._handle_tick)
@@ -65,18 +63,25 @@ class Dispatcher(Actor):
             self._policy.route_generation(generation)
         return generation
 
-    def get_load(self) -> tuple[int, int]:
-        """Return the streams in flight in the cluster, and the number that it should admit."""
+    def estimate_load(self, position_count: int = 0, entry_count: int = 1) -> ClusterLoad:
+        """Return the load that a new prompt of `position_count` meets.
+
+        Each of the `entry_count` entry nodes is assumed to queue as much as this one, so a burst on all of them at
+        once cannot exceed the limit.
+        """
         views = [view for view in self.router.views.values() if view.status.is_ready]
-        stream_count = len(self.generations) + sum(view.status.other_sequence_count for view in views)
-        backlogged_count = sum(view.estimate_prefill_time() > MAX_PREFILL_TIME_S for view in views)
-        if 2 * backlogged_count > len(views):
-            return stream_count, min(self._stream_limit, BACKLOGGED_STREAM_LIMIT)
-        return stream_count, self._stream_limit * max(1, len(views))
+        queued_count = sum(generation.position_count for generation in self.generations if generation.is_queued)
+        return ClusterLoad(
+            stream_count=len(self.generations) + sum(view.status.other_sequence_count for view in views),
+            stream_limit=self._stream_limit * max(1, len(views)),
+            queue_time_s=self.router.estimate_queue_time(
+                self._backend.fingerprint, position_count, queued_count * entry_count
+            ),
+        )
 
     def has_usable_pipeline(self) -> bool:
         """Return whether a ready pipeline is neither late nor draining."""
-        return any(view.is_usable(self._backend.fingerprint) for view in self.router.views.values())
+        return bool(self.router.list_usable(self._backend.fingerprint, None))
 
     def has_ready_pipeline(self) -> bool:
         return any(view.can_serve(self._backend.fingerprint) for view in self.router.views.values())
@@ -130,7 +135,6 @@ class Dispatcher(Actor):
             attempt.progress_at = now
             if is_first_token := not attempt.has_token:
                 attempt.has_token = attempt.is_confirmed = True
-                self._has_replay_ended |= attempt.view.replay_sizes.pop(attempt_id, 0) > 0
             if attempt.token_limit - index < CREDIT_TOKENS // 2:
                 self._table.send_credits(attempt.view)
             if generation.hedge is not None and index == len(generation.token_ids):  # The first new token decides.
@@ -151,12 +155,18 @@ class Dispatcher(Actor):
             if attempt := self.attempts.get(attempt_id):
                 attempt.progress_at, attempt.is_confirmed = view.received_at, True
         if view.is_ready and not was_ready:
-            for generation in self.generations:
-                self._policy.route_generation(generation)
+            self._policy.route_generations(self.generations)
 
     def _handle_attempt_end(self, message: AttemptEnded) -> None:
         attempt = self.attempts.get(message.attempt_id)
         if attempt is None:
+            return
+        if message.reason == EndReason.DECLINED:
+            status, generation, hint = attempt.view.status, attempt.generation, attempt.previous_hint
+            status.backlog_positions, status.longest_positions = message.backlog_positions, 0
+            if attempt is generation.attempt:
+                generation.pipeline, generation.standby = hint.pipeline, hint.standby
+            self._policy.replace_attempt(attempt, attempt.reason)
             return
         if message.reason == EndReason.NOT_READY:
             attempt.view.status.is_ready = False
@@ -169,8 +179,7 @@ class Dispatcher(Actor):
         suspended_s = max(0.0, now - self._ticked_at - 3 * TICK_INTERVAL_S)  # Not the fault of any pipeline.
         self._unchecked_s += now - self._ticked_at - suspended_s
         self._ticked_at = now
-        is_check_due = self._has_replay_ended or self._unchecked_s >= CHECK_INTERVAL_S
-        self._has_replay_ended = False
+        is_check_due = self._unchecked_s >= CHECK_INTERVAL_S
         for view in self.router.views.values():
             view.received_at = min(now, view.received_at + suspended_s)
             if view.is_late:
@@ -186,6 +195,8 @@ class Dispatcher(Actor):
                     self._handle_attempt_end(AttemptEnded(attempt.attempt_id, EndReason.STALLED))
             elapsed_s, self._unchecked_s = self._unchecked_s, 0.0
             self._policy.check_generations(self.generations, now, elapsed_s)
+        else:
+            self._policy.route_generations(generation for generation in self.generations if generation.is_queued)
 
     def _renew_attempts(self) -> None:
         """Send credits, and forget the first stages that have gone."""

@@ -2,12 +2,12 @@
 
 import math
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from stagewire.entry.attempts import AttemptTable
 from stagewire.entry.generation import Attempt, Generation
 from stagewire.entry.pipeline_view import PipelineView
-from stagewire.entry.router import Router
+from stagewire.entry.router import Route, Router, get_priority
 
 HEDGE_TOKEN_TIMES = 2  # A stream with a more recent token is not hedged, even if its pipeline is late.
 DEADLINE_TOKEN_TIMES = 5
@@ -36,18 +36,24 @@ class FailoverPolicy:
         attempt = generation.hedge
         if generation.pipeline is not None:
             attempt = attempt or self._open_recovery(generation, generation.reason)
-        elif view := self._router.choose_pipeline(generation, is_replay=generation.has_waited):
-            standby = self._router.choose_standby(view)
+        elif route := self._router.choose_route(generation):
+            standby = self._router.choose_standby(route.view)
+            attempt = self._table.open_attempt(
+                generation,
+                route.view,
+                generation.reason,
+                copy_targets=standby.wiring.members if standby else [],
+                max_backlog_positions=route.max_backlog_positions,
+            )
             generation.standby = standby.status.pipeline if standby else None
-            copy_targets = standby.wiring.members if standby else []
-            attempt = self._table.open_attempt(generation, view, generation.reason, copy_targets=copy_targets)
-            view.status.backlog_positions += len(generation.spec.prompt_ids)  # Until the next status includes it.
-            if generation.has_waited:
-                _record_replay(attempt)
         if attempt:
             self._table.promote_attempt(attempt)
-        generation.has_waited |= attempt is None
-        generation.is_queued = attempt is None and self._has_advancing_pipeline(generation.spec.fingerprint)
+        generation.is_queued = attempt is None and bool(self._router.list_usable(generation.spec.fingerprint, None))
+
+    def route_generations(self, generations: Iterable[Generation]) -> None:
+        waiting = (generation for generation in generations if generation.attempt is None)
+        for generation in sorted(waiting, key=get_priority, reverse=True):
+            self.route_generation(generation)
 
     def replace_attempt(self, attempt: Attempt, reason: str) -> None:
         self._table.close_attempt(attempt)
@@ -56,6 +62,7 @@ class FailoverPolicy:
 
     def check_generations(self, generations: Collection[Generation], now: float, elapsed_s: float) -> None:
         """Apply every time-based rule. `elapsed_s` is the running time since the previous call."""
+        self.route_generations(generations)
         burst = max(MIN_HEDGE_BURST, len(generations))
         self._hedge_budget = min(self._hedge_budget + burst * elapsed_s / HEDGE_REFILL_TIME_S, burst)
         token_times = {view: self._router.estimate_token_time(view) for view in self._router.views.values()}
@@ -68,13 +75,12 @@ class FailoverPolicy:
         }
         best_token_time_s = min((token_times[view] for view in standbys.values()), default=math.inf)
         for view in token_times:
-            if view.estimate_prefill_time() > LONG_PREFILL_S:
+            if view.backlog_s > LONG_PREFILL_S:
                 self._move_newest_prompt(view, now)
             if self._router.is_much_slower(token_times[view], best_token_time_s):
                 self._assign_faster_standby(view, standbys, token_times)
         move_counts: Counter[PipelineView] = Counter()
         for generation in list(generations):
-            self.route_generation(generation)
             attempt, is_advancing = generation.attempt, generation.is_queued
             if generation.hedge and _find_hedge_reason(generation.hedge, now, token_times[generation.hedge.view]):
                 self._table.close_attempt(generation.hedge)
@@ -92,14 +98,14 @@ class FailoverPolicy:
                     attempt.move_reason = "drain"
                 elif not self._router.is_much_slower(token_times[attempt.view], token_times[standby]):
                     attempt.slow_s = 0.0
-                elif attempt.slow_s < MIN_SLOW_DURATION_S or standby.estimate_prefill_time() > LONG_PREFILL_S:
+                elif attempt.slow_s < MIN_SLOW_DURATION_S or standby.backlog_s > LONG_PREFILL_S:
                     attempt.slow_s += elapsed_s
                 elif move_counts[attempt.view] < MAX_MOVES_PER_CHECK and self._hedge_budget > burst / 2:
                     move_counts[attempt.view] += 1
                     self._hedge_budget -= attempt.move_reason is None
                     attempt.move_reason = "slow_pipeline"
             if not generation.is_stopped:
-                generation.advance_stall_timer(elapsed_s, not is_advancing, self._stall_timeout_s)
+                generation.advance_timers(elapsed_s, not is_advancing, self._stall_timeout_s)
 
     def _assign_faster_standby(
         self, view: PipelineView, standbys: dict[int, PipelineView], token_times: dict[PipelineView, float]
@@ -116,9 +122,9 @@ class FailoverPolicy:
             if generation.standby is not None
         ):
             return
-        target = self._router.choose_pipeline(generations[-1], is_replay=False)
-        if target and is_much_faster(target):
-            generations[-1].standby = target.status.pipeline
+        route = self._router.choose_route(generations[-1])
+        if route and is_much_faster(route.view):
+            generations[-1].standby = route.view.status.pipeline
 
     def _move_newest_prompt(self, view: PipelineView, now: float) -> None:
         """Move the prompt that would wait longest on `view` to a pipeline that finishes it in half the time."""
@@ -131,12 +137,13 @@ class FailoverPolicy:
         attempt = next(movable, None)
         if attempt is None or attempt.generation.hedge:
             return
-        generation, position_count = attempt.generation, len(attempt.generation.spec.prompt_ids)
-        target = self._router.choose_pipeline(generation, is_replay=False)
-        if target and 2 * target.estimate_prefill_time(position_count) < view.estimate_prefill_time():
-            target.status.backlog_positions += position_count
+        generation = attempt.generation
+        remaining_count = min(generation.position_count, view.status.longest_positions)  # The others are fetched.
+        route = self._router.choose_route(generation)
+        if route and 2 * route.view.estimate_prefill_time(remaining_count) < view.backlog_s:
+            route.view.add_backlog(remaining_count)
             generation.move_count += 1
-            generation.standby = target.status.pipeline
+            generation.standby = route.view.status.pipeline
             self.replace_attempt(attempt, "backlog")
 
     def _hedge_attempt(self, attempt: Attempt, reason: str) -> None:
@@ -153,19 +160,18 @@ class FailoverPolicy:
         standby = router.find_usable(generation.standby, fingerprint)
         previous = None if generation.attempt else router.find_usable(generation.pipeline, fingerprint)
         block_holder = (previous if reason == "takeover" else None) or standby or previous
-        view = block_holder or router.choose_pipeline(generation, is_replay=True)
-        if view is None:
+        if block_holder and (generation.token_ids or reason in ("takeover", "backlog")):
+            route = Route(block_holder)
+        elif chosen := router.choose_route(generation, block_holder):  # Most of its prefill may remain.
+            route = chosen
+        else:
             return None
+        view = route.view
         source = (previous or router.find_draining(generation.pipeline)) if view is standby else standby
         sources = source.wiring.members if source else None if view is standby else []
-        attempt = self._table.open_attempt(generation, view, reason, fetch_sources=sources)
-        if block_holder is None:
-            _record_replay(attempt)
-        return attempt
-
-    def _has_advancing_pipeline(self, fingerprint: str) -> bool:
-        views = (view for view in self._router.views.values() if view.is_usable(fingerprint))
-        return any(self._table.attempts[attempt_id].is_confirmed for view in views for attempt_id in view.attempt_ids)
+        return self._table.open_attempt(
+            generation, view, reason, fetch_sources=sources, max_backlog_positions=route.max_backlog_positions
+        )
 
     def _update_standby(self, attempt: Attempt, standbys: dict[int, PipelineView]) -> PipelineView | None:
         generation = attempt.generation
@@ -175,11 +181,6 @@ class FailoverPolicy:
         generation.standby = standby.status.pipeline if standby else None
         self._table.set_copy_targets(attempt, standby.wiring.members if standby else [])
         return standby
-
-
-def _record_replay(attempt: Attempt) -> None:
-    generation = attempt.generation
-    attempt.view.replay_sizes[attempt.attempt_id] = len(generation.spec.prompt_ids) + len(generation.token_ids)
 
 
 def _find_hedge_reason(attempt: Attempt, now: float, token_time_s: float) -> str | None:

@@ -31,6 +31,7 @@ class RecoveryHint(msgspec.Struct, frozen=True, array_like=True):
     standby: int | None = None
     stalled_s: float = 0.0
     cached_token_count: int | None = None
+    waited_s: float = 0.0
 
 
 class GenerationListener(Protocol):
@@ -51,6 +52,7 @@ class Attempt:
     opened_at: float
     progress_at: float
     copy_targets: list[ActorAddress] | None
+    previous_hint: RecoveryHint  # Where the blocks are if the pipeline declines this attempt.
     move_reason: str | None = None  # If set, the stream moves to its standby after its next token.
     slow_s: float = 0.0  # How long its pipeline has been much slower than its standby.
     is_confirmed: bool = False  # The pipeline has reported it queued or advancing.
@@ -79,8 +81,8 @@ class Generation:
         self.failure_count = 0
         self.move_count = 0  # Away from a prefill backlog.
         self.is_stopped = False
-        self.has_waited = False  # It has at some time been without an attempt.
-        self.is_queued = False  # It has no attempt because the replay windows are full.
+        self.is_queued = False  # It has no attempt because the usable pipelines have a backlog.
+        self.waited_s = hint.waited_s  # For the next token, with a usable pipeline.
         self._stalled_s = hint.stalled_s
         self._was_stalled = False
         self._listener: GenerationListener | None = listener
@@ -92,8 +94,12 @@ class Generation:
             return "queued" if self.is_queued else "paused"
         return "running" if self.token_ids else "queued"
 
+    @property
+    def position_count(self) -> int:
+        return len(self.spec.prompt_ids) + len(self.token_ids)
+
     def get_hint(self) -> RecoveryHint:
-        return RecoveryHint(self.pipeline, self.standby, self._stalled_s, self.cached_token_count)
+        return RecoveryHint(self.pipeline, self.standby, self._stalled_s, self.cached_token_count, self.waited_s)
 
     def stop(self) -> None:
         if not self.is_stopped:
@@ -110,7 +116,7 @@ class Generation:
             self._finish("stop")
         elif self._listener is not None:
             self.token_ids.append(token_id)
-            self._stalled_s, self._was_stalled, self.failure_count = 0.0, False, 0
+            self.waited_s, self._stalled_s, self._was_stalled, self.failure_count = 0.0, 0.0, False, 0
             self._listener.handle_token(token_id)
             self.check_length()
 
@@ -125,9 +131,11 @@ class Generation:
         if self.failure_count >= MAX_FAILURE_COUNT:
             self._fail("generation_failed", f"{self.failure_count} attempts failed, the last with reason {reason}")
 
-    def advance_stall_timer(self, elapsed_s: float, is_stalled: bool, timeout_s: float) -> None:
-        """Count `elapsed_s` if the request had no usable pipeline at both ends of the interval."""
-        if is_stalled and self._was_stalled:
+    def advance_timers(self, elapsed_s: float, is_stalled: bool, timeout_s: float) -> None:
+        """Count `elapsed_s` as a stall if the request had no usable pipeline at both ends of the interval."""
+        if not is_stalled:
+            self.waited_s += elapsed_s
+        elif self._was_stalled:
             self._stalled_s += elapsed_s
             if self._stalled_s >= timeout_s + STALL_MARGIN_S:
                 self._fail("stage_unavailable", f"no pipeline had all of its stages available for {timeout_s:g} s")

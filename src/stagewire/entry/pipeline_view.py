@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from stagewire.actor import ActorAddress
 from stagewire.pipeline.fence import LEASE_DURATION_S
 from stagewire.pipeline.messages import PipelineStatus, WiringAnnouncement
+from stagewire.pipeline.prefill_queue import OLDEST_TURN_PERIOD
 
 MIN_TOLERANCE_S = 0.25
 MAX_TOLERANCE_S = 3.0
@@ -20,7 +21,6 @@ class PipelineView:
     peak_lateness_s: float = 0.0
     is_late: bool = False
     attempt_ids: dict[str, None] = field(default_factory=dict)  # Of this entry node.
-    replay_sizes: dict[str, int] = field(default_factory=dict)  # By attempt id, in positions, until its first token.
     standby_counter: int = 0
 
     @property
@@ -36,8 +36,30 @@ class PipelineView:
         """How late a status may be, by this pipeline's own history, before its streams are hedged."""
         return min(max(MIN_TOLERANCE_S + 2 * self.status.ring_time_s, 1.5 * self.peak_lateness_s), MAX_TOLERANCE_S)
 
-    def estimate_prefill_time(self, added_positions: int = 0) -> float:
-        return (self.status.backlog_positions + added_positions) * self.status.position_time_s
+    @property
+    def backlog_s(self) -> float:
+        return self.status.backlog_positions * self.status.position_time_s
+
+    @property
+    def max_position_time_s(self) -> float:
+        return self.status.position_time_s + self.status.position_margin_s
+
+    def count_preceding_positions(self, position_count: int, queued_count: float = 0) -> float:
+        """Return the positions of other attempts that run before a new prompt of `position_count` is finished.
+
+        `queued_count` positions reach the pipeline first. A short prompt overtakes a long one at a reduced rate.
+        """
+        backlog = self.status.backlog_positions + queued_count
+        overtaking_count = backlog - self.status.longest_positions + position_count
+        return min(backlog, OLDEST_TURN_PERIOD * overtaking_count - position_count)
+
+    def estimate_prefill_time(self, position_count: int) -> float:
+        return (self.count_preceding_positions(position_count) + position_count) * self.status.position_time_s
+
+    def add_backlog(self, position_count: int) -> None:
+        """Count a new attempt until the next status includes it."""
+        self.status.backlog_positions += position_count
+        self.status.longest_positions = max(self.status.longest_positions, position_count)
 
     def can_serve(self, fingerprint: str) -> bool:
         return self.is_ready and self.wiring.fingerprint == fingerprint

@@ -1,6 +1,7 @@
 """Chooses the pipeline for an attempt, and the standby for its KV copies."""
 
 from random import Random
+from typing import NamedTuple
 
 from stagewire.actor import ActorAddress
 from stagewire.config import Config
@@ -17,8 +18,19 @@ SPREAD_WEIGHT = 0.02  # Cost of each stream on a pipeline, so that load spreads 
 AFFINITY_WEIGHT = 0.2  # Discount for a pipeline that has the whole prompt cached.
 SLOWDOWN_NOISE = 1.5  # Link latency and prefill alone cause slowdowns up to this value, so routing ignores them.
 PREFILL_WEIGHT = 0.004  # For the squared seconds until the first token: 5 s cost as much as 100 ms on every token.
-REPLAY_WINDOW_POSITIONS = 1024  # For one entry node on one pipeline. More than a pipeline has in flight.
-REPLAY_WINDOW_ATTEMPTS = 16
+MIN_ALLOWED_WAIT_S = 1.5  # A prompt goes to a pipeline only if the work before it there takes less.
+ALLOWED_WAIT_GROWTH = 0.2  # For each second that the request has waited, or that its own prefill takes.
+RESUME_PRIORITY_S = 10.0  # An interrupted stream counts as having waited this much longer.
+COST_TOLERANCE = 1.25  # A new request waits for the best pipeline if the others cost more than this multiple.
+
+
+class Route(NamedTuple):
+    view: PipelineView
+    max_backlog_positions: int | None = None  # The pipeline declines the attempt if its backlog is larger.
+
+
+def get_priority(generation: Generation) -> float:
+    return generation.waited_s + (RESUME_PRIORITY_S if generation.token_ids else 0.0)
 
 
 def compute_stream_limit(config: Config) -> int:
@@ -55,38 +67,50 @@ class Router:
         matches = (view for view in self.views.values() if view.status.pipeline == pipeline)
         return next((view for view in matches if view.status.is_draining and view.is_ready and not view.is_late), None)
 
-    def choose_pipeline(self, generation: Generation, *, is_replay: bool) -> PipelineView | None:
-        """Return the usable pipeline with the lowest expected token time, other than the current attempt's.
+    def choose_route(self, generation: Generation, preferred: PipelineView | None = None) -> Route | None:
+        """Return the best usable pipeline with a short backlog, other than the current attempt's, or None.
 
-        A replay needs room in a fast pipeline's window. Otherwise the first pipeline to recover from an outage would
-        receive every stream of the cluster.
+        Other requests wait on their entry nodes, where a slow or failed pipeline cannot delay them. The allowed
+        backlog grows with a request's wait, so as a backlog shrinks, the oldest request of all entry nodes gets it.
         """
-        candidates = self._list_usable(
-            generation.spec.fingerprint, generation.attempt.view if generation.attempt else None
-        )
-        if is_replay and candidates:
-            best_s = min(self.estimate_token_time(view, 1) for view in candidates)
-            candidates = [
-                view
-                for view in candidates
-                if _has_replay_room(view) and not self.is_much_slower(self.estimate_token_time(view, 1), best_s)
-            ]
+        views = self.list_usable(generation.spec.fingerprint, generation.attempt.view if generation.attempt else None)
+        if not views:
+            return None
+        position_count = generation.position_count
+        prefill_s = position_count * min(view.status.position_time_s for view in views)
+        allowed_s = MIN_ALLOWED_WAIT_S + ALLOWED_WAIT_GROWTH * (get_priority(generation) + prefill_s)
+        free_counts = {
+            view: allowed_s / view.max_position_time_s - view.count_preceding_positions(position_count)
+            for view in views
+        }
+        candidates = [view for view, free_count in free_counts.items() if free_count >= 0]
         if not candidates:
             return None
         hashes = hash_prefixes(generation.cache_namespace, generation.packed_prompt)
         cached_pipeline, cached_share = self._prefixes.find_pipeline(hashes)
-
-        def compute_cost(view: PipelineView) -> float:
-            # The random term keeps entry nodes with equal views from all choosing one pipeline.
-            spread_factor = 1 + SPREAD_WEIGHT * (view.sequence_count + self._random.random())
-            discount = AFFINITY_WEIGHT * cached_share if view.status.pipeline == cached_pipeline else 0.0
-            prefill_cost = PREFILL_WEIGHT * view.estimate_prefill_time(len(generation.spec.prompt_ids)) ** 2
-            token_time_s = self.estimate_token_time(view, 1) * max(1.0, SLOWDOWN_NOISE / view.status.slowdown)
-            return (token_time_s * spread_factor + prefill_cost) * (1 - discount)
-
-        chosen = min(candidates, key=compute_cost)
+        costs = {
+            view: self._compute_cost(view, position_count, cached_share * (view.status.pipeline == cached_pipeline))
+            for view in views
+        }
+        max_cost = COST_TOLERANCE * min(costs.values()) + PREFILL_WEIGHT * generation.waited_s**2
+        candidates = [view for view in candidates if costs[view] <= max_cost]
+        if not candidates:
+            return None
+        chosen = min(candidates, key=lambda view: (view is not preferred, costs[view]))
         self._prefixes.record_pipeline(hashes, chosen.status.pipeline)
-        return chosen
+        return Route(chosen, chosen.status.backlog_positions + int(free_counts[chosen]))
+
+    def estimate_queue_time(self, fingerprint: str, position_count: int, queued_count: int) -> float:
+        """Return how long other prompts delay a new one, if `queued_count` positions wait on entry nodes."""
+        views = self.list_usable(fingerprint, None)
+        if not views:
+            return 0.0
+        positions_per_s = sum(1 / view.max_position_time_s for view in views)
+        queued_s = queued_count / positions_per_s
+        preceding_count = sum(
+            view.count_preceding_positions(position_count, queued_s / view.max_position_time_s) for view in views
+        )
+        return preceding_count / positions_per_s
 
     def choose_standby(self, primary: PipelineView) -> PipelineView | None:
         """Rotate among the fast pipelines that follow `primary` by number, those at another site first.
@@ -95,7 +119,7 @@ class Router:
         """
         lap_times = {
             view: view.status.slowdown * predict_token_time(self._config, 1, view.status.ring_time_s)
-            for view in self._list_usable(primary.wiring.fingerprint, primary)
+            for view in self.list_usable(primary.wiring.fingerprint, primary)
         }
         if not lap_times:
             return None
@@ -110,10 +134,12 @@ class Router:
         primary.standby_counter += 1
         return standbys[(self._rotation_offset + primary.standby_counter) % len(standbys)]
 
-    def _list_usable(self, fingerprint: str, excluded: PipelineView | None) -> list[PipelineView]:
+    def list_usable(self, fingerprint: str, excluded: PipelineView | None) -> list[PipelineView]:
         return [view for view in self.views.values() if view is not excluded and view.is_usable(fingerprint)]
 
-
-def _has_replay_room(view: PipelineView) -> bool:
-    sizes = view.replay_sizes.values()
-    return len(sizes) < REPLAY_WINDOW_ATTEMPTS and sum(sizes) < REPLAY_WINDOW_POSITIONS
+    def _compute_cost(self, view: PipelineView, position_count: int, cached_share: float) -> float:
+        # The random term keeps entry nodes with equal views from all choosing one pipeline.
+        spread_factor = 1 + SPREAD_WEIGHT * (view.sequence_count + self._random.random())
+        prefill_cost = PREFILL_WEIGHT * view.estimate_prefill_time(position_count) ** 2
+        token_time_s = self.estimate_token_time(view, 1) * max(1.0, SLOWDOWN_NOISE / view.status.slowdown)
+        return (token_time_s * spread_factor + prefill_cost) * (1 - AFFINITY_WEIGHT * cached_share)

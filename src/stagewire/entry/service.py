@@ -1,11 +1,13 @@
 """The operations that an entry node offers to its API: submit, resume, find, cancel and drain."""
 
 import asyncio
+from functools import partial
 
 from msgspec.structs import replace
 
 from stagewire.actor import ActorSystem
 from stagewire.config import Config
+from stagewire.entry.admission import ClusterLoad
 from stagewire.entry.copies import QUORUM_SIZE, RequestCopy, decode_record, encode_record, merge_store_sets
 from stagewire.entry.disk import Disk
 from stagewire.entry.dispatcher import Dispatcher
@@ -67,6 +69,7 @@ class EntryService:
             if result.copy is not None:
                 return await self._resume_from_lookup(record.request_id, record.principal, result)
         if record.request_id not in self._drivers:
+            await self.actor.driver_table.admission.wait_for_backlog(partial(self._estimate_load, record))
             await self._wait_for_writable_stores()
         if driver := self._drivers.get(record.request_id):
             return await self._attach_client(driver, record.principal)
@@ -168,10 +171,13 @@ class EntryService:
             self.actor.synchronizer.publish_store()
         return True
 
+    def _estimate_load(self, record: RequestRecord) -> ClusterLoad:
+        return self._dispatcher.estimate_load(len(record.prompt_ids), len(self._stores.responsive_peers) + 1)
+
     async def _accept_request(self, record: RequestRecord, is_idempotent: bool) -> RequestState:
         """The generation starts during the write, but no client sees a token before the quorum."""
         self._check_serving()
-        self.actor.driver_table.admission.check_request(record, *self._dispatcher.get_load())
+        self.actor.driver_table.admission.check_request(record, self._estimate_load(record))
         holders = merge_store_sets(choose_holders(self._context), [self.store_id])
         copy = RequestCopy(record.request_id, encode_record(record), holders)
         self.actor.replica_table.replicas.pop(record.request_id, None)

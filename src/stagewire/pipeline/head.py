@@ -65,8 +65,9 @@ class PipelineHead:
         status.is_draining, status.interval_s = heartbeat.is_draining, heartbeat.interval_s
         if status.is_ready:
             self.coordinator.clear_failures()
-        status.backlog_positions = self.sequencer.prefill_queue.count_unsent_positions()
-        status.position_time_s = self.sequencer.prefill_queue.position_time_s
+        backlog, rate = self.sequencer.list_backlog(), self.sequencer.prefill_queue.rate
+        status.backlog_positions, status.longest_positions = sum(backlog), max(backlog, default=0)
+        status.position_time_s, status.position_margin_s = rate.position_time_s, rate.margin_s
         if heartbeat.is_computing:
             self.sequencer.record_progress()
         self._update_slowdown()

@@ -98,6 +98,7 @@ class EndReason(enum.StrEnum):
     UNKNOWN_ATTEMPT = "unknown_attempt"
     MODEL_ERROR = "model_error"
     STALLED = "stalled"
+    DECLINED = "declined"  # The backlog exceeded `OpenAttempt.max_backlog_positions`.
 
 
 class SequenceSpec(msgspec.Struct, array_like=True):
@@ -115,6 +116,7 @@ class SequenceSpec(msgspec.Struct, array_like=True):
     copy_targets: list[ActorAddress] | None = None
     fetch_sources: list[ActorAddress] | None = None
     is_resumed: bool = False  # The request had an earlier attempt.
+    waited_s: float = 0.0  # For the next token, before this attempt.
 
     @property
     def max_block_count(self) -> int:
@@ -191,6 +193,7 @@ class OpenAttempt(EpochMessage):
     fingerprint: str
     spec: SequenceSpec
     token_limit: int
+    max_backlog_positions: int | None = None  # Lets only one of several entry nodes fill the same short queue.
 
 
 class Credits(Message):
@@ -221,6 +224,7 @@ class Tokens(Message):
 class AttemptEnded(Message):
     attempt_id: str
     reason: EndReason
+    backlog_positions: int = 0  # If the attempt was declined.
 
 
 class PipelineStatus(EpochMessage):
@@ -229,12 +233,14 @@ class PipelineStatus(EpochMessage):
     interval_s: float = 0.0  # Until the next status is due.
     ring_time_s: float = 0.0
     slowdown: float = 1.0  # Measured token time divided by `predict_token_time`.
-    backlog_positions: int = 0  # Waiting for prefill.
+    backlog_positions: int = 0  # Whose prefill has not finished.
     position_time_s: float = 0.0  # For the prefill of one position.
     other_sequence_count: int = 0  # Attempts of entry nodes other than the recipient.
     advancing_attempt_ids: list[str] = msgspec.field(default_factory=list)  # Queued or in prefill.
     blocked_link: tuple[NodeId, NodeId] | None = None
     refusal: str | None = None
+    longest_positions: int = 0  # The largest part of `backlog_positions` that belongs to one attempt.
+    position_margin_s: float = 0.0  # The uncertainty of `position_time_s`.
 
 
 class WiringAnnouncement(EpochMessage):

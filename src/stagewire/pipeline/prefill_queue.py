@@ -13,7 +13,8 @@ from dataclasses import dataclass, field
 from stagewire.actor import MAILBOX_CAPACITY_BYTES
 from stagewire.config import Config
 from stagewire.pipeline.messages import PREFILL_LANES
-from stagewire.pipeline.timing import MIN_PASS_TIME_S, predict_token_time
+from stagewire.pipeline.prefill_rate import PrefillRate
+from stagewire.pipeline.timing import predict_token_time
 from stagewire.transport.interface import Clock
 
 MAX_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 8
@@ -28,7 +29,6 @@ RING_TIME_WEIGHT = 0.25
 RING_TIME_FACTOR = 3  # On a long link a chunk also waits for TCP's window, and for retransmissions of earlier chunks.
 LATENCY_PER_LANE_S = 0.015  # The rate of one TCP connection falls with its round trip.
 LONG_RING_TIME_S = 0.2  # Taken for distance even while prefill is in flight.
-RATE_WINDOW_POSITIONS = 256  # The measured time per position is an average over about this many.
 
 
 def compute_max_window(activation_bytes: int) -> int:
@@ -41,7 +41,7 @@ class _Prefill:
     sent_position: int
     end_position: int
     is_resumed: bool
-    added_at: float
+    waiting_since: float
     chunks: deque[tuple[int, int, float]] = field(default_factory=deque)  # In flight: position, count, time sent.
 
     def get_priority(self) -> tuple[bool, int]:
@@ -51,7 +51,7 @@ class _Prefill:
 
 class PrefillQueue:
     def __init__(self, clock: Clock, config: Config, activation_bytes: int) -> None:
-        self.position_time_s = MIN_PASS_TIME_S + config.compute.prefill_delay_ms / 1000  # Measured under a backlog.
+        self.rate = PrefillRate(config, activation_bytes)
         self._clock = clock
         self._chunk_positions = max(1, min(CHUNK_BYTES // activation_bytes, MAX_CHUNK_POSITIONS))
         self._max_window = compute_max_window(activation_bytes)
@@ -63,22 +63,24 @@ class PrefillQueue:
         self._ring_time_s = 0.0
         self._latency_s = 0.0  # The ring time without the queues that prefill builds, which more lanes would lengthen.
         self._acknowledged_at = -math.inf
+        self._heartbeat_at = clock.now()
         self._prefills: dict[str, _Prefill] = {}
         self._priorities: dict[str, tuple[bool, int]] = {}  # Of attempts with unsent positions, oldest first.
         self._lane_index = 0
         self._turns = itertools.cycle(range(OLDEST_TURN_PERIOD))
 
-    def add_attempt(self, attempt_id: str, position: int, end_position: int, *, is_resumed: bool) -> None:
-        prefill = self._prefills[attempt_id] = _Prefill(position, end_position, is_resumed, self._clock.now())
+    def add_attempt(
+        self, attempt_id: str, position: int, end_position: int, *, is_resumed: bool, waited_s: float = 0.0
+    ) -> None:
+        prefill = self._prefills[attempt_id] = _Prefill(
+            position, end_position, is_resumed, self._clock.now() - waited_s
+        )
         self._priorities[attempt_id] = prefill.get_priority()
 
     def remove_attempt(self, attempt_id: str) -> None:
         self._priorities.pop(attempt_id, None)
         if prefill := self._prefills.pop(attempt_id, None):
             self._in_flight_count -= sum(count for _, count, _ in prefill.chunks)
-
-    def count_unsent_positions(self) -> int:
-        return sum(position_count for _, position_count in self._priorities.values())
 
     def take_chunk(self) -> tuple[str, int] | None:
         """Return an attempt id and the number of its positions to send now, or None."""
@@ -109,15 +111,18 @@ class PrefillQueue:
             _, count, sent_at = chunks.popleft()
             self._in_flight_count -= count
             self._adjust_window(count, now - sent_at)
-            if self._priorities and sent_at <= self._acknowledged_at:
-                error_s = now - self._acknowledged_at - count * self.position_time_s
-                self.position_time_s += error_s / RATE_WINDOW_POSITIONS
+            if sent_at <= self._acknowledged_at:
+                self.rate.record_chunk(count, now - self._acknowledged_at, self._ring_time_s)
             self._acknowledged_at = now
 
     def record_ring_time(self, ring_time_s: float) -> None:
         weight = RING_TIME_WEIGHT if self._ring_time_s else 1.0
         self._ring_time_s += (ring_time_s - self._ring_time_s) * weight
-        was_idle = not self._in_flight_count and self._acknowledged_at < self._clock.now() - ring_time_s
+        now = self._clock.now()
+        was_idle = not self._in_flight_count and self._acknowledged_at < now - ring_time_s
+        if was_idle:
+            self.rate.record_idle_time(now - self._heartbeat_at)
+        self._heartbeat_at = now
         if was_idle or not self._latency_s <= ring_time_s <= LONG_RING_TIME_S:
             self._latency_s += (ring_time_s - self._latency_s) * weight
 
@@ -126,7 +131,7 @@ class PrefillQueue:
 
     def _choose_attempt(self) -> str:
         first_id, second_id = min(self._priorities, key=self._priorities.__getitem__), next(iter(self._priorities))
-        is_overdue = self._clock.now() - self._prefills[second_id].added_at > OVERDUE_AGE_S
+        is_overdue = self._clock.now() - self._prefills[second_id].waiting_since > OVERDUE_AGE_S
         if is_overdue and not self._prefills[first_id].is_resumed:
             first_id, second_id = second_id, first_id
         return first_id if next(self._turns) else second_id

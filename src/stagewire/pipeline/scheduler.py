@@ -13,6 +13,8 @@ from stagewire.pipeline.timing import MIN_PASS_TIME_S, choose_batch_size
 # While both kinds of work wait, each second of decode earns prefill this many seconds.
 PREFILL_RATIO = 0.3
 OVERDUE_PREFILL_RATIO = 0.6  # For an interrupted request, or a prompt older than `OVERDUE_AGE_S`.
+CRITICAL_PREFILL_RATIO = 3.0  # For an overdue request whose wait would exceed `MAX_TOKEN_WAIT_S` at its current rate.
+MAX_TOKEN_WAIT_S = 20.0
 MAX_PASS_POSITIONS = 64
 MAX_URGENT_POSITIONS = 3 * BLOCK_POSITIONS  # An interrupted stream's replay of at most this many precedes all work.
 MAX_CHARGE_S = 0.5  # For one pass, so that a suspension of the process does not starve prefill afterwards.
@@ -60,9 +62,7 @@ class Scheduler:
         if not self._prefill:
             self._prefill_credit_s = max(self._prefill_credit_s, MIN_PASS_TIME_S) if is_decode else 0.0
         elif is_decode:
-            sequence = self._prefill[0].sequence
-            is_overdue = sequence.spec.is_resumed or now - sequence.opened_at > OVERDUE_AGE_S
-            ratio = OVERDUE_PREFILL_RATIO if is_overdue else PREFILL_RATIO
+            ratio = _choose_prefill_ratio(self._prefill[0], now)
             self._prefill_credit_s = min(self._prefill_credit_s, 0.0) + max(elapsed_s, MIN_PASS_TIME_S) * ratio
         elif self._decode:
             self._prefill_credit_s -= min(max(elapsed_s, MIN_PASS_TIME_S), MAX_CHARGE_S)
@@ -87,6 +87,17 @@ class Scheduler:
             batch.append(item := queue.popleft())
             self._position_count += len(item.activation.token_ids)
         return batch
+
+
+def _choose_prefill_ratio(item: WorkItem, now: float) -> float:
+    sequence, position = item.sequence, item.next_position
+    elapsed_s = now - sequence.opened_at
+    waited_s = sequence.spec.waited_s + elapsed_s
+    if waited_s <= OVERDUE_AGE_S:
+        return OVERDUE_PREFILL_RATIO if sequence.spec.is_resumed else PREFILL_RATIO
+    computed_count = position - item.activation.reused_block_count * BLOCK_POSITIONS
+    remaining_s = elapsed_s / computed_count * (sequence.input_count - position)
+    return CRITICAL_PREFILL_RATIO if waited_s + remaining_s > MAX_TOKEN_WAIT_S else OVERDUE_PREFILL_RATIO
 
 
 def _is_short_replay(item: WorkItem) -> bool:

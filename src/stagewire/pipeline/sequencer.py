@@ -89,6 +89,11 @@ class Sequencer:
         if wiring is None or message.fingerprint != self._context.backend.fingerprint:
             self._actor.send(entry, AttemptEnded(message.spec.attempt_id, EndReason.NOT_READY))
             return
+        if message.max_backlog_positions is not None and (
+            (backlog_positions := sum(self.list_backlog())) > message.max_backlog_positions
+        ):
+            self._actor.send(entry, AttemptEnded(message.spec.attempt_id, EndReason.DECLINED, backlog_positions))
+            return
         now = self._clock.now()
         attempt = self.attempts[message.spec.attempt_id] = Attempt(
             message.spec, entry, wiring, message.token_limit, now, now
@@ -210,6 +215,10 @@ class Sequencer:
                 advancing_ids.setdefault(attempt.entry.node_id, []).append(attempt_id)
         return Counter(attempt.entry.node_id for attempt in self.attempts.values()), advancing_ids
 
+    def list_backlog(self) -> list[int]:
+        """Return, for each attempt, the positions whose prefill has not finished."""
+        return [attempt.spec.input_count - attempt.processed_position for attempt in self.attempts.values()]
+
     def take_mean_token_time(self) -> float | None:
         """Return the mean seconds for one decode lap since the previous call."""
         mean_s = self._token_time_sum_s / self._token_count if self._token_count else None
@@ -241,7 +250,10 @@ class Sequencer:
             self._broadcast(wiring, RestoreSequence(wiring.pipeline, wiring.epoch, attempt_id, block_count))
             self._actor.send(attempt.entry, PrefixReused(attempt_id, attempt.sent_position))
         spec = attempt.spec
-        self.prefill_queue.add_attempt(attempt_id, attempt.sent_position, spec.input_count, is_resumed=spec.is_resumed)
+        has_output = spec.input_count > spec.prompt_count
+        self.prefill_queue.add_attempt(
+            attempt_id, attempt.sent_position, spec.input_count, is_resumed=has_output, waited_s=spec.waited_s
+        )
         self._feed_chunks()
 
     def _acknowledge_prefill(self, attempt: Attempt, next_position: int) -> None:

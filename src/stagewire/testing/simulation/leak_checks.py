@@ -13,7 +13,7 @@ def find_leaks(cluster: SimulatedCluster) -> list[str]:
         counts |= {(machine.host, name): statistics.get(name, 0) for name in _IDLE_GAUGES}
     for entry in cluster.entries:
         counts[entry.host, "generations"] = len(entry.node.dispatcher.generations)
-        counts[entry.host, "streams in flight"] = entry.node.dispatcher.get_load()[0]
+        counts[entry.host, "streams in flight"] = entry.node.dispatcher.estimate_load().stream_count
     for stage in cluster.stages:
         manager = stage.node.stage.worker.table.manager
         counts[stage.host, "pinned blocks"] = sum(block.pin_count != 0 for block in manager.blocks.values())
