@@ -205,3 +205,19 @@ async def test_cursor_misses_no_change_of_a_restored_disk(tmp_path, lost_run_id)
         await log.write_copies([create_copy("after-restore")])
         summaries, _, _ = await log.list_changes("b", log.resolve_cursor(cursors[lost_run_id]))
         assert "after-restore" in summaries
+
+
+async def test_statement_cache_does_not_keep_the_rows_of_every_batch_size(tmp_path):
+    def read_statement_bytes(connection):
+        return connection.execute("SELECT sum(mem) FROM sqlite_stmt").fetchone()[0]
+
+    async with open_log(tmp_path) as log:
+        for batch_size in range(64, 0, -1):
+            await log.write_copies(
+                [RequestCopy(f"{batch_size}-{index}", bytes(4096), ("a",)) for index in range(batch_size)]
+            )
+        try:
+            statement_bytes = await log._disk.run_transaction(read_statement_bytes, durable=False)
+        except DiskError:
+            pytest.skip("this SQLite has no sqlite_stmt table")
+        assert statement_bytes < 2**21

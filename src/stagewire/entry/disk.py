@@ -19,6 +19,8 @@ APPLICATION_ID = 0x53574C47
 MIN_SQLITE_VERSION = (3, 33)  # For UPDATE FROM.
 MAX_GROUP_SIZE = 256
 MAX_QUEUE_LENGTH = 16384
+# Each batch size is a statement of its own, and a cached statement keeps a copy of the last rows that it wrote.
+CACHED_STATEMENT_COUNT = 16
 
 T = TypeVar("T")
 
@@ -138,7 +140,9 @@ def open_disk(data_directory: Path) -> Disk:
             database_path = data_directory / DATABASE_NAME
             database_path.touch(0o600)
             os.fsync(descriptor)
-            connection = sqlite3.connect(database_path, isolation_level=None, check_same_thread=False)
+            connection = sqlite3.connect(
+                database_path, isolation_level=None, check_same_thread=False, cached_statements=CACHED_STATEMENT_COUNT
+            )
             resources.callback(connection.close)
             connection.executescript(
                 "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA fullfsync = ON;"
