@@ -87,6 +87,47 @@ def test_request_of_another_group_is_found_during_a_cold_start():
         assert cluster.find_request(entries[1], "request").status == "paused"
 
 
+def test_request_of_a_group_that_was_cut_off_from_the_start_is_not_denied():
+    with EntryCluster() as cluster:
+        entries = [cluster.start_entry() for _ in range(4)]
+        for stage_index in range(3):
+            cluster.start_stage(stage_index, 0)
+        cluster.isolate_machines(*entries[::2])
+        cluster.world.run_for(3)
+        cluster.accept_request(entries[0], "request")
+        for _ in range(2):
+            assert_unavailable(cluster, entries[1])
+            cluster.world.run_for(20)
+        cluster.network.heal()
+        cluster.world.run_for(10)
+        cluster.verify_request(entries[1], "request")
+        assert_unknown_id_is_denied(cluster)
+
+
+@pytest.mark.parametrize("partition_age_s", [0.5, 2 * MEMBER_DEATH_S])
+@pytest.mark.parametrize("seed_host", ["entry-0", "stage-0"])
+def test_request_of_nodes_that_joined_through_a_cut_off_seed_is_not_denied(seed_host, partition_age_s):
+    with EntryCluster().start() as cluster:
+        cluster.world.run_for(10)
+        seed = next(machine for machine in cluster.machines if machine.host == seed_host)
+        joiners = [cluster.start_entry() for _ in range(2)]
+        cluster.isolate_machines(seed, *joiners)
+        cluster.world.run_for(partition_age_s)
+        cluster.accept_request(joiners[0], "request")
+        assert_unavailable(cluster, cluster.entries[1])
+
+
+def test_seed_that_never_starts_delays_a_denial_only_until_a_request_can_have_expired():
+    with EntryCluster(retention_s=30) as cluster:
+        cluster.seeds.append("absent:7000")
+        (request_id,) = cluster.start().complete_requests(1)
+        assert_unavailable(cluster, cluster.entries[0], "unknown")
+        cluster.world.run_for(27)
+        with pytest.raises(RequestNotFoundError):
+            cluster.find_request(cluster.entries[0], request_id)
+        assert_unknown_id_is_denied(cluster)
+
+
 def test_lost_stores_are_retired_after_the_retention_period():
     with EntryCluster(retention_s=30).start(entry_count=4) as cluster:
         for entry in cluster.entries[2:]:

@@ -28,7 +28,7 @@ def test_lost_stores_are_replaced_and_only_one_counts_as_a_denial():
     with EntryCluster().start(entry_count=5) as cluster:
         request_ids = cluster.complete_requests(20)
         for expected_roster_size, expected_error in ((4, RequestNotFoundError), (3, UnavailableError)):
-            cluster.entries[0].process.kill(silent=True)
+            cluster.entries[-1].process.kill(silent=True)  # No seed: other nodes may have joined through a silent one.
             cluster.world.run_for(6)
             assert cluster.count_copies() == dict.fromkeys(request_ids, 3)
             cluster.world.run_for(MEMBER_DEATH_S)

@@ -37,10 +37,6 @@ def run_simulate(
         f"{sum(result.token_count for result in results)} tokens, "
         f"{sum(result.duration_s for result in results):.0f} s of virtual time"
     )
-    if count := sum(result.reached_roster_limit for result in results):
-        print(
-            f"Seeds with a 404 from an entry node whose roster lacked both accepting stores (a stated limit): {count}"
-        )
     if failed_seeds:
         print(f"Replay with: stagewire simulate --seeds {failed_seeds[0]} --events")
         raise typer.Exit(1)

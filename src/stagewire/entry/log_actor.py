@@ -1,6 +1,7 @@
 """The actor through which an entry node holds, repairs and takes over requests together with its peers."""
 
 import asyncio
+import dataclasses
 from contextlib import suppress
 from typing import Any
 
@@ -52,7 +53,6 @@ MAX_LOOKUP_BYTES = 8 * 2**20
 TICK_INTERVAL_S = 0.25
 MAINTENANCE_INTERVAL_S = 1.0
 STARTUP_SYNC_TIMEOUT_S = 10.0  # Then a restarted node serves its unfinished requests even if no peer answers.
-DISCOVERY_TIMEOUT_S = 5.0  # Covers two rounds of pings to the seeds that started later than this node.
 
 
 class LogActor(Actor):
@@ -94,6 +94,7 @@ class LogActor(Actor):
         self._drivers = self.driver_table.drivers
         self._lookup_batcher = Batcher(self, self._send_lookups)
         self._state_factory = state_factory
+        self._retention_s = config.retention_s
         self._clock = environment.clock
         self._started_at = self._ticked_at = self._clock.now()
 
@@ -135,9 +136,8 @@ class LogActor(Actor):
     async def look_up_request(self, request_id: str, mode: LookupMode) -> LookupResult:
         """Raise `UnavailableError` if the result is unfinished only according to a disk that may be old."""
         result = await Lookup(self.context, self._lookup_batcher, request_id).wait_for_result(mode)
-        if mode is not LookupMode.SUBMIT and result.copy is None and result.is_complete and self._is_discovering():
-            await asyncio.sleep(TICK_INTERVAL_S)
-            return await self.look_up_request(request_id, mode)
+        if mode is not LookupMode.SUBMIT and result.copy is None and result.is_complete:
+            result = await self._confirm_absence(request_id, mode)
         is_starting = not self.log.is_new and self._clock.now() - self._started_at < STARTUP_SYNC_TIMEOUT_S
         is_unconfirmed = result.copy and not (result.copy.outcome or result.driver or result.is_conclusive)
         if is_starting and is_unconfirmed and self.stores.list_unsynced_stores():
@@ -160,10 +160,11 @@ class LogActor(Actor):
         )
         return driver
 
-    def _is_discovering(self) -> bool:
-        """Nodes that start together first form separate groups, each of which may accept requests."""
-        is_starting = self._clock.now() - self._started_at < DISCOVERY_TIMEOUT_S
-        return is_starting and not self.driver_table.dispatcher.has_ready_pipeline()
+    async def _confirm_absence(self, request_id: str, mode: LookupMode) -> LookupResult:
+        """Repeat a lookup after asking the seeds, because stores outside the roster may have accepted the request."""
+        is_confirmed = await self.system.membership.confirm_view(self._retention_s)
+        result = await Lookup(self.context, self._lookup_batcher, request_id).wait_for_result(mode)
+        return dataclasses.replace(result, is_complete=result.is_complete and is_confirmed)
 
     def _handle_copy(self, copy: RequestCopy) -> None:
         self._drivers.get(copy.request_id, self.replica_table).handle_copy(copy)

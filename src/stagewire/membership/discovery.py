@@ -1,6 +1,8 @@
 """Pings seeds and dead peers for as long as the node runs, so that separated parts of a cluster merge again."""
 
+import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 
 from stagewire.membership.anti_entropy import AntiEntropy
@@ -12,6 +14,8 @@ from stagewire.transport.interface import Address, Environment, NodeId
 
 MAX_DEAD_PEER_COUNT = 256
 MAX_SEED_PING_COUNT = 8
+CONFIRMATION_PING_COUNT = 4
+CONFIRMATION_INTERVAL_S = 0.3
 
 
 class Discovery:
@@ -29,16 +33,46 @@ class Discovery:
         self._anti_entropy = anti_entropy
         self._seeds = [address for address in dict.fromkeys(seeds) if address != environment.network.address]
         self._seed_ids: dict[Address, NodeId] = {}  # The node that last answered at each seed address.
+        self._seed_alive_times = dict.fromkeys(self._seeds, environment.clock.now())
         self._dead_peers: dict[NodeId, Address] = {}  # Oldest first. Entries outlive the tombstones.
         table.subscribe(self._handle_change)
 
     def ping_seeds(self) -> None:
         """Ping the seeds that are not known members, and the others rarely: a DNS name can move to another node."""
-        random = self._environment.random
+        random, now = self._environment.random, self._environment.clock.now()
+        self._seed_alive_times |= dict.fromkeys(filter(self._is_seed_alive, self._seeds), now)
         should_ping_all = not self._anti_entropy.has_synced or random.random() * len(self._table.live_ids) < 1
         addresses = [address for address in self._seeds if should_ping_all or not self._is_seed_alive(address)]
         for address in random.sample(addresses, min(len(addresses), MAX_SEED_PING_COUNT)):
             self._ping_seed(address)
+
+    async def confirm_view(self, max_silence_s: float) -> bool:
+        oldest_time = self._environment.clock.now() - max_silence_s
+        pending = {
+            address: None
+            for address, time in self._seed_alive_times.items()
+            if time >= oldest_time or self._is_seed_alive(address)
+        }
+        confirmed = asyncio.Event()
+
+        def handle_ack(address: Address, sender_id: NodeId, ack: Ack) -> None:
+            self._seed_ids[address] = sender_id
+            if ack.digest == self._table.digest or sender_id == self._environment.node_id:
+                pending.pop(address, None)
+            else:
+                self._anti_entropy.start_sync(address, sender_id)
+            if not pending:
+                confirmed.set()
+
+        for _ in range(CONFIRMATION_PING_COUNT):
+            if not pending:
+                break
+            for address in list(pending):
+                self._channel.send_ping(address, None, partial(handle_ack, address))
+            with suppress(TimeoutError):
+                async with asyncio.timeout(CONFIRMATION_INTERVAL_S):
+                    await confirmed.wait()
+        return not pending
 
     def ping_dead_peer(self) -> None:
         """Ping one dead peer, preferably a recent one. The ping names it, so a recycled address joins nothing."""
@@ -72,6 +106,10 @@ class Discovery:
         if new is None:
             return
         self._dead_peers.pop(new.node_id, None)
+        for address in self._seeds:
+            if address == new.address or self._seed_ids.get(address) == new.node_id:
+                has_exited = new.status is MemberStatus.LEFT  # It admits no node, so `confirm_view` ignores it.
+                self._seed_alive_times[address] = float("-inf") if has_exited else self._environment.clock.now()
         if new.status is MemberStatus.DEAD:
             self._dead_peers[new.node_id] = new.address
             if len(self._dead_peers) > MAX_DEAD_PEER_COUNT:

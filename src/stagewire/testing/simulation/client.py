@@ -13,7 +13,6 @@ from stagewire.entry.request_state import RequestState, StreamCursor
 from stagewire.testing.history import StreamRecord
 from stagewire.testing.simulation.machine import EntryMachine
 from stagewire.testing.simulation.world import World
-from stagewire.transport.interface import NodeId
 
 POLL_INTERVAL_S = 0.25
 SILENCE_TIMEOUT_S = 7.0  # An open stream carries a keep-alive every 5 s.
@@ -44,8 +43,6 @@ class SimulatedClient:
         self._world = world
         self._random = world.create_random()
         self._get_entries = get_entries
-        self._separated_entries: list[EntryMachine] = []
-        self._accepting_nodes: dict[str, NodeId] = {}  # The process of each store at the acceptance.
         self._connection_number = 0
         self._heard_at = 0.0
         self._unsubscribe: Callable[[], object] | None = None
@@ -99,31 +96,12 @@ class SimulatedClient:
         was_accepted = self.is_accepted
         response = await capture_response(method(self.record.request_id, self.record.principal))
         if was_accepted and isinstance(response, RequestNotFoundError):
-            is_limit = self._is_beyond_roster(entry)
-            entry.process.write_event("client_not_found", request_id=self.record.request_id, is_limit=is_limit)
-            if not is_limit:
-                self.stream.not_found_at = self._world.now
+            entry.process.write_event("client_not_found", request_id=self.record.request_id)
+            self.stream.not_found_at = self._world.now
         return response
-
-    def _is_beyond_roster(self, entry: EntryMachine) -> bool:
-        """Return whether the limit of I7 in docs/request-log.md applies: `entry` has never heard of an accepting node.
-
-        If it has heard of the other one, that must be its only lost store, as after the loss of one entry node.
-        """
-        stores, store_ids = entry.node.service.actor.stores, set(self.stream.recorded_on or ())
-        required_stores = stores.roster.active_stores if entry in self._separated_entries else stores.roster.versions
-        known_stores = {
-            store_id for store_id in store_ids if self._accepting_nodes.get(store_id) in entry.known_node_ids
-        }
-        return store_ids.isdisjoint(required_stores) and len(known_stores) <= len(stores.list_lost_stores()) <= 1
 
     def _record_acceptance(self, store_ids: list[str]) -> None:
         self.stream.accepted_at, self.stream.recorded_on = self._world.now, store_ids
-        self._accepting_nodes = {entry.node.service.store_id: entry.node_id for entry in self._get_entries()}
-        for entry in self._get_entries():
-            service = entry.node.service
-            if {service.store_id, *service.actor.stores.responsive_peers}.isdisjoint(store_ids):
-                self._separated_entries.append(entry)
         self.handle_acceptance(self)
 
     async def _open_stream(self, entry: EntryMachine, connection_number: int) -> None:

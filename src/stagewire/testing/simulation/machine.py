@@ -1,9 +1,8 @@
 """One simulated process that runs a production node."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Generic, TypeVar
 
-from stagewire.membership import MemberRecord
 from stagewire.node.base import Node
 from stagewire.node.entry_node import EntryNode
 from stagewire.node.stage_node import StageNode
@@ -56,15 +55,6 @@ class StageMachine(_Machine[StageNode]):
 @dataclass(eq=False, kw_only=True)
 class EntryMachine(_Machine[EntryNode]):
     disk: SimulatedDisk
-    known_node_ids: set[NodeId] = field(default_factory=set)  # Every member that was ever in this process's view.
-
-    def __post_init__(self) -> None:
-        self.known_node_ids.add(self.node_id)
-        self.node.membership.subscribe(self._record_member)
-
-    def _record_member(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
-        if new is not None:
-            self.known_node_ids.add(new.node_id)
 
     def lose_power(self) -> None:
         self.process.kill(silent=True)

@@ -35,7 +35,6 @@ class RunResult:
     duration_s: float  # Of virtual time.
     fault_count: int
     token_count: int
-    reached_roster_limit: bool  # A 404 fell under the limit of I7 that docs/request-log.md states.
 
 
 class SeededRun:
@@ -73,7 +72,6 @@ class SeededRun:
             seed=self.seed,
             violations=violations,
             duration_s=self._world.now,
-            reached_roster_limit=bool(self._world.get_events("client_not_found", is_limit=True)),
             fault_count=self._injector.fault_count,
             token_count=sum(len(client.stream.texts) for client in self.cluster.clients),
         )
