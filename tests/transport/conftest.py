@@ -6,6 +6,7 @@ import uvloop
 
 from stagewire.transport.environment import open_environment
 from stagewire.transport.keys import generate_cluster_key, parse_cluster_keys
+from stagewire.transport.line_writer import LineWriter
 from tests.support.transport import EventReader, RecordingNode
 
 
@@ -19,7 +20,10 @@ def cluster_keys():
 
 
 @pytest.fixture
-def events(capfd):
+def events(capfd, monkeypatch):
+    """Waits for each write, because `capfd` loses what a thread writes while it reads."""
+    write_line = LineWriter.write_line
+    monkeypatch.setattr(LineWriter, "write_line", lambda writer, line: (write_line(writer, line), writer.flush(30)))
     return EventReader(capfd)
 
 

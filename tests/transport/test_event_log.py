@@ -1,9 +1,12 @@
 import errno
 import json
 import os
+import subprocess
+import sys
 from unittest.mock import Mock, call
 
 from stagewire.transport.event_log import MAX_RATE_LIMITED_KEYS, RateLimitedLog, StderrEventLog
+from stagewire.transport.line_writer import MAX_BUFFERED_BYTES
 
 
 def test_event_is_one_json_line(events):
@@ -20,7 +23,7 @@ def test_terminal_line_is_readable_and_escapes_control_characters():
     os.close(terminal)
 
 
-def test_full_disk_drops_events_and_leaves_only_complete_lines(monkeypatch):
+def test_full_disk_delays_events_and_leaves_only_complete_lines(monkeypatch):
     written, capacity = bytearray(), 10
 
     def write_bytes(descriptor, data):
@@ -34,10 +37,39 @@ def test_full_disk_drops_events_and_leaves_only_complete_lines(monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(os, "write", write_bytes)
         log.write_event("partial")
-        log.write_event("dropped")
+        log.write_event("delayed")
+        assert not log.flush(0.05)
         capacity = 1000
         log.write_event("resumed")
-    assert [json.loads(line)["event"] for line in written.splitlines()] == ["partial", "resumed"]
+        assert log.flush(30)
+    assert [json.loads(line)["event"] for line in written.splitlines()] == ["partial", "delayed", "resumed"]
+
+
+def test_stalled_reader_blocks_no_caller_and_is_told_how_many_lines_were_dropped():
+    read_descriptor, write_descriptor = os.pipe()
+    log, event_count = StderrEventLog("abc", write_descriptor), 3 * MAX_BUFFERED_BYTES // 1000
+    for index in range(event_count):
+        log.write_event("example", index=index, padding="x" * 1000)
+    next_index = received_bytes = 0
+    with open(read_descriptor, "rb") as reader:
+        while next_index < event_count:
+            event = json.loads(line := reader.readline())
+            received_bytes += len(line)
+            assert event["event"] == "log_lines_dropped" or event["index"] == next_index
+            next_index += event.get("count", 1)
+    assert event["index"] == event_count - 1
+    assert received_bytes < 2 * MAX_BUFFERED_BYTES
+    log.close()
+    os.close(write_descriptor)
+
+
+def test_event_of_a_process_that_never_yields_is_readable_before_sigkill():
+    program = f"from {StderrEventLog.__module__} import *\nStderrEventLog('a').write_event('example')\nwhile True: pass"
+    with subprocess.Popen([sys.executable, "-c", program], stderr=subprocess.PIPE) as process:
+        try:
+            assert json.loads(process.stderr.readline())["event"] == "example"
+        finally:
+            process.kill()
 
 
 def test_rate_limiter_writes_the_first_event_at_once_and_then_the_sum():

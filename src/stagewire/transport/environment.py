@@ -4,7 +4,7 @@ import asyncio
 import os
 import secrets
 from collections.abc import AsyncIterator, Coroutine, Mapping
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, closing
 from random import Random
 from typing import Any, TypeVar
 
@@ -45,13 +45,14 @@ async def open_environment(
         rate_limited_log.count_event(event, **fields)
 
     async with AsyncExitStack() as cleanup:
+        log = log or cleanup.enter_context(closing(StderrEventLog(node_id)))
         stream_socket, datagram_socket = await bind_sockets(listen)
         cleanup.enter_context(stream_socket)
         cleanup.enter_context(datagram_socket)
         bound_host, bound_port = stream_socket.getsockname()[:2]
         address = choose_advertised_address(listen, advertise, bound_port)
         network = SocketNetwork(node_id, address, keys, stream_socket, datagram_socket, count_event)
-        environment = Environment(node_id, SystemClock(), Random(), network, log or StderrEventLog(node_id))
+        environment = Environment(node_id, SystemClock(), Random(), network, log)
         rate_limited_log = RateLimitedLog(environment)
         cleanup.callback(rate_limited_log.flush)
         cleanup.push_async_callback(network.close)

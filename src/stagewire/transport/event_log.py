@@ -4,12 +4,15 @@ import json
 import os
 import time
 import traceback
+from collections.abc import Mapping
 
 import msgspec
 
 from stagewire.transport.interface import Environment, NodeId, Timer
+from stagewire.transport.line_writer import LineWriter
 
 STDERR_DESCRIPTOR = 2
+CLOSE_TIMEOUT_S = 0.5  # The longest that a stalled reader delays the exit.
 RATE_LIMIT_INTERVAL_S = 1.0
 MAX_RATE_LIMITED_KEYS = 256
 
@@ -40,28 +43,28 @@ class StderrEventLog:
 
     def __init__(self, node_id: NodeId, descriptor: int = STDERR_DESCRIPTOR) -> None:
         self._node_id = node_id
-        self._descriptor = descriptor
         self._is_terminal = os.isatty(descriptor)
-        self._unwritten = b""  # The rest of at most one line, after a failed or partial write.
+        self._writer = LineWriter(descriptor, lambda count: self._format_line("log_lines_dropped", {"count": count}))
 
     def write_event(self, event: str, /, **fields: object) -> None:
-        """Write `event`, or drop it while the descriptor rejects writes, as on a full disk."""
+        """Pass `event` to the writer thread. This never waits for the descriptor."""
+        self._writer.write_line(self._format_line(event, fields))
+
+    def flush(self, timeout_s: float) -> bool:
+        """Block until every event is written, and return False if `timeout_s` passes first."""
+        return self._writer.flush(timeout_s)
+
+    def close(self) -> None:
+        self._writer.close()
+        self.flush(CLOSE_TIMEOUT_S)
+
+    def _format_line(self, event: str, fields: Mapping[str, object]) -> bytes:
         if self._is_terminal:
             pairs = "".join(f" {name}={_format_terminal_value(value)}" for name, value in fields.items())
             line = f"{time.strftime('%H:%M:%S')} [{self._node_id}] {event}{pairs}"
         else:
             line = _encode_json({"event": event, "time": time.time(), "node_id": self._node_id, **fields})
-        if self._flush_line():
-            self._unwritten = f"{line}\n".encode()
-            self._flush_line()
-
-    def _flush_line(self) -> bool:
-        try:
-            while self._unwritten:
-                self._unwritten = self._unwritten[os.write(self._descriptor, self._unwritten) :]
-        except OSError:
-            return False
-        return True
+        return f"{line}\n".encode()
 
 
 class RateLimitedLog:
