@@ -11,7 +11,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from stagewire.entry.copies import decode_record
+from stagewire.entry.copies import RequestCopy, decode_record
 from stagewire.entry.disk import DATABASE_NAME, DiskError, open_disk
 from stagewire.entry.disk_space import MAX_CHECKPOINT_BYTES
 from stagewire.entry.log_messages import ChangeCursor
