@@ -4,6 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from stagewire.config import Config
+from stagewire.pipeline.messages import DECODE_LANE
 from stagewire.pipeline.prefill_queue import MAX_WINDOW_BYTES, OLDEST_TURN_PERIOD, OVERDUE_AGE_S, PrefillQueue
 
 
@@ -32,6 +33,10 @@ class Ring:
         started_at = self.now
         while self.processed[attempt_id] < position_count:
             self.fill_window()
+            if not self._chunks:  # The queue waits for a heartbeat.
+                self.now += 0.1 + self.latency_s
+                self.queue.record_ring_time(self.latency_s)
+                continue
             chunk_id, count, self.now = self._chunks.popleft()
             self.processed[chunk_id] += count
             self.queue.acknowledge_positions(chunk_id, self.processed[chunk_id])
@@ -70,15 +75,17 @@ def test_window_is_bounded_in_bytes_and_a_removed_attempt_frees_it(activation_by
     assert 0 < counts[0] == counts[1] <= MAX_WINDOW_BYTES // activation_bytes
 
 
-@pytest.mark.parametrize(("idle_s", "busy_s", "expected_count"), [(0.002, 0.1, 1), (0.002, 0.3, 8), (0.05, 0.1, 4)])
-def test_distance_adds_lanes_and_queueing_does_not(idle_s, busy_s, expected_count):
-    ring = Ring()
-    ring.queue.record_ring_time(idle_s)
+@pytest.mark.parametrize(("latency_s", "expected_count"), [(0.002, 1), (0.05, 4), (0.3, 8)])
+def test_distance_adds_lanes_and_queueing_does_not(latency_s, expected_count):
+    ring = Ring(latency_s=latency_s)
+    ring.queue.record_ring_time(0.002)
     ring.queue.add_attempt("long", 0, 30_000, is_resumed=False)
     ring.fill_window()
     for _ in range(10):
-        ring.queue.record_ring_time(busy_s)
+        ring.queue.record_ring_time(0.3)
+    ring.run_until_processed("long", 1000)
     assert len({ring.queue.choose_lane() for _ in range(20)}) == expected_count
+    assert (ring.queue.choose_lane(is_urgent=True) == DECODE_LANE) == (expected_count < 8)
 
 
 def test_slow_link_stays_busy_with_a_short_queue():

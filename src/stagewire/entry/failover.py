@@ -8,6 +8,8 @@ from stagewire.entry.attempts import AttemptTable
 from stagewire.entry.generation import Attempt, Generation
 from stagewire.entry.pipeline_view import PipelineView
 from stagewire.entry.router import Route, Router, get_priority
+from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.pipeline.prefill_queue import OLDEST_TURN_PERIOD
 
 HEDGE_TOKEN_TIMES = 2  # A stream with a more recent token is not hedged, even if its pipeline is late.
 DEADLINE_TOKEN_TIMES = 5
@@ -17,8 +19,7 @@ HEDGE_REFILL_TIME_S = 10.0  # In this time the budget grows by one hedge for eac
 STANDBY_GRACE_S = 0.75  # A standby that is late by less keeps its copies.
 MIN_SLOW_DURATION_S = 2.0
 LONG_PREFILL_S = 5.0  # Prompts may leave a pipeline whose backlog takes longer.
-# The time that a prompt spends on a pipeline before its first and its second move. Each move puts it last in a queue.
-PROMPT_MOVE_DELAYS_S = (1.0, 5.0, math.inf)
+PROMPT_MOVE_DELAY_S = 1.0  # A prompt stays on a pipeline at least this long, and twice as long after each move.
 MAX_MOVES_PER_CHECK = 1  # Off one slow pipeline.
 
 
@@ -76,7 +77,8 @@ class FailoverPolicy:
         best_token_time_s = min((token_times[view] for view in standbys.values()), default=math.inf)
         for view in token_times:
             if view.backlog_s > LONG_PREFILL_S:
-                self._move_newest_prompt(view, now)
+                for candidate in self._table.list_attempts(view):
+                    self._move_delayed_prompt(candidate, now)
             if self._router.is_much_slower(token_times[view], best_token_time_s):
                 self._assign_faster_standby(view, standbys, token_times)
         move_counts: Counter[PipelineView] = Counter()
@@ -122,25 +124,20 @@ class FailoverPolicy:
             if generation.standby is not None
         ):
             return
-        route = self._router.choose_route(generations[-1])
+        route = self._router.choose_route(generations[-1], position_count=BLOCK_POSITIONS)
         if route and is_much_faster(route.view):
             generations[-1].standby = route.view.status.pipeline
 
-    def _move_newest_prompt(self, view: PipelineView, now: float) -> None:
-        """Move the prompt that would wait longest on `view` to a pipeline that finishes it in half the time."""
-        waiting = (attempt for attempt in reversed(self._table.list_attempts(view)) if not attempt.generation.token_ids)
-        movable = (
-            attempt
-            for attempt in waiting
-            if now - attempt.opened_at > PROMPT_MOVE_DELAYS_S[attempt.generation.move_count]
-        )
-        attempt = next(movable, None)
-        if attempt is None or attempt.generation.hedge:
+    def _move_delayed_prompt(self, attempt: Attempt, now: float) -> None:
+        """Move a prompt to a pipeline that finishes it in half the time. Its finished blocks are fetched there."""
+        generation, view, remaining_count = attempt.generation, attempt.view, attempt.remaining_count
+        if generation.token_ids or generation.hedge or remaining_count is None:
             return
-        generation = attempt.generation
-        remaining_count = min(generation.position_count, view.status.longest_positions)  # The others are fetched.
-        route = self._router.choose_route(generation)
-        if route and 2 * route.view.estimate_prefill_time(remaining_count) < view.backlog_s:
+        remaining_s = min(view.backlog_s, OLDEST_TURN_PERIOD * remaining_count * view.status.position_time_s)
+        if remaining_s < LONG_PREFILL_S or now - attempt.opened_at < PROMPT_MOVE_DELAY_S * 2**generation.move_count:
+            return
+        route = self._router.choose_route(generation, position_count=remaining_count)
+        if route and 2 * route.view.estimate_prefill_time(remaining_count) < remaining_s:
             route.view.add_backlog(remaining_count)
             generation.move_count += 1
             generation.standby = route.view.status.pipeline
@@ -162,7 +159,7 @@ class FailoverPolicy:
         block_holder = (previous if reason == "takeover" else None) or standby or previous
         if block_holder and (generation.token_ids or reason in ("takeover", "backlog")):
             route = Route(block_holder)
-        elif chosen := router.choose_route(generation, block_holder):  # Most of its prefill may remain.
+        elif chosen := router.choose_route(generation, preferred=block_holder):  # Most of its prefill may remain.
             route = chosen
         else:
             return None

@@ -57,6 +57,7 @@ class Attempt:
     slow_s: float = 0.0  # How long its pipeline has been much slower than its standby.
     is_confirmed: bool = False  # The pipeline has reported it queued or advancing.
     has_token: bool = False
+    remaining_count: int | None = None  # Prefill positions, as last reported.
 
 
 class Generation:

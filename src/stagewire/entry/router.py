@@ -67,7 +67,9 @@ class Router:
         matches = (view for view in self.views.values() if view.status.pipeline == pipeline)
         return next((view for view in matches if view.status.is_draining and view.is_ready and not view.is_late), None)
 
-    def choose_route(self, generation: Generation, preferred: PipelineView | None = None) -> Route | None:
+    def choose_route(
+        self, generation: Generation, *, preferred: PipelineView | None = None, position_count: int | None = None
+    ) -> Route | None:
         """Return the best usable pipeline with a short backlog, other than the current attempt's, or None.
 
         Other requests wait on their entry nodes, where a slow or failed pipeline cannot delay them. The allowed
@@ -76,7 +78,7 @@ class Router:
         views = self.list_usable(generation.spec.fingerprint, generation.attempt.view if generation.attempt else None)
         if not views:
             return None
-        position_count = generation.position_count
+        position_count = position_count or generation.position_count
         prefill_s = position_count * min(view.status.position_time_s for view in views)
         allowed_s = MIN_ALLOWED_WAIT_S + ALLOWED_WAIT_GROWTH * (get_priority(generation) + prefill_s)
         free_counts = {

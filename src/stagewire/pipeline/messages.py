@@ -14,6 +14,7 @@ from stagewire.transport.interface import NodeId
 DECODE_LANE = 1
 PREFILL_LANES = range(16, 24)  # Chunks are striped over these, so they can arrive out of order.
 TOKEN_ID_BYTES = 4
+MAX_URGENT_POSITIONS = 3 * BLOCK_POSITIONS  # An interrupted stream's replay of at most this many precedes all work.
 
 
 def pack_token_ids(token_ids: Sequence[int]) -> bytes:
@@ -125,6 +126,10 @@ class SequenceSpec(msgspec.Struct, array_like=True):
     @property
     def input_count(self) -> int:
         return len(self.packed_token_ids) // TOKEN_ID_BYTES
+
+    def is_short_replay(self, reused_block_count: int) -> bool:
+        """The result is the same for every chunk of an attempt, so its chunks stay in order."""
+        return self.is_resumed and self.input_count - reused_block_count * BLOCK_POSITIONS <= MAX_URGENT_POSITIONS
 
 
 class OpenSequence(EpochMessage):
@@ -241,6 +246,7 @@ class PipelineStatus(EpochMessage):
     refusal: str | None = None
     longest_positions: int = 0  # The largest part of `backlog_positions` that belongs to one attempt.
     position_margin_s: float = 0.0  # The uncertainty of `position_time_s`.
+    remaining_counts: list[int] = msgspec.field(default_factory=list)  # Positions, for each advancing attempt.
 
 
 class WiringAnnouncement(EpochMessage):

@@ -1,8 +1,8 @@
 """On the first stage: decides whose prompt positions enter the ring next, and how many may be in flight.
 
 Positions in flight can no longer be overtaken, and on a slow link they delay decode. So the window shrinks while a
-chunk's lap is much longer than a heartbeat's, and the backlog waits here. Latency that heartbeats also have, from
-distance or from busy CPUs, never shrinks it: that would only lower the rate.
+chunk's lap is much longer than the latency, and the backlog waits here. The latency is a heartbeat's lap with no
+prefill in flight. So distance and busy CPUs never shrink the window, which would only lower the rate.
 """
 
 import itertools
@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 from stagewire.actor import MAILBOX_CAPACITY_BYTES
 from stagewire.config import Config
-from stagewire.pipeline.messages import PREFILL_LANES
+from stagewire.pipeline.messages import DECODE_LANE, PREFILL_LANES
 from stagewire.pipeline.prefill_rate import PrefillRate
 from stagewire.pipeline.timing import predict_token_time
 from stagewire.transport.interface import Clock
@@ -26,9 +26,11 @@ LAP_ALLOWANCE_S = 0.02
 OLDEST_TURN_PERIOD = 4  # The oldest attempt gets at least one chunk in this many, so a long prompt cannot starve.
 OVERDUE_AGE_S = 5.0  # From this age, the oldest attempt gets all but one of those chunks.
 RING_TIME_WEIGHT = 0.25
-RING_TIME_FACTOR = 3  # On a long link a chunk also waits for TCP's window, and for retransmissions of earlier chunks.
+LATENCY_FACTOR = 3  # On a long link a chunk also waits for TCP's window, and for retransmissions of earlier chunks.
 LATENCY_PER_LANE_S = 0.015  # The rate of one TCP connection falls with its round trip.
-LONG_RING_TIME_S = 0.2  # Taken for distance even while prefill is in flight.
+# If heartbeats take twice the latency plus this allowance, prefill pauses for one of them to measure the latency again.
+PROBE_ALLOWANCE_S = 0.1
+MIN_PROBE_INTERVAL_S = 5.0
 
 
 def compute_max_window(activation_bytes: int) -> int:
@@ -64,6 +66,8 @@ class PrefillQueue:
         self._latency_s = 0.0  # The ring time without the queues that prefill builds, which more lanes would lengthen.
         self._acknowledged_at = -math.inf
         self._heartbeat_at = clock.now()
+        self._probed_at = -math.inf
+        self._is_probing = False
         self._prefills: dict[str, _Prefill] = {}
         self._priorities: dict[str, tuple[bool, int]] = {}  # Of attempts with unsent positions, oldest first.
         self._lane_index = 0
@@ -76,6 +80,7 @@ class PrefillQueue:
             position, end_position, is_resumed, self._clock.now() - waited_s
         )
         self._priorities[attempt_id] = prefill.get_priority()
+        self._is_probing &= not is_resumed
 
     def remove_attempt(self, attempt_id: str) -> None:
         self._priorities.pop(attempt_id, None)
@@ -85,7 +90,7 @@ class PrefillQueue:
     def take_chunk(self) -> tuple[str, int] | None:
         """Return an attempt id and the number of its positions to send now, or None."""
         priorities = self._priorities
-        if not priorities or self._in_flight_count + self._chunk_positions > self._window:
+        if not priorities or self._is_probing or self._in_flight_count + self._chunk_positions > self._window:
             return None
         attempt_id = self._choose_attempt()
         prefill = self._prefills[attempt_id]
@@ -99,7 +104,10 @@ class PrefillQueue:
             del priorities[attempt_id]
         return attempt_id, count
 
-    def choose_lane(self) -> int:
+    def choose_lane(self, *, is_urgent: bool = False) -> int:
+        """An urgent chunk overtakes the others on the decode lane, unless distance limits one connection's rate."""
+        if is_urgent and self._count_lanes() < len(PREFILL_LANES):
+            return DECODE_LANE
         self._lane_index = (self._lane_index + 1) % self._count_lanes()
         return PREFILL_LANES[self._lane_index]
 
@@ -119,12 +127,17 @@ class PrefillQueue:
         weight = RING_TIME_WEIGHT if self._ring_time_s else 1.0
         self._ring_time_s += (ring_time_s - self._ring_time_s) * weight
         now = self._clock.now()
-        was_idle = not self._in_flight_count and self._acknowledged_at < now - ring_time_s
-        if was_idle:
+        if not self._in_flight_count and self._acknowledged_at < now - ring_time_s:
+            self._latency_s += (ring_time_s - self._latency_s) * (1.0 if self._is_probing else weight)
+            self._is_probing = False
             self.rate.record_idle_time(now - self._heartbeat_at)
-        self._heartbeat_at = now
-        if was_idle or not self._latency_s <= ring_time_s <= LONG_RING_TIME_S:
+        elif ring_time_s < self._latency_s:
             self._latency_s += (ring_time_s - self._latency_s) * weight
+        elif (
+            self._ring_time_s > 2 * self._latency_s + PROBE_ALLOWANCE_S and now - self._probed_at > MIN_PROBE_INTERVAL_S
+        ):
+            self._is_probing, self._probed_at = True, now
+        self._heartbeat_at = now
 
     def _count_lanes(self) -> int:
         return min(1 + int(self._latency_s / LATENCY_PER_LANE_S), len(PREFILL_LANES))
@@ -138,7 +151,7 @@ class PrefillQueue:
 
     def _adjust_window(self, count: int, lap_s: float) -> None:
         """Change the window by at most half of its size in one lap."""
-        target_s = 2 * self._compute_time_s + RING_TIME_FACTOR * self._ring_time_s + LAP_ALLOWANCE_S
+        target_s = 2 * self._compute_time_s + LATENCY_FACTOR * self._latency_s + LAP_ALLOWANCE_S
         if self._count_lanes() == len(PREFILL_LANES):  # Over a long distance, TCP needs a backlog to raise its rate.
             self._window = self._max_window
         elif lap_s > target_s or self._priorities:  # A window that limits nothing does not grow.

@@ -16,7 +16,6 @@ OVERDUE_PREFILL_RATIO = 0.6  # For an interrupted request, or a prompt older tha
 CRITICAL_PREFILL_RATIO = 3.0  # For an overdue request whose wait would exceed `MAX_TOKEN_WAIT_S` at its current rate.
 MAX_TOKEN_WAIT_S = 20.0
 MAX_PASS_POSITIONS = 64
-MAX_URGENT_POSITIONS = 3 * BLOCK_POSITIONS  # An interrupted stream's replay of at most this many precedes all work.
 MAX_CHARGE_S = 0.5  # For one pass, so that a suspension of the process does not starve prefill afterwards.
 
 
@@ -40,8 +39,10 @@ class Scheduler:
     def add_item(self, item: WorkItem) -> None:
         if item.is_decode:
             self._decode.append(item)
+        elif item.sequence.spec.is_short_replay(item.activation.reused_block_count):
+            self._urgent.append(item)
         else:
-            (self._urgent if _is_short_replay(item) else self._prefill).append(item)
+            self._prefill.append(item)
 
     def take_batch(self) -> tuple[list[WorkItem], float]:
         """Return waiting items of one kind, and the configured duration of their pass in seconds."""
@@ -98,12 +99,6 @@ def _choose_prefill_ratio(item: WorkItem, now: float) -> float:
     computed_count = position - item.activation.reused_block_count * BLOCK_POSITIONS
     remaining_s = elapsed_s / computed_count * (sequence.input_count - position)
     return CRITICAL_PREFILL_RATIO if waited_s + remaining_s > MAX_TOKEN_WAIT_S else OVERDUE_PREFILL_RATIO
-
-
-def _is_short_replay(item: WorkItem) -> bool:
-    """The result is the same for every chunk of an attempt, so its chunks stay in order."""
-    replay_count = item.sequence.input_count - item.activation.reused_block_count * BLOCK_POSITIONS
-    return item.sequence.spec.is_resumed and replay_count <= MAX_URGENT_POSITIONS
 
 
 def _take_items(queue: deque[WorkItem], max_count: int) -> list[WorkItem]:

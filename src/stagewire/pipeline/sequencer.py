@@ -63,6 +63,11 @@ class Attempt:
     processed_position: int = 0
     held_token_id: int | None = None  # Sampled, and waiting for credit.
 
+    @property
+    def remaining_count(self) -> int:
+        """The positions whose prefill has not finished."""
+        return self.spec.input_count - self.processed_position
+
 
 class Sequencer:
     def __init__(self, context: StageContext, worker: Worker, handle_open: Callable[[], None]) -> None:
@@ -188,7 +193,7 @@ class Sequencer:
         for attempt in list(self.attempts.values()):
             if not self._queued or now - self._queued[0].progress_at < MAX_QUEUE_TIME_S:
                 return
-            if attempt.processed_position >= attempt.spec.input_count:
+            if not attempt.remaining_count:
                 self._end_attempt(attempt, EndReason.EXPIRED)
 
     def expire_entry(self, entry: ActorAddress) -> None:
@@ -204,20 +209,19 @@ class Sequencer:
         for attempt in list(self.attempts.values()):
             self._remove_attempt(attempt)
 
-    def summarize_attempts(self, ring_time_s: float) -> tuple[Counter[NodeId], dict[NodeId, list[str]]]:
-        """Return, by entry node, the number of attempts and the ids of those that precede their first token."""
-        advancing_ids: dict[NodeId, list[str]] = {}
+    def summarize_attempts(self, ring_time_s: float) -> tuple[Counter[NodeId], dict[NodeId, dict[str, int]]]:
+        """Return, by entry node, the number of attempts and the remaining positions of each advancing prefill."""
+        remaining_counts: dict[NodeId, dict[str, int]] = {}
         now = self._clock.now()
         has_recent_output = now - self._output_at < ADVANCING_WINDOW_S
         for attempt_id, attempt in self.attempts.items():
             is_advancing = has_recent_output or now - attempt.progress_at < ADVANCING_LAP_COUNT * ring_time_s
-            if is_advancing and attempt.processed_position < attempt.spec.input_count:
-                advancing_ids.setdefault(attempt.entry.node_id, []).append(attempt_id)
-        return Counter(attempt.entry.node_id for attempt in self.attempts.values()), advancing_ids
+            if is_advancing and attempt.remaining_count:
+                remaining_counts.setdefault(attempt.entry.node_id, {})[attempt_id] = attempt.remaining_count
+        return Counter(attempt.entry.node_id for attempt in self.attempts.values()), remaining_counts
 
     def list_backlog(self) -> list[int]:
-        """Return, for each attempt, the positions whose prefill has not finished."""
-        return [attempt.spec.input_count - attempt.processed_position for attempt in self.attempts.values()]
+        return [attempt.remaining_count for attempt in self.attempts.values()]
 
     def take_mean_token_time(self) -> float | None:
         """Return the mean seconds for one decode lap since the previous call."""
@@ -268,7 +272,8 @@ class Sequencer:
             if attempt.sent_position == attempt.processed_position:  # Its wait in the queue was not a stall.
                 attempt.progress_at = self._clock.now()
             token_ids = unpack_token_ids(attempt.spec.packed_token_ids, attempt.sent_position, count)
-            self._feed_positions(attempt, token_ids, self.prefill_queue.choose_lane())
+            is_urgent = attempt.spec.is_short_replay(attempt.common_block_count)
+            self._feed_positions(attempt, token_ids, self.prefill_queue.choose_lane(is_urgent=is_urgent))
 
     def _feed_positions(self, attempt: Attempt, token_ids: tuple[int, ...], lane: int = DECODE_LANE) -> None:
         spec, wiring, position = attempt.spec, attempt.wiring, attempt.sent_position
