@@ -164,8 +164,8 @@ def test_client_that_is_ahead_of_a_cut_off_holder_gets_the_whole_stall_timeout()
         assert 20 <= client.stream.ended_at - client.stream.token_times[-1] <= 22
 
 
-def stream_past_a_cut_off_holder(cluster):
-    """Return a client that is still streaming, and a cut-off holder whose own driver has just failed."""
+def stream_past_a_cut_off_holder(cluster, has_failed=True):
+    """Return a client that is still streaming, and a cut-off holder whose driver has just failed, or is about to."""
     entry, cut_off_entry, _ = cluster.entries
     client = cluster.submit_request(sampling=SamplingParams(max_tokens=1800, ignore_eos=True), entry=entry)
     cluster.wait_until(lambda: client.stream.texts)
@@ -173,8 +173,8 @@ def stream_past_a_cut_off_holder(cluster):
     drivers = cut_off_entry.node.service.actor.driver_table.drivers
     cluster.wait_until(lambda: drivers)
     (driver,) = drivers.values()
-    cluster.wait_until(lambda: driver.outcome)
-    assert driver.outcome.error_code == "stage_unavailable"
+    cluster.wait_until(lambda: driver.outcome if has_failed else driver.update_state().stalled_s > 5.2)
+    assert (driver.outcome is not None and driver.outcome.error_code == "stage_unavailable") == has_failed
     return client, cut_off_entry
 
 
@@ -191,6 +191,19 @@ def test_failure_of_a_cut_off_holder_does_not_end_a_request_that_has_later_token
         cluster.world.run_for(35)
         cluster.isolate_machines(cut_off_entry)
         cluster.verify_request(cut_off_entry, client.record.request_id)
+
+
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_client_that_is_ahead_of_a_failure_gets_the_stall_timeout_once(has_failed):
+    with EntryCluster(stall_timeout_s=5).start() as cluster:
+        client, cut_off_entry = stream_past_a_cut_off_holder(cluster, has_failed)
+        client.connect(cut_off_entry)
+        cluster.wait_until(lambda: client.is_finished)
+        stream = client.stream
+        assert stream.error_code == "stage_unavailable"
+        assert 5 <= stream.ended_at - stream.token_times[-1] <= 7
+        call = cut_off_entry.node.service.resume_request(stream.request_id, "principal", stream.token_indexes[-1])
+        assert cut_off_entry.process.run_until_complete(call).status == "failed"
 
 
 @pytest.mark.parametrize("entry_index", range(5))

@@ -40,7 +40,7 @@ class ScriptedService:
         self.error = None
         self.health_reason = None
 
-    async def submit_request(self, record, *, is_idempotent, is_resume=False):
+    async def submit_request(self, record, *, is_idempotent, last_event_id=None):
         if self.error:
             raise self.error
         if record.request_id not in self.states:
@@ -58,7 +58,8 @@ class ScriptedService:
             raise RequestNotFoundError("request_not_found", "No such request.")
         return state
 
-    resume_request = find_request
+    async def resume_request(self, request_id, principal, last_event_id=None):
+        return await self.find_request(request_id, principal)
 
     async def cancel_request(self, request_id, principal):
         state = await self.find_request(request_id, principal)

@@ -65,7 +65,7 @@ class GenerationRoutes:
         if is_resume and not is_idempotent:
             raise InvalidRequestError("Last-Event-ID", "A POST with `Last-Event-ID` requires `Idempotency-Key`.")
         parsed, record = await self._read_record(request, endpoint, caller)
-        submission = self._service.submit_request(record, is_idempotent=is_idempotent, is_resume=is_resume)
+        submission = self._service.submit_request(record, is_idempotent=is_idempotent, last_event_id=last_event_id)
         state = await _shield_call(submission)
         timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
         output_format = _create_format(state, _convert_to_sequence_number(last_event_id))
@@ -132,7 +132,7 @@ class GenerationRoutes:
             sequence_number = max(sequence_number, parse_index("starting_after", request.query.get("starting_after")))
             if sequence_number >= FIRST_TOKEN_SEQUENCE_NUMBER:
                 last_event_id = sequence_number - FIRST_TOKEN_SEQUENCE_NUMBER
-        state = await _shield_call(self._service.resume_request(request_id, principal))
+        state = await _shield_call(self._service.resume_request(request_id, principal, last_event_id))
         timer = RequestTimer(self._latency, state, None)
         output_format = _create_format(state, sequence_number)
         return await TokenStream(request, state, output_format, last_event_id, timer).send_response(self._flush_queue)

@@ -55,14 +55,14 @@ class EntryService:
         await self.actor.start()
 
     async def submit_request(
-        self, record: RequestRecord, *, is_idempotent: bool, is_resume: bool = False
+        self, record: RequestRecord, *, is_idempotent: bool, last_event_id: int | None = None
     ) -> RequestState:
         """Return once two stores have fsynced the request. An id that already exists resumes that request.
 
-        `is_resume` means that the client has received tokens, so the request is never created anew.
+        A `last_event_id` means that the client has received tokens, so the request is never created anew.
         """
-        if is_resume:
-            return await self.resume_request(record.request_id, record.principal)
+        if last_event_id is not None:
+            return await self.resume_request(record.request_id, record.principal, last_event_id)
         self._check_serving()
         if is_idempotent and record.request_id not in self._drivers:
             result = await self.actor.look_up_request(record.request_id, LookupMode.SUBMIT)
@@ -75,12 +75,14 @@ class EntryService:
             return await self._attach_client(driver, record.principal)
         return await self._accept_request(record, is_idempotent)
 
-    async def resume_request(self, request_id: str, principal: str) -> RequestState:
+    async def resume_request(self, request_id: str, principal: str, last_event_id: int | None = None) -> RequestState:
         """Return the request's live state. If it is unfinished, this node takes it over at once."""
         self._check_serving()
         if driver := self._drivers.get(request_id):
             return await self._attach_client(driver, principal)
         result = await self.actor.look_up_request(request_id, LookupMode.RESUME)
+        if last_event_id is not None:
+            result = result.discard_stale_failure(last_event_id + 1)
         return await self._resume_from_lookup(request_id, principal, result)
 
     async def find_request(self, request_id: str, principal: str) -> RequestState:

@@ -108,10 +108,10 @@ class SimulatedClient:
         service, stream = entry.node.service, self.stream
         last_event_id = stream.token_indexes[-1] if stream.token_indexes else None
         if self.is_accepted and self._random.random() < 0.5:
-            response = await self._call_service(entry, service.resume_request)
+            response = await self._call_service(entry, partial(service.resume_request, last_event_id=last_event_id))
         else:
             record = replace(self.record, created_at=entry.process.clock.get_unix_time())
-            call = service.submit_request(record, is_idempotent=True, is_resume=last_event_id is not None)
+            call = service.submit_request(record, is_idempotent=True, last_event_id=last_event_id)
             response = await capture_response(call)
         if connection_number != self._connection_number:
             return
