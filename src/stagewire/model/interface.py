@@ -1,7 +1,7 @@
 """The interface between the runtime and a model backend."""
 
 from collections.abc import Mapping, Sequence
-from typing import Literal, Protocol
+from typing import Literal, Protocol, runtime_checkable
 
 import msgspec
 
@@ -22,17 +22,36 @@ class SamplingParams(msgspec.Struct, frozen=True, omit_defaults=True):
     stop: tuple[str, ...] = ()
 
 
+class KvBlock(Protocol):
+    """An immutable buffer of bytes. A backend that is no `BlockImporter` receives other stages' blocks as `bytes`."""
+
+    def __buffer__(self, flags: int, /) -> memoryview: ...
+
+    def __len__(self) -> int: ...
+
+
+@runtime_checkable
+class BlockImporter(Protocol):
+    """An optional part of a `ModelBackend`, which prepares copies so that `create_cache` is quick after a fault."""
+
+    def import_block(self, data: memoryview, previous: KvBlock | None) -> KvBlock:
+        """Return a copy of another stage's block.
+
+        `previous` is the sequence's preceding block: empty for its first block, and None if this stage lacks it.
+        """
+
+
 class KvCache(Protocol):
     """One sequence's state on one stage."""
 
-    def read_block(self, block_index: int) -> bytes:
+    def read_block(self, block_index: int) -> KvBlock:
         """Return the rows of `BLOCK_POSITIONS` processed positions, from `block_index * BLOCK_POSITIONS`."""
 
 
 class StageModel(Protocol):
     """The layers of one stage. Results must not depend on how a sequence is divided into `forward` calls."""
 
-    def create_cache(self, blocks: Sequence[bytes]) -> KvCache:
+    def create_cache(self, blocks: Sequence[KvBlock]) -> KvCache:
         """Return the state after the positions in `blocks`, which are results of `KvCache.read_block`."""
 
     def embed_tokens(self, token_ids: Sequence[int]) -> memoryview:

@@ -10,7 +10,8 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64, xxh3_64_intdigest
 
 from stagewire.config import ModelConfig
-from stagewire.model.interface import BLOCK_POSITIONS, KvCache, SamplingParams
+from stagewire.model.block_pool import PooledBlock, create_block
+from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, SamplingParams
 
 _WORD = np.dtype("<u4")
 _SYLLABLES = ("ba", "de", "fi", "go", "hu", "ka", "le", "mi", "no", "pu", "ra", "se", "ti", "vo", "zé", "波")
@@ -59,16 +60,26 @@ class SyntheticCache:
 
     __slots__ = ("blocks", "digest", "open_rows", "row_count")
 
-    def __init__(self, blocks: Sequence[bytes]) -> None:
+    def __init__(self, blocks: Sequence[KvBlock]) -> None:
         self.blocks = list(blocks)
         self.open_rows: list[bytes] = []  # The rows after the last complete block.
         self.row_count = len(blocks) * BLOCK_POSITIONS
-        self.digest = xxh3_64()
-        for block in blocks:
-            self.digest.update(block)
+        hashed_count = len(blocks)
+        while (digest := _copy_digest(blocks[hashed_count - 1] if hashed_count else b"")) is None:
+            hashed_count -= 1
+        for block in blocks[hashed_count:]:
+            digest.update(block)
+        self.digest: xxh3_64 = digest
 
-    def read_block(self, block_index: int) -> bytes:
+    def read_block(self, block_index: int) -> KvBlock:
         return self.blocks[block_index]
+
+    def seal_block(self) -> None:
+        block = create_block(self.open_rows)
+        if isinstance(block, PooledBlock):
+            block.backend_state = self.digest.copy()
+        self.blocks.append(block)
+        self.open_rows.clear()
 
 
 class SyntheticStage:
@@ -82,7 +93,7 @@ class SyntheticStage:
         self._multiplier: NDArray[np.uint32] = np.ndarray((), _WORD, self._key_bytes, offset=0)
         self._addend: NDArray[np.uint32] = np.ndarray((), _WORD, self._key_bytes, offset=4)
 
-    def create_cache(self, blocks: Sequence[bytes]) -> SyntheticCache:
+    def create_cache(self, blocks: Sequence[KvBlock]) -> SyntheticCache:
         return SyntheticCache(blocks)
 
     def embed_tokens(self, token_ids: Sequence[int]) -> memoryview:
@@ -118,8 +129,7 @@ class SyntheticStage:
         cache.row_count += 1
         open_rows.append(row)
         if len(open_rows) == BLOCK_POSITIONS:
-            cache.blocks.append(b"".join(open_rows))
-            open_rows.clear()
+            cache.seal_block()
 
     def _forward_positions(self, cache: KvCache, activations: memoryview) -> None:
         if len(activations) % self._activation_bytes:
@@ -153,6 +163,20 @@ class SyntheticBackend:
 
     def load_stage(self, stage_index: int) -> SyntheticStage:
         return SyntheticStage(self._config, stage_index)
+
+    def import_block(self, data: memoryview, previous: KvBlock | None) -> KvBlock:
+        block = create_block([data])
+        if isinstance(block, PooledBlock) and (digest := _copy_digest(previous)) is not None:
+            digest.update(data)
+            block.backend_state = digest
+        return block
+
+
+def _copy_digest(block: KvBlock | None) -> xxh3_64 | None:
+    """Return the digest of a sequence's rows up to the end of `block`, if it is known. Only large blocks store it."""
+    if isinstance(block, PooledBlock) and isinstance(block.backend_state, xxh3_64):
+        return block.backend_state.copy()
+    return xxh3_64() if block is not None and len(block) == 0 else None
 
 
 def _generate_weights(label: str, byte_count: int) -> NDArray[np.uint32]:

@@ -7,6 +7,8 @@ import msgspec
 
 from stagewire.config import ModelConfig
 from stagewire.errors import UsageError
+from stagewire.model.block_pool import create_block
+from stagewire.model.interface import KvBlock
 from stagewire.model.llama.architecture import parse_architecture
 from stagewire.model.llama.checkpoint import Checkpoint
 from stagewire.model.llama.files import (
@@ -55,6 +57,9 @@ class TransformersBackend:
         return LlamaStage(
             self._architecture, Checkpoint(self._files), self._stage_layers[stage_index], self._read_eos_token_ids()
         )
+
+    def import_block(self, data: memoryview, previous: KvBlock | None) -> KvBlock:
+        return create_block([data])
 
     def _read_eos_token_ids(self) -> list[int]:
         for file_name in (GENERATION_CONFIG_FILE, CONFIG_FILE):

@@ -4,7 +4,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from stagewire.model.interface import BLOCK_POSITIONS, KvCache, SamplingParams
+from stagewire.model.block_pool import create_block
+from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, SamplingParams
 from stagewire.model.llama.architecture import Architecture
 from stagewire.model.llama.arithmetic import Array, compute_cos_and_sin
 from stagewire.model.llama.layers import DecoderLayer, RmsNorm, TensorSource, load_linear
@@ -18,7 +19,7 @@ _EMBEDDING_NAME = "model.embed_tokens"
 class LlamaCache:
     """Complete blocks are shared with the caller of `read_block` and `create_cache`, never copied."""
 
-    def __init__(self, row_shape: tuple[int, ...], blocks: Sequence[bytes]) -> None:
+    def __init__(self, row_shape: tuple[int, ...], blocks: Sequence[KvBlock]) -> None:
         self._block_shape = (BLOCK_POSITIONS, *row_shape)
         self._blocks = list(blocks)
         self._open_rows: Array = np.empty((0, *row_shape), STORAGE_TYPE)
@@ -27,16 +28,17 @@ class LlamaCache:
     def row_count(self) -> int:
         return len(self._blocks) * BLOCK_POSITIONS + len(self._open_rows)
 
-    def read_block(self, block_index: int) -> bytes:
+    def read_block(self, block_index: int) -> KvBlock:
         return self._blocks[block_index]
 
     def get_row_arrays(self) -> list[Array]:
-        return [*(np.ndarray(self._block_shape, STORAGE_TYPE, block) for block in self._blocks), self._open_rows]
+        sealed_rows = (np.ndarray(self._block_shape, STORAGE_TYPE, memoryview(block)) for block in self._blocks)
+        return [*sealed_rows, self._open_rows]
 
     def append_rows(self, rows: Array) -> None:
         rows = np.concatenate([self._open_rows, rows])
         while len(rows) >= BLOCK_POSITIONS:
-            self._blocks.append(rows[:BLOCK_POSITIONS].tobytes())
+            self._blocks.append(create_block([rows[:BLOCK_POSITIONS].tobytes()]))
             rows = rows[BLOCK_POSITIONS:]
         self._open_rows = rows
 
@@ -58,7 +60,7 @@ class LlamaStage:
             is_tied = architecture.tie_word_embeddings and not tensors.has_tensor("lm_head.weight")
             self._head = load_linear(tensors, _EMBEDDING_NAME if is_tied else "lm_head", *embedding_shape)
 
-    def create_cache(self, blocks: Sequence[bytes]) -> LlamaCache:
+    def create_cache(self, blocks: Sequence[KvBlock]) -> LlamaCache:
         return LlamaCache(self._row_shape, blocks)
 
     def embed_tokens(self, token_ids: Sequence[int]) -> memoryview:

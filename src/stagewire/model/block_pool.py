@@ -1,0 +1,117 @@
+"""Memory for large KV blocks: huge pages that a background thread faults in ahead of their use.
+
+The kernel frees a killed process's pages before it resets its connections, so gibibytes of 4 KiB pages delay failover.
+A first write also costs up to 4 ms for each MiB on a virtual machine, which must not stall the event loop.
+"""
+
+import contextlib
+import functools
+import mmap
+import queue
+import threading
+import time
+from collections import Counter, deque
+from collections.abc import Sequence
+from typing import Any, cast
+
+import numpy as np
+
+from stagewire.model.interface import KvBlock
+
+MIN_POOLED_BYTES = 64 * 2**10
+HUGE_PAGE_BYTES = 2 * 2**20
+MIN_SLAB_BLOCKS = 4
+RESERVE_BLOCKS = 64  # The thread keeps this many slots free.
+TRIM_INTERVAL_S = 10.0  # Further slots that stay free for this long return to the kernel.
+
+_Slot = tuple[mmap.mmap, int]  # A slab and an offset.
+
+
+class PooledBlock(np.ndarray[Any, np.dtype[np.uint8]]):
+    """A buffer whose slot is reused once nothing refers to it or to a `memoryview` of it."""
+
+    backend_state: Any = None  # Whatever the backend derives from the sequence's blocks up to this one.
+    allocation: tuple[deque[_Slot], _Slot] | None = None
+
+    def __del__(self) -> None:
+        if self.allocation is not None:
+            free_slots, slot = self.allocation
+            free_slots.append(slot)
+
+
+class BlockPool:
+    """Any thread may allocate and free. A slot changes its owner in one atomic operation on `free_slots`."""
+
+    def __init__(self, block_bytes: int) -> None:
+        self.free_slots: deque[_Slot] = deque()  # The most recently freed is last.
+        self._block_bytes = block_bytes
+        self._slab_bytes = -(-MIN_SLAB_BLOCKS * block_bytes // HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES
+        self._min_free_count = 0  # Since the previous trim.
+        self._wakeups: queue.SimpleQueue[None] = queue.SimpleQueue()
+
+    def allocate_block(self) -> PooledBlock:
+        try:
+            slot = self.free_slots.pop()
+        except IndexError:
+            slot, *others = self._map_slab()
+            self.free_slots.extend(reversed(others))
+        self._min_free_count = min(self._min_free_count, len(self.free_slots))
+        if len(self.free_slots) < RESERVE_BLOCKS and self._wakeups.empty():
+            self._wakeups.put(None)
+        block = PooledBlock(self._block_bytes, np.uint8, *slot)
+        block.allocation = self.free_slots, slot
+        return block
+
+    def maintain_reserve(self) -> None:
+        trim_at = time.monotonic() + TRIM_INTERVAL_S
+        while True:
+            with contextlib.suppress(queue.Empty):
+                self._wakeups.get(timeout=TRIM_INTERVAL_S)
+            with contextlib.suppress(OSError):  # Without memory, `allocate_block` raises the error.
+                self.fill_reserve()
+            if time.monotonic() >= trim_at:
+                trim_at = time.monotonic() + TRIM_INTERVAL_S
+                self.trim_slabs()
+
+    def fill_reserve(self) -> None:
+        while len(self.free_slots) < RESERVE_BLOCKS:
+            slots = self._map_slab()
+            np.ndarray(self._slab_bytes, np.uint8, *slots[0])[::1024] = 0  # numpy releases the GIL for this.
+            self.free_slots.extend(slots)
+
+    def trim_slabs(self) -> None:
+        """Unmap the slabs beyond the reserve whose slots have all been free since the previous call."""
+        idle_slots = []
+        with contextlib.suppress(IndexError):
+            for _ in range(self._min_free_count - RESERVE_BLOCKS):
+                idle_slots.append(self.free_slots.popleft())
+        idle_counts = Counter(slab for slab, _ in idle_slots)
+        slab_blocks = self._slab_bytes // self._block_bytes
+        self.free_slots.extend([slot for slot in idle_slots if idle_counts[slot[0]] < slab_blocks])
+        self._min_free_count = len(self.free_slots)
+
+    def _map_slab(self) -> list[_Slot]:
+        slab = mmap.mmap(-1, self._slab_bytes + HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)  # With room for alignment.
+        with contextlib.suppress(AttributeError, OSError):  # Only Linux has transparent huge pages.
+            slab.madvise(mmap.MADV_HUGEPAGE)
+        start = -np.frombuffer(slab, np.uint8).ctypes.data % HUGE_PAGE_BYTES
+        return [(slab, start + index * self._block_bytes) for index in range(self._slab_bytes // self._block_bytes)]
+
+
+@functools.cache
+def _get_pool(block_bytes: int) -> BlockPool:
+    pool = BlockPool(block_bytes)
+    threading.Thread(target=pool.maintain_reserve, name="block-pool", daemon=True).start()
+    return pool
+
+
+def create_block(parts: Sequence[bytes | memoryview]) -> KvBlock:
+    """Concatenate `parts`, which have equal lengths, into a `PooledBlock`, or into `bytes` if they are small."""
+    part_bytes = len(parts[0])
+    if part_bytes * len(parts) < MIN_POOLED_BYTES:
+        return b"".join(parts)
+    block = _get_pool(part_bytes * len(parts)).allocate_block()
+    view = block.data
+    for index, part in enumerate(parts):
+        view[index * part_bytes : (index + 1) * part_bytes] = part
+    return cast(KvBlock, block)
