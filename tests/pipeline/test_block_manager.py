@@ -15,17 +15,29 @@ def create_manager(capacity, cache_capacity):
 
 def test_eviction_takes_finished_blocks_then_copies_and_never_pinned_blocks():
     manager, _ = create_manager(5, 5)
-    manager.reserve_blocks(1)
     manager.pin_block(b"pinned", b"")
     manager.retain_blocks("live", [(b"copy-0", b""), (b"copy-1", b"")])
     manager.retain_blocks("finished", [(b"cached-0", b""), (b"cached-1", b"")])
     manager.release_request("finished")
-    for evicted_key in (b"cached-1", b"cached-0", b"copy-1", b"copy-0"):
+    for number, expected_keys in enumerate([{b"cached-1"}, {b"cached-0"}, {b"copy-1"}, {b"copy-0"}, set()]):
         keys = set(manager.blocks)
-        manager.reserve_blocks(1)
-        assert keys - set(manager.blocks) == {evicted_key}
-    manager.reserve_blocks(1)
-    assert list(manager.blocks) == [b"pinned"]
+        manager.pin_block(bytes([number]), b"")
+        assert keys - set(manager.blocks) == expected_keys
+
+
+def test_unused_reservation_evicts_no_copy():
+    manager, _ = create_manager(5, 5)
+    manager.retain_blocks("live", [(b"copy", b"")])
+    manager.reserve_blocks(5)
+    assert list(manager.blocks) == [b"copy"]
+
+
+def test_new_copies_evict_the_blocks_of_the_least_recently_extended_request():
+    manager, _ = create_manager(4, 0)
+    manager.retain_blocks("live", [(b"live-0", b"")])
+    manager.retain_blocks("abandoned", [(b"abandoned-0", b""), (b"abandoned-1", b"")])
+    manager.retain_blocks("live", [(b"live-1", b""), (b"live-2", b"")])
+    assert set(manager.blocks) == {b"abandoned-0", b"live-0", b"live-1", b"live-2"}
 
 
 def test_prefix_ends_at_the_first_absent_block():

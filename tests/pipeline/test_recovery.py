@@ -4,7 +4,7 @@ import pytest
 
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.model.synthetic import SyntheticStage
-from stagewire.pipeline import block_transfer
+from stagewire.pipeline.block_transfer import BlockTransfer
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.pipelines import count_processed_positions, find_longest_gap, get_attempt_reasons, start_streams
 
@@ -50,13 +50,11 @@ def test_replacement_in_the_only_pipeline_fetches_from_its_successor(cluster, st
 
 
 def test_corrupted_copies_cost_a_replay_only(cluster, monkeypatch):
-    def encode_corrupted(blocks, encode_blocks=block_transfer.encode_blocks):
-        encoded = encode_blocks(blocks)
-        for block in encoded:
-            block.data = block.data[::-1]
-        return encoded
+    def send_corrupted(self, target, batch, send_batch=BlockTransfer._send_batch):
+        batch.parts = [part[::-1] for part in batch.parts]
+        send_batch(self, target, batch)
 
-    monkeypatch.setattr(block_transfer, "encode_blocks", encode_corrupted)
+    monkeypatch.setattr(BlockTransfer, "_send_batch", send_corrupted)
     start_long_streams(cluster.start(pipeline_count=2), 4)
     cluster.find_holder(0, 1).process.kill()
     cluster.verify_completion()

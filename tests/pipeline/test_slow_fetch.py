@@ -7,10 +7,11 @@ from tests.support.pipelines import count_processed_positions, get_attempt_reaso
 
 
 def test_advancing_fetch_causes_neither_a_takeover_nor_a_replay(cluster, monkeypatch):
-    monkeypatch.setattr(block_transfer, "MAX_MESSAGE_BYTES", BLOCK_POSITIONS * cluster.config.model.kv_bytes_per_token)
+    monkeypatch.setattr(block_transfer, "MAX_FLUSH_BYTES", BLOCK_POSITIONS * cluster.config.model.kv_bytes_per_token)
     prompt_count, max_tokens = 4000, 400
     start_streams(cluster.start(), 1, prompt_count, max_tokens)
     cluster.world.run_for(1)
+    monkeypatch.setattr(block_transfer, "BACKLOG_INTERVAL_S", 0.06)  # 250 blocks take 15 s.
     cluster.find_holder(0, 1).process.kill()
     cluster.network.add_conditions(LinkConditions(delay_s=0.2), cluster.start_stage(1, 0).host)
     cluster.verify_completion(timeout_s=300)

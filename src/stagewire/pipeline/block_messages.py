@@ -7,20 +7,34 @@ from stagewire.actor import Message
 BULK_LANES = range(4, 12)
 
 
-class BlockData(msgspec.Struct, array_like=True, gc=False):
+class BlockHeader(msgspec.Struct, array_like=True, gc=False):
     key: bytes
-    data: bytes
+    byte_count: int
     checksum: int
 
 
-class CopyBlocks(Message):
-    blocks: list[tuple[str, list[BlockData]]]  # By request id.
+class BlockRange(msgspec.Struct, array_like=True):
+    """Consecutive blocks of one request. `previous_key` is that of the block before them, or empty."""
+
+    request_id: str
+    previous_key: bytes
+    headers: list[BlockHeader]
+
+
+class StoreBlocks(Message):
+    """Tags a payload that holds the blocks of `ranges`, concatenated."""
+
+    ranges: list[BlockRange]
     released_request_ids: list[str]
 
 
-class FetchBlocks(Message):
+class RequestBlocks(Message):
+    request_id: str
+    previous_key: bytes
     keys: list[bytes]
 
 
-class FetchedBlocks(Message):
-    blocks: list[BlockData]
+class BlocksFound(Message):
+    """Answers `RequestBlocks`. The first `block_count` of its keys follow in `StoreBlocks` messages."""
+
+    block_count: int

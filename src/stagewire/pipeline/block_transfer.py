@@ -1,128 +1,199 @@
-"""Moves KV blocks between stages: background copies to a standby, and fetches when an attempt opens."""
+"""Moves KV blocks between stages: background copies to a standby, and the blocks that another stage has requested."""
 
-import asyncio
-import contextlib
 import itertools
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import Iterable
+from dataclasses import dataclass, field
 
 from xxhash import xxh3_64_intdigest
 
-from stagewire.actor import ActorAddress, CallError
-from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.actor import ActorAddress
+from stagewire.model.interface import BLOCK_POSITIONS, BlockImporter, KvBlock
 from stagewire.pipeline.block_manager import Block, BlockManager
-from stagewire.pipeline.block_messages import BULK_LANES, BlockData, CopyBlocks, FetchBlocks, FetchedBlocks
+from stagewire.pipeline.block_messages import (
+    BULK_LANES,
+    BlockHeader,
+    BlockRange,
+    BlocksFound,
+    RequestBlocks,
+    StoreBlocks,
+)
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.sequence import Sequence
+from stagewire.transport.interface import NodeId, Timer
 
-MAX_MESSAGE_BYTES = 2**20
+MAX_MESSAGE_BYTES = 2**17  # Unless one block is larger.
+MAX_FLUSH_BYTES = 2**20  # So that sending never holds the event loop for long.
 COPY_INTERVAL_S = 0.05
-BACKLOG_INTERVAL_S = 0.002
+BACKLOG_INTERVAL_S = 0.001
+BLOCKED_INTERVAL_S = 0.005
+ROUND_TRIP_PER_LANE_S = 0.005  # The rate of one TCP connection falls with its round trip.
 
 
-def compute_checksum(key: bytes, data: bytes) -> int:
-    return xxh3_64_intdigest(data, xxh3_64_intdigest(key))
+@dataclass(slots=True, eq=False)
+class Transfer:
+    """Sends `blocks` to `target`. An open sequence shares the list, and appends to it."""
+
+    request_id: str
+    blocks: list[Block]
+    target: ActorAddress | None = None
+    previous_key: bytes = b""  # Of the block before `blocks`, unless they start the sequence.
+    sent_count: int = 0
+    is_requested: bool = False
+
+    def get_priority(self) -> tuple[bool, int]:
+        """Return a key that is lowest for a fetch, and then for the fewest unsent blocks: only whole copies help."""
+        return not self.is_requested, len(self.blocks) - self.sent_count
+
+    def get_key_before(self, block_index: int) -> bytes:
+        return self.blocks[block_index - 1].key if block_index else self.previous_key
 
 
-def encode_blocks(blocks: Iterable[Block]) -> list[BlockData]:
-    return [BlockData(block.key, block.data, compute_checksum(block.key, block.data)) for block in blocks]
+@dataclass(slots=True)
+class _Batch:
+    lane: int
+    message: StoreBlocks
+    parts: list[KvBlock] = field(default_factory=list)
 
 
-def decode_blocks(blocks: Iterable[BlockData]) -> dict[bytes, bytes]:
-    """Return the data by key, without the blocks whose checksum is wrong."""
-    return {block.key: block.data for block in blocks if block.checksum == compute_checksum(block.key, block.data)}
+def compute_checksum(previous_key: bytes, key: bytes, data: KvBlock) -> int:
+    return xxh3_64_intdigest(data, xxh3_64_intdigest(previous_key + key))
+
+
+def encode_headers(previous_key: bytes, blocks: Iterable[Block]) -> list[BlockHeader]:
+    headers = []
+    for block in blocks:
+        headers.append(BlockHeader(block.key, len(block.data), compute_checksum(previous_key, block.key, block.data)))
+        previous_key = block.key
+    return headers
+
+
+def _select_lanes(round_trip_s: float) -> range:
+    """On a short link, further connections would only let copies take more of the receiver's event loop."""
+    return BULK_LANES[: 1 + int(round_trip_s / ROUND_TRIP_PER_LANE_S)]
 
 
 class BlockTransfer:
     def __init__(self, context: StageContext, manager: BlockManager) -> None:
         self.copied_bytes = 0
         self._actor = context.actor
+        self._membership = context.membership
         self._manager = manager
-        self._message_blocks = max(1, MAX_MESSAGE_BYTES // (BLOCK_POSITIONS * context.backend.kv_bytes_per_token))
-        self._fetch_lanes = itertools.cycle(BULK_LANES)
-        self._pending: dict[Sequence, None] = {}
+        self._importer = context.backend if isinstance(context.backend, BlockImporter) else None
+        block_bytes = BLOCK_POSITIONS * context.backend.kv_bytes_per_token
+        self._message_blocks = max(1, MAX_MESSAGE_BYTES // block_bytes)
+        self._flush_blocks = max(1, MAX_FLUSH_BYTES // block_bytes)
+        self._pending: dict[Transfer, None] = {}
         self._releases: dict[ActorAddress, list[str]] = {}
-        self._is_scheduled = False
+        self._message_count = 0
+        self._timer: Timer | None = None
+        self._timer_delay_s = 0.0
 
-    def schedule_copy(self, sequence: Sequence) -> None:
-        if sequence.copy_target is not None:
-            self._pending[sequence] = None
-            self._schedule_flush(COPY_INTERVAL_S)
+    def schedule_copy(self, transfer: Transfer) -> None:
+        if transfer.target is not None and (unsent_count := len(transfer.blocks) - transfer.sent_count):
+            self._pending[transfer] = None
+            self._schedule_flush(BACKLOG_INTERVAL_S if unsent_count >= self._message_blocks else COPY_INTERVAL_S)
 
-    def cancel_copy(self, sequence: Sequence, *, releases_copies: bool) -> None:
-        self._pending.pop(sequence, None)
-        if releases_copies and sequence.copy_target is not None and sequence.copied_count:
-            self._releases.setdefault(sequence.copy_target, []).append(sequence.spec.request_id)
-            self._schedule_flush(COPY_INTERVAL_S)
+    def cancel_copy(self, transfer: Transfer) -> None:
+        self._pending.pop(transfer, None)
 
-    def handle_copy(self, sender: ActorAddress, message: CopyBlocks) -> None:
+    def release_copies(self, holder: ActorAddress, request_id: str) -> None:
+        self._releases.setdefault(holder, []).append(request_id)
+        self._schedule_flush(COPY_INTERVAL_S)
+
+    def open_lanes(self, node_id: NodeId) -> None:
+        """Measure the round trip to a stage that will need blocks, and connect to it."""
+
+        def connect(round_trip_s: float) -> None:
+            for lane in _select_lanes(round_trip_s):
+                self._actor.open_lane(node_id, lane)
+
+        if (round_trip_s := self._membership.get_round_trip_s(node_id)) is None:
+            self._membership.measure_round_trip(node_id, connect)
+        else:
+            connect(round_trip_s)
+
+    def store_blocks(self, sender: ActorAddress, message: StoreBlocks, payload: memoryview) -> bool:
+        """Retain the blocks whose checksum is right, and return whether all were."""
         for request_id in message.released_request_ids:
             self._manager.release_request(request_id)
-        for request_id, blocks in message.blocks:
-            self._manager.retain_blocks(request_id, decode_blocks(blocks).items())
+        is_intact = True
+        for block_range in message.ranges:
+            previous_key, entries = block_range.previous_key, dict[bytes, KvBlock]()
+            for header in block_range.headers:
+                data, payload = payload[: header.byte_count], payload[header.byte_count :]
+                if header.checksum != compute_checksum(previous_key, header.key, data):
+                    is_intact = False
+                elif self._importer is None:
+                    entries[header.key] = bytes(data)
+                else:
+                    stored = self._manager.blocks.get(previous_key)
+                    previous = stored.data if stored else entries.get(previous_key) if previous_key else b""
+                    entries[header.key] = self._importer.import_block(data, previous)
+                previous_key = header.key
+            self._manager.retain_blocks(block_range.request_id, entries.items(), sender)
+        return is_intact
 
-    def answer_fetch(self, message: FetchBlocks) -> FetchedBlocks:
-        stored = self._manager.blocks
-        return FetchedBlocks(
-            encode_blocks(stored[key] for key in itertools.takewhile(stored.__contains__, message.keys))
-        )
-
-    async def fetch_blocks(
-        self, source: ActorAddress, keys: list[bytes], timeout_s: float
-    ) -> AsyncIterator[list[tuple[bytes, bytes]]]:
-        """Yield lists of (key, data) for the longest prefix of `keys` that `source` delivers over the bulk lanes."""
-        round_blocks = self._message_blocks * len(BULK_LANES)
-        for start in range(0, len(keys), round_blocks):
-            round_keys = keys[start : start + round_blocks]
-            batches = (
-                round_keys[index : index + self._message_blocks]
-                for index in range(0, len(round_keys), self._message_blocks)
-            )
-            replies = await asyncio.gather(*(self._fetch_batch(source, batch, timeout_s) for batch in batches))
-            fetched = decode_blocks(itertools.chain.from_iterable(replies))
-            if blocks := [(key, fetched[key]) for key in itertools.takewhile(fetched.__contains__, round_keys)]:
-                yield blocks
-            if len(blocks) < len(round_keys):
-                return
-
-    async def _fetch_batch(self, source: ActorAddress, keys: list[bytes], timeout_s: float) -> list[BlockData]:
-        with contextlib.suppress(CallError):
-            reply = await self._actor.call(source, FetchBlocks(keys), FetchedBlocks, timeout_s, next(self._fetch_lanes))
-            return reply.blocks
-        return []
+    def answer_request(self, sender: ActorAddress, message: RequestBlocks) -> BlocksFound:
+        stored, request_id = self._manager.blocks, message.request_id
+        for transfer in list(self._pending):
+            if transfer.is_requested and (transfer.target, transfer.request_id) == (sender, request_id):
+                del self._pending[transfer]
+        blocks = [stored[key] for key in itertools.takewhile(stored.__contains__, message.keys)]
+        if blocks:
+            self._manager.retain_blocks(request_id, ((block.key, block.data) for block in blocks))
+            self._pending[Transfer(request_id, blocks, sender, message.previous_key, is_requested=True)] = None
+            self.open_lanes(sender.node_id)
+            self._schedule_flush(0.0)
+        return BlocksFound(len(blocks))
 
     def _schedule_flush(self, delay_s: float) -> None:
-        if not self._is_scheduled:
-            self._is_scheduled = True
-            self._actor.call_later(delay_s, self._flush_copies)
+        if self._timer is not None:
+            if self._timer_delay_s <= delay_s:
+                return
+            self._timer.cancel()
+        self._timer, self._timer_delay_s = self._actor.call_later(delay_s, self._flush_transfers), delay_s
 
-    def _flush_copies(self) -> None:
-        """Send at most `MAX_MESSAGE_BYTES`, so that copying never holds the event loop for long."""
-        self._is_scheduled = False
-        messages = {target: CopyBlocks([], request_ids) for target, request_ids in self._releases.items()}
+    def _flush_transfers(self) -> None:
+        self._timer = None
+        batches = {target: _Batch(BULK_LANES[0], StoreBlocks([], ids)) for target, ids in self._releases.items()}
         self._releases = {}
-        remaining_count = self._message_blocks
-        for sequence in list(self._pending):
-            target = sequence.copy_target
-            if remaining_count == 0 or target is None or self._find_free_lane(target) is None:
-                continue
-            blocks = sequence.blocks[sequence.copied_count : sequence.copied_count + remaining_count]
-            messages.setdefault(target, CopyBlocks([], [])).blocks.append(
-                (sequence.spec.request_id, encode_blocks(blocks))
-            )
-            self.copied_bytes += sum(len(block.data) for block in blocks)
-            sequence.copied_count += len(blocks)
-            remaining_count -= len(blocks)
-            del self._pending[sequence]
-            if sequence.copied_count < len(sequence.blocks):
-                self._pending[sequence] = None
-        for target, message in messages.items():
-            self._actor.send(target, message, lane=self._find_free_lane(target) or BULK_LANES[0])
+        remaining_count = self._flush_blocks
+        for transfer in sorted(self._pending, key=Transfer.get_priority):
+            while remaining_count and (count := self._add_range(batches, transfer, remaining_count)):
+                remaining_count -= count
+            if transfer.sent_count == len(transfer.blocks):
+                del self._pending[transfer]
+        for target, batch in batches.items():
+            self._send_batch(target, batch)
         if self._pending:
-            self._schedule_flush(BACKLOG_INTERVAL_S if messages else COPY_INTERVAL_S)
+            self._schedule_flush(BLOCKED_INTERVAL_S if remaining_count else BACKLOG_INTERVAL_S)
 
-    def _find_free_lane(self, target: ActorAddress) -> int | None:
-        """Return the first lane without a backlog, so that further connections open only on a slow link."""
-        return next(
-            (lane for lane in BULK_LANES if self._actor.get_buffered_bytes(target.node_id, lane) < MAX_MESSAGE_BYTES),
-            None,
-        )
+    def _add_range(self, batches: dict[ActorAddress, _Batch], transfer: Transfer, max_count: int) -> int:
+        """Add the transfer's next blocks to its target's batch, send that if it is full, and return their number."""
+        target, start = transfer.target, transfer.sent_count
+        if target is None or start == len(transfer.blocks):
+            return 0
+        if (batch := batches.get(target)) is None:
+            if (lane := self._find_free_lane(target.node_id)) is None:
+                return 0
+            batch = batches[target] = _Batch(lane, StoreBlocks([], []))
+        blocks = transfer.blocks[start : start + min(max_count, self._message_blocks - len(batch.parts))]
+        previous_key = transfer.get_key_before(start)
+        batch.message.ranges.append(BlockRange(transfer.request_id, previous_key, encode_headers(previous_key, blocks)))
+        batch.parts += [block.data for block in blocks]
+        transfer.sent_count += len(blocks)
+        if not transfer.is_requested:
+            self.copied_bytes += sum(len(block.data) for block in blocks)
+        if len(batch.parts) == self._message_blocks:
+            self._send_batch(target, batches.pop(target))
+            self._message_count += 1
+        return len(blocks)
+
+    def _send_batch(self, target: ActorAddress, batch: _Batch) -> None:
+        payload = memoryview(batch.parts[0]) if len(batch.parts) == 1 else b"".join(batch.parts)
+        self._actor.send(target, batch.message, payload, batch.lane)
+
+    def _find_free_lane(self, node_id: NodeId) -> int | None:
+        """Return a lane without a backlog. Each full message moves on to the next lane."""
+        lanes = _select_lanes(self._membership.get_round_trip_s(node_id) or 0.0)
+        rotated = (lanes[(self._message_count + offset) % len(lanes)] for offset in range(len(lanes)))
+        return next((lane for lane in rotated if self._actor.get_buffered_bytes(node_id, lane) < MAX_FLUSH_BYTES), None)

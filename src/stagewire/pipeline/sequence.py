@@ -7,6 +7,7 @@ import msgspec
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import KvCache, StageModel
 from stagewire.pipeline.block_manager import Block
+from stagewire.pipeline.block_transfer import Transfer
 from stagewire.pipeline.messages import Activation, SequenceSpec
 
 
@@ -17,12 +18,12 @@ class Sequence:
     root_key: bytes
     blocks: list[Block]  # Pinned.
     opened_at: float
+    copy: Transfer  # Of `blocks`, to the standby.
     unsealed_token_ids: list[int] = field(default_factory=list)
     early_chunks: dict[int, tuple[Activation, memoryview | None]] = field(default_factory=dict)  # By position.
     cache: KvCache | None = None
     next_position: int = 0
-    copy_target: ActorAddress | None = None
-    copied_count: int = 0
+    origin: tuple[ActorAddress, int] | None = None  # The stage that still retains the first blocks, and their count.
     is_started: bool = False
     is_closed: bool = False
 

@@ -4,14 +4,15 @@ import itertools
 
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.pipeline.block_fetcher import BlockFetcher
 from stagewire.pipeline.block_manager import BlockManager, compute_block_key, compute_capacities, compute_root_key
-from stagewire.pipeline.block_transfer import BlockTransfer
+from stagewire.pipeline.block_messages import StoreBlocks
+from stagewire.pipeline.block_transfer import BlockTransfer, Transfer
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.fence import Wiring
 from stagewire.pipeline.messages import (
     TOKEN_ID_BYTES,
     CloseSequence,
-    FetchAdvanced,
     OpenSequence,
     SequenceOpened,
     SetCopyTargets,
@@ -20,7 +21,6 @@ from stagewire.pipeline.messages import (
 from stagewire.pipeline.sequence import Sequence
 
 MIN_FETCH_BLOCKS = 3  # Fewer missing blocks are replayed.
-FETCH_TIMEOUT_S = 10.0  # For each reply. A KV row is no larger than an activation, so a replay would not be faster.
 COPY_RETRY_DELAY_S = 0.2
 
 
@@ -29,6 +29,7 @@ class SequenceTable:
         self.sequences: dict[str, Sequence] = {}
         self.manager = BlockManager(context.environment.clock, *compute_capacities(context.config, context.backend))
         self.transfer = BlockTransfer(context, self.manager)
+        self._fetcher = BlockFetcher(context, self.manager, self._report_opened)
         self._context = context
 
     def open_sequence(self, sender: ActorAddress, message: OpenSequence) -> None:
@@ -42,24 +43,32 @@ class SequenceTable:
         chunks = (spec.packed_token_ids[end - step : end] for end in range(step, len(spec.packed_token_ids), step))
         keys = list(itertools.accumulate(chunks, compute_block_key, initial=root_key))[1:]
         now = self._context.environment.clock.now()
-        sequence = Sequence(spec, spec.input_count, root_key, self.manager.pin_prefix(keys), now)
+        blocks = self.manager.pin_prefix(keys)
+        sequence = Sequence(spec, spec.input_count, root_key, blocks, now, Transfer(spec.request_id, blocks))
         self.sequences[spec.attempt_id] = sequence
         self.manager.reserve_blocks(spec.max_block_count)
-        sequence.copy_target = self._select_peer(wiring, spec.copy_targets)
+        self._set_copy_target(sequence, self._select_peer(wiring, spec.copy_targets))
         missing_keys = keys[len(sequence.blocks) :]
         if len(missing_keys) >= MIN_FETCH_BLOCKS and (source := self._select_peer(wiring, spec.fetch_sources)):
-            self._context.actor.spawn_task(self._fetch_prefix(wiring, sequence, source, missing_keys))
+            self._fetcher.start_fetch(wiring, sequence, source, missing_keys)
         else:
             self._report_opened(wiring, sequence)
 
     def start_sequence(self, sequence: Sequence, block_count: int) -> None:
         """Continue after at most `block_count` of the pinned blocks."""
-        self.manager.unpin_blocks(sequence.blocks[block_count:], sequence.spec.request_id)
-        sequence.blocks = sequence.blocks[:block_count]
-        sequence.copied_count = min(sequence.copied_count, block_count)
-        sequence.next_position, sequence.is_started = len(sequence.blocks) * BLOCK_POSITIONS, True
-        if sequence.blocks:
-            self.transfer.schedule_copy(sequence)
+        blocks, request_id = sequence.blocks, sequence.spec.request_id
+        if blocks and blocks[-1].request_id == request_id and (source := blocks[-1].source):
+            sequence.origin = source, min(len(blocks), block_count)
+        self.manager.unpin_blocks(blocks[block_count:], request_id)
+        del blocks[block_count:]
+        sequence.next_position, sequence.is_started = len(blocks) * BLOCK_POSITIONS, True
+        self._restart_copy(sequence, sequence.copy.target)
+
+    def store_blocks(self, sender: ActorAddress, message: StoreBlocks, payload: memoryview | None) -> None:
+        is_intact = self.transfer.store_blocks(sender, message, payload or memoryview(b""))
+        self._fetcher.pin_arrived_blocks()
+        if not is_intact:
+            self._fetcher.end_fetches(sender)
 
     def seal_block(self, sequence: Sequence) -> None:
         """Store the block whose last position has just passed the fence."""
@@ -68,22 +77,20 @@ class SequenceTable:
         key = compute_block_key(previous_key, pack_token_ids(sequence.unsealed_token_ids[:BLOCK_POSITIONS]))
         del sequence.unsealed_token_ids[:BLOCK_POSITIONS]
         sequence.blocks.append(self.manager.pin_block(key, sequence.cache.read_block(len(sequence.blocks))))
-        self.transfer.schedule_copy(sequence)
+        self.transfer.schedule_copy(sequence.copy)
 
     def set_copy_targets(self, sender: ActorAddress, message: SetCopyTargets) -> None:
         wiring, sequence = self._context.fence.check_epoch(message), self.sequences.get(message.attempt_id)
         if wiring is None or sequence is None:
             return
         sequence.spec.copy_targets = message.copy_targets
-        if (target := self._select_peer(wiring, message.copy_targets)) != sequence.copy_target:
-            self.transfer.cancel_copy(sequence, releases_copies=True)
-            sequence.copy_target = target
-            self._restart_copy(sequence)
+        self._set_copy_target(sequence, self._select_peer(wiring, message.copy_targets))
 
     def handle_loss(self, address: ActorAddress) -> None:
         """Copy everything again later: a lost block would make all later copies useless."""
+        self._fetcher.end_fetches(address)
         for sequence in self.sequences.values():
-            if sequence.copy_target == address:
+            if sequence.copy.target == address:
                 self._context.actor.call_later(COPY_RETRY_DELAY_S, self._restart_copy, sequence, address)
 
     def close_sequence(self, sender: ActorAddress, message: CloseSequence) -> None:
@@ -92,21 +99,45 @@ class SequenceTable:
     def remove_sequence(self, attempt_id: str, *, is_finished: bool = False) -> None:
         if sequence := self.sequences.pop(attempt_id, None):
             sequence.is_closed = True
-            self.transfer.cancel_copy(sequence, releases_copies=is_finished)
+            self._fetcher.cancel_fetch(sequence)
+            self.transfer.cancel_copy(sequence.copy)
             self.manager.cancel_reservation(sequence.spec.max_block_count)
             self.manager.unpin_blocks(sequence.blocks, sequence.spec.request_id)
             if is_finished:
                 self.manager.release_request(sequence.spec.request_id)
+                self._set_copy_target(sequence, None)
+                self._release_origin(sequence)
 
     def has_movable_sequences(self) -> bool:
         """Return whether any sequence has, or may yet get, a standby pipeline."""
         return any(sequence.spec.copy_targets != [] for sequence in self.sequences.values())
 
-    def _restart_copy(self, sequence: Sequence, expected_target: ActorAddress | None = None) -> None:
-        if not sequence.is_closed and expected_target in (None, sequence.copy_target):
-            sequence.copied_count = 0
-            if sequence.is_started:
-                self.transfer.schedule_copy(sequence)
+    def _set_copy_target(self, sequence: Sequence, target: ActorAddress | None) -> None:
+        copy = sequence.copy
+        if target == copy.target:
+            return
+        self.transfer.cancel_copy(copy)
+        if copy.target is not None and copy.sent_count:
+            self.transfer.release_copies(copy.target, copy.request_id)
+        copy.target, copy.sent_count = target, 0
+        if target is not None:
+            self.transfer.open_lanes(target.node_id)
+        self._restart_copy(sequence, target)
+
+    def _restart_copy(self, sequence: Sequence, target: ActorAddress | None) -> None:
+        if target is None or target != sequence.copy.target or sequence.is_closed or not sequence.is_started:
+            return
+        sequence.copy.sent_count = 0
+        if sequence.origin is not None and sequence.origin[0] == target:
+            sequence.copy.sent_count, sequence.origin = sequence.origin[1], None
+        self._release_origin(sequence)
+        self.transfer.schedule_copy(sequence.copy)
+
+    def _release_origin(self, sequence: Sequence) -> None:
+        """Let the pipeline that the request has left reuse its memory."""
+        if sequence.origin is not None:
+            self.transfer.release_copies(sequence.origin[0], sequence.spec.request_id)
+            sequence.origin = None
 
     def _select_peer(self, wiring: Wiring, stages: list[ActorAddress] | None) -> ActorAddress | None:
         if stages is None:
@@ -116,18 +147,6 @@ class SequenceTable:
             return None
         self._context.actor.monitor(peer)
         return peer
-
-    async def _fetch_prefix(self, wiring: Wiring, sequence: Sequence, source: ActorAddress, keys: list[bytes]) -> None:
-        async for blocks in self.transfer.fetch_blocks(source, keys, FETCH_TIMEOUT_S):
-            if sequence.is_closed:
-                self.manager.retain_blocks(sequence.spec.request_id, blocks)
-                return
-            sequence.blocks += [self.manager.pin_block(key, data) for key, data in blocks]
-            if source == sequence.copy_target:
-                sequence.copied_count = len(sequence.blocks)
-            advanced = FetchAdvanced(wiring.pipeline, wiring.epoch, sequence.spec.attempt_id)
-            self._context.actor.send(wiring.members[0], advanced)
-        self._report_opened(wiring, sequence)
 
     def _report_opened(self, wiring: Wiring, sequence: Sequence) -> None:
         opened = SequenceOpened(wiring.pipeline, wiring.epoch, sequence.spec.attempt_id, len(sequence.blocks))

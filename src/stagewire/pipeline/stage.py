@@ -47,8 +47,8 @@ class StageActor(Actor):
         messages.SetStandby,
         messages.SetCopyTargets,
         messages.RestoreSequence,
-        block_messages.CopyBlocks,
-        block_messages.FetchBlocks,
+        block_messages.StoreBlocks,
+        block_messages.RequestBlocks,
     )
 
     def __init__(self, system: ActorSystem, registry: Registry, backend: ModelBackend, config: Config) -> None:
@@ -110,9 +110,11 @@ class StageActor(Actor):
             self.worker.accept_activation(sender, message, payload)
         elif handler := self._handlers.get(type(message)):
             handler(sender, message)
+        elif type(message) is block_messages.StoreBlocks:
+            self.worker.table.store_blocks(sender, message, payload)
 
     async def handle_call(self, sender: ActorAddress, message: Any) -> Message:
-        return self.worker.table.transfer.answer_fetch(message)
+        return self.worker.table.transfer.answer_request(sender, message)
 
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         self.worker.table.handle_loss(address)
@@ -134,7 +136,6 @@ class StageActor(Actor):
             messages.CloseSequence: table.close_sequence,
             messages.RestoreSequence: self.worker.restore_sequence,
             messages.SetCopyTargets: table.set_copy_targets,
-            block_messages.CopyBlocks: table.transfer.handle_copy,
         }
         if self.head:
             coordinator, sequencer = self.head.coordinator, self.head.sequencer
