@@ -289,3 +289,16 @@ def test_half_open_connections_time_out(pytestconfig):
     script = "import uvloop, tests.transport.test_streams as module; uvloop.run(module.check_half_open_connections())"
     command = ["unshare", "--net", sys.executable, "-c", script, os.readlink("/proc/self/ns/net")]
     assert subprocess.run(command, cwd=pytestconfig.rootpath).returncode == 0
+
+
+async def test_retained_and_forwarded_payloads_survive_buffer_reuse(start_node):
+    client, server = await start_node(), await start_node()
+    connection, handler = client.dial_address(server.address)
+    server.handler.handle_frame = lambda header, payload: server.accepted_connections[0].send_frame(
+        bytes(header) * 2, payload
+    )
+    frames = [(b"%d" % index, os.urandom(2**16)) for index in range(200)]
+    for frame in frames:
+        connection.send_frame(*frame)
+    await wait_until(lambda: len(handler.frames) == len(frames))
+    assert handler.frames == [(header * 2, payload) for header, payload in frames]

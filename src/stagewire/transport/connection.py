@@ -59,7 +59,7 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
         self._frame_key = os.urandom(FRAME_KEY_BYTES)
         self._encoder = FrameEncoder(self._frame_key)
         self._decoder: FrameDecoder | None = None  # From the peer's hello until the connection closes.
-        self._queued_frames: list[bytearray] = []  # Frames that wait for the local hello.
+        self._queued_frames: list[memoryview] = []  # Frames that wait for the local hello.
         self._queued_bytes = 0
         self._is_hello_sent = False
         self._is_closed = False
@@ -181,7 +181,7 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
         if self._is_closed:
             self._shut_down()
 
-    def _handle_frame(self, header: memoryview, payload: memoryview | None) -> None:
+    def _handle_frame(self, header: Buffer, payload: memoryview | None) -> None:
         if self._handler is not None:
             self._handler.handle_frame(header, payload)
 

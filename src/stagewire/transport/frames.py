@@ -11,6 +11,7 @@ from collections.abc import Callable
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from stagewire.transport.buffers import allocate_buffer, join_buffers, split_buffer
 from stagewire.transport.interface import MAX_FRAME_BYTES, Buffer
 from stagewire.transport.keys import derive_key
 from stagewire.transport.protocol import ProtocolError, RejectionReason
@@ -26,7 +27,7 @@ _PREFIX_BYTES = FRAME_PREFIX.size
 _NONCE_BYTES = 12
 _OVERHEAD_BYTES = _PREFIX_BYTES + 16  # With the tag.
 
-FrameCallback = Callable[[memoryview, memoryview | None], None]  # Header, payload.
+FrameCallback = Callable[[Buffer, memoryview | None], None]  # Header, payload.
 
 
 class _FrameCipher:
@@ -50,21 +51,21 @@ class _FrameCipher:
 
 
 class FrameEncoder(_FrameCipher):
-    def encode_frame(self, header: bytes, payload: Buffer | None) -> bytearray:
-        plaintext = header if payload is None else b"".join((payload, header))
+    def encode_frame(self, header: bytes, payload: Buffer | None) -> memoryview:
+        plaintext = header if payload is None else join_buffers(payload, header)
         size = len(plaintext)
         if size > MAX_FRAME_BYTES:
             raise ValueError(f"a frame of {size} bytes exceeds the limit of {MAX_FRAME_BYTES}")
         prefix = FRAME_PREFIX.pack(size, NO_PAYLOAD if payload is None else size - len(header), ~size)
-        frame = bytearray(size + _OVERHEAD_BYTES)
+        frame = allocate_buffer(size + _OVERHEAD_BYTES)
         frame[:_PREFIX_BYTES] = prefix
         nonce = self._take_nonce(len(frame))
-        self._cipher.encrypt_into(nonce, plaintext, prefix, memoryview(frame)[_PREFIX_BYTES:])
+        self._cipher.encrypt_into(nonce, plaintext, prefix, frame[_PREFIX_BYTES:])
         return frame
 
 
 class FrameDecoder(_FrameCipher):
-    """Decrypts each frame into a new buffer, and keeps no buffer between frames.
+    """Decrypts each frame into its own buffer, and keeps no buffer between frames.
 
     Pass received bytes to `feed_bytes`. While `unfilled` is not None, the caller can avoid a copy: it receives into
     `unfilled`, the rest of an incomplete frame, and calls `commit_bytes`.
@@ -73,6 +74,7 @@ class FrameDecoder(_FrameCipher):
     def __init__(self, key: bytes, callback: FrameCallback) -> None:
         super().__init__(key)
         self.unfilled: memoryview | None = None
+        self._incomplete_frame: memoryview | None = None
         self._callback = callback
 
     def feed_bytes(self, data: memoryview) -> None:
@@ -87,13 +89,13 @@ class FrameDecoder(_FrameCipher):
 
     def commit_bytes(self, size: int) -> None:
         """Record that the first `size` bytes of `unfilled` have been written."""
-        unfilled = self.unfilled
-        assert unfilled is not None
+        frame, unfilled = self._incomplete_frame, self.unfilled
+        assert frame is not None and unfilled is not None
         if size < len(unfilled):
             self.unfilled = unfilled[size:]
         else:
-            self.unfilled = None
-            self._decode_frame(memoryview(unfilled.obj))
+            self._incomplete_frame = self.unfilled = None
+            self._decode_frame(frame)
 
     def _decode_frame(self, data: memoryview) -> int:
         """Deliver or store the frame at the start of `data`, and return the number of bytes consumed."""
@@ -107,7 +109,7 @@ class FrameDecoder(_FrameCipher):
         frame_size: int = size + _OVERHEAD_BYTES
         if len(data) < frame_size:
             return self._store_fragment(data, frame_size)
-        plaintext = memoryview(bytearray(size))
+        plaintext = allocate_buffer(size)
         nonce = self._take_nonce(frame_size)
         try:
             self._cipher.decrypt_into(nonce, data[_PREFIX_BYTES:frame_size], data[:_PREFIX_BYTES], plaintext)
@@ -116,11 +118,12 @@ class FrameDecoder(_FrameCipher):
         if payload_size == NO_PAYLOAD:
             self._callback(plaintext, None)
         else:
-            self._callback(plaintext[payload_size:], plaintext[:payload_size])
+            payload, header = split_buffer(plaintext, payload_size)
+            self._callback(header, payload)
         return frame_size
 
     def _store_fragment(self, fragment: memoryview, total_size: int) -> int:
-        buffer = memoryview(bytearray(total_size))
+        buffer = self._incomplete_frame = allocate_buffer(total_size)
         buffer[: len(fragment)] = fragment
         self.unfilled = buffer[len(fragment) :]
         return len(fragment)
