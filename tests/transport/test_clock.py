@@ -33,3 +33,13 @@ async def test_start_replaces_the_deadline_and_close_cancels_it(create_timer):
     timer.close()
     await asyncio.sleep(0.02)
     assert expirations == []
+
+
+async def test_past_deadline_replaces_a_pending_one(create_timer):
+    clock, expirations = SystemClock(), []
+    timer = create_timer(clock, lambda: expirations.append(clock.now()))
+    timer.start(clock.now() + 0.005)
+    timer.start(0)
+    await asyncio.sleep(0.03)
+    timer.close()
+    assert len(expirations) == 1

@@ -70,6 +70,8 @@ class DescriptorTimer:
         self._specification = _TimerSpecification()
         self._descriptor = _check_result(libc.timerfd_create(_CLOCK_ID, os.O_NONBLOCK | os.O_CLOEXEC))
         self._is_closed = False
+        self._is_armed = False
+        self._overdue_call: Timer | None = None
         self._urgent_deadline: float | None = None
         self._lead_s = 0.0
         self._loop.add_reader(self._descriptor, self._handle_expiration)
@@ -80,21 +82,35 @@ class DescriptorTimer:
         self._urgent_deadline = deadline if is_urgent else None
         if is_urgent:
             deadline -= self._lead_s
-        deadline_ns = max(math.ceil(deadline * 1e9), 0) + 1  # An expiration of 0 would disarm the timer.
-        self._specification[2], self._specification[3] = divmod(deadline_ns, 10**9)
-        _check_result(self._set_time(self._descriptor, _TFD_TIMER_ABSTIME, self._specification, None))
+        self._cancel_overdue_call()
+        self._is_armed = deadline > _read_clock()
+        if self._is_armed:
+            self._specification[2], self._specification[3] = divmod(math.ceil(deadline * 1e9) + 1, 10**9)
+            _check_result(self._set_time(self._descriptor, _TFD_TIMER_ABSTIME, self._specification, None))
+        else:  # A timerfd would cost two system calls and an interrupt even for a past deadline.
+            self._overdue_call = self._loop.call_soon(self._run_callback)
 
     def close(self) -> None:
         if not self._is_closed:
             self._is_closed = True
+            self._cancel_overdue_call()
             self._loop.remove_reader(self._descriptor)
             os.close(self._descriptor)
+
+    def _cancel_overdue_call(self) -> None:
+        if self._overdue_call is not None:
+            self._overdue_call.cancel()
 
     def _handle_expiration(self) -> None:
         try:
             os.read(self._descriptor, 8)
         except BlockingIOError:
             return  # `start` replaced the deadline after the event loop polled the descriptor.
+        if self._is_armed:
+            self._run_callback()
+
+    def _run_callback(self) -> None:
+        self._overdue_call = None
         if (deadline := self._urgent_deadline) is not None:
             spin_s = max(deadline - _read_clock(), 0.0)
             self._lead_s = min(self._lead_s + (MEAN_SPIN_S - spin_s) * _LEAD_GAIN, MAX_LEAD_S)
