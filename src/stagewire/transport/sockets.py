@@ -39,6 +39,10 @@ def configure_stream_socket(stream_socket: socket.socket) -> None:
         for name, value in _TCP_OPTIONS.items():
             if hasattr(socket, name):
                 stream_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+        # Within one machine there is no queue for BBR to keep short, and its pacing timers cost a sixth of a prefill
+        # hop. Reno is the algorithm that Linux permits to every user.
+        if hasattr(socket, "TCP_CONGESTION") and stream_socket.getsockname()[0] == stream_socket.getpeername()[0]:
+            stream_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
 
 
 async def bind_sockets(listen: Address) -> tuple[socket.socket, socket.socket]:
