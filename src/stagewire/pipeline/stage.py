@@ -14,6 +14,7 @@ from stagewire.pipeline.fence import Fence
 from stagewire.pipeline.head import PipelineHead
 from stagewire.pipeline.messages import Activation
 from stagewire.pipeline.names import DISPATCHER_ACTOR_ID, ENTRY_ROLE, STAGE_ACTOR_ID, StageName, parse_stage_name
+from stagewire.pipeline.neighbors import open_neighbor_lanes
 from stagewire.pipeline.participant import WiringParticipant
 from stagewire.pipeline.worker import Worker
 from stagewire.registry import Registry
@@ -197,6 +198,8 @@ class StageActor(Actor):
             self._serve_name(None)
         elif self.head and own_name and name.pipeline == own_name.pipeline:
             self.head.coordinator.handle_name_change()
+        if (own_name := self.participant.name) and name.pipeline == own_name.pipeline:
+            open_neighbor_lanes(self._context, self.worker.table, own_name, name.stage)
 
     def _retire(self) -> None:
         self._is_retired = True
