@@ -22,6 +22,7 @@ from stagewire.transport.interface import NodeId, Timer
 
 MAX_MESSAGE_BYTES = 2**17  # Unless one block is larger.
 MAX_FLUSH_BYTES = 2**20  # So that sending never holds the event loop for long.
+MAX_TRAILING_BLOCKS = 2
 COPY_INTERVAL_S = 0.05
 BACKLOG_INTERVAL_S = 0.001
 BLOCKED_INTERVAL_S = 0.005
@@ -38,6 +39,8 @@ class Transfer:
     previous_key: bytes = b""  # Of the block before `blocks`, unless they start the sequence.
     sent_count: int = 0
     is_requested: bool = False
+    # Other stages that retain the first blocks, and how many. They are released once `target` has been sent all.
+    former_holders: dict[ActorAddress, int] = field(default_factory=dict)
 
     def get_priority(self) -> tuple[bool, int]:
         """Return a key that is lowest for a fetch, and then for the fewest unsent blocks: only whole copies help."""
@@ -88,16 +91,26 @@ class BlockTransfer:
         self._timer_delay_s = 0.0
 
     def schedule_copy(self, transfer: Transfer) -> None:
-        if transfer.target is not None and (unsent_count := len(transfer.blocks) - transfer.sent_count):
+        unsent_count = len(transfer.blocks) - transfer.sent_count
+        if transfer.target is not None and (unsent_count or transfer.former_holders):
             self._pending[transfer] = None
             self._schedule_flush(BACKLOG_INTERVAL_S if unsent_count >= self._message_blocks else COPY_INTERVAL_S)
 
     def cancel_copy(self, transfer: Transfer) -> None:
         self._pending.pop(transfer, None)
 
-    def release_copies(self, holder: ActorAddress, request_id: str) -> None:
-        self._releases.setdefault(holder, []).append(request_id)
-        self._schedule_flush(COPY_INTERVAL_S)
+    def release_former_holders(self, transfer: Transfer) -> None:
+        while transfer.former_holders:
+            self._releases.setdefault(transfer.former_holders.popitem()[0], []).append(transfer.request_id)
+            self._schedule_flush(COPY_INTERVAL_S)
+
+    def list_uncopied_requests(self) -> list[str]:
+        """Return the ids of the requests whose standby lacks too many blocks for a short replay."""
+        return [
+            transfer.request_id
+            for transfer in self._pending
+            if not transfer.is_requested and len(transfer.blocks) - transfer.sent_count > MAX_TRAILING_BLOCKS
+        ]
 
     def open_lanes(self, node_id: NodeId) -> None:
         """Measure the round trip to a stage that will need blocks, and connect to it."""
@@ -162,6 +175,7 @@ class BlockTransfer:
                 remaining_count -= count
             if transfer.sent_count == len(transfer.blocks):
                 del self._pending[transfer]
+                self.release_former_holders(transfer)
         for target, batch in batches.items():
             self._send_batch(target, batch)
         if self._pending:

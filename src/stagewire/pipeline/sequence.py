@@ -4,7 +4,6 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from stagewire.actor import ActorAddress
 from stagewire.model.interface import KvCache, StageModel
 from stagewire.pipeline.block_manager import Block
 from stagewire.pipeline.block_transfer import Transfer
@@ -23,7 +22,6 @@ class Sequence:
     early_chunks: dict[int, tuple[Activation, memoryview | None]] = field(default_factory=dict)  # By position.
     cache: KvCache | None = None
     next_position: int = 0
-    origin: tuple[ActorAddress, int] | None = None  # The stage that still retains the first blocks, and their count.
     is_started: bool = False
     is_closed: bool = False
 

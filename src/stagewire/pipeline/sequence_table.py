@@ -58,11 +58,11 @@ class SequenceTable:
         """Continue after at most `block_count` of the pinned blocks."""
         blocks, request_id = sequence.blocks, sequence.spec.request_id
         if blocks and blocks[-1].request_id == request_id and (source := blocks[-1].source):
-            sequence.origin = source, min(len(blocks), block_count)
+            sequence.copy.former_holders[source] = min(len(blocks), block_count)
         self.manager.unpin_blocks(blocks[block_count:], request_id)
         del blocks[block_count:]
         sequence.next_position, sequence.is_started = len(blocks) * BLOCK_POSITIONS, True
-        self._restart_copy(sequence, sequence.copy.target)
+        self._start_copy(sequence)
 
     def store_blocks(self, sender: ActorAddress, message: StoreBlocks, payload: memoryview | None) -> None:
         is_intact = self.transfer.store_blocks(sender, message, payload or memoryview(b""))
@@ -90,8 +90,12 @@ class SequenceTable:
         """Copy everything again later: a lost block would make all later copies useless."""
         self._fetcher.end_fetches(address)
         for sequence in self.sequences.values():
+            if address in sequence.copy.former_holders:
+                sequence.copy.former_holders[address] = 0
             if sequence.copy.target == address:
-                self._context.actor.call_later(COPY_RETRY_DELAY_S, self._restart_copy, sequence, address)
+                sequence.copy.sent_count = 0
+                self.transfer.cancel_copy(sequence.copy)
+                self._context.actor.call_later(COPY_RETRY_DELAY_S, self._start_copy, sequence)
 
     def close_sequence(self, sender: ActorAddress, message: CloseSequence) -> None:
         self.remove_sequence(message.attempt_id, is_finished=message.is_finished)
@@ -106,7 +110,7 @@ class SequenceTable:
             if is_finished:
                 self.manager.release_request(sequence.spec.request_id)
                 self._set_copy_target(sequence, None)
-                self._release_origin(sequence)
+                self.transfer.release_former_holders(sequence.copy)
 
     def has_movable_sequences(self) -> bool:
         """Return whether any sequence has, or may yet get, a standby pipeline."""
@@ -117,27 +121,18 @@ class SequenceTable:
         if target == copy.target:
             return
         self.transfer.cancel_copy(copy)
-        if copy.target is not None and copy.sent_count:
-            self.transfer.release_copies(copy.target, copy.request_id)
+        if copy.target is not None and copy.blocks:
+            copy.former_holders[copy.target] = copy.sent_count
         copy.target, copy.sent_count = target, 0
         if target is not None:
             self.transfer.open_lanes(target.node_id)
-        self._restart_copy(sequence, target)
+        self._start_copy(sequence)
 
-    def _restart_copy(self, sequence: Sequence, target: ActorAddress | None) -> None:
-        if target is None or target != sequence.copy.target or sequence.is_closed or not sequence.is_started:
-            return
-        sequence.copy.sent_count = 0
-        if sequence.origin is not None and sequence.origin[0] == target:
-            sequence.copy.sent_count, sequence.origin = sequence.origin[1], None
-        self._release_origin(sequence)
-        self.transfer.schedule_copy(sequence.copy)
-
-    def _release_origin(self, sequence: Sequence) -> None:
-        """Let the pipeline that the request has left reuse its memory."""
-        if sequence.origin is not None:
-            self.transfer.release_copies(sequence.origin[0], sequence.spec.request_id)
-            sequence.origin = None
+    def _start_copy(self, sequence: Sequence) -> None:
+        copy = sequence.copy
+        if copy.target is not None and sequence.is_started and not sequence.is_closed:
+            copy.sent_count = copy.former_holders.pop(copy.target, copy.sent_count)
+            self.transfer.schedule_copy(copy)
 
     def _select_peer(self, wiring: Wiring, stages: list[ActorAddress] | None) -> ActorAddress | None:
         if stages is None:
