@@ -1,4 +1,4 @@
-"""Memory for large KV blocks: huge pages that a background thread faults in ahead of their use.
+"""Memory for large KV blocks: huge pages that background threads fault in ahead of their use.
 
 The kernel frees a killed process's pages before it resets its connections, so gibibytes of 4 KiB pages delay failover.
 A first write also costs up to 4 ms for each MiB on a virtual machine, which must not stall the event loop.
@@ -21,7 +21,8 @@ from stagewire.model.interface import KvBlock
 MIN_POOLED_BYTES = 64 * 2**10
 HUGE_PAGE_BYTES = 2 * 2**20
 MIN_SLAB_BLOCKS = 4
-RESERVE_BLOCKS = 64  # The thread keeps this many slots free.
+RESERVE_BLOCKS = 64  # The threads keep this many slots free.
+THREAD_COUNT = 2  # On a virtual machine, one faults pages in at half the rate at which copies arrive.
 TRIM_INTERVAL_S = 10.0  # Further slots that stay free for this long return to the kernel.
 
 _Slot = tuple[mmap.mmap, int]  # A slab and an offset.
@@ -62,14 +63,14 @@ class BlockPool:
         block.allocation = self.free_slots, slot
         return block
 
-    def maintain_reserve(self) -> None:
+    def maintain_reserve(self, trims_slabs: bool) -> None:
         trim_at = time.monotonic() + TRIM_INTERVAL_S
         while True:
             with contextlib.suppress(queue.Empty):
                 self._wakeups.get(timeout=TRIM_INTERVAL_S)
             with contextlib.suppress(OSError):  # Without memory, `allocate_block` raises the error.
                 self.fill_reserve()
-            if time.monotonic() >= trim_at:
+            if trims_slabs and time.monotonic() >= trim_at:
                 trim_at = time.monotonic() + TRIM_INTERVAL_S
                 self.trim_slabs()
 
@@ -101,7 +102,8 @@ class BlockPool:
 @functools.cache
 def _get_pool(block_bytes: int) -> BlockPool:
     pool = BlockPool(block_bytes)
-    threading.Thread(target=pool.maintain_reserve, name="block-pool", daemon=True).start()
+    for index in range(THREAD_COUNT):
+        threading.Thread(target=pool.maintain_reserve, args=(index == 0,), name="block-pool", daemon=True).start()
     return pool
 
 

@@ -1,0 +1,95 @@
+"""KV copies whose transfer takes seconds and whose memory matters. Durations are virtual."""
+
+import pytest
+from msgspec.structs import replace
+
+from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.pipeline import block_transfer
+from stagewire.pipeline.block_fetcher import FETCH_TIMEOUT_S
+from stagewire.pipeline.block_transfer import BlockTransfer
+from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from stagewire.testing.simulation.links import LinkConditions
+from tests.support.pipelines import count_processed_positions, start_streams
+
+ROW_BYTES = 4096  # Large enough for the block pool.
+PROMPT_COUNT = 320
+CONFIG = replace(
+    SMALL_CONFIG, model=replace(SMALL_CONFIG.model, activation_bytes=ROW_BYTES, kv_bytes_per_token=ROW_BYTES)
+)
+
+
+@pytest.fixture
+def cluster(monkeypatch):
+    monkeypatch.setattr(block_transfer, "MAX_FLUSH_BYTES", BLOCK_POSITIONS * ROW_BYTES)
+    with SimulatedCluster(config=CONFIG) as simulated_cluster:
+        yield simulated_cluster
+
+
+def get_table(cluster, pipeline, stage_index=0):
+    return cluster.find_holder(pipeline, stage_index).node.stage.worker.table
+
+
+def test_broken_pipeline_releases_the_blocks_of_requests_that_continue_elsewhere(cluster):
+    start_streams(cluster.start(pipeline_count=3), 6, PROMPT_COUNT)
+    blocks = get_table(cluster, 0).manager.blocks
+    assert any(block.request_id for block in blocks.values())
+    cluster.find_holder(0, 1).process.kill()
+    cluster.world.run_for(1)
+    assert not any(block.request_id for block in blocks.values())
+    cluster.verify_completion()
+
+
+def test_streams_survive_a_second_kill_without_a_replay(cluster):
+    clients = start_streams(cluster.start(pipeline_count=3), 6, PROMPT_COUNT, 200)
+    for pipeline in (0, 1):
+        cluster.find_holder(pipeline, 1).process.kill()
+        cluster.world.run_for(1)
+    cluster.verify_completion()
+    assert count_processed_positions(cluster) <= len(clients) * (PROMPT_COUNT + 200 + 4 * BLOCK_POSITIONS)
+
+
+def test_backlogged_copies_finish_one_after_another(cluster, monkeypatch):
+    start_streams(cluster.start(pipeline_count=2), 6, PROMPT_COUNT)
+    monkeypatch.setattr(block_transfer, "BACKLOG_INTERVAL_S", 0.02)  # One copy takes about 0.5 s.
+    transfer = get_table(cluster, 1).transfer
+    cluster.find_holder(0, 1).process.kill()
+    cluster.world.run_for(1.5)
+    assert 1 <= len(transfer.list_uncopied_requests()) <= 4
+    cluster.verify_completion()
+
+
+@pytest.mark.parametrize("fault", ["source_killed", "source_paused", "blocks_dropped", "blocks_corrupted"])
+def test_failed_fetch_ends_in_a_replay(cluster, monkeypatch, fault):
+    def send_faulty_batch(self, target, batch, send_batch=BlockTransfer._send_batch):
+        batch.parts = [bytes(len(part)) for part in batch.parts]
+        if fault == "blocks_corrupted":
+            send_batch(self, target, batch)
+
+    clients = start_streams(cluster.start(), 2, PROMPT_COUNT, 100)
+    monkeypatch.setattr(BlockTransfer, "_send_batch", send_faulty_batch)
+    cluster.find_holder(0, 0).process.kill()
+    source, replacement = cluster.find_holder(0, 1), cluster.start_stage(0, 0)
+    cluster.wait_until(lambda: replacement.node and replacement.node.stage.worker.sequences)
+    if fault.startswith("source"):
+        (source.process.kill if fault == "source_killed" else source.process.pause)()
+        monkeypatch.undo()
+        cluster.start_stage(1, 0)
+    cluster.verify_completion()
+    assert count_processed_positions(cluster) >= 2 * len(clients) * PROMPT_COUNT
+    wired_at = cluster.world.get_events("epoch_started")[-1]["time"]
+    now = cluster.entries[0].node.dispatcher.system.environment.clock.get_unix_time()
+    assert now - wired_at < 3 + FETCH_TIMEOUT_S * (fault == "blocks_dropped")
+
+
+def test_distant_replacement_resumes_streams_within_few_round_trips(cluster):
+    clients = start_streams(cluster.start(), 3, PROMPT_COUNT, 50)
+    cluster.find_holder(0, 1).process.kill()
+    cluster.world.run_for(10)
+    token_counts = [len(client.stream.texts) for client in clients]
+    round_trip_s, started_at = 0.3, cluster.world.now
+    cluster.network.add_conditions(LinkConditions(delay_s=round_trip_s / 2), cluster.start_stage(1, 0).host)
+    cluster.wait_until(
+        lambda: all(len(client.stream.texts) > count for client, count in zip(clients, token_counts, strict=True))
+    )
+    assert cluster.world.now - started_at < 16 * round_trip_s
+    cluster.verify_completion()
