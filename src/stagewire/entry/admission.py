@@ -10,7 +10,9 @@ from stagewire.entry.records import RequestRecord
 
 RESERVE_FRACTION = 0.1  # Of the capacity. Only callers below their fair share may use it.
 MAX_PROMPT_TOKENS = 2**23  # In all the requests that one entry node drives: at most 320 MiB as Python integers.
-MAX_QUEUE_TIME_S = 8.0  # Leaves 22 s of the promised 30 s for a prompt's own prefill, and for a failover.
+MAX_FIRST_TOKEN_TIME_S = 22.0  # As predicted. The rest of the promised 30 s is for errors and for a failover.
+MAX_QUEUE_TIME_S = 8.0  # A longer queue would add no throughput.
+MIN_QUEUE_TIME_S = 2.0  # With a shorter queue, a prompt of any length is admitted.
 MAX_ADMISSION_DELAY_S = 5.0  # How long a request waits, before its acceptance, for the prefill backlog to shrink.
 POLL_INTERVAL_S = 0.05
 
@@ -19,6 +21,15 @@ class ClusterLoad(NamedTuple):
     stream_count: int
     stream_limit: int
     queue_time_s: float  # For which other prompts would delay the prefill of a new one.
+    prefill_time_s: float = 0.0  # Of the new prompt alone, on the fastest pipeline.
+
+    @property
+    def queue_limit_s(self) -> float:
+        return min(max(MAX_FIRST_TOKEN_TIME_S - self.prefill_time_s, MIN_QUEUE_TIME_S), MAX_QUEUE_TIME_S)
+
+    @property
+    def is_backlogged(self) -> bool:
+        return self.queue_time_s >= self.queue_limit_s * (1 - RESERVE_FRACTION)
 
 
 def compute_fair_share(capacity: float, other_counts: Iterable[int]) -> float:
@@ -46,14 +57,14 @@ class AdmissionController:
 
     async def wait_for_backlog(self, estimate_load: Callable[[], ClusterLoad]) -> None:
         """Delay a request that only the prefill backlog would refuse, so that a short burst is not refused."""
-        max_time_s, load = MAX_QUEUE_TIME_S * (1 - RESERVE_FRACTION), estimate_load()
-        if load.queue_time_s < max_time_s or load.stream_count + self._delayed_count >= load.stream_limit:
+        load = estimate_load()
+        if not load.is_backlogged or load.stream_count + self._delayed_count >= load.stream_limit:
             return
         self._delayed_count += 1
         try:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(MAX_ADMISSION_DELAY_S), self._delay_lock:
-                    while estimate_load().queue_time_s >= max_time_s:
+                    while estimate_load().is_backlogged:
                         await asyncio.sleep(POLL_INTERVAL_S)
         finally:
             self._delayed_count -= 1
@@ -79,12 +90,10 @@ class AdmissionController:
         stream_count, capacity = max(load.stream_count, self._request_count), load.stream_limit
         if stream_count >= capacity:
             return f"the cluster is at its limit of {capacity} streams"
-        if load.queue_time_s >= MAX_QUEUE_TIME_S:
-            return (
-                f"the cluster needs {load.queue_time_s:.0f} s for earlier prompts; the limit is {MAX_QUEUE_TIME_S:g} s"
-            )
-        if load.queue_time_s >= MAX_QUEUE_TIME_S * (1 - RESERVE_FRACTION):  # The backlog binds before the stream limit.
-            capacity = min(capacity, int(stream_count * MAX_QUEUE_TIME_S / load.queue_time_s))
+        if load.queue_time_s >= load.queue_limit_s:
+            return f"the prefill backlog is {load.queue_time_s:.1f} s, over the limit of {load.queue_limit_s:.1f} s"
+        if load.is_backlogged:  # Fair shares apply to the streams that the backlog allows.
+            capacity = min(capacity, int(stream_count * load.queue_limit_s / load.queue_time_s))
         reserve = round(capacity * RESERVE_FRACTION)
         if stream_count < capacity - reserve or not user_counts:
             return None

@@ -72,13 +72,9 @@ class Dispatcher(Actor):
         """
         views = [view for view in self.router.views.values() if view.status.is_ready]
         queued_count = sum(generation.position_count for generation in self.generations if generation.is_queued)
-        return ClusterLoad(
-            stream_count=len(self.generations) + sum(view.status.other_sequence_count for view in views),
-            stream_limit=self._stream_limit * max(1, len(views)),
-            queue_time_s=self.router.estimate_queue_time(
-                self._backend.fingerprint, position_count, queued_count * entry_count
-            ),
-        )
+        stream_count = len(self.generations) + sum(view.status.other_sequence_count for view in views)
+        times = self.router.estimate_first_token(self._backend.fingerprint, position_count, queued_count * entry_count)
+        return ClusterLoad(stream_count, self._stream_limit * max(1, len(views)), *times)
 
     def has_usable_pipeline(self) -> bool:
         """Return whether a ready pipeline is neither late nor draining."""

@@ -33,6 +33,10 @@ def get_priority(generation: Generation) -> float:
     return generation.waited_s + (RESUME_PRIORITY_S if generation.token_ids else 0.0)
 
 
+def _estimate_best_prefill_time(views: list[PipelineView], position_count: int) -> float:
+    return position_count * min(view.status.position_time_s for view in views)
+
+
 def compute_stream_limit(config: Config) -> int:
     """Return the number of streams to admit for each pipeline."""
     if config.entry.max_streams_per_pipeline is not None:
@@ -79,7 +83,7 @@ class Router:
         if not views:
             return None
         position_count = position_count or generation.position_count
-        prefill_s = position_count * min(view.status.position_time_s for view in views)
+        prefill_s = _estimate_best_prefill_time(views, position_count)
         allowed_s = MIN_ALLOWED_WAIT_S + ALLOWED_WAIT_GROWTH * (get_priority(generation) + prefill_s)
         free_counts = {
             view: allowed_s / view.max_position_time_s - view.count_preceding_positions(position_count)
@@ -102,17 +106,17 @@ class Router:
         self._prefixes.record_pipeline(hashes, chosen.status.pipeline)
         return Route(chosen, chosen.status.backlog_positions + int(free_counts[chosen]))
 
-    def estimate_queue_time(self, fingerprint: str, position_count: int, queued_count: int) -> float:
-        """Return how long other prompts delay a new one, if `queued_count` positions wait on entry nodes."""
+    def estimate_first_token(self, fingerprint: str, position_count: int, queued_count: int) -> tuple[float, float]:
+        """Return a new prompt's queue time and prefill time, if `queued_count` positions wait on entry nodes."""
         views = self.list_usable(fingerprint, None)
         if not views:
-            return 0.0
+            return 0.0, 0.0
         positions_per_s = sum(1 / view.max_position_time_s for view in views)
         queued_s = queued_count / positions_per_s
         preceding_count = sum(
             view.count_preceding_positions(position_count, queued_s / view.max_position_time_s) for view in views
         )
-        return preceding_count / positions_per_s
+        return preceding_count / positions_per_s, _estimate_best_prefill_time(views, position_count)
 
     def choose_standby(self, primary: PipelineView) -> PipelineView | None:
         """Rotate among the fast pipelines that follow `primary` by number, those at another site first.
