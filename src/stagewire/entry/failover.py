@@ -102,6 +102,8 @@ class FailoverPolicy:
                     attempt.slow_s = 0.0
                 elif attempt.slow_s < MIN_SLOW_DURATION_S or standby.backlog_s > LONG_PREFILL_S:
                     attempt.slow_s += elapsed_s
+                elif generation.spec.request_id in attempt.view.status.uncopied_request_ids:
+                    attempt.move_reason = None
                 elif move_counts[attempt.view] < MAX_MOVES_PER_CHECK and self._hedge_budget > burst / 2:
                     move_counts[attempt.view] += 1
                     self._hedge_budget -= attempt.move_reason is None
@@ -126,7 +128,7 @@ class FailoverPolicy:
             return
         route = self._router.choose_route(generations[-1], position_count=BLOCK_POSITIONS)
         if route and is_much_faster(route.view):
-            generations[-1].standby = route.view.status.pipeline
+            generations[-1].set_standby(route.view.status.pipeline)
 
     def _move_delayed_prompt(self, attempt: Attempt, now: float) -> None:
         """Move a prompt to a pipeline that finishes it in half the time. Its finished blocks are fetched there."""
@@ -165,6 +167,7 @@ class FailoverPolicy:
             return None
         view = route.view
         source = (previous or router.find_draining(generation.pipeline)) if view is standby else standby
+        source = source or router.find_usable(generation.former_standby, fingerprint)
         sources = source.wiring.members if source else None if view is standby else []
         return self._table.open_attempt(
             generation, view, reason, fetch_sources=sources, max_backlog_positions=route.max_backlog_positions
@@ -175,7 +178,8 @@ class FailoverPolicy:
         standby = None if generation.standby in (None, generation.pipeline) else standbys.get(generation.standby or 0)
         if attempt.copy_targets is None or standby is None or not standby.can_serve(generation.spec.fingerprint):
             standby = self._router.choose_standby(attempt.view)
-        generation.standby = standby.status.pipeline if standby else None
+            attempt.slow_s = 0.0
+        generation.set_standby(standby.status.pipeline if standby else None)
         self._table.set_copy_targets(attempt, standby.wiring.members if standby else [])
         return standby
 

@@ -79,6 +79,7 @@ class Generation:
         self.standby = hint.standby
         self.cached_token_count = hint.cached_token_count
         self.reason = "takeover" if token_ids or hint.pipeline is not None else "new"  # For the next attempt.
+        self.former_standby: int | None = None  # Keeps its blocks until `standby` has them all.
         self.failure_count = 0
         self.move_count = 0  # Away from a prefill backlog.
         self.is_stopped = False
@@ -101,6 +102,10 @@ class Generation:
 
     def get_hint(self) -> RecoveryHint:
         return RecoveryHint(self.pipeline, self.standby, self._stalled_s, self.cached_token_count, self.waited_s)
+
+    def set_standby(self, standby: int | None) -> None:
+        if standby != self.standby:
+            self.former_standby, self.standby = self.standby, standby
 
     def stop(self) -> None:
         if not self.is_stopped:

@@ -63,6 +63,7 @@ class PipelineHead:
         status.ring_time_s = min(status.ring_time_s, 2 * ring_time_s)
         status.is_ready = heartbeat.lease_count == len(wiring.members)
         status.is_draining, status.interval_s = heartbeat.is_draining, heartbeat.interval_s
+        status.uncopied_request_ids = heartbeat.uncopied_request_ids
         if status.is_ready:
             self.coordinator.clear_failures()
         backlog, rate = self.sequencer.list_backlog(), self.sequencer.prefill_queue.rate

@@ -81,6 +81,7 @@ class Heartbeat(EpochMessage):
     lease_count: int = 0
     is_draining: bool = False
     is_computing: bool = False  # A stage is in a forward pass that has not timed out.
+    uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # A stage's KV copy is incomplete.
 
 
 class EpochLeft(EpochMessage):
@@ -247,6 +248,7 @@ class PipelineStatus(EpochMessage):
     longest_positions: int = 0  # The largest part of `backlog_positions` that belongs to one attempt.
     position_margin_s: float = 0.0  # The uncertainty of `position_time_s`.
     remaining_counts: list[int] = msgspec.field(default_factory=list)  # Positions, for each advancing attempt.
+    uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # As in `Heartbeat`.
 
 
 class WiringAnnouncement(EpochMessage):

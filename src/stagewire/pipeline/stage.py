@@ -161,6 +161,8 @@ class StageActor(Actor):
             return
         self.participant.accept_heartbeat(wiring, heartbeat)
         heartbeat.is_computing |= self.worker.is_computing()
+        if request_ids := self.worker.table.transfer.list_uncopied_requests():
+            heartbeat.uncopied_request_ids = list(dict.fromkeys(heartbeat.uncopied_request_ids + request_ids))
         if self.head:
             self.head.handle_heartbeat(wiring, heartbeat)
         else:
