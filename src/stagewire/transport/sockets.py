@@ -15,6 +15,7 @@ LISTEN_BACKLOG = 4096
 DESCRIPTOR_LIMIT = 65536
 
 _DATAGRAM_BUFFER_BYTES = 2 * 2**20
+_INITIAL_WINDOW_BYTES = 2 * 2**20
 _MAX_BIND_ATTEMPTS = 32
 _TCP_OPTIONS = {
     "TCP_NODELAY": 1,
@@ -95,9 +96,20 @@ def _bind_socket_pair(ip_address: str, port: int) -> tuple[socket.socket, socket
         datagram_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, _DATAGRAM_BUFFER_BYTES)
         datagram_socket.bind(stream_socket.getsockname())
         datagram_socket.setblocking(False)
+        _raise_initial_window(stream_socket)
         stream_socket.listen(LISTEN_BACKLOG)
         cleanup.pop_all()
     return stream_socket, datagram_socket
+
+
+def _raise_initial_window(listener: socket.socket) -> None:
+    """Spare accepted connections the round trips in which a receive window grows from 64 KiB.
+
+    Linux enlarges the buffer to fit the low-water mark. Unlike SO_RCVBUF, that leaves automatic tuning on.
+    """
+    with suppress(OSError):
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, _INITIAL_WINDOW_BYTES)
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
 
 
 def _list_interface_addresses(family: socket.AddressFamily) -> list[str]:
