@@ -59,7 +59,7 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
         self._frame_key = os.urandom(FRAME_KEY_BYTES)
         self._encoder = FrameEncoder(self._frame_key)
         self._decoder: FrameDecoder | None = None  # From the peer's hello until the connection closes.
-        self._queued_frames: list[memoryview] = []  # Frames that wait for the local hello.
+        self._queued_frames: list[Buffer] = []  # Frames that wait for the local hello.
         self._queued_bytes = 0
         self._is_hello_sent = False
         self._is_closed = False

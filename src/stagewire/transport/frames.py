@@ -11,7 +11,7 @@ from collections.abc import Callable
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from stagewire.transport.buffers import allocate_buffer, join_buffers, split_buffer
+from stagewire.transport.buffers import MIN_POOLED_BYTES, allocate_buffer, join_buffers, split_buffer
 from stagewire.transport.interface import MAX_FRAME_BYTES, Buffer
 from stagewire.transport.keys import derive_key
 from stagewire.transport.protocol import ProtocolError, RejectionReason
@@ -51,15 +51,17 @@ class _FrameCipher:
 
 
 class FrameEncoder(_FrameCipher):
-    def encode_frame(self, header: bytes, payload: Buffer | None) -> memoryview:
+    def encode_frame(self, header: bytes, payload: Buffer | None) -> Buffer:
         plaintext = header if payload is None else join_buffers(payload, header)
         size = len(plaintext)
         if size > MAX_FRAME_BYTES:
             raise ValueError(f"a frame of {size} bytes exceeds the limit of {MAX_FRAME_BYTES}")
         prefix = FRAME_PREFIX.pack(size, NO_PAYLOAD if payload is None else size - len(header), ~size)
+        nonce = self._take_nonce(size + _OVERHEAD_BYTES)
+        if size < MIN_POOLED_BYTES:  # Copying a small frame costs less than creating its views.
+            return prefix + self._cipher.encrypt(nonce, plaintext, prefix)
         frame = allocate_buffer(size + _OVERHEAD_BYTES)
         frame[:_PREFIX_BYTES] = prefix
-        nonce = self._take_nonce(len(frame))
         self._cipher.encrypt_into(nonce, plaintext, prefix, frame[_PREFIX_BYTES:])
         return frame
 
@@ -109,17 +111,18 @@ class FrameDecoder(_FrameCipher):
         frame_size: int = size + _OVERHEAD_BYTES
         if len(data) < frame_size:
             return self._store_fragment(data, frame_size)
-        plaintext = allocate_buffer(size)
         nonce = self._take_nonce(frame_size)
+        prefix, ciphertext = data[:_PREFIX_BYTES], data[_PREFIX_BYTES:frame_size]
         try:
-            self._cipher.decrypt_into(nonce, data[_PREFIX_BYTES:frame_size], data[:_PREFIX_BYTES], plaintext)
+            if payload_size == NO_PAYLOAD:
+                payload, header = None, self._cipher.decrypt(nonce, ciphertext, prefix)
+            else:
+                payload = allocate_buffer(size)
+                self._cipher.decrypt_into(nonce, ciphertext, prefix, payload)
+                payload, header = split_buffer(payload, payload_size)
         except InvalidTag:
             raise ProtocolError(RejectionReason.CORRUPT_FRAME, "a frame was changed, replayed or reordered") from None
-        if payload_size == NO_PAYLOAD:
-            self._callback(plaintext, None)
-        else:
-            payload, header = split_buffer(plaintext, payload_size)
-            self._callback(header, payload)
+        self._callback(header, payload)
         return frame_size
 
     def _store_fragment(self, fragment: memoryview, total_size: int) -> int:
