@@ -2,7 +2,7 @@
 
 import enum
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 
 
 class RejectionReason(enum.StrEnum):
