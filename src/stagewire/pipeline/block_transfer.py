@@ -1,4 +1,4 @@
-"""Moves KV blocks between stages: background copies to a standby, and the blocks that another stage has requested."""
+"""Sends KV blocks: background copies to a standby, and the blocks that another stage has requested."""
 
 import itertools
 from collections.abc import Iterable
@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from xxhash import xxh3_64_intdigest
 
 from stagewire.actor import ActorAddress
-from stagewire.model.interface import BLOCK_POSITIONS, BlockImporter, KvBlock
+from stagewire.model.interface import BLOCK_POSITIONS, KvBlock
 from stagewire.pipeline.block_manager import Block, BlockManager
 from stagewire.pipeline.block_messages import (
     BULK_LANES,
@@ -26,7 +26,7 @@ MAX_TRAILING_BLOCKS = 2
 COPY_INTERVAL_S = 0.05
 BACKLOG_INTERVAL_S = 0.001
 BLOCKED_INTERVAL_S = 0.005
-ROUND_TRIP_PER_LANE_S = 0.005  # The rate of one TCP connection falls with its round trip.
+ROUND_TRIP_PER_LANE_S = 0.03  # The rate of one TCP connection falls with its round trip.
 
 
 @dataclass(slots=True, eq=False)
@@ -80,7 +80,6 @@ class BlockTransfer:
         self._actor = context.actor
         self._membership = context.membership
         self._manager = manager
-        self._importer = context.backend if isinstance(context.backend, BlockImporter) else None
         block_bytes = BLOCK_POSITIONS * context.backend.kv_bytes_per_token
         self._message_blocks = max(1, MAX_MESSAGE_BYTES // block_bytes)
         self._flush_blocks = max(1, MAX_FLUSH_BYTES // block_bytes)
@@ -123,27 +122,6 @@ class BlockTransfer:
             self._membership.measure_round_trip(node_id, connect)
         else:
             connect(round_trip_s)
-
-    def store_blocks(self, sender: ActorAddress, message: StoreBlocks, payload: memoryview) -> bool:
-        """Retain the blocks whose checksum is right, and return whether all were."""
-        for request_id in message.released_request_ids:
-            self._manager.release_request(request_id)
-        is_intact = True
-        for block_range in message.ranges:
-            previous_key, entries = block_range.previous_key, dict[bytes, KvBlock]()
-            for header in block_range.headers:
-                data, payload = payload[: header.byte_count], payload[header.byte_count :]
-                if header.checksum != compute_checksum(previous_key, header.key, data):
-                    is_intact = False
-                elif self._importer is None:
-                    entries[header.key] = bytes(data)
-                else:
-                    stored = self._manager.blocks.get(previous_key)
-                    previous = stored.data if stored else entries.get(previous_key) if previous_key else b""
-                    entries[header.key] = self._importer.import_block(data, previous)
-                previous_key = header.key
-            self._manager.retain_blocks(block_range.request_id, entries.items(), sender)
-        return is_intact
 
     def answer_request(self, sender: ActorAddress, message: RequestBlocks) -> BlocksFound:
         stored, request_id = self._manager.blocks, message.request_id

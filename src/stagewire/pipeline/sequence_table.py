@@ -7,6 +7,7 @@ from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.block_fetcher import BlockFetcher
 from stagewire.pipeline.block_manager import BlockManager, compute_block_key, compute_capacities, compute_root_key
 from stagewire.pipeline.block_messages import StoreBlocks
+from stagewire.pipeline.block_receiver import BlockReceiver
 from stagewire.pipeline.block_transfer import BlockTransfer, Transfer
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.fence import Wiring
@@ -29,6 +30,7 @@ class SequenceTable:
         self.sequences: dict[str, Sequence] = {}
         self.manager = BlockManager(context.environment.clock, *compute_capacities(context.config, context.backend))
         self.transfer = BlockTransfer(context, self.manager)
+        self._receiver = BlockReceiver(context.backend, self.manager)
         self._fetcher = BlockFetcher(context, self.manager, self._report_opened)
         self._context = context
 
@@ -65,7 +67,7 @@ class SequenceTable:
         self._start_copy(sequence)
 
     def store_blocks(self, sender: ActorAddress, message: StoreBlocks, payload: memoryview | None) -> None:
-        is_intact = self.transfer.store_blocks(sender, message, payload or memoryview(b""))
+        is_intact = self._receiver.store_blocks(sender, message, payload or memoryview(b""))
         self._fetcher.pin_arrived_blocks()
         if not is_intact:
             self._fetcher.end_fetches(sender)
