@@ -138,6 +138,22 @@ def test_completion_on_one_side_of_a_partition_supersedes_the_failure_on_the_oth
         cluster.verify_request(entry, "request")
 
 
+def test_completion_that_no_store_could_record_supersedes_a_concurrent_cancel():
+    with EntryCluster().start() as cluster:
+        entry = cluster.entries[0]
+        client = cluster.submit_request(sampling=LONG_OUTPUT, entry=entry)
+        cluster.wait_until(lambda: client.stream.texts)
+        cluster.isolate_machines(*cluster.entries[1:])
+        entry.disk.is_full = True
+        assert cluster.cancel_request(cluster.entries[1], client.record.request_id).status == "cancelled"
+        cluster.verify_completion()
+        cluster.network.heal()
+        cluster.world.run_for(20)
+        entry.disk.is_full = False
+        for entry in cluster.entries:
+            cluster.verify_request(entry, client.record.request_id)
+
+
 def test_takeover_inherits_the_stall_timer():
     with EntryCluster(stall_timeout_s=20) as cluster:
         entries = [cluster.start_entry() for _ in range(3)]

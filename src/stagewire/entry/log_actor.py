@@ -175,14 +175,16 @@ class LogActor(Actor):
             driver.handle_copy(copy)
 
     def _discard_stale_failure(self, copy: RequestCopy) -> RequestCopy:
-        return self._merge_known_tokens(copy) if is_stall_failure(copy.outcome) else copy
+        return self._merge_unstored_progress(copy) if is_stall_failure(copy.outcome) else copy
 
-    def _merge_known_tokens(self, copy: RequestCopy) -> RequestCopy:
-        """Add the tokens that this node has only in memory."""
+    def _merge_unstored_progress(self, copy: RequestCopy) -> RequestCopy:
+        """Add the tokens and the completion that this node has only in memory."""
         if driver := self._drivers.get(copy.request_id):
             progress = driver.build_copy()
         elif replica := self.replica_table.replicas.get(copy.request_id):
-            progress = replace(copy, recorded_on=replica.recorded_on, token_ids=list(replica.token_ids), outcome=None)
+            progress = replace(
+                copy, recorded_on=replica.recorded_on, token_ids=list(replica.token_ids), outcome=replica.completion
+            )
         else:
             return copy
         return merge_copies(copy, progress, self._clock.get_unix_time())
@@ -222,13 +224,12 @@ class LogActor(Actor):
             stores.is_roster_complete(),
             copy,
         )
-        can_continue = copy is not None and (copy.outcome is None or is_stall_failure(copy.outcome))
         if driver := self._drivers.get(request_id):
             reply.copy = driver.build_copy(driver.outcome)
             if driver.outcome is None:
                 reply.hint, reply.driver = driver.update_state(), driver.get_status()
-        elif copy and can_continue and (replica := self.replica_table.replicas.get(request_id)):
-            reply.copy, reply.hint = self._merge_known_tokens(copy), replica.get_hint()
+        elif copy and (replica := self.replica_table.replicas.get(request_id)):
+            reply.copy, reply.hint = self._merge_unstored_progress(copy), replica.get_hint()
         return reply
 
     def _handle_tick(self) -> None:
@@ -252,7 +253,7 @@ class LogActor(Actor):
         is_stalled, replica.silence_s, replica.avoidable_stall_s = replica.avoidable_stall_s > 0, 0.0, 0.0
         if self.replica_table.replicas.get(replica.request_id) is not replica or self.stores.is_draining:
             return
-        copy = result.copy
+        copy = result.copy and self._merge_unstored_progress(result.copy)
         if copy and replica.has_mismatch:
             copy = replace(copy, token_ids=[], outcome=create_mismatch_outcome(self._clock.get_unix_time()))
         if copy is None:

@@ -7,11 +7,12 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec.structs import replace
 
-from stagewire.entry.copies import RequestCopy, StoreSet, has_token_mismatch, merge_store_sets
+from stagewire.entry.copies import RequestCopy, StoreSet, get_outcome_rank, has_token_mismatch, merge_store_sets
 from stagewire.entry.driver import Driver
 from stagewire.entry.generation import RecoveryHint
 from stagewire.entry.log_context import LogContext
 from stagewire.entry.log_messages import Progress
+from stagewire.entry.records import Outcome
 from stagewire.transport.interface import NodeId
 
 SILENT_DRIVER_TIMEOUT_S = 2.0
@@ -35,6 +36,7 @@ class Replica:
     recorded_on: StoreSet = ()
     token_ids: list[int] = field(default_factory=list)
     hint: RecoveryHint = field(default_factory=RecoveryHint)
+    completion: Outcome | None = None  # A client may have received it, although no quorum has recorded it.
     driver_id: NodeId | None = None
     is_stalled: bool = False
     has_mismatch: bool = False
@@ -78,12 +80,16 @@ class ReplicaTable:
             self._has_saved_checkpoints = bool(checkpoints)
 
     def add_released_request(self, driver: Driver) -> None:
-        self.replicas[driver.request_id] = Replica(
+        replica = self.replicas[driver.request_id] = Replica(
             driver.request_id, driver.holders, driver.recorded_on, list(driver.state.token_ids), driver.update_state()
         )
+        if driver.outcome is not None and driver.outcome.status == "completed":
+            replica.completion = driver.outcome
 
     def handle_copy(self, copy: RequestCopy) -> None:
-        if copy.outcome is not None:
+        replica = self.replicas.get(copy.request_id)
+        completion = replica.completion if replica else None
+        if copy.outcome is not None and get_outcome_rank(copy.outcome) >= get_outcome_rank(completion):
             self.replicas.pop(copy.request_id, None)
         else:
             self._merge_stores(copy.request_id, copy.holders, copy.recorded_on)
