@@ -2,6 +2,7 @@
 
     python -m benchmarks.membership_scale --nodes 500 1000 5000 --scenarios scale
     python -m benchmarks.membership_scale --nodes 32 --scenarios flapping --seeds 1 2 3 [--plain-swim]
+    python -m benchmarks.membership_scale --nodes 480 --scenarios neighbours_pinned neighbours_free
 
 Each run prints one JSON line.
 """
@@ -12,6 +13,7 @@ import json
 import math
 import time
 
+from benchmarks.membership_claims import measure_neighbour_delays
 from stagewire.membership.settings import PLAIN_SWIM_SETTINGS
 from stagewire.registry import Registry
 from stagewire.testing.simulation.world import World
@@ -191,20 +193,27 @@ SCENARIOS = {
         run_idle_paths,
     )
 }
+NEIGHBOUR_SCENARIOS = {"neighbours_pinned": True, "neighbours_free": False}
+
+
+def run_scenario(scenario, node_count, seed, is_plain_swim):
+    if scenario in NEIGHBOUR_SCENARIOS:
+        return measure_neighbour_delays(seed, node_count, is_pinned=NEIGHBOUR_SCENARIOS[scenario])
+    with World(seed) as world:
+        cluster = MembershipCluster(world, SEED_COUNT, PLAIN_SWIM_SETTINGS if is_plain_swim else None)
+        return SCENARIOS[scenario](cluster, node_count)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--nodes", type=int, nargs="+", default=[496])
-    parser.add_argument("--scenarios", choices=SCENARIOS, nargs="+", default=list(SCENARIOS))
+    parser.add_argument("--scenarios", choices=[*SCENARIOS, *NEIGHBOUR_SCENARIOS], nargs="+", default=list(SCENARIOS))
     parser.add_argument("--seeds", type=int, nargs="+", default=[1], help="random seeds")
     parser.add_argument("--plain-swim", action="store_true", help="use fixed timeouts and no Lifeguard")
     arguments = parser.parse_args()
     for scenario, node_count, seed in itertools.product(arguments.scenarios, arguments.nodes, arguments.seeds):
         start_cpu_s = time.process_time()
-        with World(seed) as world:
-            cluster = MembershipCluster(world, SEED_COUNT, PLAIN_SWIM_SETTINGS if arguments.plain_swim else None)
-            result = SCENARIOS[scenario](cluster, node_count)
+        result = run_scenario(scenario, node_count, seed, arguments.plain_swim)
         result["simulator_cpu_s"] = time.process_time() - start_cpu_s
         figures = {name: round(value, 3) for name, value in result.items()}
         print(json.dumps({"scenario": scenario, "nodes": node_count, "seed": seed, **figures}), flush=True)

@@ -5,6 +5,8 @@ from stagewire.errors import UsageError
 from stagewire.model.backends import create_backend
 from stagewire.pipeline.names import StageName
 from stagewire.placement.messages import Suggestion
+from stagewire.testing.simulation.cluster import SimulatedCluster
+from stagewire.testing.simulation.links import LinkConditions
 from tests.placement.clusters import (
     assert_placement_is_stable,
     delay_model_loads,
@@ -101,3 +103,17 @@ def test_node_with_another_fingerprint_is_logged_and_serves_nothing(cluster, con
 def test_invalid_constraints_are_refused(cluster, constraints, message):
     with pytest.raises(UsageError, match=message):
         cluster.start_stage(*constraints)
+
+
+def test_pinned_nodes_that_join_together_learn_each_other_from_their_pipeline_without_gossip():
+    with SimulatedCluster().start() as cluster:
+        for stage_index in (1, 2):
+            cluster.find_holder(0, stage_index).process.kill()
+        cluster.world.run_for(15)
+        cluster.network.add_conditions(LinkConditions(delay_s=0.01))
+        joiners = [cluster.start_stage(stage_index, 0) for stage_index in (1, 2)]
+        for machine in cluster.live_machines:
+            machine.node.membership._broadcasts.add_rumour = lambda member_id, rumour: None
+        cluster.wait_until(lambda: all(joiner.node.registry.get_local_claims() for joiner in joiners))
+        cluster.world.run_for(0.03)
+        assert [len(joiner.node.registry.get_names()) for joiner in joiners] == [3, 3]

@@ -190,9 +190,13 @@ class Membership:
                 self._merger.merge_record(record, should_gossip=False, age_s=self._settings.max_shared_age_s)
 
     def push_local_record(self, node_ids: Iterable[NodeId]) -> None:
+        self.push_record(self.local_record, node_ids)
+
+    def push_record(self, record: MemberRecord, node_ids: Iterable[NodeId]) -> None:
+        """Send `record` to each known member in `node_ids` at once, ahead of gossip."""
         for node_id in node_ids:
-            if node_id != self.environment.node_id and (record := self.get_member(node_id)):
-                self._send_local_record(record.address, node_id)
+            if node_id != self.environment.node_id and (recipient := self.get_member(node_id)):
+                self._send_record(record, recipient.address, node_id)
 
     def report_connection_failure(self, node_id: NodeId, reason: CloseReason) -> None:
         record = self._table.get_live_peer(node_id)
@@ -300,7 +304,7 @@ class Membership:
         if view != self.local_record.precedence:
             if view:
                 self._merger.refute_status(*view)
-            self._send_local_record(peer_address, peer_id)
+            self._send_record(self.local_record, peer_address, peer_id)
 
-    def _send_local_record(self, address: Address, node_id: NodeId) -> None:
-        self._channel.send_message(address, node_id, messages.Gossip([messages.Announcement(self.local_record)]))
+    def _send_record(self, record: MemberRecord, address: Address, node_id: NodeId) -> None:
+        self._channel.send_message(address, node_id, messages.Gossip([messages.Announcement(record)]))

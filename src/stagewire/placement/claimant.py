@@ -15,12 +15,13 @@ from stagewire.placement.advertisement import (
     parse_advertisement,
     publish_advertisement,
 )
-from stagewire.placement.messages import CLAIMANT_ACTOR_ID, Suggestion, list_dependent_names
+from stagewire.placement.messages import CLAIMANT_ACTOR_ID, Suggestion
 from stagewire.registry import Registry
 from stagewire.transport.interface import NodeId, Timer
 
 HANDOVER_TIMEOUT_S = 5.0  # How long either side of a handover waits for the other.
 LOAD_RETRY_INTERVAL_S = 10.0
+CONCURRENT_CLAIM_WINDOW_S = 2.0  # Gossip has spread an older claim.
 
 
 class ModelLoader(Protocol):
@@ -53,6 +54,7 @@ class Claimant(Actor):
         self._advertisement = Advertisement(compute_model_digest(fingerprint), stage_index, pipeline)
         self._claimed_name: StageName | None = None
         self._notify_ids: list[NodeId] = []
+        self._recent_holders: dict[int, tuple[NodeId, float]] = {}  # By stage index, with the time of the change.
         self._handover_timer: Timer | None = None
         self._is_draining = False
         self._has_model_conflict = False
@@ -105,6 +107,18 @@ class Claimant(Actor):
         intended_name = self._get_intended_name()
         if intended_name and (name := parse_stage_name(changed_name)) and name.pipeline == intended_name.pipeline:
             self._changed.set()
+            if self._claimed_name and (holder := self._registry.resolve_name(changed_name)):
+                self._relay_concurrent_claims(name.stage, holder.node_id)
+
+    def _relay_concurrent_claims(self, stage_index: int, holder_id: NodeId) -> None:
+        """Send the pipeline's new holders each other's records. Nodes that join together cannot notify each other."""
+        now = self.system.environment.clock.now()
+        for other_id, changed_at in self._recent_holders.values():
+            if other_id != holder_id and now - changed_at < CONCURRENT_CLAIM_WINDOW_S:
+                for owner_id, recipient_id in ((holder_id, other_id), (other_id, holder_id)):
+                    if record := self._membership.get_member(owner_id):
+                        self._membership.push_record(record, [recipient_id])
+        self._recent_holders[stage_index] = holder_id, now
 
     async def _maintain_claim(self) -> None:
         while True:
@@ -200,8 +214,8 @@ class Claimant(Actor):
         publish_advertisement(self._membership, self._advertisement)
 
     def _announce_record(self, name: StageName | None) -> None:
-        """Push the local record to the entry nodes, and to the nodes that resolve `name` or wait for it."""
-        names = [name, *list_dependent_names(name, self._stage_count)] if name else []
+        """Push the local record to the entry nodes, and to those that hold or await a name in `name`'s pipeline."""
+        names = [StageName(name.pipeline, stage) for stage in range(self._stage_count)] if name else []
         node_ids = [holder.node_id for other in names if (holder := self._registry.resolve_name(str(other)))]
         for record in self._membership.get_members():
             if not record.is_live:
