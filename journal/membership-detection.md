@@ -69,3 +69,21 @@ The distribution of first-packet delays is an assumption, not a measurement.
 - **Discarding a stale view in the first timer after a long pause.** Buffered input can run before that timer, and it
   revived a collected member or its tombstone in 2 of 10 seeds. The channel now closes by itself when no period has run
   for half the retention time, and stays closed for one more period.
+
+## Replacements that waited 12 s longer
+
+2 of 18 replacements that started 1 s after a kill were wired after 16 to 17 s. With 9 simulated nodes, 0 of 1,120 runs
+showed it, because a fanout of 8 reaches every member. With 27 nodes and starts 1 to 2 s after the kill, 5 of 70 took 19.0 s
+from the kill instead of 7.0 s.
+
+Until its first probe, a joiner was no node's gossip contact. It copied its predecessor's record as alive and then missed
+all three accusations, which a reset triggers together. The digest ignores suspicions, so nothing repaired that. The
+declared death then started an unconfirmed suspicion of 12 s.
+
+| Change | Longest time from the kill, 70 runs each |
+|---|---|
+| None | 19.0 s |
+| A seed makes a joiner its contact, and repeats the suspicions that began during their exchange. A declared death counts as full confirmation. | 7.0 s, but 15.0 s against a median of 10.0 s on a 300 ms link |
+| The seed recognizes a joiner at its request. Its own rumour had overtaken the end of the exchange. | 7.0 s, and 10.0 s on that link |
+
+The 15.0 s run shows the confirmation rule by itself: a missed suspicion costs 5 s instead of 12 s.

@@ -60,6 +60,33 @@ Scripted tests (`tests/entry/test_lookup.py`) showed three cases that need none.
   of 3 or 5 nodes in turn, requests had fewer than three copies. In 12 more of the 18 variants, unknown ids got 503,
   because two stores were silent at once. A new store now waits up to 6 s until no stopped store is active.
 
+## Asking the seeds before a 404
+
+23 of 10,000 seeds still had an exempted 404. Entry nodes find each other only through a seed, so a seed knows of any
+group that can accept a request. None of the rejected options was built.
+
+| Option | Verdict |
+|---|---|
+| A store id or a time in the request id | An idempotent id is a function of the key and the body alone, so it can carry neither. |
+| A checksum in the id, to tell issued ids from invented ones | It changes idempotent ids, so a retry would miss a request stored by 0.1.0. The id's format already separates most invented ids. |
+| 503 for some seconds after the start | It covers only short partitions. |
+| Ping the seeds, and require the same membership digest | Chosen. It adds two round trips to a 404, and replaces the delay in a node's first 5 s. |
+
+A request accepted behind a seed that fell silent at time T cannot expire before T + `retention_s`, so that is how long a
+silent seed prevents a 404. The cost: for that time, well-formed unknown ids get 503 on a cluster whose seed is merely
+down, even if that seed is its only lost store. The test of the one tolerated lost store therefore kills nodes that are
+no seeds. Waiting for drained seeds too was tried, and broke the 404 after a rolling replacement in 7 tests.
+
+## A failure that a later token disproves
+
+The first guess was that the stored record needed the failure's token count. It does not, if a merge never combines
+`stage_unavailable` with a longer token list. Unfinished copies and such failures now form one total order, by token count
+and then by failure, so merges stay associative and the `precedence` column keeps its meaning. Tokens in memory are
+merged before a peer's failure is written.
+
+If only the client has the later tokens, its `Last-Event-ID` restarts the request. The next failure records that count in
+an optional field of the outcome, so repeating the same resume restarts nothing.
+
 ## A lookup after a cancel
 
 A driver answered lookups from memory, and applied a cancel only after its own fsync, which two other stores could
