@@ -1,6 +1,7 @@
 """`stagewire entry`: one entry node."""
 
 import contextlib
+import gc
 import ssl
 from pathlib import Path
 
@@ -17,6 +18,8 @@ from stagewire.node.entry_node import EntryNode
 from stagewire.transport.address import format_address, parse_address
 from stagewire.transport.environment import open_environment
 from stagewire.transport.keys import CLUSTER_KEY_VARIABLE, load_cluster_keys
+
+GC_THRESHOLD = 10_000  # At Python's default, collections of requests in progress take a tenth of a saturated node.
 
 
 def run_entry(arguments: list[str]) -> None:
@@ -48,6 +51,7 @@ def run_entry(arguments: list[str]) -> None:
             url = f"{'https' if ssl_context else 'http'}://{format_address(parse_address(options.http)[0], port)}"
             return await serve_until_stopped(node, url=url)
 
+    gc.set_threshold(GC_THRESHOLD)
     run_node_process(serve_entry())
 
 

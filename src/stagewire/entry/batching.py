@@ -9,7 +9,7 @@ from stagewire.actor import Actor, CallError
 from stagewire.entry.disk import DiskError
 from stagewire.entry.stores import Peer
 
-MIN_FLUSH_INTERVAL_S = 0.004
+MIN_FLUSH_INTERVAL_S = 0.01
 MAX_BATCH_LENGTH = 64
 MAX_BATCH_BYTES = 256 * 1024
 
