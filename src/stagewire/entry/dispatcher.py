@@ -1,6 +1,5 @@
 """The entry node's actor that runs generations as attempts on pipelines, and moves them when a pipeline fails."""
 
-import itertools
 from collections.abc import Sequence
 from typing import Any
 
@@ -148,7 +147,7 @@ class Dispatcher(Actor):
         if status.epoch != view.status.epoch or not status.is_ready:
             self._abandon_pipeline(view, "pipeline_broken")
         view.record_status(status, self._environment.clock.now())
-        for attempt_id, remaining_count in itertools.zip_longest(status.advancing_attempt_ids, status.remaining_counts):
+        for attempt_id, remaining_count in status.remaining_counts.items():
             if attempt := self.attempts.get(attempt_id):
                 attempt.progress_at, attempt.is_confirmed = view.received_at, True
                 attempt.remaining_count = remaining_count

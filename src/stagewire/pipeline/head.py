@@ -113,7 +113,7 @@ class PipelineHead:
     def _publish_status(self) -> None:
         context, status = self._context, self._status
         status.blocked_link, status.refusal = self.coordinator.blocked_link, self.coordinator.refusal
-        attempt_counts, advancing_attempts = self.sequencer.summarize_attempts(status.ring_time_s)
+        attempt_counts, remaining_counts = self.sequencer.summarize_attempts(status.ring_time_s)
         for node_id, dispatcher in self._dispatchers.items():
             if node_id not in self._announced and (wiring := context.fence.wiring):
                 self._announced.add(node_id)
@@ -122,11 +122,9 @@ class PipelineHead:
                 context.actor.send(
                     dispatcher, WiringAnnouncement(wiring.pipeline, wiring.epoch, fingerprint, site, wiring.members)
                 )
-            remaining_counts = advancing_attempts.get(node_id, {})
             addressed_status = msgspec.structs.replace(
                 status,
                 other_sequence_count=len(self.sequencer.attempts) - attempt_counts[node_id],
-                advancing_attempt_ids=list(remaining_counts),
-                remaining_counts=list(remaining_counts.values()),
+                remaining_counts=remaining_counts.get(node_id, {}),
             )
             context.actor.send(dispatcher, addressed_status)

@@ -242,12 +242,12 @@ class PipelineStatus(EpochMessage):
     backlog_positions: int = 0  # Whose prefill has not finished.
     position_time_s: float = 0.0  # For the prefill of one position.
     other_sequence_count: int = 0  # Attempts of entry nodes other than the recipient.
-    advancing_attempt_ids: list[str] = msgspec.field(default_factory=list)  # Queued or in prefill.
+    # The prefill positions that remain, for each of the recipient's attempts that is queued or advancing.
+    remaining_counts: dict[str, int] = msgspec.field(default_factory=dict)
     blocked_link: tuple[NodeId, NodeId] | None = None
     refusal: str | None = None
     longest_positions: int = 0  # The largest part of `backlog_positions` that belongs to one attempt.
     position_margin_s: float = 0.0  # The uncertainty of `position_time_s`.
-    remaining_counts: list[int] = msgspec.field(default_factory=list)  # Positions, for each advancing attempt.
     uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # As in `Heartbeat`.
 
 
