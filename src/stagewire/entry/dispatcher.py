@@ -47,6 +47,7 @@ class Dispatcher(Actor):
         self._backend = backend
         self._config = config
         self._stream_limit = compute_stream_limit(config)
+        self._pending_position_count = 0
         self._unchecked_s = 0.0
         self._ticked_at = self._environment.clock.now()
         self.call_every(TICK_INTERVAL_S, self._handle_tick)
@@ -60,6 +61,7 @@ class Dispatcher(Actor):
             self.call_later(0, generation.check_length)
         else:
             self.generations[generation] = None
+            self._pending_position_count += generation.position_count
             self._policy.route_generation(generation)
         return generation
 
@@ -70,9 +72,9 @@ class Dispatcher(Actor):
         once cannot exceed the limit.
         """
         views = [view for view in self.router.views.values() if view.status.is_ready]
-        queued_count = sum(generation.position_count for generation in self.generations if generation.is_queued)
+        queued_count = self._pending_position_count * entry_count
         stream_count = len(self.generations) + sum(view.status.other_sequence_count for view in views)
-        times = self.router.estimate_first_token(self._backend.fingerprint, position_count, queued_count * entry_count)
+        times = self.router.estimate_first_token(self._backend.fingerprint, position_count, queued_count)
         return ClusterLoad(stream_count, self._stream_limit * max(1, len(views)), *times)
 
     def has_usable_pipeline(self) -> bool:
@@ -194,6 +196,9 @@ class Dispatcher(Actor):
             self._policy.check_generations(self.generations, now, elapsed_s)
         else:
             self._policy.route_generations(generation for generation in self.generations if generation.is_queued)
+        self._pending_position_count = sum(
+            generation.position_count for generation in self.generations if generation.is_pending
+        )
 
     def _renew_attempts(self) -> None:
         """Send credits, and forget the first stages that have gone."""

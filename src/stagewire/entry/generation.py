@@ -100,6 +100,11 @@ class Generation:
     def position_count(self) -> int:
         return len(self.spec.prompt_ids) + len(self.token_ids)
 
+    @property
+    def is_pending(self) -> bool:
+        """Whether it is still missing from the backlog that the pipelines report."""
+        return self.is_queued or not (self.token_ids or self.attempt is None or self.attempt.is_confirmed)
+
     def get_hint(self) -> RecoveryHint:
         return RecoveryHint(self.pipeline, self.standby, self._stalled_s, self.cached_token_count, self.waited_s)
 

@@ -58,7 +58,7 @@ class PipelineHead:
         status, is_first_lap = self._status, self._stamps[0] is None
         self._stamps, self.sequencer.kv_capacity = heartbeat.stamps, heartbeat.kv_capacity
         ring_time_s = self._context.environment.clock.now() - (heartbeat.stamps[0] or 0.0)
-        self.sequencer.prefill_queue.record_ring_time(ring_time_s)
+        self.sequencer.record_ring_time(ring_time_s)
         status.ring_time_s += (ring_time_s - status.ring_time_s) * (SMOOTHING_WEIGHT if status.is_ready else 1.0)
         status.ring_time_s = min(status.ring_time_s, 2 * ring_time_s)
         status.is_ready = heartbeat.lease_count == len(wiring.members)

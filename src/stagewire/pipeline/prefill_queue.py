@@ -31,6 +31,7 @@ LATENCY_PER_LANE_S = 0.015  # The rate of one TCP connection falls with its roun
 # If heartbeats take twice the latency plus this allowance, prefill pauses for one of them to measure the latency again.
 PROBE_ALLOWANCE_S = 0.1
 MIN_PROBE_INTERVAL_S = 5.0
+MIN_BLOCKED_TIME_S = 2.0
 
 
 def compute_max_window(activation_bytes: int) -> int:
@@ -137,7 +138,13 @@ class PrefillQueue:
             self._ring_time_s > 2 * self._latency_s + PROBE_ALLOWANCE_S and now - self._probed_at > MIN_PROBE_INTERVAL_S
         ):
             self._is_probing, self._probed_at = True, now
+        if self._is_blocked(now):  # No chunk reports that the rate has fallen.
+            self.rate.record_chunk(0, now - self._heartbeat_at, ring_time_s)
         self._heartbeat_at = now
+
+    def _is_blocked(self, now: float) -> bool:
+        sent_at = min((prefill.chunks[0][2] for prefill in self._prefills.values() if prefill.chunks), default=now)
+        return now - max(sent_at, self._acknowledged_at) > MIN_BLOCKED_TIME_S + LATENCY_FACTOR * self._ring_time_s
 
     def _count_lanes(self) -> int:
         return min(1 + int(self._latency_s / LATENCY_PER_LANE_S), len(PREFILL_LANES))

@@ -175,6 +175,10 @@ class Sequencer:
         else:
             self._feed_positions(attempt, (token_id,))
 
+    def record_ring_time(self, ring_time_s: float) -> None:
+        self.prefill_queue.record_ring_time(ring_time_s)
+        self._feed_chunks()  # Prefill may have paused for this heartbeat.
+
     def record_progress(self) -> None:
         """Count a forward pass like an output, because a slow model's outputs are many seconds apart."""
         self._output_at = self._clock.now()
