@@ -34,6 +34,7 @@ class InlineDevice:
         self._compute_batch(batch)
         is_overdue = self._clock.now() >= deadline
         if is_overdue and batch[0].is_decode:
+            self._clock.request_polling()
             return True
         # Even an overdue prefill pass ends from the event loop, which first reads any decode work that has arrived.
         self._timer.start(deadline, is_urgent=has_backlog and not is_overdue)

@@ -14,6 +14,9 @@ from stagewire.transport.interface import Clock, PreciseTimer, Timer
 
 MEAN_SPIN_S = 15e-6
 MAX_LEAD_S = 400e-6
+MIN_POLLING_UTILIZATION = 0.5  # Of one core, without the polling. A process that shares its core stays below it.
+UTILIZATION_WINDOW_S = 0.02
+MAX_POLLING_S = 600e-6
 
 # Linux's CLOCK_MONOTONIC stops while the machine is suspended, so a lease would outlast the suspension.
 _CLOCK_ID: int = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
@@ -30,6 +33,7 @@ class SystemClock:
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
+        self.request_polling = BusyPoller().request_polling
 
     def call_soon(self, callback: Callable[..., object], /, *arguments: Any) -> Timer:
         return self._loop.call_soon(callback, *arguments)
@@ -41,6 +45,36 @@ class SystemClock:
 
     def create_precise_timer(self, callback: Callable[[], None]) -> PreciseTimer:
         return DescriptorTimer(callback) if sys.platform == "linux" else RearmingTimer(self, callback)
+
+
+class BusyPoller:
+    """Keeps a busy event loop from sleeping in short gaps, because waking takes longer than one hop."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._window_started_at = self._requested_at = _read_clock()
+        self._excluded_cpu_s = time.thread_time()  # Spent before the current window, or on polling.
+        self._is_busy = False  # In the previous window.
+        self._is_polling = False
+
+    def request_polling(self) -> None:
+        now = self._requested_at = _read_clock()
+        if (elapsed_s := now - self._window_started_at) >= UTILIZATION_WINDOW_S:
+            cpu_s = time.thread_time()
+            self._is_busy = cpu_s - self._excluded_cpu_s >= MIN_POLLING_UTILIZATION * elapsed_s
+            self._window_started_at, self._excluded_cpu_s = now, cpu_s
+        if self._is_busy and not self._is_polling:
+            self._is_polling = True
+            self._loop.call_soon(self._continue_polling, now)
+
+    def _continue_polling(self, scheduled_at: float) -> None:
+        """While this callback is pending, the event loop polls its descriptors without blocking."""
+        now = _read_clock()
+        if self._requested_at < scheduled_at:
+            self._excluded_cpu_s += now - scheduled_at
+        self._is_polling = now - self._requested_at < MAX_POLLING_S
+        if self._is_polling:
+            self._loop.call_soon(self._continue_polling, now)
 
 
 @cache

@@ -43,6 +43,9 @@ class Clock(Protocol):
 
     def create_precise_timer(self, callback: Callable[[], None]) -> PreciseTimer: ...
 
+    def request_polling(self) -> None:
+        """Hint that more input is imminent. A busy process may then poll for it briefly instead of sleeping."""
+
 
 class EventLog(Protocol):
     def write_event(self, event: str, /, **fields: object) -> None:

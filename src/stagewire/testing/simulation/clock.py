@@ -27,6 +27,9 @@ class SimulatedClock:
         timer: Timer = self._loop.call_later(delay_s, callback, *arguments)
         return timer
 
+    def request_polling(self) -> None:
+        """A simulated process wakes without delay."""
+
     def create_precise_timer(self, callback: Callable[[], None]) -> PreciseTimer:
         return _SimulatedPreciseTimer(self._loop, callback)
 
