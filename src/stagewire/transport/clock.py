@@ -72,7 +72,7 @@ class BusyPoller:
         now = _read_clock()
         if self._requested_at < scheduled_at:
             self._excluded_cpu_s += now - scheduled_at
-        self._is_polling = now - self._requested_at < MAX_POLLING_S
+        self._is_polling = self._is_busy and now - self._requested_at < MAX_POLLING_S
         if self._is_polling:
             self._loop.call_soon(self._continue_polling, now)
 
