@@ -34,7 +34,7 @@ def test_broken_pipeline_releases_the_blocks_of_requests_that_continue_elsewhere
     blocks = get_table(cluster, 0).manager.blocks
     assert any(block.request_id for block in blocks.values())
     cluster.find_holder(0, 1).process.kill()
-    cluster.world.run_for(1)
+    cluster.world.run_for(1 + block_transfer.RELEASE_DELAY_S)
     assert not any(block.request_id for block in blocks.values())
     cluster.verify_completion()
 
@@ -56,6 +56,21 @@ def test_backlogged_copies_finish_one_after_another(cluster, monkeypatch):
     cluster.world.run_for(1.5)
     assert 1 <= len(transfer.list_uncopied_requests()) <= 4
     cluster.verify_completion()
+
+
+def test_large_copies_wait_while_an_interrupted_stream_is_replayed(cluster):
+    clients = start_streams(cluster.start(pipeline_count=2), 6, PROMPT_COUNT, 50)
+    table = get_table(cluster, 1, 2)
+    hosts = cluster.find_holder(1, 1).host, cluster.find_holder(1, 2).host
+    cluster.network.add_conditions(LinkConditions(delay_s=0.45), *hosts, one_way=True)
+    cluster.find_holder(0, 2).process.kill()
+    copied_bytes = table.transfer.copied_bytes
+    cluster.world.run_for(0.4)
+    assert len(table.sequences) == len(clients)
+    assert table.transfer.list_uncopied_requests()
+    assert table.transfer.copied_bytes == copied_bytes
+    cluster.verify_completion()
+    assert table.transfer.copied_bytes > copied_bytes
 
 
 @pytest.mark.parametrize("fault", ["source_killed", "source_paused", "blocks_dropped", "blocks_corrupted"])

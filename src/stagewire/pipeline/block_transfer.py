@@ -1,7 +1,8 @@
 """Sends KV blocks: background copies to a standby, and the blocks that another stage has requested."""
 
 import itertools
-from collections.abc import Iterable
+import math
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from xxhash import xxh3_64_intdigest
@@ -23,6 +24,8 @@ from stagewire.transport.interface import NodeId, Timer
 MAX_MESSAGE_BYTES = 2**17  # Unless one block is larger.
 MAX_FLUSH_BYTES = 2**20  # So that sending never holds the event loop for long.
 MAX_TRAILING_BLOCKS = 2
+LARGE_COPY_FLUSHES = 4  # A copy that needs more waits while interrupted streams are replayed.
+RELEASE_DELAY_S = 1.0  # Until the entry node knows that a copy is complete, it recovers on the former standby.
 COPY_INTERVAL_S = 0.05
 BACKLOG_INTERVAL_S = 0.001
 BLOCKED_INTERVAL_S = 0.005
@@ -42,9 +45,13 @@ class Transfer:
     # Other stages that retain the first blocks, and how many. They are released once `target` has been sent all.
     former_holders: dict[ActorAddress, int] = field(default_factory=dict)
 
+    @property
+    def unsent_count(self) -> int:
+        return len(self.blocks) - self.sent_count
+
     def get_priority(self) -> tuple[bool, int]:
         """Return a key that is lowest for a fetch, and then for the fewest unsent blocks: only whole copies help."""
-        return not self.is_requested, len(self.blocks) - self.sent_count
+        return not self.is_requested, self.unsent_count
 
     def get_key_before(self, block_index: int) -> bytes:
         return self.blocks[block_index - 1].key if block_index else self.previous_key
@@ -75,8 +82,9 @@ def _select_lanes(round_trip_s: float) -> range:
 
 
 class BlockTransfer:
-    def __init__(self, context: StageContext, manager: BlockManager) -> None:
+    def __init__(self, context: StageContext, manager: BlockManager, is_recovering: Callable[[], bool]) -> None:
         self.copied_bytes = 0
+        self._is_recovering = is_recovering
         self._actor = context.actor
         self._membership = context.membership
         self._manager = manager
@@ -90,7 +98,7 @@ class BlockTransfer:
         self._timer_delay_s = 0.0
 
     def schedule_copy(self, transfer: Transfer) -> None:
-        unsent_count = len(transfer.blocks) - transfer.sent_count
+        unsent_count = transfer.unsent_count
         if transfer.target is not None and (unsent_count or transfer.former_holders):
             self._pending[transfer] = None
             self._schedule_flush(BACKLOG_INTERVAL_S if unsent_count >= self._message_blocks else COPY_INTERVAL_S)
@@ -108,7 +116,7 @@ class BlockTransfer:
         return [
             transfer.request_id
             for transfer in self._pending
-            if not transfer.is_requested and len(transfer.blocks) - transfer.sent_count > MAX_TRAILING_BLOCKS
+            if not transfer.is_requested and transfer.unsent_count > MAX_TRAILING_BLOCKS
         ]
 
     def open_lanes(self, node_id: NodeId) -> None:
@@ -148,16 +156,24 @@ class BlockTransfer:
         batches = {target: _Batch(BULK_LANES[0], StoreBlocks([], ids)) for target, ids in self._releases.items()}
         self._releases = {}
         remaining_count = self._flush_blocks
+        max_unsent_count = LARGE_COPY_FLUSHES * self._flush_blocks if self._is_recovering() else math.inf
         for transfer in sorted(self._pending, key=Transfer.get_priority):
+            if not transfer.is_requested and transfer.unsent_count > max_unsent_count:
+                break
             while remaining_count and (count := self._add_range(batches, transfer, remaining_count)):
                 remaining_count -= count
-            if transfer.sent_count == len(transfer.blocks):
+            if not transfer.unsent_count:
                 del self._pending[transfer]
-                self.release_former_holders(transfer)
+                if transfer.former_holders:
+                    self._actor.call_later(RELEASE_DELAY_S, self._release_if_unchanged, transfer, transfer.target)
         for target, batch in batches.items():
             self._send_batch(target, batch)
         if self._pending:
             self._schedule_flush(BLOCKED_INTERVAL_S if remaining_count else BACKLOG_INTERVAL_S)
+
+    def _release_if_unchanged(self, transfer: Transfer, target: ActorAddress) -> None:
+        if transfer.target == target:
+            self.release_former_holders(transfer)
 
     def _add_range(self, batches: dict[ActorAddress, _Batch], transfer: Transfer, max_count: int) -> int:
         """Add the transfer's next blocks to its target's batch, send that if it is full, and return their number."""

@@ -1,6 +1,7 @@
 """The open sequences of a stage: finds their cached prefixes, seals their blocks and chooses where copies go."""
 
 import itertools
+import math
 
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
@@ -23,16 +24,18 @@ from stagewire.pipeline.sequence import Sequence
 
 MIN_FETCH_BLOCKS = 3  # Fewer missing blocks are replayed.
 COPY_RETRY_DELAY_S = 0.2
+MAX_RECOVERY_S = 0.5
 
 
 class SequenceTable:
     def __init__(self, context: StageContext) -> None:
         self.sequences: dict[str, Sequence] = {}
         self.manager = BlockManager(context.environment.clock, *compute_capacities(context.config, context.backend))
-        self.transfer = BlockTransfer(context, self.manager)
+        self.transfer = BlockTransfer(context, self.manager, self._is_recovering)
         self._receiver = BlockReceiver(context.backend, self.manager)
         self._fetcher = BlockFetcher(context, self.manager, self._report_opened)
         self._context = context
+        self._resumed_at = -math.inf
 
     def open_sequence(self, sender: ActorAddress, message: OpenSequence) -> None:
         """Pin the longest prefix that this stage has or can fetch, and report its length to the first stage."""
@@ -48,6 +51,8 @@ class SequenceTable:
         blocks = self.manager.pin_prefix(keys)
         sequence = Sequence(spec, spec.input_count, root_key, blocks, now, Transfer(spec.request_id, blocks))
         self.sequences[spec.attempt_id] = sequence
+        if spec.is_resumed:
+            self._resumed_at = now
         self.manager.reserve_blocks(spec.max_block_count)
         self._set_copy_target(sequence, self._select_peer(wiring, spec.copy_targets))
         missing_keys = keys[len(sequence.blocks) :]
@@ -113,10 +118,20 @@ class SequenceTable:
                 self.manager.release_request(sequence.spec.request_id)
                 self._set_copy_target(sequence, None)
                 self.transfer.release_former_holders(sequence.copy)
+            sequence.copy.target = None  # Otherwise a pending release could remove the next attempt's copies.
 
     def has_movable_sequences(self) -> bool:
         """Return whether any sequence has, or may yet get, a standby pipeline."""
         return any(sequence.spec.copy_targets != [] for sequence in self.sequences.values())
+
+    def _is_recovering(self) -> bool:
+        """Return whether a stream that has just been interrupted awaits its replay."""
+        oldest_time = self._context.environment.clock.now() - MAX_RECOVERY_S
+        return self._resumed_at > oldest_time and any(
+            sequence.opened_at > oldest_time
+            and max(sequence.next_position, sequence.spec.prompt_count) < sequence.input_count
+            for sequence in self.sequences.values()
+        )
 
     def _set_copy_target(self, sequence: Sequence, target: ActorAddress | None) -> None:
         copy = sequence.copy
