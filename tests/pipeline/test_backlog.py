@@ -70,6 +70,26 @@ def test_burst_on_fast_links_is_not_refused(cluster):
     assert not any(client.error_codes for client in clients)
 
 
+def test_prompt_that_would_miss_the_promise_is_admitted_only_after_the_backlog(cluster):
+    start_cluster(cluster, [300])
+    submit_prompts(cluster, [3000])
+    cluster.world.run_for(4)
+    clients = submit_prompts(cluster, [7500])
+    cluster.verify_completion()
+    assert max(list_waits(clients)) < MAX_STALL_S
+
+
+def test_request_is_dropped_if_its_client_leaves_before_admission(cluster):
+    start_cluster(cluster, [300])
+    (accepted,) = submit_prompts(cluster, [3000])
+    cluster.world.run_for(1)
+    (delayed,) = submit_prompts(cluster, [3000])
+    cluster.world.run_for(0.5)
+    delayed.disconnect()
+    cluster.wait_until(lambda: accepted.is_finished)
+    assert len(cluster.world.get_events("attempt_started")) == 1
+
+
 def test_short_prompts_overtake_a_very_long_one(cluster):
     start_cluster(cluster, [300])
     long_clients = submit_prompts(cluster, [15_000])

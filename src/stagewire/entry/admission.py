@@ -1,31 +1,33 @@
 """Refuses new requests under overload, with max-min fair shares for each API key, then for each of its users."""
 
 import asyncio
-import contextlib
-from collections.abc import Callable, Iterable
-from typing import NamedTuple
+from collections.abc import Awaitable, Callable, Iterable
+from typing import NamedTuple, TypeVar
 
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import RequestRecord
 
 RESERVE_FRACTION = 0.1  # Of the capacity. Only callers below their fair share may use it.
 MAX_PROMPT_TOKENS = 2**23  # In all the requests that one entry node drives: at most 320 MiB as Python integers.
-MAX_FIRST_TOKEN_TIME_S = 22.0  # As predicted. The rest of the promised 30 s is for errors and for a failover.
+MAX_FIRST_TOKEN_TIME_S = 20.0  # As predicted. The rest of the promised 30 s is for errors and for a failover.
 MAX_QUEUE_TIME_S = 8.0  # A longer queue would add no throughput.
 MIN_QUEUE_TIME_S = 2.0  # With a shorter queue, a prompt of any length is admitted.
 MAX_ADMISSION_DELAY_S = 5.0  # How long a request waits, before its acceptance, for the prefill backlog to shrink.
 POLL_INTERVAL_S = 0.05
+RETRY_SPACING_S = 0.005  # Lets the previous delayed request become part of the load.
+
+Result = TypeVar("Result")
 
 
 class ClusterLoad(NamedTuple):
     stream_count: int
     stream_limit: int
     queue_time_s: float  # For which other prompts would delay the prefill of a new one.
-    prefill_time_s: float = 0.0  # Of the new prompt alone, on the fastest pipeline.
+    prefill_time_s: float = 0.0  # Until the best pipeline would finish the new prompt, if it were sent now.
 
     @property
     def queue_limit_s(self) -> float:
-        return min(max(MAX_FIRST_TOKEN_TIME_S - self.prefill_time_s, MIN_QUEUE_TIME_S), MAX_QUEUE_TIME_S)
+        return MAX_QUEUE_TIME_S if self.prefill_time_s <= MAX_FIRST_TOKEN_TIME_S else MIN_QUEUE_TIME_S
 
     @property
     def is_backlogged(self) -> bool:
@@ -55,24 +57,39 @@ class AdmissionController:
         self._delayed_count = 0
         self._delay_lock = asyncio.Lock()  # Orders the delayed requests.
 
-    async def wait_for_backlog(self, estimate_load: Callable[[], ClusterLoad]) -> None:
-        """Delay a request that only the prefill backlog would refuse, so that a short burst is not refused."""
-        load = estimate_load()
-        if not load.is_backlogged or load.stream_count + self._delayed_count >= load.stream_limit:
-            return
+    async def retry_submission(
+        self, submit: Callable[[], Awaitable[Result]], estimate_load: Callable[[], ClusterLoad]
+    ) -> Result:
+        """Call `submit` again while the prefill backlog refuses it, so that a short burst gets no error."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + MAX_ADMISSION_DELAY_S
+        while True:
+            try:
+                return await submit()
+            except OverloadedError:
+                load = estimate_load()
+                has_capacity = load.stream_count + self._delayed_count < load.stream_limit
+                if not (load.is_backlogged and has_capacity and await self._wait_for_backlog(estimate_load, deadline)):
+                    self.refused_count += 1
+                    raise
+
+    async def _wait_for_backlog(self, estimate_load: Callable[[], ClusterLoad], deadline: float) -> bool:
+        """Return whether the backlog became short before `deadline`."""
         self._delayed_count += 1
         try:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(MAX_ADMISSION_DELAY_S), self._delay_lock:
-                    while estimate_load().is_backlogged:
-                        await asyncio.sleep(POLL_INTERVAL_S)
+            async with asyncio.timeout_at(deadline), self._delay_lock:
+                await asyncio.sleep(RETRY_SPACING_S)
+                while estimate_load().is_backlogged:
+                    await asyncio.sleep(POLL_INTERVAL_S)
+        except TimeoutError:
+            return False
         finally:
             self._delayed_count -= 1
+        return True
 
     def check_request(self, record: RequestRecord, load: ClusterLoad) -> None:
         """Raise `OverloadedError` unless `record` may be added to `load`."""
         if reason := self._find_refusal_reason(record, load):
-            self.refused_count += 1
             raise OverloadedError("overloaded", reason)
 
     def add_request(self, record: RequestRecord) -> None:

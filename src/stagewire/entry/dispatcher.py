@@ -192,6 +192,7 @@ class Dispatcher(Actor):
                 attempt.progress_at = min(now, attempt.progress_at + suspended_s)
                 if now - attempt.progress_at > PROGRESS_TIMEOUT_S:
                     self._handle_attempt_end(AttemptEnded(attempt.attempt_id, EndReason.STALLED))
+            self.router.update_typical_position_time()
             elapsed_s, self._unchecked_s = self._unchecked_s, 0.0
             self._policy.check_generations(self.generations, now, elapsed_s)
         else:

@@ -22,6 +22,7 @@ class PipelineView:
     is_late: bool = False
     attempt_ids: dict[str, None] = field(default_factory=dict)  # Of this entry node.
     standby_counter: int = 0
+    typical_position_time_s: float = 0.0  # The median of all pipelines.
 
     @property
     def is_ready(self) -> bool:
@@ -37,8 +38,13 @@ class PipelineView:
         return min(max(MIN_TOLERANCE_S + 2 * self.status.ring_time_s, 1.5 * self.peak_lateness_s), MAX_TOLERANCE_S)
 
     @property
+    def position_time_s(self) -> float:
+        """The expected prefill time of one position. An unmeasured pipeline is assumed to be like the others."""
+        return max(self.status.position_time_s, min(self.max_position_time_s, self.typical_position_time_s))
+
+    @property
     def backlog_s(self) -> float:
-        return self.status.backlog_positions * self.status.position_time_s
+        return self.status.backlog_positions * self.position_time_s
 
     @property
     def max_position_time_s(self) -> float:
@@ -54,7 +60,7 @@ class PipelineView:
         return min(backlog, OLDEST_TURN_PERIOD * overtaking_count - position_count)
 
     def estimate_prefill_time(self, position_count: int) -> float:
-        return (self.count_preceding_positions(position_count) + position_count) * self.status.position_time_s
+        return (self.count_preceding_positions(position_count) + position_count) * self.position_time_s
 
     def add_backlog(self, position_count: int) -> None:
         """Count a new attempt until the next status includes it."""

@@ -1,5 +1,6 @@
 """Chooses the pipeline for an attempt, and the standby for its KV copies."""
 
+import statistics
 from random import Random
 from typing import NamedTuple
 
@@ -33,10 +34,6 @@ def get_priority(generation: Generation) -> float:
     return generation.waited_s + (RESUME_PRIORITY_S if generation.token_ids else 0.0)
 
 
-def _estimate_best_prefill_time(views: list[PipelineView], position_count: int) -> float:
-    return position_count * min(view.status.position_time_s for view in views)
-
-
 def compute_stream_limit(config: Config) -> int:
     """Return the number of streams to admit for each pipeline."""
     if config.entry.max_streams_per_pipeline is not None:
@@ -54,6 +51,12 @@ class Router:
         self._random = random
         self._prefixes = PrefixIndex()
         self._rotation_offset = random.getrandbits(16)  # Keeps entry nodes from choosing standbys in step.
+
+    def update_typical_position_time(self) -> None:
+        if views := [view for view in self.views.values() if view.is_ready]:
+            median_s = statistics.median_high(view.status.position_time_s for view in views)
+            for view in self.views.values():
+                view.typical_position_time_s = median_s
 
     def estimate_token_time(self, view: PipelineView, added_count: int = 0) -> float:
         status = view.status
@@ -83,7 +86,7 @@ class Router:
         if not views:
             return None
         position_count = position_count or generation.position_count
-        prefill_s = _estimate_best_prefill_time(views, position_count)
+        prefill_s = position_count * min(view.position_time_s for view in views)
         allowed_s = MIN_ALLOWED_WAIT_S + ALLOWED_WAIT_GROWTH * (get_priority(generation) + prefill_s)
         free_counts = {
             view: allowed_s / view.max_position_time_s - view.count_preceding_positions(position_count)
@@ -116,7 +119,7 @@ class Router:
         preceding_count = sum(
             view.count_preceding_positions(position_count, queued_s / view.max_position_time_s) for view in views
         )
-        return preceding_count / positions_per_s, _estimate_best_prefill_time(views, position_count)
+        return preceding_count / positions_per_s, min(view.estimate_prefill_time(position_count) for view in views)
 
     def choose_standby(self, primary: PipelineView) -> PipelineView | None:
         """Rotate among the fast pipelines that follow `primary` by number, those at another site first.

@@ -1,6 +1,7 @@
 """The operations that an entry node offers to its API: submit, resume, find, cancel and drain."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -54,6 +55,12 @@ class EntryService:
     async def start(self) -> None:
         await self.actor.start()
 
+    async def retry_submission(
+        self, record: RequestRecord, submit: Callable[[], Awaitable[RequestState]]
+    ) -> RequestState:
+        """Repeat `submit`, a call of `submit_request`, through a short overload. Waits may be cancelled."""
+        return await self.actor.driver_table.admission.retry_submission(submit, partial(self._estimate_load, record))
+
     async def submit_request(
         self, record: RequestRecord, *, is_idempotent: bool, last_event_id: int | None = None
     ) -> RequestState:
@@ -69,7 +76,6 @@ class EntryService:
             if result.copy is not None:
                 return await self._resume_from_lookup(record.request_id, record.principal, result)
         if record.request_id not in self._drivers:
-            await self.actor.driver_table.admission.wait_for_backlog(partial(self._estimate_load, record))
             await self._wait_for_writable_stores()
         if driver := self._drivers.get(record.request_id):
             return await self._attach_client(driver, record.principal)
