@@ -2,8 +2,9 @@
 
 import pytest
 
+from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.block_transfer import BlockTransfer
-from tests.support.pipelines import start_streams
+from tests.support.pipelines import count_processed_positions, start_streams
 
 STREAM_COUNT = 48
 PROMPT_COUNT = 160
@@ -31,15 +32,15 @@ def test_stream_leaves_a_slow_pipeline_only_after_its_copy_is_complete(cluster, 
     cluster.verify_completion()
 
 
-def test_new_standby_fetches_from_the_former_one_after_a_kill(cluster, resume_copies):
+def test_stream_recovers_on_its_former_standby_until_the_new_copy_is_complete(cluster, resume_copies):
     def count_new_standbys():
         generations = (generation for entry in cluster.entries for generation in entry.node.dispatcher.generations)
         return sum((generation.pipeline, generation.standby) == (0, 2) for generation in generations)
 
     cluster.wait_until(count_new_standbys)
     cluster.world.run_for(0.5)
-    worker = cluster.find_holder(2, 2).node.stage.worker
     cluster.find_holder(0, 1).process.kill()
     cluster.world.run_for(0.3)
-    assert 0 < worker.processed_count < PROMPT_COUNT
+    assert not cluster.world.get_events("attempt_started", pipeline=2)
     cluster.verify_completion()
+    assert count_processed_positions(cluster) < STREAM_COUNT * (PROMPT_COUNT + 120 + BLOCK_POSITIONS / 2)

@@ -71,6 +71,7 @@ class AttemptTable:
         if generation.standby == pipeline:  # The previous pipeline still has most of the blocks.
             generation.standby = generation.pipeline
         generation.attempt, generation.hedge, generation.pipeline = attempt, None, pipeline
+        generation.former_standby = None
 
     def close_attempt(self, attempt: Attempt) -> None:
         if self.attempts.pop(attempt.attempt_id, None) is None:
@@ -87,7 +88,7 @@ class AttemptTable:
 
     def set_copy_targets(self, attempt: Attempt, copy_targets: list[ActorAddress]) -> None:
         if copy_targets != attempt.copy_targets:
-            attempt.copy_targets = copy_targets
+            attempt.copy_targets, attempt.copy_started_at = copy_targets, self._environment.clock.now()
             self._actor.send(attempt.view.head, SetStandby(attempt.attempt_id, copy_targets))
 
     def list_attempts(self, view: PipelineView) -> list[Attempt]:

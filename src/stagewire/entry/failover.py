@@ -102,7 +102,7 @@ class FailoverPolicy:
                     attempt.slow_s = 0.0
                 elif attempt.slow_s < MIN_SLOW_DURATION_S or standby.backlog_s > LONG_PREFILL_S:
                     attempt.slow_s += elapsed_s
-                elif generation.spec.request_id in attempt.view.status.uncopied_request_ids:
+                elif not _is_copy_complete(attempt):
                     attempt.move_reason = None
                 elif move_counts[attempt.view] < MAX_MOVES_PER_CHECK and self._hedge_budget > burst / 2:
                     move_counts[attempt.view] += 1
@@ -157,6 +157,9 @@ class FailoverPolicy:
         """Open an attempt where the request's blocks are, or else where they can be fetched."""
         router, fingerprint = self._router, generation.spec.fingerprint
         standby = router.find_usable(generation.standby, fingerprint)
+        other_standby = router.find_usable(generation.former_standby, fingerprint)
+        if other_standby and reason not in ("slow_pipeline", "backlog"):
+            standby, other_standby = other_standby, standby
         previous = None if generation.attempt else router.find_usable(generation.pipeline, fingerprint)
         block_holder = (previous if reason == "takeover" else None) or standby or previous
         if block_holder and (generation.token_ids or reason in ("takeover", "backlog")):
@@ -167,7 +170,7 @@ class FailoverPolicy:
             return None
         view = route.view
         source = (previous or router.find_draining(generation.pipeline)) if view is standby else standby
-        source = source or router.find_usable(generation.former_standby, fingerprint)
+        source = source or other_standby
         sources = source.wiring.members if source else None if view is standby else []
         return self._table.open_attempt(
             generation, view, reason, fetch_sources=sources, max_backlog_positions=route.max_backlog_positions
@@ -181,7 +184,15 @@ class FailoverPolicy:
             attempt.slow_s = 0.0
         generation.set_standby(standby.status.pipeline if standby else None)
         self._table.set_copy_targets(attempt, standby.wiring.members if standby else [])
+        if _is_copy_complete(attempt):
+            generation.former_standby = None
         return standby
+
+
+def _is_copy_complete(attempt: Attempt) -> bool:
+    status = attempt.view.status
+    is_current = attempt.view.received_at - attempt.copy_started_at > status.interval_s + 2 * status.ring_time_s
+    return is_current and attempt.generation.spec.request_id not in status.uncopied_request_ids
 
 
 def _find_hedge_reason(attempt: Attempt, now: float, token_time_s: float) -> str | None:

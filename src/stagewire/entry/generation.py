@@ -1,5 +1,6 @@
 """One request's token list on the entry node that drives it, and the rules for appending to it (I8, I9)."""
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Literal, Protocol
@@ -54,6 +55,7 @@ class Attempt:
     copy_targets: list[ActorAddress] | None
     previous_hint: RecoveryHint  # Where the blocks are if the pipeline declines this attempt.
     move_reason: str | None = None  # If set, the stream moves to its standby after its next token.
+    copy_started_at: float = -math.inf  # When `copy_targets` last changed.
     slow_s: float = 0.0  # How long its pipeline has been much slower than its standby.
     is_confirmed: bool = False  # The pipeline has reported it queued or advancing.
     has_token: bool = False
@@ -79,7 +81,7 @@ class Generation:
         self.standby = hint.standby
         self.cached_token_count = hint.cached_token_count
         self.reason = "takeover" if token_ids or hint.pipeline is not None else "new"  # For the next attempt.
-        self.former_standby: int | None = None  # Keeps its blocks until `standby` has them all.
+        self.former_standby: int | None = None  # Set until `standby` has all blocks.
         self.failure_count = 0
         self.move_count = 0  # Away from a prefill backlog.
         self.is_stopped = False
