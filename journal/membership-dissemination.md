@@ -51,6 +51,23 @@ encrypted, on 32 cores shared with other work) converged 3.1 and 3.4 s after the
 total. At rest each used 0.13% of a core. An earlier version took 5.4 s and 145 CPU-seconds in its one run; the runs were
 not alternated, so the difference is not attributed.
 
+## A claim's way to its neighbours
+
+`python -m benchmarks.membership_scale --nodes 480 --scenarios neighbours_pinned neighbours_free` runs 480 whole stage
+nodes. It kills 1 or 48, starts their replacements together 15 s later, and counts the round trips from each claim until
+the predecessor, the successor and stage 0 resolve it. Links lose nothing. The target is 2. The median is 0.5 in every
+run, and so is the maximum for a single claim. The table has the maximum for 48 claims.
+
+| Design | Pinned, 10 ms | Pinned, 300 ms | Free, 10 ms | Free, 300 ms |
+|---|---|---|---|---|
+| A claimant notifies those three (seed 1) | 17.7 | 3.3 | 0.5 | 0.5 |
+| A holder also sends two new holders each other's records (seed 1) | 11.5 | 2.3 | | |
+| A claimant also notifies its whole pipeline (seeds 1 to 3) | 1.0 | 1.0 | 1.0 | 1.0 |
+
+Two pinned nodes that join together have never heard of each other, and no planner introduces them. The second design
+met the target at 160 nodes, but when one of the two was stage 0 they notified no common member. A pipeline with no
+surviving holder still depends on gossip.
+
 ## Wrong guesses
 
 The first probe orders were an affine map and a rotation of the member indexes. Both are permutations, but with an even
