@@ -1,14 +1,11 @@
-"""Decides when a generation gets an attempt, a hedge, a standby or another pipeline."""
+"""Decides when a generation gets an attempt, a hedge or another pipeline."""
 
-import math
-from collections import Counter
 from collections.abc import Collection, Iterable
 
 from stagewire.entry.attempts import AttemptTable
 from stagewire.entry.generation import Attempt, Generation
-from stagewire.entry.pipeline_view import PipelineView
+from stagewire.entry.migration import LONG_BACKLOG_S, MigrationCheck
 from stagewire.entry.router import Route, Router, get_priority
-from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.prefill_queue import OLDEST_TURN_PERIOD
 
 HEDGE_TOKEN_TIMES = 2  # A stream with a more recent token is not hedged, even if its pipeline is late.
@@ -16,11 +13,7 @@ DEADLINE_TOKEN_TIMES = 5
 MIN_DEADLINE_S = 1.0
 MIN_HEDGE_BURST = 32
 HEDGE_REFILL_TIME_S = 10.0  # In this time the budget grows by one hedge for each stream.
-STANDBY_GRACE_S = 0.75  # A standby that is late by less keeps its copies.
-MIN_SLOW_DURATION_S = 2.0
-LONG_PREFILL_S = 5.0  # Prompts may leave a pipeline whose backlog takes longer.
 PROMPT_MOVE_DELAY_S = 1.0  # A prompt stays on a pipeline at least this long, and twice as long after each move.
-MAX_MOVES_PER_CHECK = 1  # Off one slow pipeline.
 
 
 class FailoverPolicy:
@@ -67,21 +60,11 @@ class FailoverPolicy:
         burst = max(MIN_HEDGE_BURST, len(generations))
         self._hedge_budget = min(self._hedge_budget + burst * elapsed_s / HEDGE_REFILL_TIME_S, burst)
         token_times = {view: self._router.estimate_token_time(view) for view in self._router.views.values()}
-        standbys = {
-            view.status.pipeline: view
-            for view in token_times
-            if view.is_ready
-            and not view.status.is_draining
-            and not (view.is_late and view.get_lateness(now) > STANDBY_GRACE_S)
-        }
-        best_token_time_s = min((token_times[view] for view in standbys.values()), default=math.inf)
         for view in token_times:
-            if view.backlog_s > LONG_PREFILL_S:
+            if view.backlog_s > LONG_BACKLOG_S:
                 for candidate in self._table.list_attempts(view):
                     self._move_delayed_prompt(candidate, now)
-            if self._router.is_much_slower(token_times[view], best_token_time_s):
-                self._assign_faster_standby(view, standbys, token_times)
-        move_counts: Counter[PipelineView] = Counter()
+        running_attempts = []
         for generation in list(generations):
             attempt, is_advancing = generation.attempt, generation.is_queued
             if generation.hedge and _find_hedge_reason(generation.hedge, now, token_times[generation.hedge.view]):
@@ -93,42 +76,11 @@ class FailoverPolicy:
                 is_advancing = generation.hedge is not None and generation.hedge.is_confirmed
             elif attempt and attempt.is_confirmed:
                 is_advancing = True
-                standby = self._update_standby(attempt, standbys)
-                if standby is None or standby.is_late:
-                    attempt.move_reason = None
-                elif attempt.view.status.is_draining:
-                    attempt.move_reason = "drain"
-                elif not self._router.is_much_slower(token_times[attempt.view], token_times[standby]):
-                    attempt.slow_s = 0.0
-                elif attempt.slow_s < MIN_SLOW_DURATION_S or standby.backlog_s > LONG_PREFILL_S:
-                    attempt.slow_s += elapsed_s
-                elif not _is_copy_complete(attempt):
-                    attempt.move_reason = None
-                elif move_counts[attempt.view] < MAX_MOVES_PER_CHECK and self._hedge_budget > burst / 2:
-                    move_counts[attempt.view] += 1
-                    self._hedge_budget -= attempt.move_reason is None
-                    attempt.move_reason = "slow_pipeline"
+                running_attempts.append(attempt)
             if not generation.is_stopped:
                 generation.advance_timers(elapsed_s, not is_advancing, self._stall_timeout_s)
-
-    def _assign_faster_standby(
-        self, view: PipelineView, standbys: dict[int, PipelineView], token_times: dict[PipelineView, float]
-    ) -> None:
-        """Give one stream on the slow `view` a standby that is worth moving to, unless one has such a standby."""
-
-        def is_much_faster(other: PipelineView | None) -> bool:
-            return other is not None and self._router.is_much_slower(token_times[view], token_times[other])
-
-        generations = [attempt.generation for attempt in self._table.list_attempts(view) if attempt.has_token]
-        if not generations or any(
-            is_much_faster(standbys.get(generation.standby))
-            for generation in generations
-            if generation.standby is not None
-        ):
-            return
-        route = self._router.choose_route(generations[-1], position_count=BLOCK_POSITIONS)
-        if route and is_much_faster(route.view):
-            generations[-1].set_standby(route.view.status.pipeline)
+        migration = MigrationCheck(self._router, self._table, token_times, now)
+        self._hedge_budget -= migration.plan_moves(running_attempts, max_slow_count=self._hedge_budget - burst / 2)
 
     def _move_delayed_prompt(self, attempt: Attempt, now: float) -> None:
         """Move a prompt to a pipeline that finishes it in half the time. Its finished blocks are fetched there."""
@@ -136,7 +88,7 @@ class FailoverPolicy:
         if generation.token_ids or generation.hedge or remaining_count is None:
             return
         remaining_s = min(view.backlog_s, OLDEST_TURN_PERIOD * remaining_count * view.status.position_time_s)
-        if remaining_s < LONG_PREFILL_S or now - attempt.opened_at < PROMPT_MOVE_DELAY_S * 2**generation.move_count:
+        if remaining_s < LONG_BACKLOG_S or now - attempt.opened_at < PROMPT_MOVE_DELAY_S * 2**generation.move_count:
             return
         route = self._router.choose_route(generation, position_count=remaining_count)
         if route and 2 * route.view.estimate_prefill_time(remaining_count) < remaining_s:
@@ -175,24 +127,6 @@ class FailoverPolicy:
         return self._table.open_attempt(
             generation, view, reason, fetch_sources=sources, max_backlog_positions=route.max_backlog_positions
         )
-
-    def _update_standby(self, attempt: Attempt, standbys: dict[int, PipelineView]) -> PipelineView | None:
-        generation = attempt.generation
-        standby = None if generation.standby in (None, generation.pipeline) else standbys.get(generation.standby or 0)
-        if attempt.copy_targets is None or standby is None or not standby.can_serve(generation.spec.fingerprint):
-            standby = self._router.choose_standby(attempt.view)
-            attempt.slow_s = 0.0
-        generation.set_standby(standby.status.pipeline if standby else None)
-        self._table.set_copy_targets(attempt, standby.wiring.members if standby else [])
-        if _is_copy_complete(attempt):
-            generation.former_standby = None
-        return standby
-
-
-def _is_copy_complete(attempt: Attempt) -> bool:
-    status = attempt.view.status
-    is_current = attempt.view.received_at - attempt.copy_started_at > status.interval_s + 2 * status.ring_time_s
-    return is_current and attempt.generation.spec.request_id not in status.uncopied_request_ids
 
 
 def _find_hedge_reason(attempt: Attempt, now: float, token_time_s: float) -> str | None:

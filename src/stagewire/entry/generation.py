@@ -56,7 +56,8 @@ class Attempt:
     previous_hint: RecoveryHint  # Where the blocks are if the pipeline declines this attempt.
     move_reason: str | None = None  # If set, the stream moves to its standby after its next token.
     copy_started_at: float = -math.inf  # When `copy_targets` last changed.
-    slow_s: float = 0.0  # How long its pipeline has been much slower than its standby.
+    slow_since: float | None = None  # When its pipeline became much slower than its standby.
+    has_changed_standby: bool = False  # For a drain, which does that only once.
     is_confirmed: bool = False  # The pipeline has reported it queued or advancing.
     has_token: bool = False
     remaining_count: int | None = None  # Prefill positions, as last reported.
