@@ -105,3 +105,15 @@ def test_window_recovers_on_a_fast_link_whatever_its_latency(latency_s):
     ring.positions_per_s, ring.latency_s = 20_000, latency_s
     ring.run_until_processed("long", 6000)
     assert ring.count_in_flight() > 350
+
+
+@pytest.mark.parametrize(("positions_per_s", "expected_size"), [(10_000, 8), (2000, 4)])
+def test_chunks_double_only_in_a_measured_fast_ring_with_a_backlog(positions_per_s, expected_size):
+    ring = Ring(positions_per_s)
+    ring.queue.add_attempt("first", 0, 1000, is_resumed=False)
+    ring.run_until_processed("first", 1)
+    assert ring.processed["first"] == 4
+    ring.run_until_processed("first", 1000)
+    ring.queue.add_attempt("second", 0, 80, is_resumed=False)
+    sizes = [count for _, count in iter(ring.queue.take_chunk, None)]
+    assert (sizes[0], sizes[-1]) == (expected_size, 4)

@@ -22,6 +22,7 @@ MAX_WINDOW_POSITIONS = 384
 MIN_CHUNKS_PER_STAGE = 1.5  # The smallest window that keeps every stage and link busy.
 CHUNK_BYTES = 2**18
 MAX_CHUNK_POSITIONS = 16
+FAST_POSITION_TIME_S = 0.0003  # Below this the cores limit prefill, and chunks of twice the size cost them less.
 LAP_ALLOWANCE_S = 0.02
 OLDEST_TURN_PERIOD = 4  # The oldest attempt gets at least one chunk in this many, so a long prompt cannot starve.
 OVERDUE_AGE_S = 5.0  # From this age, the oldest attempt gets all but one of those chunks.
@@ -91,11 +92,14 @@ class PrefillQueue:
     def take_chunk(self) -> tuple[str, int] | None:
         """Return an attempt id and the number of its positions to send now, or None."""
         priorities = self._priorities
-        if not priorities or self._is_probing or self._in_flight_count + self._chunk_positions > self._window:
+        if not priorities or self._is_probing:
+            return None
+        chunk_positions = self._choose_chunk_size()
+        if self._in_flight_count + chunk_positions > self._window:
             return None
         attempt_id = self._choose_attempt()
         prefill = self._prefills[attempt_id]
-        count = min(self._chunk_positions, prefill.end_position - prefill.sent_position)
+        count = min(chunk_positions, prefill.end_position - prefill.sent_position)
         prefill.chunks.append((prefill.sent_position, count, self._clock.now()))
         prefill.sent_position += count
         self._in_flight_count += count
@@ -148,6 +152,14 @@ class PrefillQueue:
 
     def _count_lanes(self) -> int:
         return min(1 + int(self._latency_s / LATENCY_PER_LANE_S), len(PREFILL_LANES))
+
+    def _choose_chunk_size(self) -> int:
+        """The last chunks of a backlog stay small, so that they spread over all stages."""
+        is_fast = self.rate.position_time_s + self.rate.margin_s < FAST_POSITION_TIME_S
+        has_backlog = any(unsent_count > self._min_window for _, unsent_count in self._priorities.values())
+        if is_fast and has_backlog and self._window >= 2 * self._min_window:
+            return min(2 * self._chunk_positions, MAX_CHUNK_POSITIONS)
+        return self._chunk_positions
 
     def _choose_attempt(self) -> str:
         first_id, second_id = min(self._priorities, key=self._priorities.__getitem__), next(iter(self._priorities))
