@@ -80,3 +80,54 @@ A middle stage in `throughput`, from `perf`: kernel 40%, interpreter 26%, AES-GC
 Outside encryption, the socket write and the model, no Python function has more than 4%. The rest of the distance to the
 floor is spread over about 35 small calls for the actor envelope, the fence and the scheduler. Garbage collection did not
 appear. At default delays every hop starts from sleep, and even the floor then costs 320 to 390 µs.
+
+## Second pass: buffers, pacing and wake-ups
+
+Runs of 10 s differed by more than most changes. So all variants were started at once and loaded in turn, in random order,
+for 0.1 to 2 s each. Each figure below is the median ratio over 6 to 50 such rounds. Identical trees then differed by up to
+3% in CPU and 7% in rate. The shared machine has AVX-512 and 1 MiB of L2 per core, and the dedicated one has neither. That,
+more than a busy host, is the likely reason why a hop costs twice as much there.
+
+| Change | Effect by itself | Machine |
+|---|---|---|
+| Reno instead of BBR within one machine | Prefill: CPU -17%, rate +18%. Decode: none. | shared |
+| Pooled buffers, and the header written behind the payload instead of a join | CPU -5% in prefill, -3% in decode | shared |
+| No timerfd for a deadline that has passed | Prefill: CPU -6% | shared |
+| Small frames without views | Not measured alone | |
+| A stage that decode keeps over 50% busy polls for 600 µs before it sleeps | `throughput` +18%, CPU +5%. With all nodes on 2 cores: -1%, +2%. | shared |
+| The same, first version (by arrival rate) | `throughput` +8, +8, +12%; CPU +1, +6, +3% | dedicated |
+| Chunks of 8 positions instead of 4 | Prefill CPU -14, -15, -12%; first token -8, -7, -6% | dedicated |
+| The same, only while a position takes under 0.3 ms (kept) | Prefill CPU -4 to -7%; first token and `long-prompt` gaps unchanged | shared |
+| Entry node: garbage collection threshold of 10,000 | Prompts/s +5 and +13% | shared |
+| Entry node: log batches every 15 ms instead of 4 (10 ms was kept) | Prompts/s +8% | shared |
+
+The first pass was wrong about congestion control and about chunks: its noise hid both. A call graph showed BBR's pacing
+timer, whose interrupts alone took 8% of a prefill stage. The floor ring keeps the system's BBR, which made no measurable
+difference to decode.
+
+Polling trades CPU for rate. Decode tokens travel in a convoy whose first token wakes every stage, so stages were only 65%
+busy. A stage with a compute delay never polls, because its passes end on the timer.
+
+The 999 prompts/s of one entry node was a real limit, not an offered rate: the load is a closed loop, and the event loop's
+thread was 93% busy.
+
+### What failed
+
+- **Reno between machines** filled the queue of `slow-link`: the median decode gap rose from 97 to 152 ms.
+- **Choosing Reno before connecting** also removes the pacing that BBR leaves switched on, 3% of the samples. It gained
+  nothing on the shared machine and 1 to 5% of CPU on the dedicated one, which is near the noise.
+- **A sender thread** made the first token 53% slower when it encrypted and wrote, and 40% when it only wrote.
+- **Uninitialized buffers from numpy** instead of a pool, **64-byte alignment** and a **68 KiB receive buffer** changed nothing.
+- **A prefill window** of 128 positions instead of 384, meant to keep chunks in the cache, changed nothing. 64 was 15% slower.
+- **Chunks of 2 positions** cost 18 to 28% more CPU. Chunks of 16 saved 18% on the dedicated machine, but gave no earlier
+  first token than chunks of 8.
+- **Polling between prefill chunks** cost 4 to 10% more CPU and gained nothing.
+- **Deciding whether to poll in a callback after each hop** cost 6 to 12% on two cores, where no stage polls. The decision is
+  now made once per 20 ms.
+
+### What remains
+
+Without sockets and in a tight loop, a decode hop executes 1,400 bytecodes and takes 22 to 35 µs. The same code takes 44
+to 56 µs between real system calls, to which a write adds 18 to 31 and a read 8 to 16. Two experiments bound what less
+Python could save. Bypassing the scheduler and the device for decode, with a second copy of the checks, saved 7% of the CPU.
+Neither sealing nor copying KV blocks saved 7% more. Neither was kept.

@@ -81,3 +81,7 @@ write. Nothing favoured TLS but having less code of our own, so no switch remain
 - **The nonce is the byte count**, so one counter also schedules the next key, with no message.
 - **No buffer belongs to an idle connection.** The TLS session is dropped after the hellos. All connections read into one
   buffer, and only an incomplete frame gets its own.
+
+The join and the new buffers were later replaced by a pool (see data-path.md). A buffer is free when its reference count
+shows that no view remains, so handlers and uvloop's write queue need no release call, and a retained payload is never
+overwritten.
