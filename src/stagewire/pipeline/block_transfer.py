@@ -22,7 +22,7 @@ from stagewire.pipeline.context import StageContext
 from stagewire.transport.interface import NodeId, Timer
 
 MAX_MESSAGE_BYTES = 2**17  # Unless one block is larger.
-MAX_FLUSH_BYTES = 2**20  # So that sending never holds the event loop for long.
+MAX_FLUSH_BYTES = 2**21  # So that sending never holds the event loop for long.
 MAX_TRAILING_BLOCKS = 2
 LARGE_COPY_FLUSHES = 4  # A copy that needs more waits while interrupted streams are replayed.
 RELEASE_DELAY_S = 1.0  # Until the entry node knows that a copy is complete, it recovers on the former standby.
