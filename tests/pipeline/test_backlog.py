@@ -90,14 +90,15 @@ def test_request_is_dropped_if_its_client_leaves_before_admission(cluster):
     assert len(cluster.world.get_events("attempt_started")) == 1
 
 
-def test_short_prompts_overtake_a_very_long_one(cluster):
+@pytest.mark.parametrize(("token_counts", "max_wait_s"), [([40] * 6, 5), ([700], 11)])
+def test_short_prompts_overtake_a_very_long_one(cluster, token_counts, max_wait_s):
     start_cluster(cluster, [300])
     long_clients = submit_prompts(cluster, [15_000])
     cluster.world.run_for(10)
-    clients = submit_prompts(cluster, [40] * 6)
+    clients = submit_prompts(cluster, token_counts)
     cluster.verify_completion(timeout_s=100)
     assert not any(client.error_codes for client in clients)
-    assert max(list_waits(clients)) < 5
+    assert max(list_waits(clients)) < max_wait_s
     assert list_waits(long_clients) == [pytest.approx(15_000 / 300, rel=0.15)]
 
 

@@ -83,6 +83,7 @@ def test_distance_adds_lanes_and_queueing_does_not(latency_s, expected_count):
     ring.fill_window()
     for _ in range(10):
         ring.queue.record_ring_time(0.3)
+    assert len({ring.queue.choose_lane() for _ in range(20)}) == 1
     ring.run_until_processed("long", 1000)
     assert len({ring.queue.choose_lane() for _ in range(20)}) == expected_count
     assert (ring.queue.choose_lane(is_urgent=True) == DECODE_LANE) == (expected_count < 8)

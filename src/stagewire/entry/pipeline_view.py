@@ -59,6 +59,11 @@ class PipelineView:
         overtaking_count = backlog - self.status.longest_positions + position_count
         return min(backlog, OLDEST_TURN_PERIOD * overtaking_count - position_count)
 
+    def estimate_overtaking_delay(self, position_count: int) -> float:
+        """Return the time that a new prompt loses beside a much longer one. Waiting would not shorten it."""
+        shared_count = (OLDEST_TURN_PERIOD - 1) * position_count
+        return shared_count * self.max_position_time_s if self.status.longest_positions > shared_count else 0.0
+
     def estimate_prefill_time(self, position_count: int) -> float:
         return (self.count_preceding_positions(position_count) + position_count) * self.position_time_s
 

@@ -88,6 +88,7 @@ class Router:
         position_count = position_count or generation.position_count
         prefill_s = position_count * min(view.position_time_s for view in views)
         allowed_s = MIN_ALLOWED_WAIT_S + ALLOWED_WAIT_GROWTH * (get_priority(generation) + prefill_s)
+        allowed_s += min(view.estimate_overtaking_delay(position_count) for view in views)
         free_counts = {
             view: allowed_s / view.max_position_time_s - view.count_preceding_positions(position_count)
             for view in views
