@@ -90,7 +90,7 @@ def test_request_is_dropped_if_its_client_leaves_before_admission(cluster):
     assert len(cluster.world.get_events("attempt_started")) == 1
 
 
-@pytest.mark.parametrize(("token_counts", "max_wait_s"), [([40] * 6, 5), ([700], 11)])
+@pytest.mark.parametrize(("token_counts", "max_wait_s"), [([40] * 6, 5), ([600], 10)])
 def test_short_prompts_overtake_a_very_long_one(cluster, token_counts, max_wait_s):
     start_cluster(cluster, [300])
     long_clients = submit_prompts(cluster, [15_000])
