@@ -81,6 +81,8 @@ for 8,900 positions, so that is about the limit of the 30 s promise at this KV s
 Retained activations never win clearly. They save three quarters of the recomputation, but not time, and they tie the
 streams to the broken pipeline.
 
+Later work on these two cases is in [large-kv.md](large-kv.md) and [distant-replacement.md](distant-replacement.md).
+
 ## Wrong guesses
 
 - Replay into one stage was expected to be several times faster than replay through four. The stages of a pipeline
