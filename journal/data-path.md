@@ -111,6 +111,31 @@ busy. A stage with a compute delay never polls, because its passes end on the ti
 The 999 prompts/s of one entry node was a real limit, not an offered rate: the load is a closed loop, and the event loop's
 thread was 93% busy.
 
+### Results of the second pass
+
+Three alternating runs on the dedicated machine. Each ratio is against the floor or peer of the same run. 68eced0 also
+contains unrelated changes to admission and KV copies.
+
+| Case | e3f2e27 | 68eced0 | Target |
+|---|---|---|---|
+| `throughput`, tokens/s | 4,319, 4,465, 4,406 | 4,914, 5,372, 6,166 | |
+| The same, share of the floor | 61, 67, 66% | 66, 76, 87% | 70%: two of three |
+| The same, times xoscar | | 2.9, 3.1, 3.4 | 4: missed |
+| The same, times Ray Compiled Graph | | 1.2, 1.6, 1.8 | 2: missed |
+| CPU per hop | 193, 183, 197 µs | 191, 178, 157 µs | |
+| The same, times the floor | 1.56, 1.48, 1.58 | 1.71, 1.52, 1.30 | 1.3: missed |
+| `prefill`, positions/s (in steps of 250) | 5,248 in each | 7,497, 6,747, 8,746 | |
+| The same, CPU per hop | 157, 157, 158 µs | 108, 120, 92 µs | |
+| `first-token`, median | 237, 223, 241 ms | 187, 205, 188 ms | 150 ms: missed |
+| `roofline` | | 98.5, 98.4, 98.6% | 97% |
+| `single-stream`, above the floor | | 0.3, 1.8, 1.5% | 3% |
+| One entry node, prompts/s | 1,081, 1,070, 1,156 | 1,014, 964, 1,149 | 1,000: two of three |
+| One entry node, tokens/s | 82,252, 81,698, 82,031 | 81,149, 80,491, 81,180 | 30,000 |
+
+The floor itself was 3.9 to 4.3 times xoscar and 1.9 to 2.1 times Ray Compiled Graph, so on this machine those two targets
+ask for the floor's own rate. At that rate, 1,000 positions take 134 to 142 ms. On the shared machine, one `first-token` run
+gave 128 ms.
+
 ### What failed
 
 - **Reno between machines** filled the queue of `slow-link`: the median decode gap rose from 97 to 152 ms.
