@@ -9,7 +9,7 @@ target is 1.5 times the `kill` gap, so 330 to 420 ms. With about 45 touched stre
 then nearly every stream has its standby on the only other pipeline. The next kill can therefore put 42 streams on one
 pipeline, whose token time alone is 210 ms, or 336 ms while an interrupted prompt has its share. Each of its stages must
 then copy about 3.3 GiB before the following kill. With 256 B rows, the same schedule gave 355 ms (e3f2e27, seed 11) and
-249 ms (9d5b9c8 with the change of 327bc52, seed 12), on 6 cores.
+249 and 263 ms (newer code, seeds 12 and 11), on 6 cores.
 
 On these virtual machines, memory that the host has reclaimed ("cold") costs 4 to 8 s per GiB at its first write.
 Otherwise a GiB costs 0.65 s in 4 KiB pages and 0.1 s in huge pages. The cluster peaks at 88 to 94 GiB.
@@ -30,6 +30,7 @@ reference.
 | And 8, 9 | 11 | cold | 421 ms | 267 ms | 254 | hold |
 | And 8, 9 | 11 | warm | 914 ms; the next stream had 403 ms | 914 ms | 325 | hold |
 | And 8, 9 | 13 | warm | 337 ms | 237 ms | 352 | hold |
+| And 10 (199754e) | 11 | cold | 407 ms | 334 ms | 254 | hold |
 
 The two e3f2e27 runs alternated with the three that include causes 8 and 9. The newer code also has the admission and
 frame buffer changes of the same day.
