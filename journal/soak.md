@@ -60,3 +60,34 @@ Sockets, the request log and stage RSS level off. Two figures are not flat, and 
 - The entry node held 54 or 55 tombstones once their retention of 20 minutes had passed, but stages went from 54 to between
   61 and 69 and were still rising. The count is nearly equal within a pipeline. The likely cause is that wiring messages carry the
   records of dead claimants with no age, so a recipient stores them as new. `max_tombstone_count` (4,096) bounds the growth.
+
+## The two causes
+
+- **Tombstones.** A stage stored a dead claimant from a wiring message for 10 more minutes, and passed it on to the next
+  replacement, which did the same. Ignoring such records would let a late `alive` revive the member. Instead a sender now
+  omits a tombstone that is older than 10 minutes or whose age is unknown, as anti-entropy's recipients already did.
+- **Entry RSS.** The guess was the prefix index, but `tracemalloc` showed it growing by only 40 KB in 8 minutes.
+  `sqlite3_memory_used` rose to 8.4 MiB for a database of 2.4 MiB. Each batch size is its own `REPLACE` statement, Python
+  caches 128 statements, and each keeps a copy of its last rows. Every entry node replacement added batch sizes. The cache
+  now holds 16. The cost of the further statement compilations was not measured.
+
+## Third run
+
+On `0025b40`, on 8 shared cores, with a thread in the entry node that sampled its allocators:
+
+| Up to minute | 5 | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|---|
+| Entry RSS, MiB | 84.0 | 86.1 | 86.6 | 87.1 | 87.5 | 87.6 | 88.1 |
+| Its `malloc` heap in use, MiB (10-minute mean) | | 19.8 | 21.7 | 21.6 | 21.9 | 21.9 | 21.7 |
+| Its `malloc` heap free, MiB (10-minute mean) | | 2.9 | 3.9 | 4.3 | 4.3 | 4.6 | 4.9 |
+| Stage RSS, MiB | 127 | 130 | 135 | 135 | 139 | 139 | 139 |
+| Entry sockets | 46 | 49 | 47 | 50 | 50 | 49 | 50 |
+| Stage sockets | 38 | 38 | 39 | 38 | 38 | 42 | 41 |
+| Tombstones, on stages and on the entry node | 13 | 26 | 53 | 54 | 55 | 55 | 55 |
+| Request log with its WAL, MiB | 18.4 | 20.0 | 20.9 | 20.9 | 20.9 | 20.9 | 20.9 |
+
+After 217 faults, all 3,455 accepted streams (878,195 tokens) had completed and equalled the reference, and 4,283 requests
+were refused with 429. Each of the 133 stage processes was wired within 6.0 s of its start.
+
+Tombstones, sockets and the request log level off. The step in stage RSS came with the peak of 15,797 KV blocks. Entry RSS
+still rose by 1.0 MiB in the second half hour. The heap in use is flat, and most of the rise is free space inside the heap.
