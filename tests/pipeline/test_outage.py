@@ -25,7 +25,24 @@ def test_first_pipeline_to_recover_does_not_receive_every_stream():
         assert not cluster.find_actor_failures()
 
 
-def test_wait_for_the_replay_window_is_not_a_stall():
+def test_replays_leave_a_standby_that_lost_the_same_stage():
+    with SimulatedCluster(config=replace(CONFIG, compute=ComputeConfig(prefill_delay_ms=2.2))) as cluster:
+        cluster.start(pipeline_count=5)
+        for number in range(50):
+            cluster.submit_request([number] * 500, SamplingParams(max_tokens=1000, ignore_eos=True))
+            cluster.world.run_for(0.5)
+        for pipeline in range(5):
+            cluster.find_holder(pipeline, 1).process.kill()
+        cluster.world.run_for(40)
+        token_counts = {client: len(client.stream.texts) for client in cluster.clients if not client.is_finished}
+        assert len(token_counts) > 40
+        for pipeline in reversed(range(5)):
+            cluster.start_stage(1, pipeline)
+            cluster.world.run_for(0.1)
+        cluster.wait_until(lambda: all(len(client.stream.texts) > count for client, count in token_counts.items()), 30)
+
+
+def test_wait_for_a_backlog_is_not_a_stall():
     config = replace(CONFIG, entry=EntryConfig(stall_timeout_s=4))
     with SimulatedCluster(config=config).start() as cluster:
         cluster.find_holder(0, 1).process.kill()

@@ -47,7 +47,7 @@ class AttemptTable:
             generation.cache_namespace,
             copy_targets,
             fetch_sources,
-            is_resumed=reason not in ("new", "backlog"),
+            is_resumed=bool(generation.token_ids) or reason not in ("new", "backlog"),
             waited_s=generation.waited_s,
         )
         self._actor.send(

@@ -13,7 +13,7 @@ DEADLINE_TOKEN_TIMES = 5
 MIN_DEADLINE_S = 1.0
 MIN_HEDGE_BURST = 32
 HEDGE_REFILL_TIME_S = 10.0  # In this time the budget grows by one hedge for each stream.
-PROMPT_MOVE_DELAY_S = 1.0  # A prompt stays on a pipeline at least this long, and twice as long after each move.
+PREFILL_MOVE_DELAY_S = 1.0  # A prefill stays on a pipeline at least this long, and twice as long after each move.
 
 
 class FailoverPolicy:
@@ -62,8 +62,8 @@ class FailoverPolicy:
         token_times = {view: self._router.estimate_token_time(view) for view in self._router.views.values()}
         for view in token_times:
             if view.backlog_s > LONG_BACKLOG_S:
-                for candidate in self._table.list_attempts(view):
-                    self._move_delayed_prompt(candidate, now)
+                for candidate in sorted(self._table.list_attempts(view), key=lambda item: -(item.remaining_count or 0)):
+                    self._move_delayed_prefill(candidate, now)
         running_attempts = []
         for generation in list(generations):
             attempt, is_advancing = generation.attempt, generation.is_queued
@@ -82,16 +82,19 @@ class FailoverPolicy:
         migration = MigrationCheck(self._router, self._table, token_times, now)
         self._hedge_budget -= migration.plan_moves(running_attempts, max_slow_count=self._hedge_budget - burst / 2)
 
-    def _move_delayed_prompt(self, attempt: Attempt, now: float) -> None:
-        """Move a prompt to a pipeline that finishes it in half the time. Its finished blocks are fetched there."""
+    def _move_delayed_prefill(self, attempt: Attempt, now: float) -> None:
+        """Move a prompt or a replay to a pipeline that finishes it in half the time, and fetches its blocks."""
         generation, view, remaining_count = attempt.generation, attempt.view, attempt.remaining_count
-        if generation.token_ids or generation.hedge or remaining_count is None:
+        if attempt.has_token or generation.hedge or remaining_count is None:
             return
-        remaining_s = min(view.backlog_s, OLDEST_TURN_PERIOD * remaining_count * view.status.position_time_s)
-        if remaining_s < LONG_BACKLOG_S or now - attempt.opened_at < PROMPT_MOVE_DELAY_S * 2**generation.move_count:
+        remaining_s = view.backlog_s
+        if not generation.token_ids:  # A pipeline has only a few prompts, but any number of replays.
+            remaining_s = min(remaining_s, OLDEST_TURN_PERIOD * remaining_count * view.position_time_s)
+        if remaining_s < LONG_BACKLOG_S or now - attempt.opened_at < PREFILL_MOVE_DELAY_S * 2**generation.move_count:
             return
         route = self._router.choose_route(generation, position_count=remaining_count)
         if route and 2 * route.view.estimate_prefill_time(remaining_count) < remaining_s:
+            view.add_backlog(-remaining_count)
             route.view.add_backlog(remaining_count)
             generation.move_count += 1
             generation.standby = route.view.status.pipeline

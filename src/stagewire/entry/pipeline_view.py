@@ -68,7 +68,7 @@ class PipelineView:
         return (self.count_preceding_positions(position_count) + position_count) * self.position_time_s
 
     def add_backlog(self, position_count: int) -> None:
-        """Count a new attempt until the next status includes it."""
+        """Count a change until the next status includes it."""
         self.status.backlog_positions += position_count
         self.status.longest_positions = max(self.status.longest_positions, position_count)
 
