@@ -50,3 +50,5 @@ overtake it: under 0.15 s at 500 positions/s in the unit tests' model. That wait
 
 Resumed streams go first, then the fewest remaining positions. The oldest attempt gets every fourth chunk. After 5 s it
 gets three of four, except against a resumed stream. The gain of this order by itself was not measured.
+
+The window's target and the queue of prompts changed later: see [backlog.md](backlog.md).
