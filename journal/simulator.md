@@ -60,7 +60,20 @@ across a partition. The run counted these seeds and did not fail them: 28 of 5,0
 At a51da41, seeds 0 to 9,999 took 153 CPU-minutes, with 157,106 faults and 4.5 million tokens. 9,999 pass, 23 of them
 with a 404 under the roster's stated limit.
 
-Seed 3896 fails, and is open. An entry node that was cut off took a request over, and recorded `stage_unavailable` after
+Seed 3896 failed. An entry node that was cut off took a request over, and recorded `stage_unavailable` after
 its own 60 s. Meanwhile the client's entry node produced 4 tokens and then lost power. The recorded failure stood, so the
-client got it 30 s after its last token (79 s of pause in all). The fix is to treat a failure with fewer tokens than
-another copy as no outcome, which needs the failure's token count in the stored record.
+client got it 30 s after its last token (79 s of pause in all). Such a failure is
+[now discarded](request-log-replication.md#a-failure-that-a-later-token-disproves). With that change alone, the seed passes.
+
+## With no exemption for a 404
+
+Since a 404 [needs the seeds' confirmation](request-log-replication.md#asking-the-seeds-before-a-404), any 404 for an
+accepted request fails a run. The first 10,000 seeds then had none, and one other failure. In seed 2721, a cut-off driver
+with a full disk completed a stream, and then lost that outcome to a cancel from the other side. Its replica now keeps a
+completion until a store records it.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| afdd377 | 10,000 to 16,999 | 0 |
+| 199754e | 0 to 9,999 | 0 |
+| 369bdfc | 0 to 1,999 | 0 |
