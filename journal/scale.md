@@ -22,16 +22,33 @@ tokens/s before any encryption or compute, against 11,300 for the configured del
 | 499 | e75a587 | A third cut off for 90 s | 60 pipelines ready 12 s after the heal began, 10,700 tokens/s after 20 to 25 s | The planner moved 130 nodes while members revived; it now waits 2 s. Two entry nodes also crashed on a missing attribute, in a commit that had not been type-checked. No stream was lost. |
 | 499 | 39b8900 | `churn`, 10 minutes | 9,565 of 9,565 streams right; 95 waits over 30 s | See below. |
 | 980 | 40155e9 | `decode`, pinned | 21,659 tokens/s | One pipeline took 14 s to form, after a blocked link. The log has 2 `member_dead` events, both outside the load. |
+| 499 | 38c842c | `decode`, free | 11,038 tokens/s (92.0%) | See below. |
+| 499 | 38c842c | `chat` | 5,376 tokens/s; longest first token 23.0 s | [Late binding](backlog.md). |
+| 499 | 38c842c | `churn`, 10 minutes | 13,336 of 13,336 streams right; 4,902 tokens/s; longest wait 20.7 s | `stagewire verify` passes on all three. |
 
-## The waits over 30 s in `churn`
+## What still misses at 38c842c
+
+- **`decode`.** Pipelines with 17 or more streams made about 190 tokens/s, so a 5 ms pass takes 5.26 ms on these machines
+  and 95% is the ceiling. Those with 13 streams made about 182, because 8 hops of 2 to 5 ms leave stages idle. Two had only
+  5 and 6 streams. Starting each pass at its predecessor's deadline would hide late timers, but outputs could then be
+  closer together than the configured delay, so it was not built.
+- **Gaps in `churn`.** Waits without a fault already have a p99 of 330 ms, because activations queue in the tunnel. A
+  kill's gap was 401 ms at the median and 887 ms at p99, over all pipelines. Fast ones were not reported apart.
+- **One wait of 5.5 s** followed a move off a slow pipeline, in the warm-up just after the relay delays began. It was not
+  traced.
+- **Declined attempts.** Stage 0 declined 1.6 attempts for each request. Each costs one round trip and one copy of the
+  prompt.
+
+The raw chains carried 242 to 742 activations/s in this cluster, 496 on average, which bounds `chat` near 5,220 tokens/s.
+They ran for 4 s, through other groups of machines than the pipelines, so 103% of that bound only means that links bind.
+
+## The waits over 30 s in `churn` at 39b8900
 
 - 89 were first tokens. 52 were accepted in the first 85 s, when admission still had a floor of 8 streams per pipeline.
   Most of the others were prompts of about 4,000 tokens, which need 16 s at the mean rate of 260 positions/s with no
   other prompt in the way.
 - 6 were in mid-stream, 30 to 32 s, before the first fault. The five that were traced had all been moved for
   `slow_pipeline` onto one pipeline, which probably had a long backlog. Such a move is no longer made.
-
-Admission, prompt moves, hedging and the replay order all changed after this run, and it was not repeated at this size.
 
 ## A false alarm
 
@@ -42,5 +59,5 @@ shorter than the skew. On one machine and in the simulator it needs no allowance
 
 ## Not done
 
-`churn` has no valid reference without losses, because the rate was still rising when the first fault came. 480 stage
+`churn` is compared with `chat`, which has neither relays nor saturated cores. 480 stage
 processes on one machine were started (60 pipelines ready after 19 s) but not put under load.

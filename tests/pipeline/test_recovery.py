@@ -68,22 +68,22 @@ def test_streams_leave_a_pipeline_that_turned_slow(cluster):
     assert "slow_pipeline" in get_attempt_reasons(cluster)
 
 
-def test_waiting_prompts_leave_a_pipeline_with_a_slow_link(cluster):
-    cluster.start(pipeline_count=2).world.run_for(1)
+def submit_prompts_with_one_slow_link(cluster, pipeline_count):
+    cluster.start(pipeline_count=pipeline_count).world.run_for(1)
     hosts = cluster.find_holder(0, 1).host, cluster.find_holder(0, 2).host
     cluster.network.add_conditions(LinkConditions(bytes_per_s=10_000), *hosts, one_way=True)
-    for number in range(16):
+    for number in range(8 * pipeline_count):
         cluster.submit_request(range(number, number + PROMPT_COUNT), SamplingParams(max_tokens=1))
+
+
+def test_waiting_prompts_leave_a_pipeline_with_a_slow_link(cluster):
+    submit_prompts_with_one_slow_link(cluster, pipeline_count=2)
     cluster.verify_completion(timeout_s=15)  # The slow link alone needs about a minute for its 8 prompts.
     assert "backlog" in get_attempt_reasons(cluster)
 
 
 def test_prompt_that_failed_over_to_a_slow_pipeline_moves_again(cluster):
-    cluster.start(pipeline_count=3).world.run_for(1)
-    hosts = cluster.find_holder(0, 1).host, cluster.find_holder(0, 2).host
-    cluster.network.add_conditions(LinkConditions(bytes_per_s=10_000), *hosts, one_way=True)
-    for number in range(24):
-        cluster.submit_request(range(number, number + PROMPT_COUNT), SamplingParams(max_tokens=1))
+    submit_prompts_with_one_slow_link(cluster, pipeline_count=3)
     cluster.world.run_for(0.05)
     cluster.find_holder(1, 1).process.kill()
     cluster.verify_completion(timeout_s=20)
