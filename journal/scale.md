@@ -57,7 +57,11 @@ One machine's clock was about 115 ms behind: in both epochs its stage 6 logged i
 heartbeat it needs. With `--clock-skew-ms 200` the history passes. So across machines, this check cannot see an overlap
 shorter than the skew. On one machine and in the simulator it needs no allowance.
 
+## 480 processes on one machine
+
+At ec49d2b, on 32 cores with 900 streams, one run of 30 s each: `decode` made 6,776 tokens/s, and `chat` 1,895 with 68% of
+submissions refused and a longest first token of 22 s. Neither had a false death or a broken promise.
+
 ## Not done
 
-`churn` is compared with `chat`, which has neither relays nor saturated cores. 480 stage
-processes on one machine were started (60 pipelines ready after 19 s) but not put under load.
+`churn` is compared with `chat`, which has neither relays nor saturated cores.

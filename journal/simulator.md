@@ -77,3 +77,5 @@ completion until a store records it.
 | afdd377 | 10,000 to 16,999 | 0 |
 | 199754e | 0 to 9,999 | 0 |
 | 369bdfc | 0 to 1,999 | 0 |
+
+Seeds 0:10000 also pass at ec49d2b, after replays became movable: 156,811 faults and 4,462,169 tokens.
