@@ -52,13 +52,44 @@ for 3 pauses and 474 ms for 3 silent losses.
 Skipping crowded standbys did less than guessed. In `rolling` on a busy machine it halved the moves off slow pipelines
 (143, 141 against 68, 61), but the gap did not resolve (598, 432 against 426, 749 ms).
 
+## Failures of the first series
+
+- `large-kv` broke the resume promise in every run, at 98 to 147 tokens/s. Earlier gaps were 1.7 s (the prototype, 3 kills)
+  and 24.8 s (12ca376, where a move onto a backlogged standby took 33 s). The causes are in [large-kv.md](large-kv.md).
+- `hedge-relay` broke it too. Every pipeline is behind a relay, and 134 prompts were moved 447 times between backlogs.
+- `long-context` accepted 147 requests and rejected 3,238. On a busy machine, a prototype run broke the resume promise.
+- `rolling` put up to 48 streams on one pipeline, whose token time alone was then 250 ms.
+
+## Second series
+
+Same machine type and schedule, with `--fault-count 7` and seeds 31, 32 and 33 in that order: 21 faults of each kind, or
+192 in `rolling`. The commits were ec49d2b, 9ab7122 and fcde4ba, which have the same source. Their runs alternated with
+the baseline's, and none was repeated. Every accepted stream completed on both, and the newer code broke no promise.
+
+| Case | Target | Each run | Baseline (seed) |
+|---|---|---|---|
+| `kill` | 300 ms | 177, 180, 213 ms | 11,161, 12,772, 18,184 ms (31-33) |
+| `kill`: tokens/s | | 1,159, 1,139, 1,182 | 796, 822, 826 |
+| `pause-and-silent-loss`: pause | 750 ms | 531, 522, 568 ms | 19,612 ms (31) |
+| The same runs: silent loss | 750 ms | 545, 517, 568 ms | 20,169 ms (31) |
+| `drain` | 200 ms | 149, 150, 136 ms | 13,626 ms (32) |
+| `rolling` | 200 ms | 173, 193, 181 ms; maximum 205 ms | 31,418 ms (32); `resume` broken |
+| `entry-kill` | 500 ms | 429, 437, 421 ms | 39,963 ms (33); `resume` broken |
+| `long-context` | 1.5 times the `kill` median, so 270 ms | 231, 224, 243 ms, at about half the streams | 69,869 ms (33); `resume` broken |
+| `large-kv` | 270 ms: missed | 493, 403, 433 ms | not run |
+
+`long-context` rejected 446, 417 and 442 requests and accepted 178, 180 and 180. The first `large-kv` run rejected 2. No
+other run in this table rejected any.
+
+The baseline's runs waited longer for the host's CPUs: 162 s in `pause-and-silent-loss`, and 41, 40 and 12 s in `kill`,
+against 11, 12 and 3 s for `kill` and `drain` together. On the newer code, seed 31 had 55 s over `entry-kill` and `rolling`,
+and 96 s over `pause-and-silent-loss`, `long-context` and `large-kv`. Its other groups had at most 16 s. Four earlier
+`pause-and-silent-loss` runs exited before starting a cluster, because nftables was not installed.
+
 ## Open
 
-- **`large-kv` breaks the resume promise** in every run. Earlier gaps were 1.7 s (the prototype, 3 kills) and 24.8 s
-  (12ca376, where a move onto a backlogged standby took 33 s; such moves now wait). The cluster makes only 98 to 147 tokens/s,
-  and waits without recovery reach 1.3 s. Untested guesses: page faults slow prefill, and the KV budget evicts copies.
-- **`hedge-relay` breaks it too.** Every pipeline is behind a relay, and 134 prompts were moved 447 times between
-  backlogs. a51da41 limits those moves, and was not measured here.
-- **`long-context` never holds 120 streams.** Admission accepted 147 requests and rejected 3,238, so a kill touched 7
-  streams. On a busy machine, a prototype run broke the resume promise.
-- **`rolling`** piles up to 48 streams on one pipeline, whose token time alone is then 250 ms.
+- **`large-kv` misses its target**, at 2.4 times the `kill` median. In all three runs the longest wait spanned no recovery,
+  but recovery waits also reached 473, 378 and 347 ms. The cluster made 268 to 297 tokens/s.
+- **`long-context` never decodes 120 streams.** Admission rejects 70 to 71% of the requests, so a kill touches 5 streams,
+  against 11 in `kill`. The median first token takes 14 s.
+- **`rolling` has little margin:** 7 ms in its worst run.
