@@ -154,6 +154,22 @@ def test_completion_that_no_store_could_record_supersedes_a_concurrent_cancel():
             cluster.verify_request(entry, client.record.request_id)
 
 
+def test_tokens_relayed_from_a_stalled_driver_restart_the_stall_timer():
+    with EntryCluster(stall_timeout_s=30).start() as cluster:
+        client = cluster.submit_request(sampling=SamplingParams(max_tokens=4000, ignore_eos=True))
+        cluster.wait_until(lambda: client.stream.texts)
+        cluster.isolate_machines(client.entry)
+        cluster.world.run_for(8)
+        cluster.find_holder(0, 1).process.kill()
+        cluster.world.run_for(5)
+        healed_at = cluster.world.now
+        cluster.network.heal()
+        cluster.wait_until(lambda: client.is_finished)
+        assert client.stream.token_times[-1] > healed_at
+        assert client.stream.error_code == "stage_unavailable"
+        assert 30 <= client.stream.ended_at - client.stream.token_times[-1] < 32
+
+
 def test_takeover_inherits_the_stall_timer():
     with EntryCluster(stall_timeout_s=20) as cluster:
         entries = [cluster.start_entry() for _ in range(3)]

@@ -184,8 +184,8 @@ class Driver:
         self.state.append_tokens(token_ids)
         if self.state.output_text.is_stopped:
             self.handle_finish("stop")
-        else:
-            self._generation = self._start_generation(hint)
+        else:  # The tokens are new to a client, however long the other driver has been stalled.
+            self._generation = self._start_generation(replace(hint, stalled_s=0.0) if self.state.subscribers else hint)
 
     def _reset_stall_timer(self) -> None:
         hint = self._generation.get_hint()
