@@ -86,6 +86,19 @@ against 11, 12 and 3 s for `kill` and `drain` together. On the newer code, seed 
 and 96 s over `pause-and-silent-loss`, `long-context` and `large-kv`. Its other groups had at most 16 s. Four earlier
 `pause-and-silent-loss` runs exited before starting a cluster, because nftables was not installed.
 
+These ran afterwards on 835e80f (the same source), without the baseline, and broke no promise. The last four rows are from
+`python benchmarks/data_path.py chat long-prompt --seed S`. CPU wait was 12, 147 and 47 s over the runs of seeds 31, 32 and 33.
+
+| Case | Target | Each run |
+|---|---|---|
+| `distant-replacement`, stage 7 (seed 31) | 15 s | 4.2 to 8.6 s |
+| `hedge-relay` (seed 32) | 2% | 0.39% repeated work; 1 hedge and 5 moves |
+| `regroup` (seed 33) | 20 s | No result: the series' time limit interrupted it 24 s after launch, start-up included |
+| `chat`: slowest first token of 52, 36 and 51 | 1 s: missed | 3.9, 6.6, 2.5 s, at 1,351, 921 and 1,321 tokens/s |
+| `chat`: p99 gap over the median | 2 | 1.63, 1.91, 1.51 |
+| `long-prompt`: p99 gap | 152 ms | 123, 128, 124 ms |
+| `long-prompt`: 8,000 / 16,000 / 32,000 tokens | linear | 3.3 / 6.2 / 11.0, 4.2 / 7.0 / 12.4, 3.4 / 6.1 / 10.4 s |
+
 ## Open
 
 - **`large-kv` misses its target**, at 2.4 times the `kill` median. In all three runs the longest wait spanned no recovery,
@@ -93,3 +106,9 @@ and 96 s over `pause-and-silent-loss`, `long-context` and `large-kv`. Its other 
 - **`long-context` never decodes 120 streams.** Admission rejects 70 to 71% of the requests, so a kill touches 5 streams,
   against 11 in `kill`. The median first token takes 14 s.
 - **`rolling` has little margin:** 7 ms in its worst run.
+- **`chat`'s slowest first token** took 2.5 to 6.6 s, against 1.8 to 2.6 s at 22cef15 ([data-path.md](data-path.md)). The two
+  commits were not run side by side.
+- **`hedge-relay`** made 178 tokens/s, rejected 247 of 398 requests, and had waits of up to 1.8 s.
+- **`distant-replacement`** passed once, on stage 7. The first series missed on stage 3; see
+  [distant-replacement.md](distant-replacement.md).
+- `regroup`, `two-sites`, `overload` and `hedge-cpu` have no result in the second series.
