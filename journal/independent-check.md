@@ -51,3 +51,26 @@ within 6.5 s of the heal, which confirms 7e46395. No live node was declared dead
 
 One finding is open. An entry node's disk was replaced 18 s before a power loss, and its old store was not yet marked lost.
 Restarted nodes cannot sync with that store, so it stays active: unknown ids still got 503 at the end of the run.
+
+## The third check
+
+The 59.93 s refusal was fixed in a5ff6d5: tokens relayed from another driver to a client restart the stall timer. Its test
+fails on the parent commit, where a 30 s timeout ends the stream 25.1 s after its last token.
+
+The unchanged checker then ran against a5ff6d5 on 46 machines, with new seeds and a new 285 s schedule: stage kills, a
+silent loss, slow links, two partitions between entry nodes, a power loss of all entry nodes, and an 80 s outage of one
+stage index. 2,587 requests were accepted: 2,317 completed, 177 were cancelled and 93 failed. No rule failed.
+
+| Promise | Result |
+|---|---|
+| Durability | All 1,604 ids accepted before the power loss were on two disks. No 404 in 20,772 calls. All entry nodes agreed on each outcome. |
+| Output | No gap, duplicate or wrong byte in 119,243 tokens, with 1,693 resumes. After the power loss, 16 streams each resumed on two entry nodes. |
+| Epochs | No superseded processing in 25 epochs, with 50 ms allowed for clocks. 54 stale activations were rejected. |
+| Refusal | None of 117 was early. Streams were refused 60.5 to 61.8 s after their last token or acceptance. |
+| Resume | 58 streams resumed within 9.1 s of the outage's end. The longest wait outside the outage and cut-off sides was 20.6 s. |
+
+To exercise the fix, a cut-off entry node rejoined 5 s into the outage. 27 streams then received tokens and were refused
+60.7 to 60.8 s later, which was up to 66.7 s after the outage's start.
+
+A status read briefly lagged the ending that a client had received for 19 completed and 2 failed requests. All converged.
+The schedule replaced no disk, so it did not retest the second check's open finding.
