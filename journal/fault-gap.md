@@ -106,9 +106,13 @@ These ran afterwards on 835e80f (the same source), without the baseline, and bro
 - **`long-context` never decodes 120 streams.** Admission rejects 70 to 71% of the requests, so a kill touches 5 streams,
   against 11 in `kill`. The median first token takes 14 s.
 - **`rolling` has little margin:** 7 ms in its worst run.
-- **`chat`'s slowest first token** took 2.5 to 6.6 s, against 1.8 to 2.6 s at 22cef15 ([data-path.md](data-path.md)). The two
-  commits were not run side by side.
+- **`chat`'s slowest first token** took 2.5 to 6.6 s, against 1.8 to 2.6 s at 22cef15 ([data-path.md](data-path.md)). That
+  commit had a `PREFILL_RATIO` of 0.6. Alternating runs of 20 s gave 4.6, 4.1 and 3.6 s at 9e3c4b4, and 3.9 and 3.4 s at
+  e3f2e27 for the last two seeds; its first run rejected a request and printed no figure. Medians were 542 to 596 ms,
+  against 608 and 620.
 - **`hedge-relay`** made 178 tokens/s, rejected 247 of 398 requests, and had waits of up to 1.8 s.
 - **`distant-replacement`** passed once, on stage 7. The first series missed on stage 3; see
   [distant-replacement.md](distant-replacement.md).
-- `regroup`, `two-sites`, `overload` and `hedge-cpu` have no result in the second series.
+- **`regroup`** took 7.2 s at 9e3c4b4, but its gap was 4.0 s, probably where a stream lost its standby too.
+- `overload` gave 90.7% and `hedge-relay` 0.7% at 68eced0, one run each on a shared machine. `long-context` gave 369 ms
+  there. `two-sites` and `hedge-cpu` have no result in the second series.
