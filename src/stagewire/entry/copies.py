@@ -51,12 +51,17 @@ def is_stall_failure(outcome: Outcome | None) -> bool:
     return outcome is not None and outcome.error_code == STAGE_UNAVAILABLE
 
 
+def is_client_ahead(client_token_count: int, known_count: int, record: RequestRecord) -> bool:
+    """Whether a client has more than `known_count` tokens, and no more than `record` can produce."""
+    return known_count < client_token_count <= record.sampling.max_tokens
+
+
 def is_stale_failure(copy: RequestCopy, client_token_count: int) -> bool:
     """Whether the stall timer that failed `copy` started before the last of a client's `client_token_count` tokens."""
     if copy.outcome is None or not is_stall_failure(copy.outcome):
         return False
     known_count = max(len(copy.token_ids), copy.outcome.client_token_count)
-    return known_count < client_token_count <= decode_record(copy.record).sampling.max_tokens
+    return is_client_ahead(client_token_count, known_count, decode_record(copy.record))
 
 
 def merge_store_sets(store_ids: StoreSet, other_ids: Iterable[StoreId]) -> StoreSet:

@@ -13,6 +13,7 @@ from stagewire.entry.copies import (
     create_mismatch_outcome,
     get_outcome_rank,
     has_token_mismatch,
+    is_client_ahead,
     is_recoverable_failure,
     is_stale_failure,
     merge_copies,
@@ -129,7 +130,7 @@ class Driver:
         known_count = max(len(state.token_ids), self._client_token_count)
         if self._is_new_request and len(self.recorded_on) < QUORUM_SIZE:
             self._reset_stall_timer()  # It starts at the acceptance, which a retry may reach much later.
-        elif known_count < state.client_token_count <= state.record.sampling.max_tokens:
+        elif is_client_ahead(state.client_token_count, known_count, state.record):
             # The client has newer tokens from another driver. Each count resets once, so a reconnect defers nothing.
             self._client_token_count = state.client_token_count
             self._reset_stall_timer()

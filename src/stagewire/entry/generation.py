@@ -8,6 +8,7 @@ from typing import Literal, Protocol
 import msgspec
 
 from stagewire.actor import ActorAddress
+from stagewire.entry.copies import STAGE_UNAVAILABLE
 from stagewire.entry.pipeline_view import PipelineView
 from stagewire.model.interface import FinishReason, SamplingParams
 from stagewire.pipeline.messages import pack_token_ids
@@ -152,7 +153,7 @@ class Generation:
         elif self._was_stalled:
             self._stalled_s += elapsed_s
             if self._stalled_s >= timeout_s + STALL_MARGIN_S:
-                self._fail("stage_unavailable", f"no pipeline had all of its stages available for {timeout_s:g} s")
+                self._fail(STAGE_UNAVAILABLE, f"no pipeline had all of its stages available for {timeout_s:g} s")
         self._was_stalled = is_stalled
 
     def _finish(self, finish_reason: FinishReason) -> None:
