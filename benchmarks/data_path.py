@@ -38,7 +38,7 @@ SLOW_LINK = "tbf rate 400mbit burst 128k limit 16m"  # 760 activations/s, with a
 # Copies are not optional in the product, so the comparison removes them from the node processes.
 NODE_WITHOUT_COPIES = """
 from stagewire.cli.main import main
-from stagewire.pipeline.block_transfer import BlockTransfer
+from stagewire.pipeline.kv_cache.block_transfer import BlockTransfer
 assert BlockTransfer.schedule_copy
 BlockTransfer.schedule_copy = lambda self, sequence: None
 main()

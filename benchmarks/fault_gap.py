@@ -22,11 +22,11 @@ from pathlib import Path
 from typing import Any
 
 from stagewire.config import ClusterConfig, Config, ModelConfig
+from stagewire.launcher.event_logs import Event, select_events
+from stagewire.launcher.local_cluster import DEFAULT_NODE_COMMAND
 from stagewire.testing.delay_relay import LinkConditions
-from stagewire.testing.event_logs import Event, select_events
 from stagewire.testing.fault_schedule import FaultTiming, ScheduleRunner, plan_faults
 from stagewire.testing.history import History
-from stagewire.testing.local_cluster import DEFAULT_NODE_COMMAND
 from stagewire.testing.promises import verify_promises
 from stagewire.testing.report import Distribution, build_report, summarize_durations
 from stagewire.testing.scenario import Scenario, load_results, open_scenario

@@ -20,10 +20,10 @@ from collections import Counter
 from pathlib import Path
 
 from stagewire.config import ComputeConfig, Config
-from stagewire.testing.event_logs import select_events
+from stagewire.launcher.event_logs import select_events
+from stagewire.launcher.local_cluster import DEFAULT_NODE_COMMAND
 from stagewire.testing.faults import BUSY_LOOP_COUNT
 from stagewire.testing.load import LoadRun
-from stagewire.testing.local_cluster import DEFAULT_NODE_COMMAND
 from stagewire.testing.promises import is_verified, verify_promises
 from stagewire.testing.report import build_report
 from stagewire.testing.scenario import load_results, open_scenario

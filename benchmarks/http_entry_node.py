@@ -13,7 +13,7 @@ import uvloop
 
 from benchmarks.http_api import LIVENESS_REQUEST, build_request, send_request
 from stagewire.config import ComputeConfig, Config, EntryConfig, ModelConfig
-from stagewire.testing.local_cluster import LocalCluster
+from stagewire.launcher.local_cluster import LocalCluster
 
 CONFIG = Config(
     model=ModelConfig(stage_count=1, activation_bytes=64, kv_bytes_per_token=4),

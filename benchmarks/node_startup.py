@@ -10,7 +10,7 @@ import time
 
 import psutil
 
-from stagewire.testing.processes import PortAllocator
+from stagewire.launcher.processes import PortAllocator
 from stagewire.transport.keys import generate_cluster_key
 
 REPEAT_COUNT = 5

@@ -21,7 +21,7 @@ import msgspec
 import psutil
 
 from stagewire.config import ClusterConfig, ComputeConfig, Config, EntryConfig, ModelConfig
-from stagewire.testing.node_process import NodeProcess
+from stagewire.launcher.node_process import NodeProcess
 from stagewire.testing.promises import is_verified, verify_promises
 from stagewire.testing.report import build_report
 from stagewire.testing.scenario import Scenario, load_results, open_scenario

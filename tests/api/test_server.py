@@ -15,7 +15,7 @@ from stagewire.api.metrics import start_metrics_server
 from stagewire.entry.errors import OverloadedError, RequestNotFoundError, UnavailableError
 from stagewire.entry.records import Outcome
 from stagewire.errors import UsageError
-from stagewire.testing.processes import PortAllocator
+from stagewire.launcher.processes import PortAllocator
 from tests.support.http_api import API_KEY, create_session, serve_scripted_api
 
 BODY = {"prompt": "Hello", "max_tokens": 3, "stream": True}

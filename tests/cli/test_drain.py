@@ -5,7 +5,7 @@ import json
 import pytest
 
 from stagewire.config import Config, ModelConfig
-from stagewire.testing.local_cluster import LocalCluster
+from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.transport.keys import generate_cluster_key
 from tests.support.commands import assert_error_line, run_command
 

@@ -14,7 +14,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
-from stagewire.testing.processes import PortAllocator
+from stagewire.launcher.processes import PortAllocator
 from stagewire.transport.keys import generate_cluster_key
 from tests.support.commands import assert_error_line, build_command, run_command
 

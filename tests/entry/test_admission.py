@@ -6,8 +6,8 @@ from random import Random
 
 import pytest
 
-from stagewire.entry.admission import MAX_PROMPT_TOKENS, AdmissionController, ClusterLoad, compute_fair_share
 from stagewire.entry.errors import OverloadedError
+from stagewire.entry.routing.admission import MAX_PROMPT_TOKENS, AdmissionController, ClusterLoad, compute_fair_share
 from tests.support.entry import create_record
 
 

@@ -3,8 +3,8 @@ from functools import partial, reduce
 import pytest
 from hypothesis import given, strategies
 
-from stagewire.entry.copies import merge_copies
 from stagewire.entry.records import Outcome
+from stagewire.entry.request_log.copies import merge_copies
 from tests.support.entry import create_copy
 
 TOKEN_IDS = [5, 6, 7, 8]

@@ -11,13 +11,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from stagewire.entry.copies import RequestCopy, decode_record
-from stagewire.entry.disk import DATABASE_NAME, DiskError, open_disk
-from stagewire.entry.disk_space import MAX_CHECKPOINT_BYTES
-from stagewire.entry.log_messages import ChangeCursor
 from stagewire.entry.records import Outcome
-from stagewire.entry.replicas import Checkpoint
-from stagewire.entry.request_log import PAGE_ROW_COUNT, RequestLog
+from stagewire.entry.request_log.copies import RequestCopy, decode_record
+from stagewire.entry.request_log.disk import DATABASE_NAME, DiskError, open_disk
+from stagewire.entry.request_log.disk_space import MAX_CHECKPOINT_BYTES
+from stagewire.entry.request_log.log_messages import ChangeCursor
+from stagewire.entry.request_log.request_log import PAGE_ROW_COUNT, RequestLog
+from stagewire.entry.requests.replicas import Checkpoint
 from stagewire.errors import UsageError
 from tests.support.entry import create_copy, create_record
 from tests.support.filesystems import mount_tmpfs, requires_mount

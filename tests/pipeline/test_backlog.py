@@ -25,8 +25,8 @@ CONFIG = replace(
 def cluster(monkeypatch):
     """Activations are small, so the constants in bytes are scaled down to match."""
     scale = ACTIVATION_BYTES / ModelConfig().activation_bytes
-    monkeypatch.setattr("stagewire.pipeline.prefill_rate.SLOW_LINK_BYTES_PER_S", 16e6 * scale)
-    monkeypatch.setattr("stagewire.pipeline.prefill_queue.MAX_CHUNK_POSITIONS", 4)
+    monkeypatch.setattr("stagewire.pipeline.head.prefill_rate.SLOW_LINK_BYTES_PER_S", 16e6 * scale)
+    monkeypatch.setattr("stagewire.pipeline.head.prefill_queue.MAX_CHUNK_POSITIONS", 4)
     with SimulatedCluster(config=CONFIG) as cluster:
         yield cluster
 

@@ -5,7 +5,7 @@ import pytest
 from stagewire.config import Config, StageConfig
 from stagewire.errors import UsageError
 from stagewire.model.backends import create_backend
-from stagewire.pipeline.block_manager import RETENTION_S, BlockManager, compute_capacities, compute_root_key
+from stagewire.pipeline.kv_cache.block_manager import RETENTION_S, BlockManager, compute_capacities, compute_root_key
 
 
 def create_manager(capacity, cache_capacity):

@@ -7,10 +7,10 @@ from stagewire.actor import ActorAddress
 from stagewire.config import ModelConfig
 from stagewire.model.backends import create_backend
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.block_manager import Block, BlockManager
-from stagewire.pipeline.block_messages import BlockRange, StoreBlocks
-from stagewire.pipeline.block_receiver import BlockReceiver
-from stagewire.pipeline.block_transfer import encode_headers
+from stagewire.pipeline.kv_cache.block_manager import Block, BlockManager
+from stagewire.pipeline.kv_cache.block_messages import BlockRange, StoreBlocks
+from stagewire.pipeline.kv_cache.block_receiver import BlockReceiver
+from stagewire.pipeline.kv_cache.block_transfer import encode_headers
 
 BACKEND = create_backend(ModelConfig(activation_bytes=4096, kv_bytes_per_token=4096))
 KEYS = [b"0", b"1", b"2"]

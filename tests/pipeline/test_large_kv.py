@@ -4,9 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline import block_transfer
-from stagewire.pipeline.block_fetcher import FETCH_TIMEOUT_S
-from stagewire.pipeline.block_transfer import BlockTransfer
+from stagewire.pipeline.kv_cache import block_transfer
+from stagewire.pipeline.kv_cache.block_fetcher import FETCH_TIMEOUT_S
+from stagewire.pipeline.kv_cache.block_transfer import BlockTransfer
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.pipelines import count_processed_positions, start_streams

@@ -4,8 +4,8 @@ from types import SimpleNamespace
 import pytest
 
 from stagewire.config import Config
+from stagewire.pipeline.head.prefill_queue import MAX_WINDOW_BYTES, OLDEST_TURN_PERIOD, OVERDUE_AGE_S, PrefillQueue
 from stagewire.pipeline.messages import DECODE_LANE
-from stagewire.pipeline.prefill_queue import MAX_WINDOW_BYTES, OLDEST_TURN_PERIOD, OVERDUE_AGE_S, PrefillQueue
 
 
 class Ring:

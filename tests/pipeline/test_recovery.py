@@ -4,7 +4,7 @@ import pytest
 
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.model.synthetic import SyntheticStage
-from stagewire.pipeline.block_transfer import BlockTransfer
+from stagewire.pipeline.kv_cache.block_transfer import BlockTransfer
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.pipelines import count_processed_positions, find_longest_gap, get_attempt_reasons, start_streams
 

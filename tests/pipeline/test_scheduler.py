@@ -7,7 +7,7 @@ from collections import defaultdict
 import pytest
 
 from stagewire.model.interface import SamplingParams
-from stagewire.pipeline.worker import Worker
+from stagewire.pipeline.execution.worker import Worker
 from tests.support.pipelines import find_longest_gap, start_streams
 
 
@@ -43,7 +43,7 @@ def test_each_pass_occupies_its_stage_for_the_configured_delays(cluster, monkeyp
 
 
 def test_overdue_prompt_gets_a_larger_share(cluster, monkeypatch):
-    monkeypatch.setattr("stagewire.pipeline.scheduler.OVERDUE_AGE_S", 0.1)
+    monkeypatch.setattr("stagewire.pipeline.execution.scheduler.OVERDUE_AGE_S", 0.1)
     start_streams(cluster.start(pipeline_count=1), 15)
     started_at = cluster.world.now
     long_prompt = cluster.submit_request(range(5000, 13_000), SamplingParams(max_tokens=1, ignore_eos=True))

@@ -1,7 +1,7 @@
 """A fetch of KV blocks that takes longer than `FETCH_TIMEOUT_S` in all. Durations are virtual."""
 
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline import block_transfer
+from stagewire.pipeline.kv_cache import block_transfer
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.pipelines import count_processed_positions, get_attempt_reasons, start_streams
 

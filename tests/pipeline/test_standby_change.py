@@ -3,7 +3,7 @@
 import pytest
 
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.block_transfer import BlockTransfer
+from stagewire.pipeline.kv_cache.block_transfer import BlockTransfer
 from tests.support.pipelines import count_processed_positions, start_streams
 
 STREAM_COUNT = 48

@@ -5,8 +5,8 @@ import pytest
 
 from stagewire.config import Config, ModelConfig
 from stagewire.model.interface import SamplingParams
-from stagewire.pipeline.prefill_queue import MAX_WINDOW_POSITIONS
-from stagewire.pipeline.worker import Worker
+from stagewire.pipeline.execution.worker import Worker
+from stagewire.pipeline.head.prefill_queue import MAX_WINDOW_POSITIONS
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.pipelines import count_processed_positions

@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from stagewire.pipeline.token_outbox import MAX_INTERVAL_S, TokenOutbox
+from stagewire.pipeline.head.token_outbox import MAX_INTERVAL_S, TokenOutbox
 from stagewire.testing.simulation.world import World
 
 TOKEN_COUNT = 1000

@@ -5,8 +5,8 @@ import time
 import pytest
 
 from stagewire.config import Config
+from stagewire.launcher.event_logs import select_events
 from stagewire.testing.checks import MAX_STALL_S, RESUME_DEADLINE_S
-from stagewire.testing.event_logs import select_events
 from stagewire.testing.scenario import open_scenario
 from stagewire.testing.workloads import WorkloadSpec
 from tests.support.scenarios import (

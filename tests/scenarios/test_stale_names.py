@@ -6,7 +6,7 @@ import time
 import pytest
 
 from stagewire.config import Config
-from stagewire.testing.event_logs import select_events
+from stagewire.launcher.event_logs import select_events
 from stagewire.testing.scenario import open_scenario
 from stagewire.testing.workloads import WorkloadSpec
 from tests.support.scenarios import (

@@ -1,6 +1,6 @@
 import pytest
 
-from stagewire.entry.disk import DiskError
+from stagewire.entry.request_log.disk import DiskError
 from stagewire.testing.simulation.disk import SimulatedDisk
 from stagewire.testing.simulation.world import World
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from stagewire.pipeline.worker import Worker
+from stagewire.pipeline.execution.worker import Worker
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.compute_checks import ComputeChecker
 from stagewire.testing.simulation.run import run_seed

@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from stagewire.entry.copies import RequestCopy, encode_record
 from stagewire.entry.records import RequestRecord
+from stagewire.entry.request_log.copies import RequestCopy, encode_record
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.storage_checks import count_durable_copies

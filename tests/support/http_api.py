@@ -16,9 +16,9 @@ from stagewire.api.server import serve_api
 from stagewire.config import Config, ModelConfig
 from stagewire.entry.errors import RequestNotFoundError
 from stagewire.entry.records import Outcome
-from stagewire.entry.request_state import RequestState
+from stagewire.entry.requests.request_state import RequestState
+from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.model.reference import ReferenceModel
-from stagewire.testing.local_cluster import LocalCluster
 
 API_KEY, OTHER_API_KEY = "first-key", "second-key"
 CONFIG = Config(model=ModelConfig(stage_count=2, activation_bytes=1024))

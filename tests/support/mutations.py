@@ -1,10 +1,11 @@
 """Each function removes one safety mechanism from the product, for the duration of one test."""
 
-from stagewire.entry import log_schema, replication, request_state
-from stagewire.entry.request_log import RequestLog
-from stagewire.pipeline import coordinator
-from stagewire.pipeline.fence import Fence
-from stagewire.pipeline.worker import Worker
+from stagewire.entry.request_log import log_schema, replication
+from stagewire.entry.request_log.request_log import RequestLog
+from stagewire.entry.requests import request_state
+from stagewire.pipeline.execution.worker import Worker
+from stagewire.pipeline.wiring import coordinator
+from stagewire.pipeline.wiring.fence import Fence
 
 
 def remove_epoch_fence(monkeypatch):

@@ -11,8 +11,8 @@ from http.client import HTTPConnection
 import pytest
 
 from stagewire.client import AsyncClient
+from stagewire.launcher.event_logs import select_events
 from stagewire.testing.checks import RESUME_DEADLINE_S
-from stagewire.testing.event_logs import select_events
 from stagewire.testing.history import StreamRecord
 from stagewire.testing.namespace_network import find_missing_requirement
 from stagewire.testing.promises import is_verified, verify_promises

@@ -12,9 +12,9 @@ import time
 import psutil
 import pytest
 
+from stagewire.launcher.processes import PortAllocator
 from stagewire.testing.fault_schedule import FAULT_GROUPS
 from stagewire.testing.namespace_network import find_missing_requirement
-from stagewire.testing.processes import PortAllocator
 
 COMMAND = [sys.executable, "-m", "stagewire"]
 SMALL_CLUSTER = "--config config.toml --pipelines 1 --entries 2 --spares 0"

@@ -1,6 +1,6 @@
 import pytest
 
-from stagewire.testing.local_cluster import ClusterError, LocalCluster
+from stagewire.launcher.local_cluster import ClusterError, LocalCluster
 
 
 def test_cluster_whose_nodes_exited_is_not_ready():

@@ -6,10 +6,10 @@ import sys
 
 import pytest
 
+from stagewire.launcher.node_process import Host
+from stagewire.launcher.processes import ProcessGroup
 from stagewire.testing.delay_relay import DelayQueue, LinkConditions
 from stagewire.testing.namespace_network import NamespaceNetwork, find_missing_requirement
-from stagewire.testing.node_process import Host
-from stagewire.testing.processes import ProcessGroup
 
 ECHO_SERVER = """
 import socket

@@ -5,7 +5,7 @@ import pytest
 
 from stagewire.client.event_stream import ConnectionRecord
 from stagewire.errors import UsageError
-from stagewire.testing.event_logs import load_event_logs
+from stagewire.launcher.event_logs import load_event_logs
 from stagewire.testing.history import FaultRecord, HistoryWriter, load_history
 from stagewire.testing.promises import is_verified, verify_promises
 from tests.support.histories import build_attempt_event, build_epoch_events, build_history, build_stream

@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from stagewire.config import Config
-from stagewire.entry.dispatcher import Dispatcher
+from stagewire.entry.routing.dispatcher import Dispatcher
 from stagewire.entry.service import EntryService
 from stagewire.membership import Membership
 from stagewire.model.interface import ModelBackend, Tokenizer

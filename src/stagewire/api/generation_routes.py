@@ -27,7 +27,7 @@ from stagewire.api.sse import parse_index, read_last_event_id
 from stagewire.api.streaming import FlushQueue, TokenStream, wait_for_outcome
 from stagewire.entry.errors import EntryError
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.request_state import RequestState
+from stagewire.entry.requests.request_state import RequestState
 
 _REQUEST_ID_PATTERN = re.compile(f"({'|'.join(REQUEST_ID_PREFIXES.values())})[0-9a-f]{{{2 * REQUEST_ID_BYTES}}}")
 _PRESENTATION_DECODER = msgspec.json.Decoder(Presentation)

@@ -7,7 +7,7 @@ from prometheus_client.core import HistogramMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from stagewire.api.metrics import METRIC_PREFIX
-from stagewire.entry.request_state import RequestState
+from stagewire.entry.requests.request_state import RequestState
 
 BUCKET_BOUNDS_S = [round(step * 10.0**power, 5) for power in range(-3, 2) for step in (1, 1.5, 2, 3, 4, 5, 6, 8)]
 

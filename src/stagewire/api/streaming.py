@@ -11,7 +11,7 @@ from stagewire.api.formats.interface import OutputFormat
 from stagewire.api.latency import RequestTimer
 from stagewire.api.sse import KEEP_ALIVE_FRAME, KEEP_ALIVE_INTERVAL_S, SSE_HEADERS, WRITE_TIMEOUT_S
 from stagewire.entry.records import Outcome
-from stagewire.entry.request_state import RequestState, StreamCursor
+from stagewire.entry.requests.request_state import RequestState, StreamCursor
 
 
 class RequestDetachedError(ConnectionError):

@@ -13,7 +13,7 @@ from stagewire.cli.options import ConfigOption
 from stagewire.cli.report_output import RunResult, print_result, show_load_progress, verify_with_progress
 from stagewire.client.async_client import parse_entry_urls
 from stagewire.config import Config, load_config
-from stagewire.testing.event_logs import load_event_logs
+from stagewire.launcher.event_logs import load_event_logs
 from stagewire.testing.history import Hardware, load_history
 from stagewire.testing.load import LoadRun
 from stagewire.testing.report import build_report

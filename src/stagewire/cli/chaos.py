@@ -19,12 +19,12 @@ from stagewire.cli.report_output import (
 )
 from stagewire.config import load_config
 from stagewire.errors import UsageError
+from stagewire.launcher.local_cluster import DEFAULT_NODE_COMMAND, ClusterError, Placement
 from stagewire.testing.checks import RESUME_DEADLINE_S
 from stagewire.testing.delay_relay import LinkConditions
 from stagewire.testing.fault_schedule import FAULT_KINDS, FaultTiming, ScheduleRunner, parse_fault_kinds, plan_faults
 from stagewire.testing.faults import FaultInjector
 from stagewire.testing.history import FaultRecord
-from stagewire.testing.local_cluster import DEFAULT_NODE_COMMAND, ClusterError, Placement
 from stagewire.testing.namespace_network import find_missing_requirement
 from stagewire.testing.promises import is_verified
 from stagewire.testing.report import build_report

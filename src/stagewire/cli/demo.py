@@ -16,11 +16,11 @@ from stagewire.cli import load_options as options
 from stagewire.cli.options import ConfigOption
 from stagewire.client import AsyncClient
 from stagewire.config import load_config
+from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.model.backends import create_backend
 from stagewire.testing.attribution import FaultAttribution
 from stagewire.testing.faults import FaultInjector
 from stagewire.testing.history import FaultRecord, History, StreamRecord
-from stagewire.testing.local_cluster import LocalCluster
 from stagewire.testing.recording import record_stream
 from stagewire.testing.reference_comparison import compare_streams
 

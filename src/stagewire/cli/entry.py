@@ -11,7 +11,7 @@ from stagewire.api.sockets import open_listening_socket
 from stagewire.cli.node_lifecycle import run_node_process, serve_until_stopped, start_node
 from stagewire.cli.node_options import API_KEYS_VARIABLE, add_address_option, create_node_parser, load_api_keys
 from stagewire.config import load_config
-from stagewire.entry.disk import open_disk
+from stagewire.entry.request_log.disk import open_disk
 from stagewire.errors import UsageError
 from stagewire.model.backends import create_backend
 from stagewire.node.entry_node import EntryNode

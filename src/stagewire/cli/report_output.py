@@ -14,7 +14,7 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 from rich.text import Text
 
-from stagewire.testing.event_logs import Event
+from stagewire.launcher.event_logs import Event
 from stagewire.testing.history import History
 from stagewire.testing.load import LoadRun
 from stagewire.testing.promises import Verdict, verify_promises

@@ -12,7 +12,7 @@ from stagewire.cli import load_options as options
 from stagewire.cli.node_options import load_api_keys
 from stagewire.cli.options import ConfigOption
 from stagewire.config import load_config
-from stagewire.testing.local_cluster import LocalCluster
+from stagewire.launcher.local_cluster import LocalCluster
 
 
 def run_up(

@@ -8,7 +8,7 @@ import typer
 from stagewire.cli import load_options as options
 from stagewire.cli.report_output import RunResult, print_result, verify_with_progress
 from stagewire.config import load_config
-from stagewire.testing.event_logs import load_event_logs
+from stagewire.launcher.event_logs import load_event_logs
 from stagewire.testing.history import load_history
 from stagewire.testing.promises import is_verified
 from stagewire.testing.report import build_report

@@ -8,21 +8,21 @@ from msgspec.structs import replace
 
 from stagewire.actor import ActorSystem
 from stagewire.config import Config
-from stagewire.entry.admission import ClusterLoad
-from stagewire.entry.copies import QUORUM_SIZE, RequestCopy, decode_record, encode_record, merge_store_sets
-from stagewire.entry.disk import Disk
-from stagewire.entry.dispatcher import Dispatcher
-from stagewire.entry.driver import Driver
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
-from stagewire.entry.generation import RecoveryHint
-from stagewire.entry.log_actor import LogActor
-from stagewire.entry.log_messages import SyncNotice
-from stagewire.entry.lookup import LookupMode, LookupResult
 from stagewire.entry.records import Outcome, RequestRecord
-from stagewire.entry.replication import choose_holders, create_quorum_error
-from stagewire.entry.request_state import RequestState
-from stagewire.entry.roster import StoreState
-from stagewire.entry.state_factory import StateFactory
+from stagewire.entry.request_log.copies import QUORUM_SIZE, RequestCopy, decode_record, encode_record, merge_store_sets
+from stagewire.entry.request_log.disk import Disk
+from stagewire.entry.request_log.log_messages import SyncNotice
+from stagewire.entry.request_log.lookup import LookupMode, LookupResult
+from stagewire.entry.request_log.replication import choose_holders, create_quorum_error
+from stagewire.entry.request_log.roster import StoreState
+from stagewire.entry.requests.driver import Driver
+from stagewire.entry.requests.log_actor import LogActor
+from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.requests.state_factory import StateFactory
+from stagewire.entry.routing.admission import ClusterLoad
+from stagewire.entry.routing.dispatcher import Dispatcher
+from stagewire.entry.routing.stream import RecoveryHint
 from stagewire.model.interface import ModelBackend, Tokenizer
 
 DRAIN_TIMEOUT_S = 20.0

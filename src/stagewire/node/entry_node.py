@@ -3,8 +3,8 @@
 from collections.abc import Sequence
 
 from stagewire.config import Config
-from stagewire.entry.disk import Disk
-from stagewire.entry.dispatcher import Dispatcher
+from stagewire.entry.request_log.disk import Disk
+from stagewire.entry.routing.dispatcher import Dispatcher
 from stagewire.entry.service import EntryService
 from stagewire.membership import MembershipSettings
 from stagewire.model.interface import ModelBackend

@@ -7,8 +7,8 @@ from stagewire.config import Config
 from stagewire.membership import Membership
 from stagewire.membership.records import MemberRecord
 from stagewire.model.interface import ModelBackend
-from stagewire.pipeline.fence import Fence
 from stagewire.pipeline.names import StageName
+from stagewire.pipeline.wiring.fence import Fence
 from stagewire.registry import Registry
 from stagewire.transport.interface import Environment
 

@@ -2,9 +2,9 @@
 
 from stagewire.actor import CONTROL_LANE
 from stagewire.pipeline.context import StageContext
+from stagewire.pipeline.execution.sequence_table import SequenceTable
 from stagewire.pipeline.messages import DECODE_LANE, PREFILL_LANES
 from stagewire.pipeline.names import StageName
-from stagewire.pipeline.sequence_table import SequenceTable
 
 
 def open_neighbor_lanes(context: StageContext, table: SequenceTable, name: StageName, changed_stage: int) -> None:

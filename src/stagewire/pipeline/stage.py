@@ -8,15 +8,16 @@ from stagewire.actor import Actor, ActorAddress, ActorSystem, Message
 from stagewire.config import Config
 from stagewire.membership.records import MemberRecord
 from stagewire.model.interface import ModelBackend
-from stagewire.pipeline import block_messages, messages
+from stagewire.pipeline import messages
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.fence import Fence
-from stagewire.pipeline.head import PipelineHead
+from stagewire.pipeline.execution.worker import Worker
+from stagewire.pipeline.head.head import PipelineHead
+from stagewire.pipeline.kv_cache import block_messages
 from stagewire.pipeline.messages import Activation
 from stagewire.pipeline.names import DISPATCHER_ACTOR_ID, ENTRY_ROLE, STAGE_ACTOR_ID, StageName, parse_stage_name
 from stagewire.pipeline.neighbors import open_neighbor_lanes
-from stagewire.pipeline.participant import WiringParticipant
-from stagewire.pipeline.worker import Worker
+from stagewire.pipeline.wiring.fence import Fence
+from stagewire.pipeline.wiring.participant import WiringParticipant
 from stagewire.registry import Registry
 from stagewire.transport.interface import NodeId
 

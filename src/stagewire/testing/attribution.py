@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
-from stagewire.testing.event_logs import Event
+from stagewire.launcher.event_logs import Event
 from stagewire.testing.history import FaultRecord, History, StreamRecord
 
 

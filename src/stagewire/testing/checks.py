@@ -4,8 +4,8 @@ import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
+from stagewire.launcher.event_logs import Event, select_events
 from stagewire.model.reference import ReferenceOutput
-from stagewire.testing.event_logs import Event, select_events
 from stagewire.testing.history import StreamRecord
 
 Interval = tuple[float, float]

@@ -10,12 +10,12 @@ from dataclasses import dataclass
 from typing import NamedTuple, TypeVar
 
 from stagewire.errors import UsageError
+from stagewire.launcher.local_cluster import ClusterError
+from stagewire.launcher.node_process import NodeProcess
 from stagewire.testing.checks import RESUME_DEADLINE_S
 from stagewire.testing.delay_relay import LinkConditions
 from stagewire.testing.faults import ActiveFault, FaultInjector
 from stagewire.testing.history import FaultRecord
-from stagewire.testing.local_cluster import ClusterError
-from stagewire.testing.node_process import NodeProcess
 
 T = TypeVar("T")
 

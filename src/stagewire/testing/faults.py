@@ -10,12 +10,12 @@ from dataclasses import dataclass
 import psutil
 
 from stagewire.errors import UsageError
+from stagewire.launcher.local_cluster import DiskState, LocalCluster
+from stagewire.launcher.node_process import Host, NodeProcess
 from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.testing.delay_relay import LinkConditions
 from stagewire.testing.history import FaultRecord
-from stagewire.testing.local_cluster import DiskState, LocalCluster
 from stagewire.testing.namespace_network import RELAY_LINK, NamespaceNetwork
-from stagewire.testing.node_process import Host, NodeProcess
 
 BUSY_LOOP_COUNT = 2
 DRAIN_TIMEOUT_S = 30.0

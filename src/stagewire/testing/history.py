@@ -12,7 +12,7 @@ import msgspec
 from stagewire.client.event_stream import ConnectionRecord
 from stagewire.config import Config
 from stagewire.errors import UsageError
-from stagewire.testing.event_logs import open_file, read_lines
+from stagewire.launcher.event_logs import open_file, read_lines
 from stagewire.testing.workloads import WorkloadSpec
 
 # failed: an explicit error after acceptance. lost: a resume was refused. unfinished: the client stopped waiting.

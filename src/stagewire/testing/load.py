@@ -18,6 +18,7 @@ import msgspec
 from stagewire.client import AsyncClient, ClientError
 from stagewire.config import Config
 from stagewire.errors import UsageError
+from stagewire.launcher.processes import ProcessGroup, get_core_count
 from stagewire.testing.history import (
     ClusterSample,
     Hardware,
@@ -29,7 +30,6 @@ from stagewire.testing.history import (
     StreamRecord,
 )
 from stagewire.testing.load_worker import WorkerPlan, WorkerProgress
-from stagewire.testing.processes import ProcessGroup, get_core_count
 from stagewire.testing.workloads import STREAMS_PER_PIPELINE, Workload, WorkloadSpec
 from stagewire.transport.sockets import raise_descriptor_limit
 

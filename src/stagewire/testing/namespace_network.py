@@ -21,9 +21,9 @@ from typing import Self
 import msgspec
 
 from stagewire.errors import UsageError
+from stagewire.launcher.node_process import Host
+from stagewire.launcher.processes import ProcessGroup
 from stagewire.testing.delay_relay import LinkConditions
-from stagewire.testing.node_process import Host
-from stagewire.testing.processes import ProcessGroup
 from stagewire.transport.sockets import raise_descriptor_limit
 
 Undo = Callable[[], None]

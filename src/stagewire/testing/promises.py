@@ -7,10 +7,10 @@ from typing import Literal
 
 import msgspec
 
+from stagewire.launcher.event_logs import Event, select_events
 from stagewire.testing import checks
 from stagewire.testing.attribution import FaultAttribution
 from stagewire.testing.checks import Interval, merge_intervals
-from stagewire.testing.event_logs import Event, select_events
 from stagewire.testing.history import History, StreamRecord
 from stagewire.testing.reference_comparison import compare_streams
 

@@ -10,11 +10,11 @@ import msgspec
 from stagewire.api.errors import ApiError
 from stagewire.api.parsing import parse_generation_request
 from stagewire.config import Config
+from stagewire.launcher.processes import get_core_count
 from stagewire.model.backends import create_backend
 from stagewire.model.reference import ReferenceModel
 from stagewire.testing.checks import describe_mismatch
 from stagewire.testing.history import StreamRecord
-from stagewire.testing.processes import get_core_count
 
 _BYTES_PER_PROCESS = 2**32  # Of activations: about a second of work, which repays the start of a process.
 

@@ -7,8 +7,8 @@ from collections.abc import Iterable, Sequence
 import msgspec
 import numpy as np
 
+from stagewire.launcher.event_logs import Event, select_events
 from stagewire.testing.attribution import FaultAttribution
-from stagewire.testing.event_logs import Event, select_events
 from stagewire.testing.history import FaultRecord, History, StreamRecord
 from stagewire.testing.roofline import compute_bounds
 

@@ -7,9 +7,9 @@ import time
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from stagewire.config import Config, ModelConfig
+from stagewire.launcher.processes import get_core_count
 from stagewire.model.backends import create_backend
 from stagewire.testing.history import Hardware
-from stagewire.testing.processes import get_core_count
 
 _TRIAL_COUNT = 10
 _HOPS_PER_TRIAL = 100

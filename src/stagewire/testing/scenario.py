@@ -9,11 +9,11 @@ from typing import Any
 
 from stagewire.config import Config
 from stagewire.errors import UsageError
-from stagewire.testing.event_logs import Event, load_event_logs
+from stagewire.launcher.event_logs import Event, load_event_logs
+from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.testing.faults import FaultInjector
 from stagewire.testing.history import History, ResourceSample, load_history
 from stagewire.testing.load import LoadRun
-from stagewire.testing.local_cluster import LocalCluster
 from stagewire.testing.namespace_network import NamespaceNetwork
 from stagewire.testing.roofline import measure_local_hardware
 from stagewire.testing.workloads import WorkloadSpec

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from stagewire.errors import UsageError
-from stagewire.testing.event_logs import read_lines
+from stagewire.launcher.event_logs import read_lines
 
 TRACE_COLUMNS = ("arrival_s", "prompt_tokens", "output_tokens")
 _SAMPLED_ROW_COUNT = 50_000

@@ -6,7 +6,7 @@ from stagewire.api.formats.interface import get_error
 from stagewire.api.parsing import Presentation
 from stagewire.api.sse import DONE_FRAME, render_data_frame, render_error_frames
 from stagewire.entry.records import Outcome
-from stagewire.entry.request_state import RequestState
+from stagewire.entry.requests.request_state import RequestState
 
 FIRST_TOKEN_SEQUENCE_NUMBER = 4  # The number of opening events.
 

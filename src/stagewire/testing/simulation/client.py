@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from stagewire.entry.errors import EntryError, RequestNotFoundError
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.request_state import RequestState, StreamCursor
+from stagewire.entry.requests.request_state import RequestState, StreamCursor
 from stagewire.testing.history import StreamRecord
 from stagewire.testing.simulation.machine import EntryMachine
 from stagewire.testing.simulation.world import World

@@ -6,9 +6,9 @@ from functools import partial
 from msgspec.structs import replace
 
 from stagewire.config import ModelConfig
+from stagewire.launcher.event_logs import Event
 from stagewire.model.interface import KvCache
 from stagewire.model.synthetic import SyntheticBackend, SyntheticCache, SyntheticStage
-from stagewire.testing.event_logs import Event
 from stagewire.testing.simulation.client import SimulatedClient
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.world import SimulatedProcess

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from contextlib import closing
 from typing import Any, TypeVar
 
-from stagewire.entry.disk import Disk, DiskError, Transaction, resolve_futures
+from stagewire.entry.request_log.disk import Disk, DiskError, Transaction, resolve_futures
 from stagewire.testing.simulation.world import SimulatedProcess, World
 
 T = TypeVar("T")

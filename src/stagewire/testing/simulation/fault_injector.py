@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from stagewire.testing.event_logs import Event
+from stagewire.launcher.event_logs import Event
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.disk import SimulatedDisk
 from stagewire.testing.simulation.links import LinkConditions

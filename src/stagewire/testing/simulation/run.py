@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from stagewire.entry.request_state import RequestState
+from stagewire.entry.requests.request_state import RequestState
 from stagewire.testing import checks
 from stagewire.testing.history import StreamRecord
 from stagewire.testing.simulation.client import SimulatedClient

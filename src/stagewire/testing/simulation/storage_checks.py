@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable
 
-from stagewire.entry.request_state import RequestState
+from stagewire.entry.requests.request_state import RequestState
 from stagewire.model.reference import ReferenceOutput
 from stagewire.testing.simulation.client import Response, SimulatedClient
 from stagewire.testing.simulation.cluster import SimulatedCluster

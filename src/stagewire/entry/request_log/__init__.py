@@ -1,0 +1,1 @@
+"""Durable, replicated records: the disk, the schema, quorum writes, lookup and repair."""

@@ -1,0 +1,169 @@
+"""Runs SQLite transactions on a thread, with group commit."""
+
+import asyncio
+import fcntl
+import os
+import queue
+import sqlite3
+import threading
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import Any, NamedTuple, Protocol, TypeVar
+
+from stagewire.entry.request_log.disk_space import SizeLimiter
+from stagewire.errors import UsageError
+
+DATABASE_NAME = "requests.sqlite3"
+APPLICATION_ID = 0x53574C47
+MIN_SQLITE_VERSION = (3, 33)  # For UPDATE FROM.
+MAX_GROUP_SIZE = 256
+MAX_QUEUE_LENGTH = 16384
+# Each batch size is a statement of its own, and a cached statement keeps a copy of the last rows that it wrote.
+CACHED_STATEMENT_COUNT = 16
+
+T = TypeVar("T")
+
+
+class DiskError(Exception):
+    """The transaction failed because the disk is full, or the database cannot be read or written."""
+
+
+class Disk(Protocol):
+    async def run_transaction(self, function: Callable[[sqlite3.Connection], T], *, durable: bool) -> T:
+        """Run `function` atomically, after all earlier transactions. If `durable`, return only after an fsync.
+
+        `function` may run on another thread and more than once, so it must change nothing but the database.
+        """
+
+    async def close(self) -> None: ...
+
+
+class Transaction(NamedTuple):
+    function: Callable[[sqlite3.Connection], Any]
+    is_durable: bool
+    future: "asyncio.Future[Any]"
+
+
+class SqliteDisk:
+    """Transactions that arrive during one commit share the next commit and its fsync."""
+
+    def __init__(self, connection: sqlite3.Connection, size_limiter: SizeLimiter, resources: ExitStack) -> None:
+        self._connection = connection
+        self._size_limiter = size_limiter
+        self._resources = resources
+        self._queue: queue.SimpleQueue[Transaction | None] = queue.SimpleQueue()
+        self._is_closed = False
+        self._thread = threading.Thread(target=self._process_queue, name="request-log", daemon=True)
+        self._thread.start()
+
+    async def run_transaction(self, function: Callable[[sqlite3.Connection], T], *, durable: bool) -> T:
+        if self._is_closed:
+            raise DiskError("the request log is closed")
+        if self._queue.qsize() >= MAX_QUEUE_LENGTH:
+            raise DiskError(f"{MAX_QUEUE_LENGTH} transactions already wait for the disk")
+        future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+        self._queue.put(Transaction(function, durable, future))
+        return await future
+
+    async def close(self) -> None:
+        if not self._is_closed:
+            self._is_closed = True
+            self._queue.put(None)
+        await asyncio.to_thread(self._thread.join)
+
+    def _process_queue(self) -> None:
+        with self._resources:
+            while True:
+                items = [self._queue.get()]
+                while len(items) < MAX_GROUP_SIZE and not self._queue.empty():
+                    items.append(self._queue.get())
+                if group := [item for item in items if item is not None]:
+                    results = self._run_group(group)
+                    with suppress(RuntimeError):  # The event loop is closed.
+                        group[0].future.get_loop().call_soon_threadsafe(resolve_futures, group, results)
+                if items[-1] is None:
+                    return
+
+    def _run_group(self, group: list[Transaction]) -> list[Any]:
+        """Return each transaction's result or exception. One failure does not fail the rest of the group."""
+        try:
+            return self._commit_group(group)
+        except Exception as error:
+            with suppress(sqlite3.Error):
+                self._connection.rollback()
+            if len(group) > 1:
+                return [self._run_group([transaction])[0] for transaction in group]
+            is_disk_error = isinstance(error, OSError) or type(error) in (
+                sqlite3.OperationalError,
+                sqlite3.DatabaseError,
+            )
+            return [DiskError(str(error)) if is_disk_error else error]
+
+    def _commit_group(self, group: list[Transaction]) -> list[Any]:
+        self._size_limiter.update_limits()
+        is_durable = any(transaction.is_durable for transaction in group)
+        # SQLite skips the fsync of a commit that changed no page. Setting application_id always changes one.
+        self._connection.executescript(
+            f"PRAGMA synchronous = FULL; BEGIN; PRAGMA application_id = {APPLICATION_ID}"
+            if is_durable
+            else "PRAGMA synchronous = NORMAL; BEGIN"
+        )
+        results = [transaction.function(self._connection) for transaction in group]
+        self._connection.commit()
+        return results
+
+
+def resolve_futures(group: list[Transaction], results: list[Any]) -> None:
+    for transaction, result in zip(group, results, strict=True):
+        if transaction.future.cancelled():
+            continue
+        if isinstance(result, Exception):
+            transaction.future.set_exception(result)
+        else:
+            transaction.future.set_result(result)
+
+
+def open_disk(data_directory: Path) -> Disk:
+    """Open the database in `data_directory`, which only this process may use and only its owner may read."""
+    if sqlite3.sqlite_version_info < MIN_SQLITE_VERSION:
+        raise UsageError(f"an entry node needs SQLite 3.33 or later, but Python uses SQLite {sqlite3.sqlite_version}")
+    with ExitStack() as resources:
+        try:
+            _create_directory(data_directory.absolute())
+            # A directory with other content, such as /tmp, keeps its mode. The database's files are private anyway.
+            if all(path.name.startswith(DATABASE_NAME) for path in data_directory.iterdir()):
+                data_directory.chmod(0o700)
+            descriptor = os.open(data_directory, os.O_RDONLY | os.O_DIRECTORY)
+            resources.callback(os.close, descriptor)
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            database_path = data_directory / DATABASE_NAME
+            database_path.touch(0o600)
+            os.fsync(descriptor)
+            connection = sqlite3.connect(
+                database_path, isolation_level=None, check_same_thread=False, cached_statements=CACHED_STATEMENT_COUNT
+            )
+            resources.callback(connection.close)
+            connection.executescript(
+                "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA fullfsync = ON;"
+                "PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16384; PRAGMA secure_delete = ON"
+            )
+            size_limiter = SizeLimiter(connection, database_path)
+        except BlockingIOError:
+            raise UsageError(f"data directory {data_directory} is in use by another process") from None
+        except (OSError, sqlite3.Error) as error:
+            raise UsageError(f"cannot open data directory {data_directory}: {error}") from error
+        return SqliteDisk(connection, size_limiter, resources.pop_all())
+
+
+def _create_directory(directory: Path) -> None:
+    """Create `directory` and its missing parents, so that they survive a power loss."""
+    if directory.is_dir():
+        return
+    _create_directory(directory.parent)
+    directory.mkdir(exist_ok=True)
+    descriptor = os.open(directory.parent, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,113 @@
+"""The messages between entry nodes."""
+
+import msgspec
+
+from stagewire.actor import Message
+from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet
+from stagewire.entry.routing.stream import RecoveryHint
+
+LOG_ACTOR_ID = "request-log"
+FETCH_LANE = 1  # Repair traffic must not delay acceptance.
+
+
+class StoreCopies(Message):
+    copies: list[RequestCopy]
+
+
+class StoreReply(msgspec.Struct, array_like=True, gc=False):
+    """The sender has fsynced the copy."""
+
+    superseding_copy: RequestCopy | None = None
+
+
+class StoreReplies(Message):
+    replies: list[StoreReply]  # Empty if the sender stored nothing.
+
+
+class DriverStatus(msgspec.Struct, array_like=True, gc=False):
+    status: str
+    is_stalled: bool
+    has_client: bool
+    holders: StoreSet
+    recorded_on: StoreSet
+
+
+class Progress(msgspec.Struct, array_like=True, gc=False):
+    request_id: str
+    start_index: int
+    token_ids: list[int]
+    hint: RecoveryHint
+    driver: DriverStatus | None = None  # In heartbeats only.
+
+
+class ProgressBatch(Message):
+    items: list[Progress]
+    is_release: bool = False  # The sender stops driving these requests.
+
+
+class ResendTokens(Message):
+    """The sender missed a `ProgressBatch`, and needs these requests' tokens from index 0."""
+
+    request_ids: list[str]
+
+
+class LookupRequests(Message):
+    request_ids: list[str]
+
+
+class LookupReply(msgspec.Struct, array_like=True, gc=False):
+    store_id: StoreId
+    roster: StoreSet
+    unsynced_stores: StoreSet  # The sender may have lost requests that it shared with these stores.
+    lost_stores: StoreSet
+    is_roster_complete: bool
+    copy: RequestCopy | None = None
+    hint: RecoveryHint | None = None
+    driver: DriverStatus | None = None  # Set if the sender drives the request.
+
+
+class LookupReplies(Message):
+    replies: list[LookupReply]  # For a prefix of the ids.
+
+
+class ChangeCursor(msgspec.Struct, frozen=True, array_like=True):
+    """An offset in one store's change feed. `run_id` is the node id of the process that issued it."""
+
+    run_id: str = ""
+    change_number: int = 0
+
+
+class StoreStatus(msgspec.Struct, frozen=True, array_like=True):
+    writable_stores: StoreSet = ()  # In the sender's view.
+    is_draining: bool = False
+    is_repairing: bool = False
+    replicated_on: StoreSet = ()  # If not empty, these stores hold enough copies of each of the sender's requests.
+
+
+class SyncRequest(Message):
+    """Also acknowledges that the sender has fsynced every change up to `cursor`."""
+
+    store_id: StoreId
+    cursor: ChangeCursor
+    roster: dict[StoreId, int]
+
+
+class SyncReply(Message):
+    status: StoreStatus
+    roster: dict[StoreId, int]
+    summaries: str  # A JSON array that only `RequestLog` reads.
+    cursor: ChangeCursor
+    has_more: bool
+
+
+class SyncNotice(Message):
+    """Asks the recipient to send its next `SyncRequest` now."""
+
+
+class FetchCopies(Message):
+    request_ids: list[str]
+
+
+class FetchReply(Message):
+    copies: list[RequestCopy]
+    remaining_ids: list[str]  # Omitted to bound the size of the reply.

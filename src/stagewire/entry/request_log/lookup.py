@@ -1,0 +1,146 @@
+"""Asks every store for a request, and decides whether its absence is proven (I7)."""
+
+import asyncio
+import dataclasses
+import enum
+from collections.abc import Collection
+from functools import partial, reduce
+
+from msgspec.structs import replace
+
+from stagewire.entry.request_log.batching import Batcher
+from stagewire.entry.request_log.copies import (
+    QUORUM_SIZE,
+    RequestCopy,
+    StoreId,
+    StoreSet,
+    is_recoverable_failure,
+    is_stale_failure,
+    merge_copies,
+)
+from stagewire.entry.request_log.log_context import LogContext
+from stagewire.entry.request_log.log_messages import DriverStatus, LookupReply
+from stagewire.entry.routing.stream import RecoveryHint
+
+STRAGGLER_TIMEOUT_S = 0.1  # For further replies, once the answer no longer depends on them.
+LOOKUP_TIMEOUT_S = 1.0  # Plus two round trips.
+
+
+class LookupMode(enum.Enum):
+    SUBMIT = enum.auto()  # The request is probably new, and missing it only repeats work.
+    RESUME = enum.auto()  # A client is waiting for its next token.
+    INSPECT = enum.auto()  # The result should include the driver's tokens and every holder.
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class LookupResult:
+    copy: RequestCopy | None
+    hint: RecoveryHint
+    driver: DriverStatus | None
+    is_conclusive: bool  # The replies include everything that was ever fsynced on two stores of the roster.
+    is_complete: bool  # Every store answered. Only then is a missing request absent.
+
+    def discard_stale_failure(self, client_token_count: int) -> "LookupResult":
+        """Remove a `stage_unavailable` outcome if the client received a later token from another driver."""
+        if self.copy is None or not is_stale_failure(self.copy, client_token_count):
+            return self
+        return dataclasses.replace(self, copy=replace(self.copy, outcome=None), hint=replace(self.hint, stalled_s=0.0))
+
+
+def is_conclusive(roster: StoreSet, replies: Collection[LookupReply], max_silent_count: int = QUORUM_SIZE - 1) -> bool:
+    """All stores but `max_silent_count` must answer, and each of them must have synced with the silent ones."""
+    store_ids = set(roster).union(*(reply.roster for reply in replies))
+    silent_stores = store_ids.difference(reply.store_id for reply in replies)
+    return (
+        len(store_ids) >= QUORUM_SIZE
+        and len(silent_stores) <= max_silent_count
+        and all(silent_stores.isdisjoint(reply.unsynced_stores) for reply in replies)
+    )
+
+
+class Lookup:
+    def __init__(self, context: LogContext, batcher: Batcher[str, LookupReply], request_id: str) -> None:
+        self._context = context
+        self._roster = context.stores.roster.active_stores
+        self._replies: dict[StoreId, LookupReply] = {}
+        self._pending_stores: list[StoreId] = []
+        self._has_changed = asyncio.Event()
+        for peer in (None, *context.stores.peers.values()):
+            store_id = context.log.store_id if peer is None else peer.store_id
+            self._pending_stores.append(store_id)
+            batcher.submit_item(peer, request_id, partial(self._handle_reply, store_id))
+
+    async def wait_for_result(self, mode: LookupMode) -> LookupResult:
+        stores, clock = self._context.stores, self._context.clock
+        network_time_s = 2 * stores.get_max_round_trip_s(stores.responsive_peers)
+        deadline = clock.now() + network_time_s
+        deadline += STRAGGLER_TIMEOUT_S if mode is LookupMode.SUBMIT else LOOKUP_TIMEOUT_S
+        while self._pending_stores and (remaining_s := deadline - clock.now()) > 0.002:
+            await self._context.wait_for_event(self._has_changed, remaining_s)
+            is_found = any(reply.copy for reply in self._replies.values())
+            if self._has_enough_replies(mode, is_found):
+                break
+            if is_found and not (mode is LookupMode.INSPECT and self._may_miss_outcome()):
+                has_tokens = any(reply.copy and reply.copy.token_ids for reply in self._replies.values())
+                is_urgent = has_tokens and mode is not LookupMode.INSPECT
+                straggler_timeout_s = STRAGGLER_TIMEOUT_S + (0 if is_urgent else network_time_s)
+                deadline = min(deadline, clock.now() + straggler_timeout_s)
+        return self._merge_replies()
+
+    def _has_enough_replies(self, mode: LookupMode, is_found: bool) -> bool:
+        responsive_stores = {self._context.log.store_id, *self._context.stores.responsive_peers}
+        if (is_found or mode is LookupMode.SUBMIT) and responsive_stores.intersection(
+            self._pending_stores
+        ) <= self._replies.keys():
+            return True
+        if mode is LookupMode.SUBMIT and not is_found:
+            return is_conclusive(self._roster, self._replies.values())
+        return self._is_complete()
+
+    def _is_complete(self) -> bool:
+        """Even one silent store may share a request with a store that joined after it fell silent.
+
+        Only one lost store is tolerated, because two may have accepted a request together since their repair.
+        """
+        stores, replies = self._context.stores, self._replies.values()
+        lost_stores = set(stores.list_lost_stores()).union(*(reply.lost_stores for reply in replies))
+        return (
+            len(lost_stores.difference(self._replies)) < QUORUM_SIZE
+            and stores.is_roster_complete()
+            and all(reply.is_roster_complete for reply in replies)
+            and is_conclusive((*self._roster, *stores.roster.active_stores), replies, max_silent_count=0)
+        )
+
+    def _may_miss_outcome(self) -> bool:
+        """Return whether two stores that have not answered may have acknowledged a cancel."""
+        replies = self._replies.values()
+        return not (any(reply.copy and reply.copy.outcome for reply in replies) or is_conclusive(self._roster, replies))
+
+    def _handle_reply(self, store_id: StoreId, reply: LookupReply | None) -> None:
+        if reply is not None:
+            self._replies[store_id] = reply
+        self._pending_stores.remove(store_id)
+        self._has_changed.set()
+
+    def _merge_replies(self) -> LookupResult:
+        replies = sorted(self._replies.values(), key=_get_progress, reverse=True)
+        copies = [reply.copy for reply in replies if reply.copy]
+        merge = partial(merge_copies, unix_time=self._context.clock.get_unix_time())
+        copy = reduce(merge, copies) if copies else None
+        hint = _choose_hint(replies, len(copy.token_ids) if copy else 0)
+        driver = replies[0].driver if replies else None
+        if copy and is_recoverable_failure(copy.outcome) and driver:
+            copy = replace(copy, outcome=None)
+        return LookupResult(copy, hint, driver, is_conclusive(self._roster, replies), self._is_complete())
+
+
+def _choose_hint(replies: list[LookupReply], token_count: int) -> RecoveryHint:
+    """Return the first hint. Its stall timer is inherited only if it started after the last of `token_count` tokens."""
+    hints = [(reply.hint, len(reply.copy.token_ids)) for reply in replies if reply.hint and reply.copy]
+    stalled_s = next((hint.stalled_s for hint, count in hints if count == token_count), 0.0)
+    return replace(hints[0][0], stalled_s=stalled_s) if hints else RecoveryHint()
+
+
+def _get_progress(reply: LookupReply) -> tuple[int, int, float]:
+    driver_rank = 0 if reply.driver is None else 1 if reply.driver.is_stalled else 2
+    return driver_rank, len(reply.copy.token_ids) if reply.copy else 0, reply.hint.stalled_s if reply.hint else 0.0

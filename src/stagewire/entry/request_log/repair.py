@@ -1,0 +1,140 @@
+"""Replaces the copies of lost stores, and retires those stores from the roster.
+
+Repair only adds a store to a request's holders. That store then fetches the copy through the change feed.
+"""
+
+import asyncio
+from contextlib import suppress
+
+from stagewire.entry.request_log.copies import QUORUM_SIZE, REPLICA_COUNT, StoreId, StoreSet
+from stagewire.entry.request_log.disk import DiskError
+from stagewire.entry.request_log.log_context import LogContext
+from stagewire.entry.request_log.log_messages import StoreStatus, SyncNotice
+from stagewire.entry.request_log.replication import choose_replacements
+from stagewire.entry.request_log.roster import StoreState
+
+REPAIR_DELAY_S = 1.5  # A store that is silent for less time is not replaced.
+REPAIR_ROWS_PER_S = 10_000
+
+
+class Repairer:
+    def __init__(self, context: LogContext, retirement_timeout_s: float) -> None:
+        self.repaired_copy_count = 0
+        self._context = context
+        self._log, self._stores = context.log, context.stores
+        self._retirement_timeout_s = retirement_timeout_s
+        self._repaired_stores: set[StoreId] = set()
+        self._task: asyncio.Task[None] | None = None
+
+    def check_stores(self) -> None:
+        """Start a repair if a request lacks holders, and retire the stores that are no longer needed."""
+        for holders in self._log.holder_sets:
+            for store_id in holders:
+                self._stores.roster.add_store(store_id)
+        if (self._task is None or self._task.done()) and self._plan_repairs():
+            self._task = self._context.actor.spawn_task(self._repair_copies())
+        self._mark_lost_stores()
+        self._retire_stores()
+
+    def get_status(self) -> StoreStatus:
+        is_repairing = bool(self._plan_repairs(delay_s=0))
+        replicated_on = () if self._stores.list_unsynced_stores() else self.find_replica_stores()
+        writable_stores = tuple(self._stores.list_writable_stores())
+        return StoreStatus(writable_stores, self._stores.is_draining, is_repairing, replicated_on)
+
+    def find_replica_stores(self) -> StoreSet:
+        """Return the writable stores if they have fsynced all the copies that this log requires of them, else ()."""
+        writable_stores = self._stores.list_writable_stores()
+        required_count = min(REPLICA_COUNT, len(writable_stores))
+        required_change_number = self._get_required_change_number(writable_stores)
+        current_stores = {self._log.store_id} | {
+            peer.store_id
+            for peer in self._stores.responsive_peers.values()
+            if peer.acknowledged_change_number >= required_change_number
+        }
+        current_stores.intersection_update(writable_stores)
+        if all(len(current_stores.intersection(holders)) >= required_count for holders in self._log.holder_sets):
+            return tuple(writable_stores)
+        return ()
+
+    def _get_required_change_number(self, writable_stores: list[StoreId]) -> int:
+        """Return the last change of a row that names an unavailable store. Under load, peers always trail the rest."""
+        is_writable = set(writable_stores).issuperset
+        return max((number for holders, number in self._log.holder_sets.items() if not is_writable(holders)), default=0)
+
+    def _get_silence_s(self, store_id: StoreId) -> float:
+        if store_id == self._log.store_id or store_id in self._stores.responsive_peers:
+            return 0.0
+        now = self._context.clock.now()
+        return now - self._stores.last_reply_times.setdefault(store_id, now)
+
+    def _list_silent_stores(self) -> list[StoreId]:
+        return [
+            store_id
+            for store_id in self._stores.roster.active_stores
+            if store_id != self._log.store_id and store_id not in self._stores.responsive_peers
+        ]
+
+    def _plan_repairs(self, delay_s: float = REPAIR_DELAY_S) -> dict[StoreSet, list[StoreId]]:
+        """Return the stores to add to each holder set. Holders with the same view choose the same stores."""
+        if not self._log.is_writable:
+            return {}
+        writable_stores = self._stores.list_writable_stores()
+        counted_stores = {
+            store_id for store_id in self._list_silent_stores() if self._get_silence_s(store_id) < delay_s
+        }
+        counted_stores.update(writable_stores)
+        return {
+            holders: store_ids
+            for holders in self._log.holder_sets
+            if (store_ids := choose_replacements(holders, counted_stores, writable_stores))
+        }
+
+    async def _repair_copies(self) -> None:
+        with suppress(DiskError):
+            while plan := self._plan_repairs():
+                for holders, store_ids in plan.items():
+                    row_count = await self._log.add_holders(holders, store_ids)
+                    self.repaired_copy_count += row_count
+                    for peer in filter(None, map(self._stores.responsive_peers.get, store_ids)):
+                        self._context.actor.send(peer.address, SyncNotice())
+                    await asyncio.sleep(row_count / REPAIR_ROWS_PER_S)
+
+    def _mark_lost_stores(self) -> None:
+        """Two silent stores may hold the only copies of a request, so a repair covers one store at a time.
+
+        A repaired store stays active while membership has a live process for it, which may accept requests.
+        """
+        silent_stores = self._list_silent_stores()
+        self._repaired_stores.intersection_update(silent_stores)
+        unrepaired_stores = [store_id for store_id in silent_stores if store_id not in self._repaired_stores]
+        if len(unrepaired_stores) == 1 and self._is_repair_complete(unrepaired_stores[0]):
+            self._repaired_stores.update(unrepaired_stores)
+        live_stores = {peer.store_id for peer in self._stores.peers.values()}
+        for store_id in silent_stores:
+            if store_id in self._repaired_stores and store_id not in live_stores:
+                self._stores.roster.set_state(store_id, StoreState.LOST)
+                self._context.environment.log.write_event("store_lost", store_id=store_id)
+
+    def _retire_stores(self) -> None:
+        """A stopped store stays lost while another store may be alive, and hold a request that the two accepted."""
+        roster = self._stores.roster
+        store_ids = [*self._list_silent_stores(), *roster.lost_stores]
+        have_all_stopped = all(map(self._stores.has_store_stopped, store_ids))
+        for store_id in store_ids:
+            if have_all_stopped and store_id in roster.lost_stores:
+                reason = "stopped"
+            elif self._get_silence_s(store_id) > self._retirement_timeout_s:
+                reason = "retention_elapsed"
+            else:
+                continue
+            roster.set_state(store_id, StoreState.RETIRED)
+            self._context.environment.log.write_event("store_retired", store_id=store_id, reason=reason)
+            for peer in self._stores.responsive_peers.values():
+                self._context.actor.send(peer.address, SyncNotice())
+
+    def _is_repair_complete(self, store_id: StoreId) -> bool:
+        statuses = [self.get_status(), *(peer.status for peer in self._stores.responsive_peers.values())]
+        return self._get_silence_s(store_id) > REPAIR_DELAY_S and all(
+            len(status.replicated_on) >= QUORUM_SIZE and store_id not in status.replicated_on for status in statuses
+        )

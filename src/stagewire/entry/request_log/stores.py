@@ -1,0 +1,116 @@
+"""This node's view of the other entry nodes and their stores."""
+
+import asyncio
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from stagewire.actor import ActorAddress
+from stagewire.entry.request_log.copies import StoreId, StoreSet, merge_store_sets
+from stagewire.entry.request_log.log_messages import StoreStatus
+from stagewire.entry.request_log.request_log import RequestLog
+from stagewire.entry.request_log.roster import Roster
+from stagewire.membership import MemberRecord, Membership, MemberStatus
+from stagewire.transport.interface import NodeId
+
+STORE_TAG = "store"  # "STORE_ID:ROSTER_VERSION" in an entry node's member record.
+CALL_TIMEOUT_S = 2.0  # Plus four round trips.
+MAX_ROUND_TRIP_S = 1.0
+
+
+@dataclass(slots=True, eq=False)
+class Peer:
+    """One entry process. After a restart, the old and the new process of one store are both peers for a while."""
+
+    address: ActorAddress
+    store_id: StoreId
+    site: str
+    status: StoreStatus = field(default_factory=StoreStatus)
+    round_trip_s: float = MAX_ROUND_TRIP_S
+    acknowledged_change_number: int = 0  # Of this node's feed.
+    is_settled: bool = False  # The last sync failed, or left nothing to fetch.
+    sync_requested: asyncio.Event = field(default_factory=asyncio.Event)
+
+    @property
+    def timeout_s(self) -> float:
+        return CALL_TIMEOUT_S + 4 * self.round_trip_s
+
+    def record_round_trip(self, duration_s: float) -> None:
+        """Track the minimum, since a sample includes disk time. The estimate rises slowly if the link slows down."""
+        self.round_trip_s = min(duration_s, 2 * self.round_trip_s + 0.02, MAX_ROUND_TRIP_S)
+
+
+class StoreDirectory:
+    def __init__(self, membership: Membership, log: RequestLog) -> None:
+        self.roster = Roster()
+        self.peers: dict[NodeId, Peer] = {}
+        self.responsive_peers: dict[StoreId, Peer] = {}  # Those that answered their last `SyncRequest`.
+        self.entry_records: dict[NodeId, MemberRecord] = {}  # Including this node and the tombstones.
+        self.last_reply_times: dict[StoreId, float] = {}
+        self.synced_stores: dict[StoreId, None] = {}  # This run has read their feeds to the end.
+        self.is_draining = False
+        self._log = log
+        self._membership = membership
+        self._site = membership.local_record.site
+
+    def mark_unresponsive(self, peer: Peer) -> None:
+        if self.responsive_peers.get(peer.store_id) is peer:
+            del self.responsive_peers[peer.store_id]
+
+    def list_writable_stores(self) -> list[StoreId]:
+        """Return the stores that can record a copy now, in sorted order."""
+        store_ids = [
+            peer.store_id for peer in self.responsive_peers.values() if peer.store_id in peer.status.writable_stores
+        ]
+        if self._log.is_writable and not self.is_draining:
+            store_ids.append(self._log.store_id)
+        return sorted(store_ids)
+
+    def list_unsynced_stores(self) -> StoreSet:
+        """Return the stores that may hold requests which this store recorded and then lost with an old disk."""
+        if self._log.is_new and self.synced_stores:
+            return ()
+        return tuple(
+            store_id
+            for store_id in self.roster.active_stores
+            if store_id != self._log.store_id and store_id not in self.synced_stores
+        )
+
+    def is_roster_complete(self) -> bool:
+        """Return whether membership has synced, and the store id of each live entry node is known."""
+        records = self.entry_records.values()
+        return self._membership.is_synced and all(STORE_TAG in record.tags for record in records if record.is_live)
+
+    def list_lost_stores(self) -> StoreSet:
+        """Return the inactive stores that may be alive. A store whose id is unknown is named by its node's address."""
+        addresses = {
+            record.address
+            for record in self.entry_records.values()
+            if STORE_TAG not in record.tags and not record.is_live and not self._has_process_exited(record)
+        }
+        return merge_store_sets(self.roster.lost_stores, addresses)
+
+    def has_store_stopped(self, store_id: StoreId) -> bool:
+        """Return whether every known process of the store has exited. A timeout is no evidence of that."""
+        records = [
+            record for record in self.entry_records.values() if record.tags.get(STORE_TAG, "").startswith(store_id)
+        ]
+        return bool(records) and all(map(self._has_process_exited, records))
+
+    def _has_process_exited(self, record: MemberRecord) -> bool:
+        """Return whether the process announced its exit, or another entry node answers at its address."""
+        node_ids = (
+            self._membership.local_record.node_id,
+            *(peer.address.node_id for peer in self.responsive_peers.values()),
+        )
+        return record.status is MemberStatus.LEFT or any(
+            other.address == record.address and other.is_live and not record.is_live
+            for other in filter(None, map(self.entry_records.get, node_ids))
+        )
+
+    def get_site(self, store_id: StoreId) -> str:
+        peer = self.responsive_peers.get(store_id)
+        return self._site if peer is None else peer.site
+
+    def get_max_round_trip_s(self, store_ids: Iterable[StoreId]) -> float:
+        peers = filter(None, map(self.responsive_peers.get, store_ids))
+        return max((peer.round_trip_s for peer in peers), default=0.0)

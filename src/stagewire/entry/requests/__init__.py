@@ -1,0 +1,1 @@
+"""One driver and one token list for each request."""

@@ -1,0 +1,229 @@
+"""Runs one request on this entry node, from its acceptance or takeover to its outcome (I8, I9)."""
+
+from contextlib import suppress
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from stagewire.entry.errors import UnavailableError
+from stagewire.entry.records import Outcome
+from stagewire.entry.request_log.copies import (
+    QUORUM_SIZE,
+    RequestCopy,
+    StoreId,
+    StoreSet,
+    create_mismatch_outcome,
+    get_outcome_rank,
+    has_token_mismatch,
+    is_client_ahead,
+    is_recoverable_failure,
+    is_stale_failure,
+    merge_copies,
+    merge_store_sets,
+)
+from stagewire.entry.request_log.log_messages import DriverStatus, Progress
+from stagewire.entry.request_log.replication import choose_replacements
+from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.routing.stream import Generation, GenerationSpec, RecoveryHint
+from stagewire.model.interface import FinishReason
+from stagewire.transport.interface import NodeId
+
+if TYPE_CHECKING:
+    from stagewire.entry.requests.driver_table import DriverTable
+
+MAX_TOKEN_LAG = 32  # A driver that is further behind another adopts its tokens.
+SUBSCRIBE_TIMEOUT_S = 1.0  # A client that was given the state counts as attached for this long.
+
+
+class Driver:
+    """Two nodes may drive one request. They compare tokens, and one without a client yields to the other."""
+
+    def __init__(self, table: "DriverTable", state: RequestState, copy: RequestCopy, hint: RecoveryHint) -> None:
+        self.state = state
+        self.request_id = copy.request_id
+        self.holders = copy.holders
+        self.recorded_on = copy.recorded_on
+        self.outcome: Outcome | None = None  # Clients see it only after it was written.
+        self._table = table
+        self._context = table.context
+        self._encoded_record = copy.record
+        self._sent_token_count = 0
+        self._is_heartbeat_due = True
+        self._stalled_s_at_heartbeat = hint.stalled_s
+        self._is_stall_timer_running = False
+        self._is_new_request = not copy.recorded_on
+        self._client_token_count = 0  # At the last reset of the stall timer for a client that was ahead.
+        self._subscribe_deadline = 0.0
+        self._generation = self._start_generation(hint)
+        state.recorded_on = list(copy.recorded_on)
+        self.update_state()
+
+    def handle_token(self, token_id: int) -> None:
+        state = self.state
+        if state.status != "running":
+            self.update_state()
+        state.append_token(token_id)
+        self._table.schedule_progress(self)
+        if state.output_text.is_stopped:
+            self.handle_finish("stop")
+
+    def handle_finish(self, finish_reason: FinishReason) -> None:
+        self.update_state()
+        unix_time = self._context.clock.get_unix_time()
+        self.end_request(Outcome("completed", finish_reason, None, None, unix_time, self.state.cached_token_count))
+
+    def handle_error(self, code: str, message: str) -> None:
+        unix_time = self._context.clock.get_unix_time()
+        token_counts = self.state.cached_token_count, self._client_token_count
+        self.end_request(Outcome("failed", None, code, message, unix_time, *token_counts))
+
+    def end_request(self, outcome: Outcome) -> None:
+        if self.outcome is None:
+            self._generation.stop()
+            self._context.actor.spawn_task(self._record_outcome())
+        if get_outcome_rank(outcome) > get_outcome_rank(self.outcome):
+            self.outcome = outcome
+
+    def release_request(self) -> None:
+        """Stop without an outcome, because another node drives the request or will take it over."""
+        if self.outcome is None:
+            self._generation.stop()
+            self._table.remove_driver(self, is_finished=False)
+            self.state.detach_clients()
+
+    def expect_client(self) -> None:
+        self._subscribe_deadline = self._context.clock.now() + SUBSCRIBE_TIMEOUT_S
+
+    def update_state(self) -> RecoveryHint:
+        """Copy the generation's status to `state`, and return its hint."""
+        state, hint = self.state, self._generation.get_hint()
+        if self.outcome is None:
+            if not self._generation.is_stopped:
+                state.status = self._generation.status
+            state.pipeline = hint.pipeline
+            state.cached_token_count = hint.cached_token_count or 0
+        return hint
+
+    def build_copy(self, outcome: Outcome | None = None) -> RequestCopy:
+        token_ids = list(self.state.token_ids)
+        return RequestCopy(self.request_id, self._encoded_record, self.holders, self.recorded_on, token_ids, outcome)
+
+    def get_status(self) -> DriverStatus:
+        has_client = bool(self.state.subscribers) or self._context.clock.now() < self._subscribe_deadline
+        return DriverStatus(self.state.status, self._is_stalled(), has_client, self.holders, self.recorded_on)
+
+    def schedule_heartbeat(self, *, resend_tokens: bool = False) -> None:
+        if resend_tokens:
+            self._sent_token_count = 0
+        self._is_heartbeat_due = True
+        self._table.schedule_progress(self)
+
+    def replace_lost_holders(self, writable_stores: set[StoreId]) -> None:
+        """Keep the tokens on two live peers, without the delay of a repair."""
+        if store_ids := choose_replacements(self.holders, writable_stores, writable_stores):
+            self.holders = merge_store_sets(self.holders, store_ids)
+            self._table.replicator.replicate_in_background(self.build_copy())
+            self.schedule_heartbeat(resend_tokens=True)
+
+    def sample_stall_timer(self) -> None:
+        state = self.state
+        known_count = max(len(state.token_ids), self._client_token_count)
+        if self._is_new_request and len(self.recorded_on) < QUORUM_SIZE:
+            self._reset_stall_timer()  # It starts at the acceptance, which a retry may reach much later.
+        elif is_client_ahead(state.client_token_count, known_count, state.record):
+            # The client has newer tokens from another driver. Each count resets once, so a reconnect defers nothing.
+            self._client_token_count = state.client_token_count
+            self._reset_stall_timer()
+        stalled_s = self._generation.get_hint().stalled_s
+        self._is_stall_timer_running = stalled_s > self._stalled_s_at_heartbeat
+        self._stalled_s_at_heartbeat = stalled_s
+
+    def pop_progress(self) -> Progress:
+        """Return what the other holders have not been sent."""
+        start_index, token_ids = self._sent_token_count, self.state.token_ids
+        progress = Progress(self.request_id, start_index, token_ids[start_index:], self.update_state())
+        self._sent_token_count = len(token_ids)
+        if self._is_heartbeat_due:
+            progress.driver, self._is_heartbeat_due = self.get_status(), False
+        return progress
+
+    def handle_copy(self, copy: RequestCopy) -> None:
+        self._merge_stores(copy.holders, copy.recorded_on)
+        if get_outcome_rank(copy.outcome) <= get_outcome_rank(self.outcome):
+            return
+        merged = merge_copies(self.build_copy(), copy, self._context.clock.get_unix_time())
+        if merged.outcome is not None and not is_recoverable_failure(merged.outcome):
+            self.end_request(merged.outcome)
+            self.state.append_tokens(merged.token_ids[len(self.state.token_ids) :])
+
+    def handle_progress(self, node_id: NodeId, progress: Progress) -> bool:
+        """Process another driver's progress. Return False if that driver should resend its tokens."""
+        token_count = len(self.state.token_ids)
+        if has_token_mismatch(self.state.token_ids, progress.token_ids, progress.start_index):
+            self.end_request(create_mismatch_outcome(self._context.clock.get_unix_time()))
+        if self.outcome is not None:
+            return True
+        token_lag = progress.start_index + len(progress.token_ids) - token_count
+        if other := progress.driver:
+            self._merge_stores(other.holders, other.recorded_on)
+            status, local_id = self.get_status(), self._context.environment.node_id
+            is_outranked = (not status.is_stalled, False, local_id) < (not other.is_stalled, other.has_client, node_id)
+            if is_outranked and not status.has_client and token_lag >= -MAX_TOKEN_LAG:
+                self.release_request()
+                return True
+        if not self._is_stalled() and token_lag <= MAX_TOKEN_LAG:
+            return True
+        if progress.start_index > token_count:
+            return False
+        if new_token_ids := progress.token_ids[token_count - progress.start_index :]:
+            self._relay_tokens(new_token_ids, progress.hint)
+        return True
+
+    def _relay_tokens(self, token_ids: list[int], hint: RecoveryHint) -> None:
+        """Serve this node's clients from the other driver, while this node reaches no pipeline or lags."""
+        self._generation.stop()
+        self.state.append_tokens(token_ids)
+        if self.state.output_text.is_stopped:
+            self.handle_finish("stop")
+        else:  # The tokens are new to a client, however long the other driver has been stalled.
+            self._generation = self._start_generation(replace(hint, stalled_s=0.0) if self.state.subscribers else hint)
+
+    def _reset_stall_timer(self) -> None:
+        hint = self._generation.get_hint()
+        if hint.stalled_s > 0 and self.outcome is None:
+            self._generation.stop()
+            self._generation = self._start_generation(replace(hint, stalled_s=0.0))
+
+    def _is_stalled(self) -> bool:
+        return self.outcome is None and (self._is_stall_timer_running or self._generation.status == "paused")
+
+    def _start_generation(self, hint: RecoveryHint) -> Generation:
+        record = self.state.record
+        spec = GenerationSpec(self.request_id, record.prompt_ids, record.sampling, record.principal, record.fingerprint)
+        return self._table.dispatcher.start_generation(spec, self.state.token_ids, hint, self)
+
+    def _merge_stores(self, holders: StoreSet, recorded_on: StoreSet) -> None:
+        was_accepted = len(self.recorded_on) >= QUORUM_SIZE
+        self.holders = merge_store_sets(self.holders, holders)
+        self.recorded_on = merge_store_sets(self.recorded_on, recorded_on)
+        self.state.recorded_on = list(self.recorded_on)
+        if not was_accepted and len(self.recorded_on) >= QUORUM_SIZE:
+            self._is_heartbeat_due = True
+            self._table.announce_acceptance(self)
+
+    async def _record_outcome(self) -> None:
+        is_replicated = is_stale = False
+        try:
+            # Without a quorum, peers fetch it later from this store. If no store has it, a takeover recomputes it.
+            with suppress(UnavailableError):
+                copy = await self._table.replicator.replicate_copy(self.build_copy(self.outcome))
+                is_replicated = copy.outcome is not None
+            is_stale = is_stale_failure(self.build_copy(self.outcome), self.state.client_token_count)
+        finally:
+            assert self.outcome is not None
+            if is_stale:  # A client with newer tokens has attached since the last heartbeat.
+                self.outcome, self._client_token_count = None, self.state.client_token_count
+                self._generation = self._start_generation(replace(self._generation.get_hint(), stalled_s=0.0))
+            else:
+                self._table.remove_driver(self, is_finished=is_replicated)
+                self.state.set_outcome(self.outcome)

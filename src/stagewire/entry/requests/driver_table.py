@@ -1,0 +1,111 @@
+"""The requests that this node drives, and the token batches that it sends to their other holders."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+
+from stagewire.entry.request_log.copies import RequestCopy, StoreId
+from stagewire.entry.request_log.log_context import LogContext
+from stagewire.entry.request_log.log_messages import Progress, ProgressBatch
+from stagewire.entry.request_log.replication import Replicator
+from stagewire.entry.requests.driver import Driver
+from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.routing.admission import AdmissionController
+from stagewire.entry.routing.dispatcher import Dispatcher
+from stagewire.entry.routing.stream import RecoveryHint
+
+BATCH_INTERVAL_S = 0.05
+HEARTBEAT_INTERVAL_S = 0.5
+
+
+class DriverTable:
+    def __init__(
+        self,
+        context: LogContext,
+        dispatcher: Dispatcher,
+        replicator: Replicator,
+        handle_release: Callable[[Driver], None],
+    ) -> None:
+        self.context = context
+        self.dispatcher = dispatcher
+        self.replicator = replicator
+        self.drivers: dict[str, Driver] = {}
+        self.admission = AdmissionController()
+        self._handle_release = handle_release
+        self._pending_drivers: dict[Driver, None] = {}
+        self._accepted_drivers: list[Driver] = []
+        self._outcome_counts = Counter(completed=0, failed=0, cancelled=0)
+        context.actor.call_every(HEARTBEAT_INTERVAL_S, self._schedule_heartbeats)
+
+    def start_driver(self, state: RequestState, copy: RequestCopy, hint: RecoveryHint) -> Driver:
+        driver = self.drivers[copy.request_id] = Driver(self, state, copy, hint)
+        self.admission.add_request(state.record)
+        if state.output_text.is_stopped:
+            driver.handle_finish("stop")
+        return driver
+
+    def remove_driver(self, driver: Driver, *, is_finished: bool) -> None:
+        del self.drivers[driver.request_id]
+        self.admission.remove_request(driver.state.record)
+        if driver.outcome is not None:
+            self._outcome_counts[driver.outcome.status] += 1
+        if not is_finished:
+            self._handle_release(driver)
+
+    def release_requests(self, *, keep_streaming: bool) -> None:
+        """Leave requests to their other holders. `keep_streaming` exempts those that send tokens to a client."""
+        statuses = {driver: driver.get_status() for driver in self.drivers.values()}
+        drivers = [
+            driver
+            for driver, status in statuses.items()
+            if not (keep_streaming and status.has_client and not status.is_stalled)
+        ]
+        self._send_progress(drivers, is_release=True)
+        for driver in drivers:
+            driver.release_request()
+
+    def schedule_progress(self, driver: Driver) -> None:
+        if not self._pending_drivers:
+            self.context.actor.call_later(BATCH_INTERVAL_S, self._flush_progress)
+        self._pending_drivers[driver] = None
+
+    def announce_acceptance(self, driver: Driver) -> None:
+        """Tell the holders before the client, so that any one of them can serve a resume alone."""
+        if not self._accepted_drivers:
+            self.context.clock.call_soon(self._flush_acceptances)
+        self._accepted_drivers.append(driver)
+
+    def _flush_acceptances(self) -> None:
+        drivers, self._accepted_drivers = self._accepted_drivers, []
+        self._send_progress(drivers)
+
+    def _schedule_heartbeats(self) -> None:
+        writable_stores = set(self.context.stores.list_writable_stores())
+        for driver in self.drivers.values():
+            driver.replace_lost_holders(writable_stores)
+            driver.sample_stall_timer()
+            driver.schedule_heartbeat()
+
+    def _flush_progress(self) -> None:
+        drivers, self._pending_drivers = self._pending_drivers, {}
+        self._send_progress(drivers)
+
+    def _send_progress(self, drivers: Iterable[Driver], *, is_release: bool = False) -> None:
+        """Send one message to each peer that holds any of the requests."""
+        batches: defaultdict[StoreId, list[Progress]] = defaultdict(list)
+        for driver in drivers:
+            if driver.outcome is None and not driver.state.is_detached:
+                progress = driver.pop_progress()
+                for store_id in driver.holders:
+                    batches[store_id].append(progress)
+        for store_id, items in batches.items():
+            if peer := self.context.stores.responsive_peers.get(store_id):
+                self.context.actor.send(peer.address, ProgressBatch(items, is_release))
+
+    def get_statistics(self) -> dict[str, float]:
+        running_count = sum(driver.state.status == "running" for driver in self.drivers.values())
+        return {
+            "num_requests_running": running_count,
+            "num_requests_waiting": len(self.drivers) - running_count,
+            "requests_overloaded_total": self.admission.refused_count,
+            **{f"requests_{status}_total": count for status, count in self._outcome_counts.items()},
+        }

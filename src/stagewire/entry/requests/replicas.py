@@ -1,0 +1,163 @@
+"""The unfinished requests that this node holds and does not drive, and the rules for taking them over."""
+
+import zlib
+from collections.abc import Container, Iterable
+from dataclasses import dataclass, field
+
+import msgspec
+from msgspec.structs import replace
+
+from stagewire.entry.records import Outcome
+from stagewire.entry.request_log.copies import (
+    RequestCopy,
+    StoreSet,
+    get_outcome_rank,
+    has_token_mismatch,
+    merge_store_sets,
+)
+from stagewire.entry.request_log.log_context import LogContext
+from stagewire.entry.request_log.log_messages import Progress
+from stagewire.entry.requests.driver import Driver
+from stagewire.entry.routing.stream import RecoveryHint
+from stagewire.transport.interface import NodeId
+
+SILENT_DRIVER_TIMEOUT_S = 2.0
+LOST_DRIVER_TIMEOUT_S = 0.5  # Lets the client resume first, so that the request moves once.
+STALLED_DRIVER_TIMEOUT_S = 3.0  # The driver has no usable pipeline, and this node has one.
+RANK_DELAY_S = 1.0  # Between the timeouts of successive holders.
+
+
+class Checkpoint(msgspec.Struct, array_like=True, gc=False):
+    """An unfinished request's progress on disk. It shortens the recovery after all of its holders stop."""
+
+    token_ids: list[int]
+    recorded_on: StoreSet
+    stalled_s: float
+
+
+@dataclass(slots=True, eq=False)
+class Replica:
+    request_id: str
+    holders: StoreSet
+    recorded_on: StoreSet = ()
+    token_ids: list[int] = field(default_factory=list)
+    hint: RecoveryHint = field(default_factory=RecoveryHint)
+    completion: Outcome | None = None  # A client may have received it, although no quorum has recorded it.
+    driver_id: NodeId | None = None
+    is_stalled: bool = False
+    has_mismatch: bool = False
+    is_takeover_pending: bool = False
+    hint_age_s: float = 0.0
+    silence_s: float = 0.0
+    avoidable_stall_s: float = 0.0
+
+    def get_hint(self) -> RecoveryHint:
+        if self.is_stalled:
+            return replace(self.hint, stalled_s=self.hint.stalled_s + self.hint_age_s)
+        return self.hint
+
+
+class ReplicaTable:
+    def __init__(self, context: LogContext) -> None:
+        self.replicas: dict[str, Replica] = {}
+        self._context = context
+        self._has_saved_checkpoints = True
+
+    async def load_replicas(self, driven_ids: Container[str]) -> None:
+        checkpoints = self._context.log.pop_metadata("checkpoints", dict[str, Checkpoint])
+        for request_id, holders in await self._context.log.list_unfinished_requests():
+            if request_id in self.replicas or request_id in driven_ids:
+                continue
+            replica = self.replicas[request_id] = Replica(request_id, holders)
+            if checkpoint := checkpoints.get(request_id):
+                replica.token_ids, replica.recorded_on = checkpoint.token_ids, checkpoint.recorded_on
+                replica.hint = RecoveryHint(stalled_s=checkpoint.stalled_s)
+
+    async def save_checkpoints(self, drivers: Iterable[Driver]) -> None:
+        checkpoints = {
+            replica.request_id: Checkpoint(replica.token_ids, replica.recorded_on, replica.hint.stalled_s)
+            for replica in self.replicas.values()
+        } | {
+            driver.request_id: Checkpoint(driver.state.token_ids, driver.recorded_on, driver.update_state().stalled_s)
+            for driver in drivers
+        }
+        if checkpoints or self._has_saved_checkpoints:
+            await self._context.log.write_metadata("checkpoints", checkpoints)
+            self._has_saved_checkpoints = bool(checkpoints)
+
+    def add_released_request(self, driver: Driver) -> None:
+        replica = self.replicas[driver.request_id] = Replica(
+            driver.request_id, driver.holders, driver.recorded_on, list(driver.state.token_ids), driver.update_state()
+        )
+        if driver.outcome is not None and driver.outcome.status == "completed":
+            replica.completion = driver.outcome
+
+    def handle_copy(self, copy: RequestCopy) -> None:
+        replica = self.replicas.get(copy.request_id)
+        completion = replica.completion if replica else None
+        if copy.outcome is not None and get_outcome_rank(copy.outcome) >= get_outcome_rank(completion):
+            self.replicas.pop(copy.request_id, None)
+        else:
+            self._merge_stores(copy.request_id, copy.holders, copy.recorded_on)
+
+    def handle_progress(self, node_id: NodeId, progress: Progress) -> bool:
+        """Append a driver's tokens. Return False if earlier tokens are missing."""
+        replica = self.replicas.get(progress.request_id)
+        if driver := progress.driver:
+            replica = self._merge_stores(progress.request_id, driver.holders, driver.recorded_on)
+            replica.is_stalled = driver.is_stalled
+        elif replica is None:
+            return True
+        else:
+            replica.is_stalled = False
+        if not replica.is_stalled:
+            replica.avoidable_stall_s = 0.0
+        replica.driver_id, replica.hint = node_id, progress.hint
+        replica.silence_s = replica.hint_age_s = 0.0
+        overlap_count = len(replica.token_ids) - progress.start_index
+        if overlap_count > 0 and has_token_mismatch(replica.token_ids, progress.token_ids, progress.start_index):
+            replica.has_mismatch = True
+        elif overlap_count >= 0:
+            replica.token_ids += progress.token_ids[overlap_count:]
+        return overlap_count >= 0
+
+    def handle_driver_loss(self, node_id: NodeId, request_ids: Iterable[str]) -> None:
+        for replica in filter(None, map(self.replicas.get, request_ids)):
+            if replica.driver_id == node_id:
+                replica.silence_s = max(replica.silence_s, SILENT_DRIVER_TIMEOUT_S - LOST_DRIVER_TIMEOUT_S)
+
+    def find_orphans(self, elapsed_s: float, has_usable_pipeline: bool) -> list[Replica]:
+        """Advance the timers by `elapsed_s`, and return the requests that this node should take over."""
+        orphans = []
+        for replica in self.replicas.values():
+            replica.hint_age_s += elapsed_s
+            replica.silence_s += elapsed_s
+            overdue_s = replica.silence_s - SILENT_DRIVER_TIMEOUT_S
+            if replica.is_stalled:
+                replica.avoidable_stall_s = replica.avoidable_stall_s + elapsed_s if has_usable_pipeline else 0.0
+                overdue_s = max(overdue_s, replica.avoidable_stall_s - STALLED_DRIVER_TIMEOUT_S)
+            if replica.is_takeover_pending:
+                continue
+            if replica.has_mismatch or (overdue_s > 0 and overdue_s > self._get_rank(replica) * RANK_DELAY_S):
+                orphans.append(replica)
+        return orphans
+
+    def _merge_stores(self, request_id: str, holders: StoreSet, recorded_on: StoreSet) -> Replica:
+        replica = self.replicas.get(request_id) or self.replicas.setdefault(request_id, Replica(request_id, holders))
+        replica.holders = merge_store_sets(replica.holders, holders)
+        replica.recorded_on = merge_store_sets(replica.recorded_on, recorded_on)
+        return replica
+
+    def _get_rank(self, replica: Replica) -> int:
+        """Order the holders differently for each request, which spreads a lost node's requests over them."""
+        local_store = self._context.log.store_id
+        peers = filter(None, map(self._context.stores.responsive_peers.get, replica.holders))
+        candidates = merge_store_sets(
+            (local_store,),
+            (
+                peer.store_id
+                for peer in peers
+                if peer.address.node_id != replica.driver_id and not peer.status.is_draining
+            ),
+        )
+        return (candidates.index(local_store) + zlib.crc32(replica.request_id.encode())) % len(candidates)

@@ -1,0 +1,1 @@
+"""Runs a cluster on one machine, with one process for each node."""

@@ -1,0 +1,1 @@
+"""The queue, the device and the sequences of a stage."""

@@ -1,0 +1,1 @@
+"""KV blocks, their copies and their fetches."""

@@ -1,0 +1,1 @@
+"""Epochs, leases and the fence."""

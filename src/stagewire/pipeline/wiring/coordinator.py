@@ -1,0 +1,155 @@
+"""The first stage's part in the wiring protocol: it proposes an epoch, waits out old leases and commits."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from stagewire.actor import ActorAddress
+from stagewire.pipeline.context import StageContext
+from stagewire.pipeline.messages import Commit, Endorsement, EpochLeft, EpochMessage, Prepare, Prepared, Refused
+from stagewire.pipeline.names import StageName
+from stagewire.pipeline.wiring.endorsements import compute_lease_wait
+from stagewire.pipeline.wiring.epochs import choose_epoch
+from stagewire.pipeline.wiring.fence import LEASE_DURATION_S
+from stagewire.pipeline.wiring.participant import WiringParticipant
+from stagewire.transport.interface import NodeId, Timer
+
+MIN_BACKOFF_S = 0.01
+MAX_BACKOFF_S = 2.0
+
+
+@dataclass(slots=True)
+class Proposal:
+    epoch: int
+    holders: list[ActorAddress]
+    progress_at: float
+    members: dict[int, ActorAddress] = field(default_factory=dict)
+    endorsements: list[Endorsement] = field(default_factory=list)
+    is_committed: bool = False
+
+    @property
+    def is_waiting_for_leases(self) -> bool:
+        return len(self.members) == len(self.holders) and not self.is_committed
+
+
+class WiringCoordinator:
+    def __init__(
+        self, context: StageContext, participant: WiringParticipant, pipeline: int, handle_commit: Callable[[], None]
+    ) -> None:
+        self.blocked_link: tuple[NodeId, NodeId] | None = None
+        self.refusal: str | None = None
+        self._context = context
+        self._clock = context.environment.clock
+        self._participant = participant
+        self._pipeline = pipeline
+        self._handle_commit = handle_commit
+        self._proposal: Proposal | None = None
+        self._highest_epoch = 0
+        self._backoff_s = MIN_BACKOFF_S
+        self._timer: Timer = context.actor.call_later(0, self._propose_epoch)
+
+    def stop(self) -> None:
+        self._timer.cancel()
+
+    def handle_name_change(self) -> None:
+        """Rewire if a name has a new holder. A vacancy alone leaves a working ring in place."""
+        holders = self._context.resolve_holders(self._pipeline)
+        if None not in holders and (self._proposal is None or holders != self._proposal.holders):
+            self.clear_failures()
+            self._abort_epoch("holder_changed")
+
+    def clear_failures(self) -> None:
+        self._backoff_s, self.blocked_link, self.refusal = MIN_BACKOFF_S, None, None
+
+    def check_progress(self) -> None:
+        """Start again after a lease period with no lease and no handshake progress."""
+        proposal = self._proposal
+        if proposal is None or proposal.is_waiting_for_leases or self._context.fence.check_lease():
+            return
+        if self._clock.now() - proposal.progress_at < LEASE_DURATION_S:
+            return
+        missing = [stage for stage in range(1, len(proposal.holders)) if stage not in proposal.members]
+        if missing:
+            stage = missing[0]
+            sender_stage = 0 if stage + 1 in proposal.members else stage - 1
+            self.blocked_link = proposal.holders[sender_stage].node_id, proposal.holders[stage].node_id
+        self._abort_epoch("lease_timeout")
+
+    def handle_prepared(self, sender: ActorAddress, prepared: Prepared) -> None:
+        self._context.membership.merge_records(prepared.records)
+        if proposal := self._match_proposal(prepared):
+            proposal.members[prepared.stage] = sender
+            proposal.endorsements += prepared.endorsements
+            proposal.progress_at = self._clock.now()
+            for node_id, epoch in prepared.releases.items():
+                self._participant.endorsements.record_release(node_id, epoch)
+            if sender == proposal.holders[prepared.stage]:
+                self._commit_when_safe()
+            else:
+                self._abort_epoch("holder_changed")
+
+    def handle_refused(self, sender: ActorAddress, refused: Refused) -> None:
+        self._highest_epoch = max(self._highest_epoch, refused.highest_epoch)
+        self._context.membership.merge_records(refused.records)
+        if self._match_proposal(refused):
+            self.refusal = refused.reason
+            self._abort_epoch("refused")
+
+    def handle_epoch_left(self, sender: ActorAddress, message: EpochLeft) -> None:
+        if not self._match_proposal(message):
+            self._commit_when_safe()
+        elif message.unreachable is None:
+            self._abort_epoch("member_left")
+        else:
+            self.blocked_link = sender.node_id, message.unreachable
+            self._abort_epoch("link_lost")
+
+    def _match_proposal(self, message: EpochMessage) -> Proposal | None:
+        proposal = self._proposal
+        return proposal if proposal and (message.pipeline, message.epoch) == (self._pipeline, proposal.epoch) else None
+
+    def _abort_epoch(self, reason: str) -> None:
+        environment = self._context.environment
+        if self._proposal is not None:
+            environment.log.write_event(
+                "epoch_aborted",
+                pipeline=self._pipeline,
+                epoch=self._proposal.epoch,
+                reason=reason,
+                blocked_link=self.blocked_link,
+                refusal=self.refusal,
+            )
+        self._proposal = None
+        self._participant.stop_epoch()
+        self._set_timer(self._backoff_s * environment.random.uniform(0.5, 1.0), self._propose_epoch)
+        self._backoff_s = min(2 * self._backoff_s, MAX_BACKOFF_S)
+
+    def _propose_epoch(self) -> None:
+        context, pipeline = self._context, self._pipeline
+        holders = [holder for holder in context.resolve_holders(pipeline) if holder]
+        if len(holders) < context.config.model.stage_count:
+            return
+        claimed = (context.registry.get_highest_epoch(str(StageName(pipeline, stage))) for stage in range(len(holders)))
+        highest_epoch = max(self._highest_epoch, self._participant.highest_epoch, *claimed)
+        epoch = self._highest_epoch = choose_epoch(highest_epoch, context.environment.node_id)
+        self._proposal = Proposal(epoch, holders, self._clock.now())
+        prepare = Prepare(pipeline, epoch, context.backend.fingerprint, [], [])
+        self._participant.handle_prepare(context.actor.address, prepare)
+
+    def _commit_when_safe(self) -> None:
+        proposal, actor = self._proposal, self._context.actor
+        if proposal is None or not proposal.is_waiting_for_leases:
+            return
+        member_ids = [member.node_id for member in proposal.holders]
+        wait_s = compute_lease_wait(proposal.endorsements, member_ids, self._participant.endorsements.releases)
+        remaining_s = proposal.progress_at + wait_s - self._clock.now()
+        if remaining_s > 0:
+            self._set_timer(max(remaining_s, MIN_BACKOFF_S), self._commit_when_safe)
+            return
+        proposal.is_committed, proposal.progress_at = True, self._clock.now()
+        commit = Commit(self._pipeline, proposal.epoch, proposal.holders)
+        self._participant.handle_commit(actor.address, commit)
+        self._handle_commit()
+
+    def _set_timer(self, delay_s: float, callback: Callable[[], None]) -> None:
+        self._timer.cancel()
+        self._timer = self._context.actor.call_later(delay_s, callback)
