@@ -27,7 +27,7 @@ from stagewire.entry.request_log.copies import RequestCopy, encode_record
 from stagewire.entry.request_log.disk import DATABASE_NAME, open_disk
 from stagewire.entry.requests.request_state import StreamCursor
 from stagewire.entry.routing.admission import ClusterLoad
-from stagewire.entry.routing.stream import RecoveryHint
+from stagewire.entry.routing.stream import Checkpoint
 from stagewire.entry.service import EntryService
 from stagewire.membership import Membership
 from stagewire.model.backends import create_backend
@@ -42,14 +42,14 @@ STREAM_COUNT = 900
 TOKENS_PER_S = 30_000
 
 
-class ManualGeneration:
+class ManualStream:
     """The benchmark calls the listener itself."""
 
     status = "running"
     is_stopped = False
 
-    def get_hint(self):
-        return RecoveryHint(0, 1, 0.0, 0)
+    def get_checkpoint(self):
+        return Checkpoint(0, 1, 0.0, 0)
 
     def stop(self):
         self.is_stopped = True
@@ -59,9 +59,9 @@ class ManualDispatcher:
     def __init__(self):
         self.listeners = {}
 
-    def start_generation(self, spec, token_ids, hint, listener):
+    def start_stream(self, spec, token_ids, checkpoint, listener):
         self.listeners[spec.request_id] = listener
-        return ManualGeneration()
+        return ManualStream()
 
     def estimate_load(self, position_count, entry_count):
         return ClusterLoad(stream_count=0, stream_limit=10_000, queue_time_s=0.0)

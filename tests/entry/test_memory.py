@@ -10,9 +10,7 @@ from tests.support.pipelines import start_streams
 def test_finished_generations_are_freed_without_garbage_collection():
     with SimulatedCluster() as cluster:
         start_streams(cluster.start(), 3, max_tokens=40)
-        references = [
-            weakref.ref(generation) for entry in cluster.entries for generation in entry.node.dispatcher.generations
-        ]
+        references = [weakref.ref(stream) for entry in cluster.entries for stream in entry.node.dispatcher.streams]
         gc.disable()
         try:
             cluster.verify_completion()

@@ -34,8 +34,8 @@ def test_stream_leaves_a_slow_pipeline_only_after_its_copy_is_complete(cluster, 
 
 def test_stream_recovers_on_its_former_standby_until_the_new_copy_is_complete(cluster, resume_copies):
     def count_new_standbys():
-        generations = (generation for entry in cluster.entries for generation in entry.node.dispatcher.generations)
-        return sum((generation.pipeline, generation.standby) == (0, 2) for generation in generations)
+        streams = (stream for entry in cluster.entries for stream in entry.node.dispatcher.streams)
+        return sum((stream.pipeline, stream.standby) == (0, 2) for stream in streams)
 
     cluster.wait_until(count_new_standbys)
     cluster.world.run_for(0.5)

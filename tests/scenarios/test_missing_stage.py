@@ -1,4 +1,4 @@
-"""One pipeline of real processes loses a stage during the first prefills, or in mid-generation."""
+"""One pipeline of real processes loses a stage during the first prefills, or in mid-stream."""
 
 import time
 

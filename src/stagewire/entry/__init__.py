@@ -1,1 +1,1 @@
-"""The request log, its replication, admission, routing and generation."""
+"""The request log, its replication, admission, routing and stream."""

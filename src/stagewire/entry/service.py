@@ -22,7 +22,7 @@ from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.routing.admission import ClusterLoad
 from stagewire.entry.routing.dispatcher import Dispatcher
-from stagewire.entry.routing.stream import RecoveryHint
+from stagewire.entry.routing.stream import Checkpoint
 from stagewire.model.interface import ModelBackend, Tokenizer
 
 DRAIN_TIMEOUT_S = 20.0
@@ -108,8 +108,8 @@ class EntryService:
         if state.outcome is None:
             orphan_status = "queued" if self._dispatcher.has_ready_pipeline() else "paused"
             state.status = result.driver.status if result.driver else orphan_status
-            state.pipeline = result.hint.pipeline
-            state.cached_token_count = result.hint.cached_token_count or 0
+            state.pipeline = result.checkpoint.pipeline
+            state.cached_token_count = result.checkpoint.cached_token_count or 0
         return state
 
     async def cancel_request(self, request_id: str, principal: str) -> RequestState:
@@ -183,13 +183,13 @@ class EntryService:
         return self._dispatcher.estimate_load(len(record.prompt_ids), len(self._stores.responsive_peers) + 1)
 
     async def _accept_request(self, record: RequestRecord, is_idempotent: bool) -> RequestState:
-        """The generation starts during the write, but no client sees a token before the quorum."""
+        """The stream starts during the write, but no client sees a token before the quorum."""
         self._check_serving()
         self.actor.driver_table.admission.check_request(record, self._estimate_load(record))
         holders = merge_store_sets(choose_holders(self._context), [self.store_id])
         copy = RequestCopy(record.request_id, encode_record(record), holders)
         self.actor.replica_table.replicas.pop(record.request_id, None)
-        driver = self.actor.driver_table.start_driver(self._state_factory.create_state(record), copy, RecoveryHint())
+        driver = self.actor.driver_table.start_driver(self._state_factory.create_state(record), copy, Checkpoint())
         try:
             state = await self._attach_client(driver, record.principal)
         except UnavailableError as error:

@@ -37,7 +37,7 @@ class EpochMessage(Message):
 # Wiring
 
 
-class Prepare(EpochMessage):
+class Prepare(EpochMessage, tag="prepare"):
     """Travels down the chain. `path` holds the stages that have accepted it."""
 
     fingerprint: str
@@ -53,7 +53,7 @@ class Endorsement(msgspec.Struct, array_like=True):
     remaining_s: float
 
 
-class Prepared(EpochMessage):
+class Prepared(EpochMessage, tag="prepared"):
     """To the first stage. `releases` maps a node to the highest epoch that it is known to have left."""
 
     stage: int
@@ -62,17 +62,17 @@ class Prepared(EpochMessage):
     records: list[MemberRecord]
 
 
-class Refused(EpochMessage):
+class Refused(EpochMessage, tag="refused"):
     reason: str
     highest_epoch: int
     records: list[MemberRecord]
 
 
-class Commit(EpochMessage):
+class Commit(EpochMessage, tag="commit"):
     members: list[ActorAddress]
 
 
-class Heartbeat(EpochMessage):
+class Heartbeat(EpochMessage, tag="heartbeat"):
     """Travels round the ring. `stamps[i]` is from the clock of stage i, which replaces it on each lap."""
 
     stamps: list[float | None]
@@ -84,7 +84,7 @@ class Heartbeat(EpochMessage):
     uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # A stage's KV copy is incomplete.
 
 
-class EpochLeft(EpochMessage):
+class EpochLeft(EpochMessage, tag="epoch_left"):
     """The sender will never again process in `epoch` or below. `unreachable` is the peer whose link it lost."""
 
     unreachable: NodeId | None
@@ -133,44 +133,44 @@ class SequenceSpec(msgspec.Struct, array_like=True):
         return self.is_resumed and self.input_count - reused_block_count * BLOCK_POSITIONS <= MAX_URGENT_POSITIONS
 
 
-class OpenSequence(EpochMessage):
+class OpenSequence(EpochMessage, tag="open_sequence"):
     spec: SequenceSpec
 
 
-class SequenceOpened(EpochMessage):
+class SequenceOpened(EpochMessage, tag="sequence_opened"):
     attempt_id: str
     block_count: int  # Pinned on the sender.
 
 
-class FetchAdvanced(EpochMessage):
+class FetchAdvanced(EpochMessage, tag="fetch_advanced"):
     """The sender is still rebuilding the sequence's blocks, and has not yet sent `SequenceOpened`."""
 
     attempt_id: str
 
 
-class RestoreSequence(EpochMessage):
+class RestoreSequence(EpochMessage, tag="restore_sequence"):
     """Lets all stages rebuild their state at once. Every activation carries the same information."""
 
     attempt_id: str
     block_count: int
 
 
-class SetCopyTargets(EpochMessage):
+class SetCopyTargets(EpochMessage, tag="set_copy_targets"):
     attempt_id: str
     copy_targets: list[ActorAddress]
 
 
-class CloseSequence(EpochMessage):
+class CloseSequence(EpochMessage, tag="close_sequence"):
     attempt_id: str
     is_finished: bool  # The request will have no further attempt.
 
 
-class SequenceFailed(EpochMessage):
+class SequenceFailed(EpochMessage, tag="sequence_failed"):
     attempt_id: str
     reason: EndReason
 
 
-class Activation(EpochMessage, gc=False):
+class Activation(EpochMessage, tag="activation", gc=False):
     """Tags a payload of one activation for each of `token_ids`, from `position` on."""
 
     request_id: str
@@ -181,12 +181,12 @@ class Activation(EpochMessage, gc=False):
     lane: int  # For every hop.
 
 
-class ChunkProcessed(EpochMessage):
+class ChunkProcessed(EpochMessage, tag="chunk_processed"):
     attempt_id: str
     next_position: int
 
 
-class TokenSampled(EpochMessage, gc=False):
+class TokenSampled(EpochMessage, tag="token_sampled", gc=False):
     attempt_id: str
     next_position: int
     token_id: int | None  # None is the end of the sequence.
@@ -195,45 +195,45 @@ class TokenSampled(EpochMessage, gc=False):
 # Attempts, between an entry node and the first stage
 
 
-class OpenAttempt(EpochMessage):
+class OpenAttempt(EpochMessage, tag="open_attempt"):
     fingerprint: str
     spec: SequenceSpec
     token_limit: int
     max_backlog_positions: int | None = None  # Lets only one of several entry nodes fill the same short queue.
 
 
-class Credits(Message):
+class Credits(Message, tag="credits"):
     """Renews each listed attempt, and lets it run until it has produced that many output tokens."""
 
     token_limits: dict[str, int]
 
 
-class SetStandby(Message):
+class SetStandby(Message, tag="set_standby"):
     attempt_id: str
     copy_targets: list[ActorAddress]
 
 
-class CloseAttempt(Message):
+class CloseAttempt(Message, tag="close_attempt"):
     attempt_id: str
     is_finished: bool
 
 
-class PrefixReused(Message):
+class PrefixReused(Message, tag="prefix_reused"):
     attempt_id: str
     position_count: int
 
 
-class Tokens(Message):
+class Tokens(Message, tag="tokens"):
     tokens: list[tuple[str, int, int | None]]  # Attempt id, token index, token id.
 
 
-class AttemptEnded(Message):
+class AttemptEnded(Message, tag="attempt_ended"):
     attempt_id: str
     reason: EndReason
     backlog_positions: int = 0  # If the attempt was declined.
 
 
-class PipelineStatus(EpochMessage):
+class PipelineStatus(EpochMessage, tag="pipeline_status"):
     is_ready: bool = False
     is_draining: bool = False
     interval_s: float = 0.0  # Until the next status is due.
@@ -251,7 +251,7 @@ class PipelineStatus(EpochMessage):
     uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # As in `Heartbeat`.
 
 
-class WiringAnnouncement(EpochMessage):
+class WiringAnnouncement(EpochMessage, tag="wiring_announcement"):
     """Precedes the first ready status of an epoch."""
 
     fingerprint: str

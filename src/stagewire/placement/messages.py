@@ -9,7 +9,7 @@ CLAIMANT_ACTOR_ID = "claimant"
 PLANNER_ACTOR_ID = "planner"
 
 
-class Suggestion(Message):
+class Suggestion(Message, tag="suggestion"):
     """Asks a node to claim `name`, or to become a spare if it is None.
 
     It applies only while the node's record has `incarnation`, so a late or ill-informed suggestion has no effect.

@@ -4,13 +4,13 @@ import msgspec
 
 from stagewire.actor import Message
 from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet
-from stagewire.entry.routing.stream import RecoveryHint
+from stagewire.entry.routing.stream import Checkpoint
 
 LOG_ACTOR_ID = "request-log"
 FETCH_LANE = 1  # Repair traffic must not delay acceptance.
 
 
-class StoreCopies(Message):
+class StoreCopies(Message, tag="store_copies"):
     copies: list[RequestCopy]
 
 
@@ -20,7 +20,7 @@ class StoreReply(msgspec.Struct, array_like=True, gc=False):
     superseding_copy: RequestCopy | None = None
 
 
-class StoreReplies(Message):
+class StoreReplies(Message, tag="store_replies"):
     replies: list[StoreReply]  # Empty if the sender stored nothing.
 
 
@@ -36,22 +36,22 @@ class Progress(msgspec.Struct, array_like=True, gc=False):
     request_id: str
     start_index: int
     token_ids: list[int]
-    hint: RecoveryHint
+    checkpoint: Checkpoint
     driver: DriverStatus | None = None  # In heartbeats only.
 
 
-class ProgressBatch(Message):
+class ProgressBatch(Message, tag="progress_batch"):
     items: list[Progress]
     is_release: bool = False  # The sender stops driving these requests.
 
 
-class ResendTokens(Message):
+class ResendTokens(Message, tag="resend_tokens"):
     """The sender missed a `ProgressBatch`, and needs these requests' tokens from index 0."""
 
     request_ids: list[str]
 
 
-class LookupRequests(Message):
+class LookupRequests(Message, tag="lookup_requests"):
     request_ids: list[str]
 
 
@@ -62,11 +62,11 @@ class LookupReply(msgspec.Struct, array_like=True, gc=False):
     lost_stores: StoreSet
     is_roster_complete: bool
     copy: RequestCopy | None = None
-    hint: RecoveryHint | None = None
+    checkpoint: Checkpoint | None = None
     driver: DriverStatus | None = None  # Set if the sender drives the request.
 
 
-class LookupReplies(Message):
+class LookupReplies(Message, tag="lookup_replies"):
     replies: list[LookupReply]  # For a prefix of the ids.
 
 
@@ -84,7 +84,7 @@ class StoreStatus(msgspec.Struct, frozen=True, array_like=True):
     replicated_on: StoreSet = ()  # If not empty, these stores hold enough copies of each of the sender's requests.
 
 
-class SyncRequest(Message):
+class SyncRequest(Message, tag="sync_request"):
     """Also acknowledges that the sender has fsynced every change up to `cursor`."""
 
     store_id: StoreId
@@ -92,7 +92,7 @@ class SyncRequest(Message):
     roster: dict[StoreId, int]
 
 
-class SyncReply(Message):
+class SyncReply(Message, tag="sync_reply"):
     status: StoreStatus
     roster: dict[StoreId, int]
     summaries: str  # A JSON array that only `RequestLog` reads.
@@ -100,14 +100,14 @@ class SyncReply(Message):
     has_more: bool
 
 
-class SyncNotice(Message):
+class SyncNotice(Message, tag="sync_notice"):
     """Asks the recipient to send its next `SyncRequest` now."""
 
 
-class FetchCopies(Message):
+class FetchCopies(Message, tag="fetch_copies"):
     request_ids: list[str]
 
 
-class FetchReply(Message):
+class FetchReply(Message, tag="fetch_reply"):
     copies: list[RequestCopy]
     remaining_ids: list[str]  # Omitted to bound the size of the reply.

@@ -20,7 +20,7 @@ from stagewire.entry.request_log.copies import (
 )
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import DriverStatus, LookupReply
-from stagewire.entry.routing.stream import RecoveryHint
+from stagewire.entry.routing.stream import Checkpoint
 
 STRAGGLER_TIMEOUT_S = 0.1  # For further replies, once the answer no longer depends on them.
 LOOKUP_TIMEOUT_S = 1.0  # Plus two round trips.
@@ -35,7 +35,7 @@ class LookupMode(enum.Enum):
 @dataclasses.dataclass(frozen=True, slots=True)
 class LookupResult:
     copy: RequestCopy | None
-    hint: RecoveryHint
+    checkpoint: Checkpoint
     driver: DriverStatus | None
     is_conclusive: bool  # The replies include everything that was ever fsynced on two stores of the roster.
     is_complete: bool  # Every store answered. Only then is a missing request absent.
@@ -44,7 +44,9 @@ class LookupResult:
         """Remove a `stage_unavailable` outcome if the client received a later token from another driver."""
         if self.copy is None or not is_stale_failure(self.copy, client_token_count):
             return self
-        return dataclasses.replace(self, copy=replace(self.copy, outcome=None), hint=replace(self.hint, stalled_s=0.0))
+        return dataclasses.replace(
+            self, copy=replace(self.copy, outcome=None), checkpoint=replace(self.checkpoint, stalled_s=0.0)
+        )
 
 
 def is_conclusive(roster: StoreSet, replies: Collection[LookupReply], max_silent_count: int = QUORUM_SIZE - 1) -> bool:
@@ -127,20 +129,26 @@ class Lookup:
         copies = [reply.copy for reply in replies if reply.copy]
         merge = partial(merge_copies, unix_time=self._context.clock.get_unix_time())
         copy = reduce(merge, copies) if copies else None
-        hint = _choose_hint(replies, len(copy.token_ids) if copy else 0)
+        checkpoint = _choose_checkpoint(replies, len(copy.token_ids) if copy else 0)
         driver = replies[0].driver if replies else None
         if copy and is_recoverable_failure(copy.outcome) and driver:
             copy = replace(copy, outcome=None)
-        return LookupResult(copy, hint, driver, is_conclusive(self._roster, replies), self._is_complete())
+        return LookupResult(copy, checkpoint, driver, is_conclusive(self._roster, replies), self._is_complete())
 
 
-def _choose_hint(replies: list[LookupReply], token_count: int) -> RecoveryHint:
-    """Return the first hint. Its stall timer is inherited only if it started after the last of `token_count` tokens."""
-    hints = [(reply.hint, len(reply.copy.token_ids)) for reply in replies if reply.hint and reply.copy]
-    stalled_s = next((hint.stalled_s for hint, count in hints if count == token_count), 0.0)
-    return replace(hints[0][0], stalled_s=stalled_s) if hints else RecoveryHint()
+def _choose_checkpoint(replies: list[LookupReply], token_count: int) -> Checkpoint:
+    """Return the first checkpoint. Its stall timer is inherited only if it started after the last of `token_count` tokens."""
+    checkpoints = [
+        (reply.checkpoint, len(reply.copy.token_ids)) for reply in replies if reply.checkpoint and reply.copy
+    ]
+    stalled_s = next((checkpoint.stalled_s for checkpoint, count in checkpoints if count == token_count), 0.0)
+    return replace(checkpoints[0][0], stalled_s=stalled_s) if checkpoints else Checkpoint()
 
 
 def _get_progress(reply: LookupReply) -> tuple[int, int, float]:
     driver_rank = 0 if reply.driver is None else 1 if reply.driver.is_stalled else 2
-    return driver_rank, len(reply.copy.token_ids) if reply.copy else 0, reply.hint.stalled_s if reply.hint else 0.0
+    return (
+        driver_rank,
+        len(reply.copy.token_ids) if reply.copy else 0,
+        reply.checkpoint.stalled_s if reply.checkpoint else 0.0,
+    )

@@ -24,7 +24,7 @@ from stagewire.entry.request_log.copies import (
 from stagewire.entry.request_log.log_messages import DriverStatus, Progress
 from stagewire.entry.request_log.replication import choose_replacements
 from stagewire.entry.requests.request_state import RequestState
-from stagewire.entry.routing.stream import Generation, GenerationSpec, RecoveryHint
+from stagewire.entry.routing.stream import Checkpoint, Stream, StreamSpec
 from stagewire.model.interface import FinishReason
 from stagewire.transport.interface import NodeId
 
@@ -38,7 +38,7 @@ SUBSCRIBE_TIMEOUT_S = 1.0  # A client that was given the state counts as attache
 class Driver:
     """Two nodes may drive one request. They compare tokens, and one without a client yields to the other."""
 
-    def __init__(self, table: "DriverTable", state: RequestState, copy: RequestCopy, hint: RecoveryHint) -> None:
+    def __init__(self, table: "DriverTable", state: RequestState, copy: RequestCopy, checkpoint: Checkpoint) -> None:
         self.state = state
         self.request_id = copy.request_id
         self.holders = copy.holders
@@ -49,12 +49,12 @@ class Driver:
         self._encoded_record = copy.record
         self._sent_token_count = 0
         self._is_heartbeat_due = True
-        self._stalled_s_at_heartbeat = hint.stalled_s
+        self._stalled_s_at_heartbeat = checkpoint.stalled_s
         self._is_stall_timer_running = False
         self._is_new_request = not copy.recorded_on
         self._client_token_count = 0  # At the last reset of the stall timer for a client that was ahead.
         self._subscribe_deadline = 0.0
-        self._generation = self._start_generation(hint)
+        self._stream = self._start_stream(checkpoint)
         state.recorded_on = list(copy.recorded_on)
         self.update_state()
 
@@ -79,7 +79,7 @@ class Driver:
 
     def end_request(self, outcome: Outcome) -> None:
         if self.outcome is None:
-            self._generation.stop()
+            self._stream.stop()
             self._context.actor.spawn_task(self._record_outcome())
         if get_outcome_rank(outcome) > get_outcome_rank(self.outcome):
             self.outcome = outcome
@@ -87,22 +87,22 @@ class Driver:
     def release_request(self) -> None:
         """Stop without an outcome, because another node drives the request or will take it over."""
         if self.outcome is None:
-            self._generation.stop()
+            self._stream.stop()
             self._table.remove_driver(self, is_finished=False)
             self.state.detach_clients()
 
     def expect_client(self) -> None:
         self._subscribe_deadline = self._context.clock.now() + SUBSCRIBE_TIMEOUT_S
 
-    def update_state(self) -> RecoveryHint:
-        """Copy the generation's status to `state`, and return its hint."""
-        state, hint = self.state, self._generation.get_hint()
+    def update_state(self) -> Checkpoint:
+        """Copy the stream's status to `state`, and return its checkpoint."""
+        state, checkpoint = self.state, self._stream.get_checkpoint()
         if self.outcome is None:
-            if not self._generation.is_stopped:
-                state.status = self._generation.status
-            state.pipeline = hint.pipeline
-            state.cached_token_count = hint.cached_token_count or 0
-        return hint
+            if not self._stream.is_stopped:
+                state.status = self._stream.status
+            state.pipeline = checkpoint.pipeline
+            state.cached_token_count = checkpoint.cached_token_count or 0
+        return checkpoint
 
     def build_copy(self, outcome: Outcome | None = None) -> RequestCopy:
         token_ids = list(self.state.token_ids)
@@ -134,7 +134,7 @@ class Driver:
             # The client has newer tokens from another driver. Each count resets once, so a reconnect defers nothing.
             self._client_token_count = state.client_token_count
             self._reset_stall_timer()
-        stalled_s = self._generation.get_hint().stalled_s
+        stalled_s = self._stream.get_checkpoint().stalled_s
         self._is_stall_timer_running = stalled_s > self._stalled_s_at_heartbeat
         self._stalled_s_at_heartbeat = stalled_s
 
@@ -176,31 +176,33 @@ class Driver:
         if progress.start_index > token_count:
             return False
         if new_token_ids := progress.token_ids[token_count - progress.start_index :]:
-            self._relay_tokens(new_token_ids, progress.hint)
+            self._relay_tokens(new_token_ids, progress.checkpoint)
         return True
 
-    def _relay_tokens(self, token_ids: list[int], hint: RecoveryHint) -> None:
+    def _relay_tokens(self, token_ids: list[int], checkpoint: Checkpoint) -> None:
         """Serve this node's clients from the other driver, while this node reaches no pipeline or lags."""
-        self._generation.stop()
+        self._stream.stop()
         self.state.append_tokens(token_ids)
         if self.state.output_text.is_stopped:
             self.handle_finish("stop")
         else:  # The tokens are new to a client, however long the other driver has been stalled.
-            self._generation = self._start_generation(replace(hint, stalled_s=0.0) if self.state.subscribers else hint)
+            self._stream = self._start_stream(
+                replace(checkpoint, stalled_s=0.0) if self.state.subscribers else checkpoint
+            )
 
     def _reset_stall_timer(self) -> None:
-        hint = self._generation.get_hint()
-        if hint.stalled_s > 0 and self.outcome is None:
-            self._generation.stop()
-            self._generation = self._start_generation(replace(hint, stalled_s=0.0))
+        checkpoint = self._stream.get_checkpoint()
+        if checkpoint.stalled_s > 0 and self.outcome is None:
+            self._stream.stop()
+            self._stream = self._start_stream(replace(checkpoint, stalled_s=0.0))
 
     def _is_stalled(self) -> bool:
-        return self.outcome is None and (self._is_stall_timer_running or self._generation.status == "paused")
+        return self.outcome is None and (self._is_stall_timer_running or self._stream.status == "paused")
 
-    def _start_generation(self, hint: RecoveryHint) -> Generation:
+    def _start_stream(self, checkpoint: Checkpoint) -> Stream:
         record = self.state.record
-        spec = GenerationSpec(self.request_id, record.prompt_ids, record.sampling, record.principal, record.fingerprint)
-        return self._table.dispatcher.start_generation(spec, self.state.token_ids, hint, self)
+        spec = StreamSpec(self.request_id, record.prompt_ids, record.sampling, record.principal, record.fingerprint)
+        return self._table.dispatcher.start_stream(spec, self.state.token_ids, checkpoint, self)
 
     def _merge_stores(self, holders: StoreSet, recorded_on: StoreSet) -> None:
         was_accepted = len(self.recorded_on) >= QUORUM_SIZE
@@ -223,7 +225,7 @@ class Driver:
             assert self.outcome is not None
             if is_stale:  # A client with newer tokens has attached since the last heartbeat.
                 self.outcome, self._client_token_count = None, self.state.client_token_count
-                self._generation = self._start_generation(replace(self._generation.get_hint(), stalled_s=0.0))
+                self._stream = self._start_stream(replace(self._stream.get_checkpoint(), stalled_s=0.0))
             else:
                 self._table.remove_driver(self, is_finished=is_replicated)
                 self.state.set_outcome(self.outcome)

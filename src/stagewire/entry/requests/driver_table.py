@@ -11,7 +11,7 @@ from stagewire.entry.requests.driver import Driver
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.routing.admission import AdmissionController
 from stagewire.entry.routing.dispatcher import Dispatcher
-from stagewire.entry.routing.stream import RecoveryHint
+from stagewire.entry.routing.stream import Checkpoint
 
 BATCH_INTERVAL_S = 0.05
 HEARTBEAT_INTERVAL_S = 0.5
@@ -36,8 +36,8 @@ class DriverTable:
         self._outcome_counts = Counter(completed=0, failed=0, cancelled=0)
         context.actor.call_every(HEARTBEAT_INTERVAL_S, self._schedule_heartbeats)
 
-    def start_driver(self, state: RequestState, copy: RequestCopy, hint: RecoveryHint) -> Driver:
-        driver = self.drivers[copy.request_id] = Driver(self, state, copy, hint)
+    def start_driver(self, state: RequestState, copy: RequestCopy, checkpoint: Checkpoint) -> Driver:
+        driver = self.drivers[copy.request_id] = Driver(self, state, copy, checkpoint)
         self.admission.add_request(state.record)
         if state.output_text.is_stopped:
             driver.handle_finish("stop")

@@ -150,7 +150,7 @@ class LogActor(Actor):
         self.replica_table.replicas.pop(record.request_id, None)
         copy = replace(result.copy, holders=merge_store_sets(result.copy.holders, [self.log.store_id]))
         driver = self.driver_table.start_driver(
-            self._state_factory.create_state(record, copy.token_ids), copy, result.hint
+            self._state_factory.create_state(record, copy.token_ids), copy, result.checkpoint
         )
         driver.schedule_heartbeat()
         self.replicator.replicate_in_background(copy)
@@ -227,9 +227,9 @@ class LogActor(Actor):
         if driver := self._drivers.get(request_id):
             reply.copy = driver.build_copy(driver.outcome)
             if driver.outcome is None:
-                reply.hint, reply.driver = driver.update_state(), driver.get_status()
+                reply.checkpoint, reply.driver = driver.update_state(), driver.get_status()
         elif copy and (replica := self.replica_table.replicas.get(request_id)):
-            reply.copy, reply.hint = self._merge_unstored_progress(copy), replica.get_hint()
+            reply.copy, reply.checkpoint = self._merge_unstored_progress(copy), replica.get_checkpoint()
         return reply
 
     def _handle_tick(self) -> None:

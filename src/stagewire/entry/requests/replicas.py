@@ -18,7 +18,7 @@ from stagewire.entry.request_log.copies import (
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import Progress
 from stagewire.entry.requests.driver import Driver
-from stagewire.entry.routing.stream import RecoveryHint
+from stagewire.entry.routing.stream import Checkpoint
 from stagewire.transport.interface import NodeId
 
 SILENT_DRIVER_TIMEOUT_S = 2.0
@@ -41,7 +41,7 @@ class Replica:
     holders: StoreSet
     recorded_on: StoreSet = ()
     token_ids: list[int] = field(default_factory=list)
-    hint: RecoveryHint = field(default_factory=RecoveryHint)
+    checkpoint: Checkpoint = field(default_factory=Checkpoint)
     completion: Outcome | None = None  # A client may have received it, although no quorum has recorded it.
     driver_id: NodeId | None = None
     is_stalled: bool = False
@@ -51,10 +51,10 @@ class Replica:
     silence_s: float = 0.0
     avoidable_stall_s: float = 0.0
 
-    def get_hint(self) -> RecoveryHint:
+    def get_checkpoint(self) -> Checkpoint:
         if self.is_stalled:
-            return replace(self.hint, stalled_s=self.hint.stalled_s + self.hint_age_s)
-        return self.hint
+            return replace(self.checkpoint, stalled_s=self.checkpoint.stalled_s + self.hint_age_s)
+        return self.checkpoint
 
 
 class ReplicaTable:
@@ -71,11 +71,11 @@ class ReplicaTable:
             replica = self.replicas[request_id] = Replica(request_id, holders)
             if checkpoint := checkpoints.get(request_id):
                 replica.token_ids, replica.recorded_on = checkpoint.token_ids, checkpoint.recorded_on
-                replica.hint = RecoveryHint(stalled_s=checkpoint.stalled_s)
+                replica.checkpoint = Checkpoint(stalled_s=checkpoint.stalled_s)
 
     async def save_checkpoints(self, drivers: Iterable[Driver]) -> None:
         checkpoints = {
-            replica.request_id: Checkpoint(replica.token_ids, replica.recorded_on, replica.hint.stalled_s)
+            replica.request_id: Checkpoint(replica.token_ids, replica.recorded_on, replica.checkpoint.stalled_s)
             for replica in self.replicas.values()
         } | {
             driver.request_id: Checkpoint(driver.state.token_ids, driver.recorded_on, driver.update_state().stalled_s)
@@ -112,7 +112,7 @@ class ReplicaTable:
             replica.is_stalled = False
         if not replica.is_stalled:
             replica.avoidable_stall_s = 0.0
-        replica.driver_id, replica.hint = node_id, progress.hint
+        replica.driver_id, replica.checkpoint = node_id, progress.checkpoint
         replica.silence_s = replica.hint_age_s = 0.0
         overlap_count = len(replica.token_ids) - progress.start_index
         if overlap_count > 0 and has_token_mismatch(replica.token_ids, progress.token_ids, progress.start_index):

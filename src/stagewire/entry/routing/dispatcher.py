@@ -1,4 +1,4 @@
-"""The entry node's actor that runs generations as attempts on pipelines, and moves them when a pipeline fails."""
+"""The entry node's actor that runs streams as attempts on pipelines, and moves them when a pipeline fails."""
 
 from collections.abc import Sequence
 from typing import Any
@@ -11,7 +11,7 @@ from stagewire.entry.routing.failover import FailoverPolicy
 from stagewire.entry.routing.pipeline_report import summarize_pipelines
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.router import Router, compute_stream_limit
-from stagewire.entry.routing.stream import Generation, GenerationListener, GenerationSpec, RecoveryHint
+from stagewire.entry.routing.stream import Checkpoint, Stream, StreamListener, StreamSpec
 from stagewire.model.interface import ModelBackend
 from stagewire.pipeline.messages import (
     AttemptEnded,
@@ -37,7 +37,7 @@ class Dispatcher(Actor):
     def __init__(self, system: ActorSystem, registry: Registry, backend: ModelBackend, config: Config) -> None:
         super().__init__(system, DISPATCHER_ACTOR_ID)
         self.router = Router(config, system.environment.random)
-        self.generations: dict[Generation, None] = {}
+        self.streams: dict[Stream, None] = {}
         self._table = AttemptTable(self)
         self.attempts = self._table.attempts
         self.recent_failovers = self._table.recent_failovers
@@ -53,17 +53,17 @@ class Dispatcher(Actor):
         self.call_every(TICK_INTERVAL_S, self._handle_tick)
         self.call_every(CREDIT_INTERVAL_S, self._renew_attempts)
 
-    def start_generation(
-        self, spec: GenerationSpec, token_ids: Sequence[int], hint: RecoveryHint, listener: GenerationListener
-    ) -> Generation:
-        generation = Generation(spec, token_ids, hint, listener, self._remove_generation)
+    def start_stream(
+        self, spec: StreamSpec, token_ids: Sequence[int], checkpoint: Checkpoint, listener: StreamListener
+    ) -> Stream:
+        stream = Stream(spec, token_ids, checkpoint, listener, self._remove_stream)
         if len(token_ids) >= spec.sampling.max_tokens:
-            self.call_later(0, generation.check_length)
+            self.call_later(0, stream.check_length)
         else:
-            self.generations[generation] = None
-            self._pending_position_count += generation.position_count
-            self._policy.route_generation(generation)
-        return generation
+            self.streams[stream] = None
+            self._pending_position_count += stream.position_count
+            self._policy.route_stream(stream)
+        return stream
 
     def estimate_load(self, position_count: int = 0, entry_count: int = 1) -> ClusterLoad:
         """Return the load that a new prompt of `position_count` meets.
@@ -73,7 +73,7 @@ class Dispatcher(Actor):
         """
         views = [view for view in self.router.views.values() if view.status.is_ready]
         queued_count = self._pending_position_count * entry_count
-        stream_count = len(self.generations) + sum(view.status.other_sequence_count for view in views)
+        stream_count = len(self.streams) + sum(view.status.other_sequence_count for view in views)
         times = self.router.estimate_first_token(self._backend.fingerprint, position_count, queued_count)
         return ClusterLoad(stream_count, self._stream_limit * max(1, len(views)), *times)
 
@@ -102,7 +102,7 @@ class Dispatcher(Actor):
                 self._get_view(sender, message.pipeline).wiring = message
             case PrefixReused():
                 if (attempt := self.attempts.get(message.attempt_id)) and attempt.reason == "new":
-                    attempt.generation.cached_token_count = message.position_count
+                    attempt.stream.cached_token_count = message.position_count
             case AttemptEnded():
                 self._handle_attempt_end(message)
 
@@ -126,8 +126,8 @@ class Dispatcher(Actor):
             attempt = self.attempts.get(attempt_id)
             if attempt is None:
                 continue
-            generation = attempt.generation
-            if index > len(generation.token_ids):
+            stream = attempt.stream
+            if index > len(stream.token_ids):
                 self._handle_attempt_end(AttemptEnded(attempt_id, EndReason.GAP))
                 continue
             attempt.progress_at = now
@@ -135,12 +135,12 @@ class Dispatcher(Actor):
                 attempt.has_token = attempt.is_confirmed = True
             if attempt.token_limit - index < CREDIT_TOKENS // 2:
                 self._table.send_credits(attempt.view)
-            if generation.hedge is not None and index == len(generation.token_ids):  # The first new token decides.
-                if attempt is generation.hedge:
+            if stream.hedge is not None and index == len(stream.token_ids):  # The first new token decides.
+                if attempt is stream.hedge:
                     self._table.promote_attempt(attempt)
                 else:
-                    self._table.close_attempt(generation.hedge)
-            generation.accept_token(index, token_id)
+                    self._table.close_attempt(stream.hedge)
+            stream.accept_token(index, token_id)
             if attempt.move_reason is not None and not is_first_token:  # Copies of a prompt trail its first token.
                 self._policy.replace_attempt(attempt, attempt.move_reason)
 
@@ -154,23 +154,23 @@ class Dispatcher(Actor):
                 attempt.progress_at, attempt.is_confirmed = view.received_at, True
                 attempt.remaining_count = remaining_count
         if view.is_ready and not was_ready:
-            self._policy.route_generations(self.generations)
+            self._policy.route_streams(self.streams)
 
     def _handle_attempt_end(self, message: AttemptEnded) -> None:
         attempt = self.attempts.get(message.attempt_id)
         if attempt is None:
             return
         if message.reason == EndReason.DECLINED:
-            status, generation, hint = attempt.view.status, attempt.generation, attempt.previous_hint
+            status, stream, checkpoint = attempt.view.status, attempt.stream, attempt.previous_checkpoint
             status.backlog_positions, status.longest_positions = message.backlog_positions, 0
-            if attempt is generation.attempt:
-                generation.pipeline, generation.standby = hint.pipeline, hint.standby
+            if attempt is stream.attempt:
+                stream.pipeline, stream.standby = checkpoint.pipeline, checkpoint.standby
             self._policy.replace_attempt(attempt, attempt.reason)
             return
         if message.reason == EndReason.NOT_READY:
             attempt.view.status.is_ready = False
         elif message.reason != EndReason.EXPIRED:
-            attempt.generation.record_failure(message.reason)
+            attempt.stream.record_failure(message.reason)
         self._policy.replace_attempt(attempt, message.reason)
 
     def _handle_tick(self) -> None:
@@ -194,12 +194,10 @@ class Dispatcher(Actor):
                     self._handle_attempt_end(AttemptEnded(attempt.attempt_id, EndReason.STALLED))
             self.router.update_typical_position_time()
             elapsed_s, self._unchecked_s = self._unchecked_s, 0.0
-            self._policy.check_generations(self.generations, now, elapsed_s)
+            self._policy.check_streams(self.streams, now, elapsed_s)
         else:
-            self._policy.route_generations(generation for generation in self.generations if generation.is_queued)
-        self._pending_position_count = sum(
-            generation.position_count for generation in self.generations if generation.is_pending
-        )
+            self._policy.route_streams(stream for stream in self.streams if stream.is_queued)
+        self._pending_position_count = sum(stream.position_count for stream in self.streams if stream.is_pending)
 
     def _renew_attempts(self) -> None:
         """Send credits, and forget the first stages that have gone."""
@@ -219,8 +217,8 @@ class Dispatcher(Actor):
         for attempt in self._table.list_attempts(view):
             self._policy.replace_attempt(attempt, reason)
 
-    def _remove_generation(self, generation: Generation) -> None:
-        self.generations.pop(generation, None)
-        for attempt in (generation.attempt, generation.hedge):
+    def _remove_stream(self, stream: Stream) -> None:
+        self.streams.pop(stream, None)
+        for attempt in (stream.attempt, stream.hedge):
             if attempt is not None:
                 self._table.close_attempt(attempt)

@@ -69,29 +69,29 @@ class MigrationCheck:
 
     def _assign_faster_standby(self, view: PipelineView) -> None:
         """Give one stream on the slow `view` a standby that is worth moving to, unless one has such a standby."""
-        generations = [attempt.generation for attempt in self._table.list_attempts(view) if attempt.has_token]
-        standbys = (self._standbys.get(generation.standby) for generation in generations)
-        if not generations or any(self._is_much_faster(standby, view) for standby in standbys):
+        streams = [attempt.stream for attempt in self._table.list_attempts(view) if attempt.has_token]
+        standbys = (self._standbys.get(stream.standby) for stream in streams)
+        if not streams or any(self._is_much_faster(standby, view) for standby in standbys):
             return
-        route = self._router.choose_route(generations[-1], position_count=BLOCK_POSITIONS)
+        route = self._router.choose_route(streams[-1], position_count=BLOCK_POSITIONS)
         if route and self._is_much_faster(route.view, view):
-            generations[-1].set_standby(route.view.status.pipeline)
+            streams[-1].set_standby(route.view.status.pipeline)
 
     def _update_standby(self, attempt: Attempt) -> PipelineView | None:
-        generation = attempt.generation
-        standby = None if generation.standby == generation.pipeline else self._standbys.get(generation.standby)
-        if attempt.copy_targets is None or standby is None or not standby.can_serve(generation.spec.fingerprint):
+        stream = attempt.stream
+        standby = None if stream.standby == stream.pipeline else self._standbys.get(stream.standby)
+        if attempt.copy_targets is None or standby is None or not standby.can_serve(stream.spec.fingerprint):
             standby, attempt.slow_since = self._router.choose_standby(attempt.view), None
         elif attempt.view.status.is_draining and not attempt.has_changed_standby and self._is_overloaded(standby):
             standby, attempt.has_changed_standby = self._router.choose_standby(attempt.view), True
-        generation.set_standby(standby.status.pipeline if standby else None)
+        stream.set_standby(standby.status.pipeline if standby else None)
         self._table.set_copy_targets(attempt, standby.wiring.members if standby else [])
         if _is_copy_complete(attempt):
-            generation.former_standby = None
+            stream.former_standby = None
         return standby
 
 
 def _is_copy_complete(attempt: Attempt) -> bool:
     status = attempt.view.status
     is_current = attempt.view.received_at - attempt.copy_started_at > status.interval_s + 2 * status.ring_time_s
-    return is_current and attempt.generation.spec.request_id not in status.uncopied_request_ids
+    return is_current and attempt.stream.spec.request_id not in status.uncopied_request_ids

@@ -8,7 +8,7 @@ from stagewire.actor import ActorAddress
 from stagewire.config import Config
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.prefix_index import PrefixIndex, hash_prefixes
-from stagewire.entry.routing.stream import Generation
+from stagewire.entry.routing.stream import Stream
 from stagewire.pipeline.head.sequencer import MAX_RUNNING_ATTEMPTS
 from stagewire.pipeline.timing import predict_token_time
 
@@ -30,8 +30,8 @@ class Route(NamedTuple):
     max_backlog_positions: int | None = None  # The pipeline declines the attempt if its backlog is larger.
 
 
-def get_priority(generation: Generation) -> float:
-    return generation.waited_s + (RESUME_PRIORITY_S if generation.token_ids else 0.0)
+def get_priority(stream: Stream) -> float:
+    return stream.waited_s + (RESUME_PRIORITY_S if stream.token_ids else 0.0)
 
 
 def compute_stream_limit(config: Config) -> int:
@@ -75,19 +75,19 @@ class Router:
         return next((view for view in matches if view.status.is_draining and view.is_ready and not view.is_late), None)
 
     def choose_route(
-        self, generation: Generation, *, preferred: PipelineView | None = None, position_count: int | None = None
+        self, stream: Stream, *, preferred: PipelineView | None = None, position_count: int | None = None
     ) -> Route | None:
         """Return the best usable pipeline with a short backlog, other than the current attempt's, or None.
 
         Other requests wait on their entry nodes, where a slow or failed pipeline cannot delay them. The allowed
         backlog grows with a request's wait, so as a backlog shrinks, the oldest request of all entry nodes gets it.
         """
-        views = self.list_usable(generation.spec.fingerprint, generation.attempt.view if generation.attempt else None)
+        views = self.list_usable(stream.spec.fingerprint, stream.attempt.view if stream.attempt else None)
         if not views:
             return None
-        position_count = position_count or generation.position_count
+        position_count = position_count or stream.position_count
         prefill_s = position_count * min(view.position_time_s for view in views)
-        allowed_s = MIN_ALLOWED_WAIT_S + ALLOWED_WAIT_GROWTH * (get_priority(generation) + prefill_s)
+        allowed_s = MIN_ALLOWED_WAIT_S + ALLOWED_WAIT_GROWTH * (get_priority(stream) + prefill_s)
         allowed_s += min(view.estimate_overtaking_delay(position_count) for view in views)
         free_counts = {
             view: allowed_s / view.max_position_time_s - view.count_preceding_positions(position_count)
@@ -96,13 +96,13 @@ class Router:
         candidates = [view for view, free_count in free_counts.items() if free_count >= 0]
         if not candidates:
             return None
-        hashes = hash_prefixes(generation.cache_namespace, generation.packed_prompt)
+        hashes = hash_prefixes(stream.cache_namespace, stream.packed_prompt)
         cached_pipeline, cached_share = self._prefixes.find_pipeline(hashes)
         costs = {
             view: self._compute_cost(view, position_count, cached_share * (view.status.pipeline == cached_pipeline))
             for view in views
         }
-        max_cost = COST_TOLERANCE * min(costs.values()) + PREFILL_WEIGHT * generation.waited_s**2
+        max_cost = COST_TOLERANCE * min(costs.values()) + PREFILL_WEIGHT * stream.waited_s**2
         candidates = [view for view in candidates if costs[view] <= max_cost]
         if not candidates:
             return None

@@ -18,7 +18,7 @@ MAX_FAILURE_COUNT = 5  # Consecutive failed attempts on ready pipelines.
 STALL_MARGIN_S = 0.5  # The timer can start before the fault, at a late heartbeat, and a takeover rounds it up.
 
 
-class GenerationSpec(msgspec.Struct, frozen=True):
+class StreamSpec(msgspec.Struct, frozen=True):
     request_id: str
     prompt_ids: list[int]
     sampling: SamplingParams
@@ -26,7 +26,7 @@ class GenerationSpec(msgspec.Struct, frozen=True):
     fingerprint: str
 
 
-class RecoveryHint(msgspec.Struct, frozen=True, array_like=True):
+class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     """What an entry node that takes the request over inherits."""
 
     pipeline: int | None = None
@@ -36,7 +36,7 @@ class RecoveryHint(msgspec.Struct, frozen=True, array_like=True):
     waited_s: float = 0.0
 
 
-class GenerationListener(Protocol):
+class StreamListener(Protocol):
     def handle_token(self, token_id: int) -> None: ...
 
     def handle_finish(self, finish_reason: FinishReason) -> None: ...
@@ -47,14 +47,14 @@ class GenerationListener(Protocol):
 @dataclass(slots=True, eq=False)
 class Attempt:
     attempt_id: str
-    generation: "Generation"
+    stream: "Stream"
     view: PipelineView
     reason: str
     token_limit: int
     opened_at: float
     progress_at: float
     copy_targets: list[ActorAddress] | None
-    previous_hint: RecoveryHint  # Where the blocks are if the pipeline declines this attempt.
+    previous_checkpoint: Checkpoint  # Where the blocks are if the pipeline declines this attempt.
     move_reason: str | None = None  # If set, the stream moves to its standby after its next token.
     copy_started_at: float = -math.inf  # When `copy_targets` last changed.
     slow_since: float | None = None  # When its pipeline became much slower than its standby.
@@ -64,14 +64,14 @@ class Attempt:
     remaining_count: int | None = None  # Prefill positions, as last reported.
 
 
-class Generation:
+class Stream:
     def __init__(
         self,
-        spec: GenerationSpec,
+        spec: StreamSpec,
         token_ids: Sequence[int],
-        hint: RecoveryHint,
-        listener: GenerationListener,
-        handle_stop: Callable[["Generation"], None],
+        checkpoint: Checkpoint,
+        listener: StreamListener,
+        handle_stop: Callable[["Stream"], None],
     ) -> None:
         self.spec = spec
         self.token_ids = list(token_ids)
@@ -79,19 +79,19 @@ class Generation:
         self.hedge: Attempt | None = None
         self.packed_prompt = pack_token_ids(spec.prompt_ids)
         self.cache_namespace = spec.cache_namespace
-        self.pipeline = hint.pipeline
-        self.standby = hint.standby
-        self.cached_token_count = hint.cached_token_count
-        self.reason = "takeover" if token_ids or hint.pipeline is not None else "new"  # For the next attempt.
+        self.pipeline = checkpoint.pipeline
+        self.standby = checkpoint.standby
+        self.cached_token_count = checkpoint.cached_token_count
+        self.reason = "takeover" if token_ids or checkpoint.pipeline is not None else "new"  # For the next attempt.
         self.former_standby: int | None = None  # Set until `standby` has all blocks.
         self.failure_count = 0
         self.move_count = 0  # Away from a prefill backlog.
         self.is_stopped = False
         self.is_queued = False  # It has no attempt because the usable pipelines have a backlog.
-        self.waited_s = hint.waited_s  # For the next token, with a usable pipeline.
-        self._stalled_s = hint.stalled_s
+        self.waited_s = checkpoint.waited_s  # For the next token, with a usable pipeline.
+        self._stalled_s = checkpoint.stalled_s
         self._was_stalled = False
-        self._listener: GenerationListener | None = listener
+        self._listener: StreamListener | None = listener
         self._handle_stop = handle_stop
 
     @property
@@ -109,8 +109,8 @@ class Generation:
         """Whether it is still missing from the backlog that the pipelines report."""
         return self.is_queued or not (self.token_ids or self.attempt is None or self.attempt.is_confirmed)
 
-    def get_hint(self) -> RecoveryHint:
-        return RecoveryHint(self.pipeline, self.standby, self._stalled_s, self.cached_token_count, self.waited_s)
+    def get_checkpoint(self) -> Checkpoint:
+        return Checkpoint(self.pipeline, self.standby, self._stalled_s, self.cached_token_count, self.waited_s)
 
     def set_standby(self, standby: int | None) -> None:
         if standby != self.standby:

@@ -21,20 +21,20 @@ class BlockRange(msgspec.Struct, array_like=True):
     headers: list[BlockHeader]
 
 
-class StoreBlocks(Message):
+class StoreBlocks(Message, tag="store_blocks"):
     """Tags a payload that holds the blocks of `ranges`, concatenated."""
 
     ranges: list[BlockRange]
     released_request_ids: list[str]
 
 
-class RequestBlocks(Message):
+class RequestBlocks(Message, tag="request_blocks"):
     request_id: str
     previous_key: bytes
     keys: list[bytes]
 
 
-class BlocksFound(Message):
+class BlocksFound(Message, tag="blocks_found"):
     """Answers `RequestBlocks`. The first `block_count` of its keys follow in `StoreBlocks` messages."""
 
     block_count: int

@@ -11,7 +11,7 @@ _SEND_INTERVAL_S = 0.2
 _FLOW_DURATION_S = 20.0
 
 
-class NumberedMessage(Message):
+class NumberedMessage(Message, tag="numbered_message"):
     flow_index: int
     number: int
 

@@ -12,7 +12,7 @@ def find_leaks(cluster: SimulatedCluster) -> list[str]:
         statistics = machine.node.get_statistics()
         counts |= {(machine.host, name): statistics.get(name, 0) for name in _IDLE_GAUGES}
     for entry in cluster.entries:
-        counts[entry.host, "generations"] = len(entry.node.dispatcher.generations)
+        counts[entry.host, "streams"] = len(entry.node.dispatcher.streams)
         counts[entry.host, "streams in flight"] = entry.node.dispatcher.estimate_load().stream_count
     for stage in cluster.stages:
         manager = stage.node.stage.worker.table.manager

@@ -105,10 +105,8 @@ class SeededRun:
             if was_outage and self._is_stage_outage() and not self._injector.has_entry_fault_after(fault_count):
                 self._outages.append((started_at, self._world.now))
             for entry in self.cluster.entries:
-                for generation in entry.node.dispatcher.generations:
-                    self._generated_at.setdefault(
-                        (generation.spec.request_id, len(generation.token_ids)), self._world.now
-                    )
+                for stream in entry.node.dispatcher.streams:
+                    self._generated_at.setdefault((stream.spec.request_id, len(stream.token_ids)), self._world.now)
 
     def _is_stage_outage(self) -> bool:
         """Return whether too few stages are alive for any pipeline, while nothing delays the entry nodes."""
