@@ -33,10 +33,12 @@ class ModelConfig(msgspec.Struct, frozen=True):
     name: Name | None = None  # The model id in the HTTP API. For `transformers`, a hub id or a directory.
     stage_count: Annotated[int, Meta(ge=1, le=MAX_STAGE_COUNT)] = 8
     activation_bytes: RowBytes = 65536
-    kv_bytes_per_token: RowBytes = 256
+    kv_bytes_per_token: Annotated[int, Meta(ge=4, le=4 * MAX_ACTIVATION_BYTES, multiple_of=4)] = 256
     max_context_tokens: Annotated[int, Meta(ge=2, le=2**24)] = 32768
     max_output_tokens: Count = 512
     revision: Name | None = None  # A commit, tag or branch of the Hugging Face repository `name`.
+    aliases: tuple[Name, ...] = ()  # Further ids of the model in the HTTP API.
+    weight_format: Literal["checkpoint", "int8"] = "checkpoint"  # For `transformers`.
 
 
 class ComputeConfig(msgspec.Struct, frozen=True):
@@ -50,6 +52,8 @@ class EntryConfig(msgspec.Struct, frozen=True):
     stall_timeout_s: Seconds = 60.0
     retention_s: Seconds = 3600.0
     max_streams_per_pipeline: Count | None = None  # None derives the limit.
+    first_token_target_s: Seconds | None = None  # None derives each target from the measured times.
+    token_interval_target_s: Seconds | None = None
 
 
 class StageConfig(msgspec.Struct, frozen=True):
@@ -96,13 +100,7 @@ def parse_config(text: str) -> Config:
         document = tomllib.loads(text)
     except (ValueError, RecursionError) as error:
         raise UsageError(f"invalid TOML: {error}") from error
-    config = Config(**{section: _parse_section(section, table) for section, table in document.items()})
-    if config.model.kv_bytes_per_token > config.model.activation_bytes:
-        raise UsageError(
-            f"model.kv_bytes_per_token = {config.model.kv_bytes_per_token} "
-            f"exceeds model.activation_bytes = {config.model.activation_bytes}"
-        )
-    return config
+    return Config(**{section: _parse_section(section, table) for section, table in document.items()})
 
 
 def format_config(config: Config) -> str:

@@ -30,7 +30,6 @@ def test_formatted_config_parses_to_itself(name):
         ("[model]\nstage_count = 0", "expected int >= 1"),
         ("[model]\nactivation_bytes = 1048580", "expected int <= 1048576"),
         ("[model]\nactivation_bytes = 1022", "multiple of 4"),
-        ("[model]\nactivation_bytes = 128", "kv_bytes_per_token = 256 exceeds model.activation_bytes = 128"),
         ("[compute]\ndelay_ms = nan", "compute.delay_ms = NaN"),
         ("[entry]\nretention_s = inf", "entry.retention_s = Infinity"),
         ("[entry]\nretention_s = 2024-01-01", "entry.retention_s"),

@@ -17,7 +17,7 @@ from stagewire.entry.request_log.disk import DATABASE_NAME, DiskError, open_disk
 from stagewire.entry.request_log.disk_space import MAX_CHECKPOINT_BYTES
 from stagewire.entry.request_log.log_messages import ChangeCursor
 from stagewire.entry.request_log.request_log import PAGE_ROW_COUNT, RequestLog
-from stagewire.entry.requests.replicas import Checkpoint
+from stagewire.entry.requests.replicas import StoredProgress
 from stagewire.errors import UsageError
 from tests.support.entry import create_copy, create_record
 from tests.support.filesystems import mount_tmpfs, requires_mount
@@ -54,7 +54,7 @@ async def test_version_1_log_is_readable(tmp_path):
         assert await log.list_unfinished_requests() == [("unfinished", unfinished.holders)]
         assert log.pop_metadata("roster", dict[str, int]) == dict.fromkeys(unfinished.holders, 0)
         assert log.pop_metadata("cursors", dict[str, ChangeCursor]) == {"b" * 16: ChangeCursor("peer", 9)}
-        assert log.pop_metadata("checkpoints", dict[str, Checkpoint])["unfinished"].token_ids == [4, 5]
+        assert log.pop_metadata("checkpoints", dict[str, StoredProgress])["unfinished"].token_ids == [4, 5]
 
 
 async def test_newer_format_is_refused_and_left_unchanged(tmp_path):

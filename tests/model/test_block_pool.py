@@ -55,7 +55,7 @@ def import_blocks(missing_index=None):
     backend = create_backend(LARGE_ROW_CONFIG)
     stage = backend.load_stage(0)
     cache = stage.create_cache([])
-    stage.forward(cache, stage.embed_tokens(range(3 * BLOCK_POSITIONS)))
+    stage.forward([cache], [3 * BLOCK_POSITIONS], stage.embed_tokens(range(3 * BLOCK_POSITIONS)))
     blocks = [b""]
     for index in range(3):
         previous = None if index == missing_index else blocks[-1]
@@ -67,8 +67,8 @@ def import_blocks(missing_index=None):
 def test_cache_from_imported_blocks_continues_as_the_original(missing_index):
     stage, cache, blocks = import_blocks(missing_index)
     expected, actual = stage.embed_tokens(range(20)), stage.embed_tokens(range(20))
-    stage.forward(cache, expected)
-    stage.forward(stage.create_cache(blocks), actual)
+    stage.forward([cache], [20], expected)
+    stage.forward([stage.create_cache(blocks)], [20], actual)
     assert actual == expected
 
 

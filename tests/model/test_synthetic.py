@@ -58,13 +58,13 @@ def test_finish_reason(sampling, expected_count, expected_reason):
 def test_decode_from_restored_blocks_equals_one_chunk(token_ids, block_count):
     stage = create_backend(SMALL_CONFIG).load_stage(0)
     cache, expected = stage.create_cache([]), stage.embed_tokens(token_ids)
-    stage.forward(cache, expected)
+    stage.forward([cache], [len(token_ids)], expected)
 
     blocks = [cache.read_block(index) for index in range(block_count)]
     restored = stage.create_cache(blocks)
     for position in range(block_count * BLOCK_POSITIONS, len(token_ids)):
         activation = stage.embed_tokens([token_ids[position]])
-        stage.forward(restored, activation)
+        stage.forward([restored], [1], activation)
         assert activation == expected[64 * position : 64 * (position + 1)]
     assert len(blocks) == block_count
     assert all(restored.read_block(index) is block for index, block in enumerate(blocks))
@@ -73,7 +73,7 @@ def test_decode_from_restored_blocks_equals_one_chunk(token_ids, block_count):
 def test_truncated_activation_is_refused():
     stage = create_backend(SMALL_CONFIG).load_stage(1)
     with pytest.raises(ValueError, match="100 bytes"):
-        stage.forward(stage.create_cache([]), memoryview(bytearray(100)))
+        stage.forward([stage.create_cache([])], [1], memoryview(bytearray(100)))
 
 
 @pytest.mark.parametrize("change", [{"stage_count": 4}, {"activation_bytes": 512}, {"kv_bytes_per_token": 4}])

@@ -20,7 +20,7 @@ def receive_blocks(backend, order):
     """Return a stage, its cache, and the blocks that a receiver stores when they arrive in `order`."""
     stage = BACKEND.load_stage(0)
     cache = stage.create_cache([])
-    stage.forward(cache, stage.embed_tokens(range(len(KEYS) * BLOCK_POSITIONS)))
+    stage.forward([cache], [len(KEYS) * BLOCK_POSITIONS], stage.embed_tokens(range(len(KEYS) * BLOCK_POSITIONS)))
     manager = BlockManager(SimpleNamespace(now=lambda: 0.0), 8, 0)
     receiver = BlockReceiver(backend, manager)
     for index in order:

@@ -40,9 +40,6 @@ class ScriptedService:
         self.error = None
         self.health_reason = None
 
-    async def retry_submission(self, record, submit):
-        return await submit()
-
     async def submit_request(self, record, *, is_idempotent, last_event_id=None):
         if self.error:
             raise self.error

@@ -8,7 +8,6 @@ import functools
 import re
 from collections.abc import Awaitable
 from concurrent.futures import Executor
-from functools import partial
 from time import monotonic
 
 import msgspec
@@ -66,8 +65,9 @@ class GenerationRoutes:
         if is_resume and not is_idempotent:
             raise InvalidRequestError("Last-Event-ID", "A POST with `Last-Event-ID` requires `Idempotency-Key`.")
         parsed, record = await self._read_record(request, endpoint, caller)
-        submit = partial(self._service.submit_request, record, is_idempotent=is_idempotent, last_event_id=last_event_id)
-        state = await self._service.retry_submission(record, lambda: _shield_call(submit()))
+        state = await _shield_call(
+            self._service.submit_request(record, is_idempotent=is_idempotent, last_event_id=last_event_id)
+        )
         timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
         output_format = _create_format(state, _convert_to_sequence_number(last_event_id))
         if parsed.is_streaming:

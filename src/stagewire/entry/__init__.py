@@ -1,1 +1,1 @@
-"""The request log, its replication, admission, routing and stream."""
+"""The request log, its replication, admission, routing and the requests that a node drives."""

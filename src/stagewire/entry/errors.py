@@ -11,6 +11,10 @@ class EntryError(Exception):
 class OverloadedError(EntryError):
     """Admission refused the request before it was recorded (HTTP 429)."""
 
+    def __init__(self, code: str, message: str, retry_after_s: float = 1.0) -> None:
+        super().__init__(code, message)
+        self.retry_after_s = retry_after_s
+
 
 class UnavailableError(EntryError):
     """This entry node cannot answer now. A retry, or another entry node, may succeed (HTTP 503)."""

@@ -18,6 +18,11 @@ class RequestRecord(msgspec.Struct, frozen=True):
     prompt_ids: list[int]
     sampling: SamplingParams
     presentation: bytes = b""  # JSON that only the API reads.
+    cache_namespace: str = ""  # Requests share cached prefixes only within one. Empty means `principal` and `user`.
+    key_name: str = ""  # Of the API key, for metrics and events.
+    weight: float = 1.0  # Of the API key's fair share.
+    is_stored: bool = True  # False erases the request from every store shortly after its outcome.
+    is_background: bool = False  # It keeps its priority with no client attached.
 
 
 class Outcome(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -1,13 +1,12 @@
 """The operations that an entry node offers to its API: submit, resume, find, cancel and drain."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from functools import partial
 
 from msgspec.structs import replace
 
 from stagewire.actor import ActorSystem
 from stagewire.config import Config
+from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.request_log.copies import QUORUM_SIZE, RequestCopy, decode_record, encode_record, merge_store_sets
@@ -20,9 +19,7 @@ from stagewire.entry.requests.driver import Driver
 from stagewire.entry.requests.log_actor import LogActor
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.requests.state_factory import StateFactory
-from stagewire.entry.routing.admission import ClusterLoad
 from stagewire.entry.routing.dispatcher import Dispatcher
-from stagewire.entry.routing.stream import Checkpoint
 from stagewire.model.interface import ModelBackend, Tokenizer
 
 DRAIN_TIMEOUT_S = 20.0
@@ -54,12 +51,6 @@ class EntryService:
 
     async def start(self) -> None:
         await self.actor.start()
-
-    async def retry_submission(
-        self, record: RequestRecord, submit: Callable[[], Awaitable[RequestState]]
-    ) -> RequestState:
-        """Repeat `submit`, a call of `submit_request`, through a short overload. Waits may be cancelled."""
-        return await self.actor.driver_table.admission.retry_submission(submit, partial(self._estimate_load, record))
 
     async def submit_request(
         self, record: RequestRecord, *, is_idempotent: bool, last_event_id: int | None = None
@@ -179,13 +170,10 @@ class EntryService:
             self.actor.synchronizer.publish_store()
         return True
 
-    def _estimate_load(self, record: RequestRecord) -> ClusterLoad:
-        return self._dispatcher.estimate_load(len(record.prompt_ids), len(self._stores.responsive_peers) + 1)
-
     async def _accept_request(self, record: RequestRecord, is_idempotent: bool) -> RequestState:
         """The stream starts during the write, but no client sees a token before the quorum."""
         self._check_serving()
-        self.actor.driver_table.admission.check_request(record, self._estimate_load(record))
+        self._dispatcher.check_admission(record, len(self._stores.responsive_peers) + 1)
         holders = merge_store_sets(choose_holders(self._context), [self.store_id])
         copy = RequestCopy(record.request_id, encode_record(record), holders)
         self.actor.replica_table.replicas.pop(record.request_id, None)

@@ -1,7 +1,7 @@
 """The interface between the runtime and a model backend."""
 
 from collections.abc import Mapping, Sequence
-from typing import Literal, Protocol, runtime_checkable
+from typing import Any, Literal, Protocol, runtime_checkable
 
 import msgspec
 
@@ -42,26 +42,54 @@ class BlockImporter(Protocol):
 
 
 class KvCache(Protocol):
-    """One sequence's state on one stage."""
+    """One sequence's state on one stage. The runtime never calls it during a forward pass of the same stage."""
 
     def read_block(self, block_index: int) -> KvBlock:
         """Return the rows of `BLOCK_POSITIONS` processed positions, from `block_index * BLOCK_POSITIONS`."""
 
+    def read_rows(self, start: int, stop: int) -> bytes:
+        """Return the rows of these positions, which follow the last complete block. Results can be concatenated."""
+
+    def free(self) -> None:
+        """Release whatever the cache holds outside host memory. Results of `read_block` stay valid."""
+
+
+class SamplingState(msgspec.Struct, eq=False):
+    """One sequence on the last stage. The runtime appends each sampled token to `token_ids`."""
+
+    sampling: SamplingParams
+    token_ids: list[int]  # The prompt, then the output so far.
+    prompt_count: int
+    backend_state: Any = None  # Whatever the backend derives from the other fields. None after each recovery.
+
+    @property
+    def token_index(self) -> int:
+        """The index of the next output token."""
+        return len(self.token_ids) - self.prompt_count
+
+
+class Sample(msgspec.Struct, array_like=True, gc=False):
+    token_id: int | None  # None is the end of the sequence.
+    logprobs: bytes = b""  # Opaque to the runtime, and empty unless the request asks for them.
+
 
 class StageModel(Protocol):
-    """The layers of one stage. Results must not depend on how a sequence is divided into `forward` calls."""
+    """The layers of one stage. No result may depend on how positions and sequences are grouped into calls."""
 
-    def create_cache(self, blocks: Sequence[KvBlock]) -> KvCache:
-        """Return the state after the positions in `blocks`, which are results of `KvCache.read_block`."""
+    def create_cache(self, blocks: Sequence[KvBlock], rows: bytes = b"") -> KvCache:
+        """Return the state after `blocks` and `rows`, which are results of `read_block` and `read_rows`."""
 
     def embed_tokens(self, token_ids: Sequence[int]) -> memoryview:
         """On the first stage, return one writable activation for each token, concatenated, as a view of bytes."""
 
-    def forward(self, cache: KvCache, activations: memoryview) -> None:
-        """Transform the activations of the sequence's next positions in place, and append their rows to `cache`."""
+    def forward(self, caches: Sequence[KvCache], position_counts: Sequence[int], activations: memoryview) -> None:
+        """Transform a micro-batch in place, and append its rows to `caches`, which are distinct.
 
-    def sample_token(self, activation: memoryview, sampling: SamplingParams, token_index: int) -> int | None:
-        """On the last stage, return output token number `token_index`, or None for the end of the sequence."""
+        `activations` holds the next `position_counts[i]` positions of `caches[i]`, for each i in turn.
+        """
+
+    def sample_tokens(self, states: Sequence[SamplingState], activations: Sequence[memoryview]) -> list[Sample]:
+        """On the last stage, return each sequence's next token, from the activation of its last position."""
 
 
 class Detokenizer(Protocol):

@@ -6,7 +6,7 @@ import msgspec
 
 from stagewire.config import ModelConfig
 from stagewire.model.backends import create_backend
-from stagewire.model.interface import FinishReason, SamplingParams
+from stagewire.model.interface import FinishReason, SamplingParams, SamplingState
 from stagewire.model.output_text import OutputText
 
 _CHUNK_BYTES = 2**16  # Small enough for a chunk to stay in the CPU cache from the first stage to the last.
@@ -46,13 +46,15 @@ class ReferenceModel:
         chunk_positions = max(1, _CHUNK_BYTES // activation_bytes)
         steps = [(stage.forward, stage.create_cache(())) for stage in self._stages]
         pending_ids = prompt_ids
-        for token_index in range(sampling.max_tokens):
+        state = SamplingState(sampling, list(prompt_ids), len(prompt_ids))
+        for _ in range(sampling.max_tokens):
             for start in range(0, len(pending_ids), chunk_positions):
                 activations = self._stages[0].embed_tokens(pending_ids[start : start + chunk_positions])
                 for forward, cache in steps:
-                    forward(cache, activations)
-            token_id = self._stages[-1].sample_token(activations[-activation_bytes:], sampling, token_index)
+                    forward([cache], [len(activations) // activation_bytes], activations)
+            token_id = self._stages[-1].sample_tokens([state], [activations[-activation_bytes:]])[0].token_id
             if token_id is None:
                 return
             yield token_id
+            state.token_ids.append(token_id)
             pending_ids = [token_id]

@@ -2,7 +2,7 @@
 
 import hashlib
 import struct
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 from numpy import add, bitwise_xor, frombuffer, multiply
@@ -11,48 +11,12 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 
 from stagewire.config import ModelConfig
 from stagewire.model.block_pool import PooledBlock, create_block
-from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, SamplingParams
+from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, Sample, SamplingState
+from stagewire.model.synthetic_tokenizer import VOCABULARY_SIZE, SyntheticTokenizer
 
 _WORD = np.dtype("<u4")
-_SYLLABLES = ("ba", "de", "fi", "go", "hu", "ka", "le", "mi", "no", "pu", "ra", "se", "ti", "vo", "zé", "波")
-_VOCABULARY_SIZE = len(_SYLLABLES) ** 3
-_UNKNOWN_PIECE_ID_COUNT = 2**30
-_MAX_PIECE_CHARACTERS = 8
 _EOS_PERIOD = 256
 _pack_key_into = struct.Struct("<Q").pack_into
-
-
-class SyntheticTokenizer:
-    def __init__(self) -> None:
-        words = [first + second + third for first in _SYLLABLES for second in _SYLLABLES for third in _SYLLABLES]
-        self._token_ids = {word: token_id for token_id, word in enumerate(words)}
-        self._token_texts = [" " + word for word in words]
-
-    def encode_text(self, text: str) -> list[int]:
-        pieces: list[str] = []
-        for word in text.split():
-            if len(word) <= _MAX_PIECE_CHARACTERS:
-                pieces.append(word)
-            else:
-                starts = range(0, len(word), _MAX_PIECE_CHARACTERS)
-                pieces += [word[start : start + _MAX_PIECE_CHARACTERS] for start in starts]
-        known_ids = self._token_ids
-        return [
-            known_ids[piece]
-            if piece in known_ids
-            else _VOCABULARY_SIZE + xxh3_64_intdigest(piece.encode()) % _UNKNOWN_PIECE_ID_COUNT
-            for piece in pieces
-        ]
-
-    def encode_chat(self, messages: Sequence[Mapping[str, str]]) -> list[int]:
-        transcript = "".join(f"{message['role']}: {message['content']} " for message in messages)
-        return self.encode_text(transcript + "assistant:")
-
-    def create_detokenizer(self) -> "SyntheticTokenizer":
-        return self  # Every token is a whole word, so decoding needs no state.
-
-    def decode_token(self, token_id: int) -> str:
-        return self._token_texts[token_id]
 
 
 class SyntheticCache:
@@ -74,7 +38,21 @@ class SyntheticCache:
     def read_block(self, block_index: int) -> KvBlock:
         return self.blocks[block_index]
 
-    def seal_block(self) -> None:
+    def read_rows(self, start: int, stop: int) -> bytes:
+        first_position = len(self.blocks) * BLOCK_POSITIONS
+        return b"".join(self.open_rows[start - first_position : stop - first_position])
+
+    def free(self) -> None:
+        """The cache holds only host memory."""
+
+    def append_row(self, row: bytes) -> None:
+        self.digest.update(row)
+        self.row_count += 1
+        self.open_rows.append(row)
+        if len(self.open_rows) == BLOCK_POSITIONS:
+            self._seal_block()
+
+    def _seal_block(self) -> None:
         block = create_block(self.open_rows)
         if isinstance(block, PooledBlock):
             block.backend_state = self.digest.copy()
@@ -93,8 +71,11 @@ class SyntheticStage:
         self._multiplier: NDArray[np.uint32] = np.ndarray((), _WORD, self._key_bytes, offset=0)
         self._addend: NDArray[np.uint32] = np.ndarray((), _WORD, self._key_bytes, offset=4)
 
-    def create_cache(self, blocks: Sequence[KvBlock]) -> SyntheticCache:
-        return SyntheticCache(blocks)
+    def create_cache(self, blocks: Sequence[KvBlock], rows: bytes = b"") -> SyntheticCache:
+        cache = SyntheticCache(blocks)
+        for start in range(0, len(rows), self._row_bytes):
+            cache.append_row(rows[start : start + self._row_bytes])
+        return cache
 
     def embed_tokens(self, token_ids: Sequence[int]) -> memoryview:
         activations = np.empty((len(token_ids), len(self._embedding)), _WORD)
@@ -103,13 +84,22 @@ class SyntheticStage:
             multiply(self._embedding, self._multiplier, activations[position])
         return activations.data.cast("B")
 
-    def forward(self, cache: KvCache, activations: memoryview) -> None:
-        assert isinstance(cache, SyntheticCache)
-        if len(activations) != self._activation_bytes:
-            self._forward_positions(cache, activations)
-            return
+    def forward(self, caches: Sequence[KvCache], position_counts: Sequence[int], activations: memoryview) -> None:
+        size, offset = self._activation_bytes, 0
+        if len(activations) != sum(position_counts) * size:
+            raise ValueError(f"activations has {len(activations)} bytes, expected {sum(position_counts)} times {size}")
+        for cache, position_count in zip(caches, position_counts, strict=True):
+            assert isinstance(cache, SyntheticCache)
+            for _ in range(position_count):
+                self._transform_position(cache, activations[offset : offset + size])
+                offset += size
+
+    def sample_tokens(self, states: Sequence[SamplingState], activations: Sequence[memoryview]) -> list[Sample]:
+        return list(map(_sample_token, states, activations))
+
+    def _transform_position(self, cache: SyntheticCache, activation: memoryview) -> None:
         row_bytes, open_rows = self._row_bytes, cache.open_rows
-        key = xxh3_64_intdigest(activations, cache.digest.intdigest())
+        key = xxh3_64_intdigest(activation, cache.digest.intdigest())
         if cache.row_count:
             block_index, row_index = divmod(key % cache.row_count, BLOCK_POSITIONS)
             if block_index == len(cache.blocks):
@@ -119,29 +109,23 @@ class SyntheticStage:
                 key = xxh3_64_intdigest(memoryview(cache.blocks[block_index])[start : start + row_bytes], key)
 
         _pack_key_into(self._key_bytes, 0, key | 1)
-        words = frombuffer(activations, _WORD)
+        words = frombuffer(activation, _WORD)
         bitwise_xor(words, self._weights, words)
         multiply(words, self._multiplier, words)
         add(words, self._addend, words)
 
-        row = activations[:row_bytes].tobytes()
-        cache.digest.update(row)
-        cache.row_count += 1
-        open_rows.append(row)
-        if len(open_rows) == BLOCK_POSITIONS:
-            cache.seal_block()
+        row = activation[:row_bytes].tobytes()
+        if len(row) < row_bytes:  # A larger row repeats the activation.
+            row = (row * -(-row_bytes // len(row)))[:row_bytes]
+        cache.append_row(row)
 
-    def _forward_positions(self, cache: KvCache, activations: memoryview) -> None:
-        if len(activations) % self._activation_bytes:
-            raise ValueError(f"activations has {len(activations)} bytes, not a multiple of {self._activation_bytes}")
-        for start in range(0, len(activations), self._activation_bytes):
-            self.forward(cache, activations[start : start + self._activation_bytes])
 
-    def sample_token(self, activation: memoryview, sampling: SamplingParams, token_index: int) -> int | None:
-        sample = xxh3_64_intdigest(activation, sampling.seed)
-        if (sample >> 32) % _EOS_PERIOD == 0 and not sampling.ignore_eos and token_index >= sampling.min_tokens:
-            return None
-        return sample % _VOCABULARY_SIZE
+def _sample_token(state: SamplingState, activation: memoryview) -> Sample:
+    sampling = state.sampling
+    value = xxh3_64_intdigest(activation, sampling.seed)
+    if (value >> 32) % _EOS_PERIOD == 0 and not sampling.ignore_eos and state.token_index >= sampling.min_tokens:
+        return Sample(None)
+    return Sample(value % VOCABULARY_SIZE)
 
 
 class SyntheticBackend:

@@ -7,7 +7,6 @@ from collections.abc import Sequence
 import msgspec
 
 from stagewire.actor import ActorAddress, Message
-from stagewire.membership.records import MemberRecord
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.transport.interface import NodeId
 
@@ -34,60 +33,12 @@ class EpochMessage(Message):
     epoch: int
 
 
-# Wiring
+class RingReport(msgspec.Struct, array_like=True):
+    """What the stages add to a heartbeat for the scheduler."""
 
-
-class Prepare(EpochMessage, tag="prepare"):
-    """Travels down the chain. `path` holds the stages that have accepted it."""
-
-    fingerprint: str
-    path: list[ActorAddress]
-    records: list[MemberRecord]
-
-
-class Endorsement(msgspec.Struct, array_like=True):
-    """`node_id` may hold a lease in `epoch` for at most `remaining_s` more seconds."""
-
-    node_id: NodeId
-    epoch: int
-    remaining_s: float
-
-
-class Prepared(EpochMessage, tag="prepared"):
-    """To the first stage. `releases` maps a node to the highest epoch that it is known to have left."""
-
-    stage: int
-    endorsements: list[Endorsement]
-    releases: dict[NodeId, int]
-    records: list[MemberRecord]
-
-
-class Refused(EpochMessage, tag="refused"):
-    reason: str
-    highest_epoch: int
-    records: list[MemberRecord]
-
-
-class Commit(EpochMessage, tag="commit"):
-    members: list[ActorAddress]
-
-
-class Heartbeat(EpochMessage, tag="heartbeat"):
-    """Travels round the ring. `stamps[i]` is from the clock of stage i, which replaces it on each lap."""
-
-    stamps: list[float | None]
-    interval_s: float  # Until the first stage sends the next heartbeat.
     kv_capacity: int  # In blocks: the smallest of the stages so far.
-    lease_count: int = 0
-    is_draining: bool = False
     is_computing: bool = False  # A stage is in a forward pass that has not timed out.
     uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # A stage's KV copy is incomplete.
-
-
-class EpochLeft(EpochMessage, tag="epoch_left"):
-    """The sender will never again process in `epoch` or below. `unreachable` is the peer whose link it lost."""
-
-    unreachable: NodeId | None
 
 
 # Sequences, between stages
@@ -246,6 +197,7 @@ class PipelineStatus(EpochMessage, tag="pipeline_status"):
     remaining_counts: dict[str, int] = msgspec.field(default_factory=dict)
     blocked_link: tuple[NodeId, NodeId] | None = None
     refusal: str | None = None
+    failures: dict[int, str] = msgspec.field(default_factory=dict)  # Why each of these stages cannot work.
     longest_positions: int = 0  # The largest part of `backlog_positions` that belongs to one attempt.
     position_margin_s: float = 0.0  # The uncertainty of `position_time_s`.
     uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # As in `Heartbeat`.

@@ -16,6 +16,7 @@ from stagewire.pipeline.kv_cache import block_messages
 from stagewire.pipeline.messages import Activation
 from stagewire.pipeline.names import DISPATCHER_ACTOR_ID, ENTRY_ROLE, STAGE_ACTOR_ID, StageName, parse_stage_name
 from stagewire.pipeline.neighbors import open_neighbor_lanes
+from stagewire.pipeline.wiring import messages as wiring_messages
 from stagewire.pipeline.wiring.fence import Fence
 from stagewire.pipeline.wiring.participant import WiringParticipant
 from stagewire.registry import Registry
@@ -32,12 +33,12 @@ class StageActor(Actor):
         Activation,
         messages.TokenSampled,
         messages.ChunkProcessed,
-        messages.Prepare,
-        messages.Prepared,
-        messages.Refused,
-        messages.Commit,
-        messages.Heartbeat,
-        messages.EpochLeft,
+        wiring_messages.Prepare,
+        wiring_messages.Prepared,
+        wiring_messages.Refused,
+        wiring_messages.Commit,
+        wiring_messages.Heartbeat,
+        wiring_messages.EpochLeft,
         messages.OpenSequence,
         messages.SequenceOpened,
         messages.FetchAdvanced,
@@ -62,6 +63,9 @@ class StageActor(Actor):
         self.head: PipelineHead | None = None
         self._loaded_stage_index: int | None = None
         self._is_retired = False
+        self.failure: str | None = None  # Why this node cannot compute.
+        self._failure_callbacks: list[Callable[[], None]] = []
+        self.link_rates: dict[NodeId, float] = {}  # Bytes per second to each peer, as traffic has measured them.
         self._dispatchers: dict[NodeId, ActorAddress] = {}
         self._handlers = self._build_handlers()
         for record in system.membership.get_members():
@@ -81,14 +85,31 @@ class StageActor(Actor):
         self.worker.set_model(model, stage_index)
         self._loaded_stage_index = stage_index
 
-    async def drain(self) -> None:
-        """Let entry nodes move every stream that has a standby, then leave the pipeline and release the lease."""
+    async def release_streams(self) -> None:
+        """Let entry nodes move every stream that has a standby. The pipeline gets no new one until a name changes."""
         self.participant.is_draining = True
         clock = self._context.environment.clock
         deadline = clock.now() + DRAIN_TIMEOUT_S
         while self.worker.table.has_movable_sequences() and self.fence.check_lease() and clock.now() < deadline:
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
+
+    def cancel_release(self) -> None:
+        self.participant.is_draining = False
+
+    async def drain(self) -> None:
+        """Release the streams, then leave the pipeline and release the lease."""
+        await self.release_streams()
         self._retire()
+
+    def subscribe_failure(self, callback: Callable[[], None]) -> None:
+        """Call `callback` after each change of `failure`."""
+        self._failure_callbacks.append(callback)
+
+    def set_failure(self, failure: str | None) -> None:
+        if failure != self.failure:
+            self.failure = failure
+            for callback in self._failure_callbacks:
+                callback()
 
     def stop(self) -> None:
         self._retire()
@@ -100,6 +121,8 @@ class StageActor(Actor):
         return {
             "kv_cache_usage_perc": table.manager.reserved_count / table.manager.capacity,
             "kv_blocks_stored": len(table.manager.blocks),
+            "kv_blocks_pinned": sum(block.pin_count != 0 for block in table.manager.blocks.values()),
+            "kv_blocks_above_budget": max(0, len(table.manager.blocks) - table.manager.capacity),
             "kv_copied_bytes_total": table.transfer.copied_bytes,
             "positions_processed_total": self.worker.processed_count,
             "activations_rejected_total": self.worker.rejected_count,
@@ -130,10 +153,10 @@ class StageActor(Actor):
     def _build_handlers(self) -> Handlers:
         table = self.worker.table
         handlers: Handlers = {
-            messages.Prepare: self.participant.handle_prepare,
-            messages.Commit: self.participant.handle_commit,
-            messages.Heartbeat: self._handle_heartbeat,
-            messages.EpochLeft: self._handle_epoch_left,
+            wiring_messages.Prepare: self.participant.handle_prepare,
+            wiring_messages.Commit: self.participant.handle_commit,
+            wiring_messages.Heartbeat: self._handle_heartbeat,
+            wiring_messages.EpochLeft: self._handle_epoch_left,
             messages.OpenSequence: table.open_sequence,
             messages.CloseSequence: table.close_sequence,
             messages.RestoreSequence: self.worker.restore_sequence,
@@ -142,8 +165,8 @@ class StageActor(Actor):
         if self.head:
             coordinator, sequencer = self.head.coordinator, self.head.sequencer
             handlers |= {
-                messages.Prepared: coordinator.handle_prepared,
-                messages.Refused: coordinator.handle_refused,
+                wiring_messages.Prepared: coordinator.handle_prepared,
+                wiring_messages.Refused: coordinator.handle_refused,
                 messages.OpenAttempt: sequencer.open_attempt,
                 messages.Credits: sequencer.grant_credits,
                 messages.CloseAttempt: sequencer.close_attempt,
@@ -156,21 +179,23 @@ class StageActor(Actor):
             }
         return handlers
 
-    def _handle_heartbeat(self, sender: ActorAddress, heartbeat: messages.Heartbeat) -> None:
+    def _handle_heartbeat(self, sender: ActorAddress, heartbeat: wiring_messages.Heartbeat) -> None:
         wiring = self.fence.check_epoch(heartbeat)
         if wiring is None or sender != wiring.predecessor:
             return
         self.participant.accept_heartbeat(wiring, heartbeat)
-        heartbeat.is_computing |= self.worker.is_computing()
+        heartbeat.report.is_computing |= self.worker.is_computing()
         if request_ids := self.worker.table.transfer.list_uncopied_requests():
-            heartbeat.uncopied_request_ids = list(dict.fromkeys(heartbeat.uncopied_request_ids + request_ids))
+            heartbeat.report.uncopied_request_ids = list(
+                dict.fromkeys(heartbeat.report.uncopied_request_ids + request_ids)
+            )
         if self.head:
             self.head.handle_heartbeat(wiring, heartbeat)
         else:
             self.participant.forward_heartbeat(wiring, heartbeat)
         self.worker.run_passes()
 
-    def _handle_epoch_left(self, sender: ActorAddress, message: messages.EpochLeft) -> None:
+    def _handle_epoch_left(self, sender: ActorAddress, message: wiring_messages.EpochLeft) -> None:
         self.participant.endorsements.record_release(sender.node_id, message.epoch)
         if self.head:
             self.head.coordinator.handle_epoch_left(sender, message)
@@ -210,6 +235,7 @@ class StageActor(Actor):
 
     def _serve_name(self, name: StageName | None) -> None:
         self.participant.leave_epoch()
+        self.cancel_release()
         if self.head:
             self.head.stop()
         self.participant.name, self.head = name, None

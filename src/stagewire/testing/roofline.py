@@ -58,7 +58,7 @@ def measure_local_hardware(model: ModelConfig) -> Hardware:
                 cipher.encrypt_into(nonce, activation, None, sent)
                 transfer_s += _time_transfer(sender, receiver, sent, received)
                 cipher.decrypt_into(nonce, received, None, activation)
-                stage.forward(cache, activation)
+                stage.forward([cache], [1], activation)
             hop_times.append((time.perf_counter() - started_at) / _HOPS_PER_TRIAL)
             transfer_times.append(transfer_s / _HOPS_PER_TRIAL)
     return Hardware(get_core_count(), len(activation) / min(transfer_times), min(hop_times))

@@ -2,7 +2,7 @@
 
 import enum
 
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 
 
 class RejectionReason(enum.StrEnum):

@@ -10,10 +10,10 @@ import numpy as np
 import pytest
 
 from stagewire.errors import UsageError
-from stagewire.model.interface import SamplingParams
+from stagewire.model.interface import SamplingParams, SamplingState
 from stagewire.model.llama import arithmetic
 from stagewire.model.llama.architecture import parse_architecture
-from stagewire.model.llama.sampling import select_token
+from stagewire.model.llama.sampling import TokenSampler, select_token
 from stagewire.model.llama.self_test import PseudorandomTensors, check_arithmetic
 from stagewire.model.llama.stage import LlamaStage
 
@@ -30,12 +30,14 @@ CONFIG_JSON = {
 
 
 def create_stage(layer_indexes=range(3), eos_token_ids=()):
-    return LlamaStage(parse_architecture(CONFIG_JSON), PseudorandomTensors(), layer_indexes, eos_token_ids)
+    return LlamaStage(
+        parse_architecture(CONFIG_JSON), PseudorandomTensors(), layer_indexes, TokenSampler(eos_token_ids)
+    )
 
 
 def forward_tokens(stage, cache, token_ids):
     activations = stage.embed_tokens(token_ids)
-    stage.forward(cache, activations)
+    stage.forward([cache], [len(token_ids)], activations)
     return activations
 
 
@@ -74,7 +76,7 @@ def test_replay_is_bit_identical_for_any_chunk_size(chunk_size, block_count):
 def test_result_is_independent_of_the_stage_boundaries():
     whole, first, second = create_stage(), create_stage(range(1)), create_stage(range(1, 3))
     activations = forward_tokens(first, first.create_cache([]), [1, 2, 3])
-    second.forward(second.create_cache([]), activations)
+    second.forward([second.create_cache([])], [3], activations)
     assert activations == forward_tokens(whole, whole.create_cache([]), [1, 2, 3])
 
 
@@ -112,14 +114,18 @@ def test_sampling_follows_the_distribution(temperature, top_p, expected_shares):
     np.testing.assert_allclose(np.bincount(token_ids, minlength=4) / 2000, expected_shares, rtol=0.15)
 
 
+def sample_token(stage, activation, sampling, token_index):
+    return stage.sample_tokens([SamplingState(sampling, [1] * (token_index + 1), 1)], [activation])[0].token_id
+
+
 def test_end_of_sequence_obeys_min_tokens_and_ignore_eos():
     stage = create_stage()
     activation = forward_tokens(stage, stage.create_cache([]), [1])
-    best_id = stage.sample_token(activation, SamplingParams(9), 0)
+    best_id = sample_token(stage, activation, SamplingParams(9), 0)
     stage = create_stage(eos_token_ids=[best_id])
-    assert stage.sample_token(activation, SamplingParams(9, min_tokens=1), 1) is None
-    assert stage.sample_token(activation, SamplingParams(9, min_tokens=1), 0) not in (None, best_id)
-    assert stage.sample_token(activation, SamplingParams(9, ignore_eos=True), 0) == best_id
+    assert sample_token(stage, activation, SamplingParams(9, min_tokens=1), 1) is None
+    assert sample_token(stage, activation, SamplingParams(9, min_tokens=1), 0) not in (None, best_id)
+    assert sample_token(stage, activation, SamplingParams(9, ignore_eos=True), 0) == best_id
 
 
 @pytest.mark.parametrize("vocab_size", [100, 3000, 100_000])

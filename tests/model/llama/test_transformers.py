@@ -59,7 +59,7 @@ def compute_split_logits(backend, stage_count, token_ids):
     stages = [backend.load_stage(stage_index) for stage_index in range(stage_count)]
     activations, size = stages[0].embed_tokens(token_ids), backend.activation_bytes
     for stage in stages:
-        stage.forward(cache := stage.create_cache([]), activations)
+        stage.forward([cache := stage.create_cache([])], [len(token_ids)], activations)
         assert len(cache.read_block(0)) <= 16 * backend.kv_bytes_per_token
     return [stages[-1].compute_logits(activations[start : start + size]) for start in range(0, len(activations), size)]
 

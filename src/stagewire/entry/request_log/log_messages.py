@@ -3,8 +3,8 @@
 import msgspec
 
 from stagewire.actor import Message
+from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet
-from stagewire.entry.routing.stream import Checkpoint
 
 LOG_ACTOR_ID = "request-log"
 FETCH_LANE = 1  # Repair traffic must not delay acceptance.

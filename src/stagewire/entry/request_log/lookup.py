@@ -8,6 +8,7 @@ from functools import partial, reduce
 
 from msgspec.structs import replace
 
+from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.request_log.batching import Batcher
 from stagewire.entry.request_log.copies import (
     QUORUM_SIZE,
@@ -20,7 +21,6 @@ from stagewire.entry.request_log.copies import (
 )
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import DriverStatus, LookupReply
-from stagewire.entry.routing.stream import Checkpoint
 
 STRAGGLER_TIMEOUT_S = 0.1  # For further replies, once the answer no longer depends on them.
 LOOKUP_TIMEOUT_S = 1.0  # Plus two round trips.
@@ -137,7 +137,7 @@ class Lookup:
 
 
 def _choose_checkpoint(replies: list[LookupReply], token_count: int) -> Checkpoint:
-    """Return the first checkpoint. Its stall timer is inherited only if it started after the last of `token_count` tokens."""
+    """Return the first checkpoint, with a stall timer only if it started after the last of `token_count` tokens."""
     checkpoints = [
         (reply.checkpoint, len(reply.copy.token_ids)) for reply in replies if reply.checkpoint and reply.copy
     ]

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.records import Outcome
 from stagewire.entry.request_log.copies import (
@@ -24,7 +25,8 @@ from stagewire.entry.request_log.copies import (
 from stagewire.entry.request_log.log_messages import DriverStatus, Progress
 from stagewire.entry.request_log.replication import choose_replacements
 from stagewire.entry.requests.request_state import RequestState
-from stagewire.entry.routing.stream import Checkpoint, Stream, StreamSpec
+from stagewire.entry.routing.stream import Stream
+from stagewire.entry.stall_timer import StallTimer
 from stagewire.model.interface import FinishReason
 from stagewire.transport.interface import NodeId
 
@@ -58,7 +60,11 @@ class Driver:
         state.recorded_on = list(copy.recorded_on)
         self.update_state()
 
-    def handle_token(self, token_id: int) -> None:
+    @property
+    def has_client(self) -> bool:
+        return bool(self.state.subscribers) or self._context.clock.now() < self._subscribe_deadline
+
+    def handle_token(self, token_id: int, logprobs: bytes) -> None:
         state = self.state
         if state.status != "running":
             self.update_state()
@@ -109,8 +115,7 @@ class Driver:
         return RequestCopy(self.request_id, self._encoded_record, self.holders, self.recorded_on, token_ids, outcome)
 
     def get_status(self) -> DriverStatus:
-        has_client = bool(self.state.subscribers) or self._context.clock.now() < self._subscribe_deadline
-        return DriverStatus(self.state.status, self._is_stalled(), has_client, self.holders, self.recorded_on)
+        return DriverStatus(self.state.status, self._is_stalled(), self.has_client, self.holders, self.recorded_on)
 
     def schedule_heartbeat(self, *, resend_tokens: bool = False) -> None:
         if resend_tokens:
@@ -200,9 +205,9 @@ class Driver:
         return self.outcome is None and (self._is_stall_timer_running or self._stream.status == "paused")
 
     def _start_stream(self, checkpoint: Checkpoint) -> Stream:
-        record = self.state.record
-        spec = StreamSpec(self.request_id, record.prompt_ids, record.sampling, record.principal, record.fingerprint)
-        return self._table.dispatcher.start_stream(spec, self.state.token_ids, checkpoint, self)
+        dispatcher = self._table.dispatcher
+        timer = StallTimer(dispatcher.stall_timeout_s, checkpoint.stalled_s)
+        return dispatcher.start_stream(self.state.record, self.state.token_ids, checkpoint, timer, self)
 
     def _merge_stores(self, holders: StoreSet, recorded_on: StoreSet) -> None:
         was_accepted = len(self.recorded_on) >= QUORUM_SIZE

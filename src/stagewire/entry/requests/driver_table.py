@@ -3,15 +3,14 @@
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
+from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.request_log.copies import RequestCopy, StoreId
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import Progress, ProgressBatch
 from stagewire.entry.request_log.replication import Replicator
 from stagewire.entry.requests.driver import Driver
 from stagewire.entry.requests.request_state import RequestState
-from stagewire.entry.routing.admission import AdmissionController
 from stagewire.entry.routing.dispatcher import Dispatcher
-from stagewire.entry.routing.stream import Checkpoint
 
 BATCH_INTERVAL_S = 0.05
 HEARTBEAT_INTERVAL_S = 0.5
@@ -29,7 +28,6 @@ class DriverTable:
         self.dispatcher = dispatcher
         self.replicator = replicator
         self.drivers: dict[str, Driver] = {}
-        self.admission = AdmissionController()
         self._handle_release = handle_release
         self._pending_drivers: dict[Driver, None] = {}
         self._accepted_drivers: list[Driver] = []
@@ -38,14 +36,12 @@ class DriverTable:
 
     def start_driver(self, state: RequestState, copy: RequestCopy, checkpoint: Checkpoint) -> Driver:
         driver = self.drivers[copy.request_id] = Driver(self, state, copy, checkpoint)
-        self.admission.add_request(state.record)
         if state.output_text.is_stopped:
             driver.handle_finish("stop")
         return driver
 
     def remove_driver(self, driver: Driver, *, is_finished: bool) -> None:
         del self.drivers[driver.request_id]
-        self.admission.remove_request(driver.state.record)
         if driver.outcome is not None:
             self._outcome_counts[driver.outcome.status] += 1
         if not is_finished:
@@ -106,6 +102,5 @@ class DriverTable:
         return {
             "num_requests_running": running_count,
             "num_requests_waiting": len(self.drivers) - running_count,
-            "requests_overloaded_total": self.admission.refused_count,
             **{f"requests_{status}_total": count for status, count in self._outcome_counts.items()},
         }

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec.structs import replace
 
+from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.records import Outcome
 from stagewire.entry.request_log.copies import (
     RequestCopy,
@@ -18,7 +19,6 @@ from stagewire.entry.request_log.copies import (
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import Progress
 from stagewire.entry.requests.driver import Driver
-from stagewire.entry.routing.stream import Checkpoint
 from stagewire.transport.interface import NodeId
 
 SILENT_DRIVER_TIMEOUT_S = 2.0
@@ -27,7 +27,7 @@ STALLED_DRIVER_TIMEOUT_S = 3.0  # The driver has no usable pipeline, and this no
 RANK_DELAY_S = 1.0  # Between the timeouts of successive holders.
 
 
-class Checkpoint(msgspec.Struct, array_like=True, gc=False):
+class StoredProgress(msgspec.Struct, array_like=True, gc=False):
     """An unfinished request's progress on disk. It shortens the recovery after all of its holders stop."""
 
     token_ids: list[int]
@@ -64,7 +64,7 @@ class ReplicaTable:
         self._has_saved_checkpoints = True
 
     async def load_replicas(self, driven_ids: Container[str]) -> None:
-        checkpoints = self._context.log.pop_metadata("checkpoints", dict[str, Checkpoint])
+        checkpoints = self._context.log.pop_metadata("checkpoints", dict[str, StoredProgress])
         for request_id, holders in await self._context.log.list_unfinished_requests():
             if request_id in self.replicas or request_id in driven_ids:
                 continue
@@ -75,10 +75,12 @@ class ReplicaTable:
 
     async def save_checkpoints(self, drivers: Iterable[Driver]) -> None:
         checkpoints = {
-            replica.request_id: Checkpoint(replica.token_ids, replica.recorded_on, replica.checkpoint.stalled_s)
+            replica.request_id: StoredProgress(replica.token_ids, replica.recorded_on, replica.checkpoint.stalled_s)
             for replica in self.replicas.values()
         } | {
-            driver.request_id: Checkpoint(driver.state.token_ids, driver.recorded_on, driver.update_state().stalled_s)
+            driver.request_id: StoredProgress(
+                driver.state.token_ids, driver.recorded_on, driver.update_state().stalled_s
+            )
             for driver in drivers
         }
         if checkpoints or self._has_saved_checkpoints:

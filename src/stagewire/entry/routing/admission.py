@@ -1,7 +1,6 @@
 """Refuses new requests under overload, with max-min fair shares for each API key, then for each of its users."""
 
-import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Iterable
 from typing import NamedTuple, TypeVar
 
 from stagewire.entry.errors import OverloadedError
@@ -54,42 +53,11 @@ class AdmissionController:
         self._request_count = 0
         self._prompt_token_count = 0
         self._user_counts: dict[str, dict[str, int]] = {}  # By principal, then by user.
-        self._delayed_count = 0
-        self._delay_lock = asyncio.Lock()  # Orders the delayed requests.
-
-    async def retry_submission(
-        self, submit: Callable[[], Awaitable[Result]], estimate_load: Callable[[], ClusterLoad]
-    ) -> Result:
-        """Call `submit` again while the prefill backlog refuses it, so that a short burst gets no error."""
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + MAX_ADMISSION_DELAY_S
-        while True:
-            try:
-                return await submit()
-            except OverloadedError:
-                load = estimate_load()
-                has_capacity = load.stream_count + self._delayed_count < load.stream_limit
-                if not (load.is_backlogged and has_capacity and await self._wait_for_backlog(estimate_load, deadline)):
-                    self.refused_count += 1
-                    raise
-
-    async def _wait_for_backlog(self, estimate_load: Callable[[], ClusterLoad], deadline: float) -> bool:
-        """Return whether the backlog became short before `deadline`."""
-        self._delayed_count += 1
-        try:
-            async with asyncio.timeout_at(deadline), self._delay_lock:
-                await asyncio.sleep(RETRY_SPACING_S)
-                while estimate_load().is_backlogged:
-                    await asyncio.sleep(POLL_INTERVAL_S)
-        except TimeoutError:
-            return False
-        finally:
-            self._delayed_count -= 1
-        return True
 
     def check_request(self, record: RequestRecord, load: ClusterLoad) -> None:
         """Raise `OverloadedError` unless `record` may be added to `load`."""
         if reason := self._find_refusal_reason(record, load):
+            self.refused_count += 1
             raise OverloadedError("overloaded", reason)
 
     def add_request(self, record: RequestRecord) -> None:

@@ -84,7 +84,7 @@ class AttemptTable:
             stream.hedge = None
             if stream.attempt is not None:
                 self._log_placement("hedge_abandoned", stream.attempt)
-        self._actor.send(attempt.view.head, CloseAttempt(attempt.attempt_id, stream.is_stopped))
+        self._actor.send(attempt.view.head, CloseAttempt(attempt.attempt_id, stream.is_finished))
 
     def set_copy_targets(self, attempt: Attempt, copy_targets: list[ActorAddress]) -> None:
         if copy_targets != attempt.copy_targets:

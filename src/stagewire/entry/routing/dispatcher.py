@@ -5,13 +5,16 @@ from typing import Any
 
 from stagewire.actor import CONTROL_LANE, Actor, ActorAddress, ActorSystem
 from stagewire.config import Config
-from stagewire.entry.routing.admission import ClusterLoad
+from stagewire.entry.checkpoint import Checkpoint
+from stagewire.entry.records import RequestRecord
+from stagewire.entry.routing.admission import AdmissionController, ClusterLoad
 from stagewire.entry.routing.attempts import CREDIT_TOKENS, AttemptTable
 from stagewire.entry.routing.failover import FailoverPolicy
 from stagewire.entry.routing.pipeline_report import summarize_pipelines
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.router import Router, compute_stream_limit
-from stagewire.entry.routing.stream import Checkpoint, Stream, StreamListener, StreamSpec
+from stagewire.entry.routing.stream import Stream, StreamListener
+from stagewire.entry.stall_timer import StallTimer
 from stagewire.model.interface import ModelBackend
 from stagewire.pipeline.messages import (
     AttemptEnded,
@@ -37,33 +40,45 @@ class Dispatcher(Actor):
     def __init__(self, system: ActorSystem, registry: Registry, backend: ModelBackend, config: Config) -> None:
         super().__init__(system, DISPATCHER_ACTOR_ID)
         self.router = Router(config, system.environment.random)
+        self.stall_timeout_s = config.entry.stall_timeout_s
         self.streams: dict[Stream, None] = {}
         self._table = AttemptTable(self)
         self.attempts = self._table.attempts
         self.recent_failovers = self._table.recent_failovers
-        self._policy = FailoverPolicy(self.router, self._table, config.entry.stall_timeout_s)
+        self._policy = FailoverPolicy(self.router, self._table)
         self._environment = system.environment
         self._registry = registry
         self._backend = backend
         self._config = config
         self._stream_limit = compute_stream_limit(config)
         self._pending_position_count = 0
+        self._admission = AdmissionController()
         self._unchecked_s = 0.0
         self._ticked_at = self._environment.clock.now()
         self.call_every(TICK_INTERVAL_S, self._handle_tick)
         self.call_every(CREDIT_INTERVAL_S, self._renew_attempts)
 
     def start_stream(
-        self, spec: StreamSpec, token_ids: Sequence[int], checkpoint: Checkpoint, listener: StreamListener
+        self,
+        spec: RequestRecord,
+        token_ids: Sequence[int],
+        checkpoint: Checkpoint,
+        stall_timer: StallTimer,
+        listener: StreamListener,
     ) -> Stream:
-        stream = Stream(spec, token_ids, checkpoint, listener, self._remove_stream)
+        stream = Stream(spec, token_ids, checkpoint, stall_timer, listener, self._remove_stream)
         if len(token_ids) >= spec.sampling.max_tokens:
             self.call_later(0, stream.check_length)
         else:
             self.streams[stream] = None
+            self._admission.add_request(spec)
             self._pending_position_count += stream.position_count
             self._policy.route_stream(stream)
         return stream
+
+    def check_admission(self, record: RequestRecord, entry_count: int) -> None:
+        """Raise `OverloadedError` unless a stream may start for `record`, on one of `entry_count` entry nodes."""
+        self._admission.check_request(record, self.estimate_load(len(record.prompt_ids), entry_count))
 
     def estimate_load(self, position_count: int = 0, entry_count: int = 1) -> ClusterLoad:
         """Return the load that a new prompt of `position_count` meets.
@@ -86,11 +101,15 @@ class Dispatcher(Actor):
 
     def describe_pipelines(self) -> list[PipelineSummary]:
         return summarize_pipelines(
-            self._registry, self.router, self._config.model.stage_count, self._backend.fingerprint
+            self._registry, self.router.views, self._config.model.stage_count, self._backend.fingerprint
         )
 
     def get_statistics(self) -> dict[str, float]:
-        return {**self._table.counters, "pipelines_ready": sum(view.is_ready for view in self.router.views.values())}
+        return {
+            **self._table.counters,
+            "requests_overloaded_total": self._admission.refused_count,
+            "pipelines_ready": sum(view.is_ready for view in self.router.views.values()),
+        }
 
     def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None:
         match message:
@@ -149,6 +168,7 @@ class Dispatcher(Actor):
         if status.epoch != view.status.epoch or not status.is_ready:
             self._abandon_pipeline(view, "pipeline_broken")
         view.record_status(status, self._environment.clock.now())
+        view.token_time_s = self.router.estimate_token_time(view)
         for attempt_id, remaining_count in status.remaining_counts.items():
             if attempt := self.attempts.get(attempt_id):
                 attempt.progress_at, attempt.is_confirmed = view.received_at, True
@@ -218,7 +238,9 @@ class Dispatcher(Actor):
             self._policy.replace_attempt(attempt, reason)
 
     def _remove_stream(self, stream: Stream) -> None:
-        self.streams.pop(stream, None)
+        if stream in self.streams:
+            del self.streams[stream]
+            self._admission.remove_request(stream.spec)
         for attempt in (stream.attempt, stream.hedge):
             if attempt is not None:
                 self._table.close_attempt(attempt)

@@ -17,10 +17,9 @@ PREFILL_MOVE_DELAY_S = 1.0  # A prefill stays on a pipeline at least this long, 
 
 
 class FailoverPolicy:
-    def __init__(self, router: Router, table: AttemptTable, stall_timeout_s: float) -> None:
+    def __init__(self, router: Router, table: AttemptTable) -> None:
         self._router = router
         self._table = table
-        self._stall_timeout_s = stall_timeout_s
         self._hedge_budget = float(MIN_HEDGE_BURST)
 
     def route_stream(self, stream: Stream) -> None:
@@ -78,7 +77,7 @@ class FailoverPolicy:
                 is_advancing = True
                 running_attempts.append(attempt)
             if not stream.is_stopped:
-                stream.advance_timers(elapsed_s, not is_advancing, self._stall_timeout_s)
+                stream.advance_timers(elapsed_s, not is_advancing)
         migration = MigrationCheck(self._router, self._table, token_times, now)
         self._hedge_budget -= migration.plan_moves(running_attempts, max_slow_count=self._hedge_budget - burst / 2)
 

@@ -1,10 +1,9 @@
 """Explains the state of each pipeline, from the registry and the statuses of first stages."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from stagewire.actor import ActorAddress
 from stagewire.entry.routing.pipeline_view import PipelineView
-from stagewire.entry.routing.router import Router
 from stagewire.pipeline.names import StageName, parse_stage_name
 from stagewire.pipeline.summary import PipelineSummary
 from stagewire.registry import Registry
@@ -12,7 +11,7 @@ from stagewire.transport.interface import NodeId
 
 
 def summarize_pipelines(
-    registry: Registry, router: Router, stage_count: int, fingerprint: str
+    registry: Registry, views: Mapping[ActorAddress, PipelineView], stage_count: int, fingerprint: str
 ) -> list[PipelineSummary]:
     holders: dict[int, list[ActorAddress | None]] = {}
     for text, address in registry.get_names().items():
@@ -21,14 +20,14 @@ def summarize_pipelines(
     summaries = []
     for pipeline, addresses in sorted(holders.items()):
         summary = PipelineSummary(pipeline, 0, False, [address.node_id if address else None for address in addresses])
-        view = router.views.get(addresses[0]) if addresses[0] else None
+        view = views.get(addresses[0]) if addresses[0] else None
         if view is not None and view.status.pipeline != pipeline:
             view = None
         summary.epoch = registry.get_highest_epoch(str(StageName(pipeline, 0)))
         if view is not None:
             summary.epoch = max(summary.epoch, view.status.epoch)
             summary.sequence_count, summary.blocked_link = view.sequence_count, view.status.blocked_link
-            summary.token_time_s, summary.ring_time_s = router.estimate_token_time(view), view.status.ring_time_s
+            summary.token_time_s, summary.ring_time_s = view.token_time_s, view.status.ring_time_s
         summary.reason = _find_reason(summary.stages, view, fingerprint)
         summary.ready = summary.reason is None
         summaries.append(summary)

@@ -22,6 +22,7 @@ class PipelineView:
     is_late: bool = False
     attempt_ids: dict[str, None] = field(default_factory=dict)  # Of this entry node.
     standby_counter: int = 0
+    token_time_s: float = 0.0
     typical_position_time_s: float = 0.0  # The median of all pipelines.
 
     @property

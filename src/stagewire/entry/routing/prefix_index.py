@@ -1,4 +1,4 @@
-"""Remembers which pipeline last served a prompt prefix. It is a routing checkpoint: stages verify their own keys."""
+"""Remembers which pipeline last served a prompt prefix. It is a routing hint: stages verify their own keys."""
 
 from collections import OrderedDict
 

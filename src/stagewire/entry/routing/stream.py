@@ -1,43 +1,29 @@
 """One request's token list on the entry node that drives it, and the rules for appending to it (I8, I9)."""
 
+import json
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
-import msgspec
-
 from stagewire.actor import ActorAddress
+from stagewire.entry.checkpoint import Checkpoint
+from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.copies import STAGE_UNAVAILABLE
 from stagewire.entry.routing.pipeline_view import PipelineView
-from stagewire.model.interface import FinishReason, SamplingParams
+from stagewire.entry.stall_timer import StallTimer
+from stagewire.model.interface import FinishReason
 from stagewire.pipeline.messages import pack_token_ids
 
 CACHE_BYPASS_FAILURE_COUNT = 2
 MAX_FAILURE_COUNT = 5  # Consecutive failed attempts on ready pipelines.
-STALL_MARGIN_S = 0.5  # The timer can start before the fault, at a late heartbeat, and a takeover rounds it up.
-
-
-class StreamSpec(msgspec.Struct, frozen=True):
-    request_id: str
-    prompt_ids: list[int]
-    sampling: SamplingParams
-    cache_namespace: str
-    fingerprint: str
-
-
-class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
-    """What an entry node that takes the request over inherits."""
-
-    pipeline: int | None = None
-    standby: int | None = None
-    stalled_s: float = 0.0
-    cached_token_count: int | None = None
-    waited_s: float = 0.0
 
 
 class StreamListener(Protocol):
-    def handle_token(self, token_id: int) -> None: ...
+    @property
+    def has_client(self) -> bool: ...
+
+    def handle_token(self, token_id: int, logprobs: bytes) -> None: ...
 
     def handle_finish(self, finish_reason: FinishReason) -> None: ...
 
@@ -67,9 +53,10 @@ class Attempt:
 class Stream:
     def __init__(
         self,
-        spec: StreamSpec,
+        spec: RequestRecord,
         token_ids: Sequence[int],
         checkpoint: Checkpoint,
+        stall_timer: StallTimer,
         listener: StreamListener,
         handle_stop: Callable[["Stream"], None],
     ) -> None:
@@ -78,7 +65,7 @@ class Stream:
         self.attempt: Attempt | None = None
         self.hedge: Attempt | None = None
         self.packed_prompt = pack_token_ids(spec.prompt_ids)
-        self.cache_namespace = spec.cache_namespace
+        self.cache_namespace = spec.cache_namespace or json.dumps([spec.principal, spec.user])
         self.pipeline = checkpoint.pipeline
         self.standby = checkpoint.standby
         self.cached_token_count = checkpoint.cached_token_count
@@ -89,8 +76,8 @@ class Stream:
         self.is_stopped = False
         self.is_queued = False  # It has no attempt because the usable pipelines have a backlog.
         self.waited_s = checkpoint.waited_s  # For the next token, with a usable pipeline.
-        self._stalled_s = checkpoint.stalled_s
-        self._was_stalled = False
+        self.stall_timer = stall_timer
+        self.is_finished = False  # The request needs no further attempt on any entry node.
         self._listener: StreamListener | None = listener
         self._handle_stop = handle_stop
 
@@ -110,15 +97,18 @@ class Stream:
         return self.is_queued or not (self.token_ids or self.attempt is None or self.attempt.is_confirmed)
 
     def get_checkpoint(self) -> Checkpoint:
-        return Checkpoint(self.pipeline, self.standby, self._stalled_s, self.cached_token_count, self.waited_s)
+        return Checkpoint(
+            self.pipeline, self.standby, self.stall_timer.stalled_s, self.cached_token_count, self.waited_s
+        )
 
     def set_standby(self, standby: int | None) -> None:
         if standby != self.standby:
             self.former_standby, self.standby = self.standby, standby
 
-    def stop(self) -> None:
+    def stop(self, *, is_finished: bool = True) -> None:
+        """Unless `is_finished`, stages keep the request's KV blocks for another stream."""
         if not self.is_stopped:
-            self.is_stopped = True
+            self.is_stopped, self.is_finished = True, is_finished
             self._listener = None  # A reference cycle would keep the prompt in memory until a full garbage collection.
             self._handle_stop(self)
 
@@ -131,8 +121,9 @@ class Stream:
             self._finish("stop")
         elif self._listener is not None:
             self.token_ids.append(token_id)
-            self.waited_s, self._stalled_s, self._was_stalled, self.failure_count = 0.0, 0.0, False, 0
-            self._listener.handle_token(token_id)
+            self.waited_s, self.failure_count = 0.0, 0
+            self.stall_timer.reset()
+            self._listener.handle_token(token_id, b"")
             self.check_length()
 
     def check_length(self) -> None:
@@ -142,19 +133,17 @@ class Stream:
     def record_failure(self, reason: str) -> None:
         self.failure_count += 1
         if self.failure_count == CACHE_BYPASS_FAILURE_COUNT:
-            self.cache_namespace = f"{self.spec.cache_namespace}/{self.spec.request_id}/{len(self.token_ids)}"
+            self.cache_namespace = f"{self.cache_namespace}/{self.spec.request_id}/{len(self.token_ids)}"
         if self.failure_count >= MAX_FAILURE_COUNT:
             self._fail("generation_failed", f"{self.failure_count} attempts failed, the last with reason {reason}")
 
-    def advance_timers(self, elapsed_s: float, is_stalled: bool, timeout_s: float) -> None:
-        """Count `elapsed_s` as a stall if the request had no usable pipeline at both ends of the interval."""
+    def advance_timers(self, elapsed_s: float, is_stalled: bool) -> None:
         if not is_stalled:
             self.waited_s += elapsed_s
-        elif self._was_stalled:
-            self._stalled_s += elapsed_s
-            if self._stalled_s >= timeout_s + STALL_MARGIN_S:
-                self._fail(STAGE_UNAVAILABLE, f"no pipeline had all of its stages available for {timeout_s:g} s")
-        self._was_stalled = is_stalled
+        timer = self.stall_timer
+        timer.record_interval(elapsed_s, is_stalled)
+        if timer.has_expired:
+            self._fail(STAGE_UNAVAILABLE, f"no pipeline had all of its stages available for {timer.timeout_s:g} s")
 
     def _finish(self, finish_reason: FinishReason) -> None:
         if (listener := self._listener) is not None:

@@ -3,8 +3,6 @@
 import hashlib
 import math
 
-import msgspec
-
 from stagewire.config import ModelConfig
 from stagewire.errors import UsageError
 from stagewire.model.block_pool import create_block
@@ -13,18 +11,14 @@ from stagewire.model.llama.architecture import parse_architecture
 from stagewire.model.llama.checkpoint import Checkpoint
 from stagewire.model.llama.files import (
     CONFIG_FILE,
-    GENERATION_CONFIG_FILE,
     open_model_files,
     read_json_file,
     require_file,
 )
+from stagewire.model.llama.sampling import load_sampler
 from stagewire.model.llama.self_test import EXPECTED_ARITHMETIC_DIGEST, check_arithmetic
 from stagewire.model.llama.stage import STORAGE_TYPE, LlamaStage
 from stagewire.model.llama.tokenizer import TransformersTokenizer
-
-
-class _GenerationConfig(msgspec.Struct):
-    eos_token_id: int | list[int] | None = None
 
 
 class TransformersBackend:
@@ -55,16 +49,8 @@ class TransformersBackend:
     def load_stage(self, stage_index: int) -> LlamaStage:
         check_arithmetic()
         return LlamaStage(
-            self._architecture, Checkpoint(self._files), self._stage_layers[stage_index], self._read_eos_token_ids()
+            self._architecture, Checkpoint(self._files), self._stage_layers[stage_index], load_sampler(self._files)
         )
 
     def import_block(self, data: memoryview, previous: KvBlock | None) -> KvBlock:
         return create_block([data])
-
-    def _read_eos_token_ids(self) -> list[int]:
-        for file_name in (GENERATION_CONFIG_FILE, CONFIG_FILE):
-            path = self._files.find_file(file_name)
-            token_ids = read_json_file(path, _GenerationConfig).eos_token_id if path else None
-            if token_ids is not None:
-                return [token_ids] if isinstance(token_ids, int) else token_ids
-        return []

@@ -6,9 +6,10 @@ import math
 import numpy as np
 
 from stagewire.errors import UsageError
-from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
+from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams, SamplingState
 from stagewire.model.llama.architecture import Architecture, RopeParameters
 from stagewire.model.llama.arithmetic import Array
+from stagewire.model.llama.sampling import TokenSampler
 from stagewire.model.llama.stage import LlamaStage
 
 # Part of the model fingerprint, so a change to the arithmetic separates old nodes from new ones.
@@ -50,16 +51,18 @@ def check_arithmetic() -> None:
 
 def compute_arithmetic_digest() -> str:
     """Hash the activations, logits, tokens and KV rows of a small model's prefill and decode."""
-    stage = LlamaStage(_ARCHITECTURE, PseudorandomTensors(), range(_ARCHITECTURE.num_hidden_layers), eos_token_ids=())
+    stage = LlamaStage(_ARCHITECTURE, PseudorandomTensors(), range(_ARCHITECTURE.num_hidden_layers), TokenSampler(()))
     sampling = SamplingParams(max_tokens=4, temperature=0.8, top_p=0.9)
     cache, digest = stage.create_cache(()), hashlib.sha256()
     token_ids = list(range(BLOCK_POSITIONS + 3))
     for token_index in range(sampling.max_tokens):
         activations = stage.embed_tokens(token_ids)
-        stage.forward(cache, activations)
+        stage.forward([cache], [len(token_ids)], activations)
         last_activation = activations[-len(activations) // len(token_ids) :]
         digest.update(activations)
         digest.update(stage.compute_logits(last_activation).astype("<f8").tobytes())
-        token_ids = [stage.sample_token(last_activation, sampling, token_index) or 0]
+        token_ids = [
+            stage.sample_tokens([SamplingState(sampling, [0] * token_index, 0)], [last_activation])[0].token_id or 0
+        ]
     digest.update(cache.read_block(0))
     return digest.hexdigest()[:16]

@@ -3,7 +3,7 @@
 from collections import deque
 
 from stagewire.actor import ActorAddress
-from stagewire.model.interface import BLOCK_POSITIONS, StageModel
+from stagewire.model.interface import BLOCK_POSITIONS, SamplingState, StageModel
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.execution.device import Device, InlineDevice, ThreadDevice
 from stagewire.pipeline.execution.scheduler import Scheduler
@@ -150,12 +150,11 @@ class Worker:
                 cache = sequence.restore_cache(model) if sequence.cache is None else sequence.cache
                 if item.payload is None:
                     item.payload = model.embed_tokens(item.activation.token_ids)
-                model.forward(cache, item.payload)
+                model.forward([cache], [len(item.activation.token_ids)], item.payload)
                 if self._is_last_stage and item.next_position >= sequence.input_count:
                     spec, activation = sequence.spec, item.payload[-self._activation_bytes :]
-                    item.token_id = model.sample_token(
-                        activation, spec.sampling, item.next_position - spec.prompt_count
-                    )
+                    state = SamplingState(spec.sampling, [0] * item.next_position, spec.prompt_count)
+                    item.token_id = model.sample_tokens([state], [activation])[0].token_id
             except Exception as error:
                 item.error = error
 

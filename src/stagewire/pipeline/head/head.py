@@ -6,10 +6,11 @@ from stagewire.actor import ActorAddress
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.execution.worker import Worker
 from stagewire.pipeline.head.sequencer import Sequencer
-from stagewire.pipeline.messages import Heartbeat, PipelineStatus, WiringAnnouncement
+from stagewire.pipeline.messages import PipelineStatus, RingReport, WiringAnnouncement
 from stagewire.pipeline.timing import predict_token_time
 from stagewire.pipeline.wiring.coordinator import WiringCoordinator
 from stagewire.pipeline.wiring.fence import Wiring
+from stagewire.pipeline.wiring.messages import Heartbeat
 from stagewire.pipeline.wiring.participant import WiringParticipant
 from stagewire.transport.interface import NodeId, Timer
 
@@ -31,12 +32,10 @@ class PipelineHead:
         self.coordinator = WiringCoordinator(context, participant, pipeline, self._start_heartbeats)
         self.sequencer = Sequencer(context, worker, self._shorten_interval)
         self._context = context
-        self._participant = participant
         self._dispatchers = dispatchers
         self._kv_capacity = worker.table.manager.capacity
         self._announced: set[NodeId] = set()
         self._status = PipelineStatus(pipeline, 0)
-        self._stamps: list[float | None] = []
         self._interval_s = IDLE_INTERVAL_S
         self._timer: Timer = context.actor.call_later(IDLE_INTERVAL_S, self._handle_timer)
 
@@ -55,21 +54,21 @@ class PipelineHead:
 
     def handle_heartbeat(self, wiring: Wiring, heartbeat: Heartbeat) -> None:
         """Process a heartbeat that has completed its lap."""
-        status, is_first_lap = self._status, self._stamps[0] is None
-        self._stamps, self.sequencer.kv_capacity = heartbeat.stamps, heartbeat.kv_capacity
-        ring_time_s = self._context.environment.clock.now() - (heartbeat.stamps[0] or 0.0)
+        status, is_first_lap = self._status, not self.coordinator.has_completed_heartbeat
+        ring_time_s = self.coordinator.complete_heartbeat(heartbeat)
+        self.sequencer.kv_capacity = heartbeat.report.kv_capacity
         self.sequencer.record_ring_time(ring_time_s)
         status.ring_time_s += (ring_time_s - status.ring_time_s) * (SMOOTHING_WEIGHT if status.is_ready else 1.0)
         status.ring_time_s = min(status.ring_time_s, 2 * ring_time_s)
         status.is_ready = heartbeat.lease_count == len(wiring.members)
         status.is_draining, status.interval_s = heartbeat.is_draining, heartbeat.interval_s
-        status.uncopied_request_ids = heartbeat.uncopied_request_ids
+        status.uncopied_request_ids = heartbeat.report.uncopied_request_ids
         if status.is_ready:
             self.coordinator.clear_failures()
         backlog, rate = self.sequencer.list_backlog(), self.sequencer.prefill_queue.rate
         status.backlog_positions, status.longest_positions = sum(backlog), max(backlog, default=0)
         status.position_time_s, status.position_margin_s = rate.position_time_s, rate.margin_s
-        if heartbeat.is_computing:
+        if heartbeat.report.is_computing:
             self.sequencer.record_progress()
         self._update_slowdown()
         self._publish_status()
@@ -78,7 +77,6 @@ class PipelineHead:
 
     def _start_heartbeats(self) -> None:
         if wiring := self._context.fence.wiring:
-            self._stamps = [None] * len(wiring.members)
             self._status = PipelineStatus(wiring.pipeline, wiring.epoch)
             self._announced.clear()
             self._handle_timer()
@@ -94,10 +92,7 @@ class PipelineHead:
         self.coordinator.check_progress()
         self.sequencer.check_deadlines()
         if wiring := self._context.fence.wiring:
-            heartbeat = Heartbeat(
-                wiring.pipeline, wiring.epoch, list(self._stamps), self._interval_s, self._kv_capacity
-            )
-            self._participant.forward_heartbeat(wiring, heartbeat)
+            self.coordinator.send_heartbeat(wiring, self._interval_s, RingReport(self._kv_capacity))
         else:
             self._publish_status()
 

@@ -5,11 +5,12 @@ from dataclasses import dataclass, field
 
 from stagewire.actor import ActorAddress
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.messages import Commit, Endorsement, EpochLeft, EpochMessage, Prepare, Prepared, Refused
+from stagewire.pipeline.messages import EpochMessage, RingReport
 from stagewire.pipeline.names import StageName
 from stagewire.pipeline.wiring.endorsements import compute_lease_wait
 from stagewire.pipeline.wiring.epochs import choose_epoch
-from stagewire.pipeline.wiring.fence import LEASE_DURATION_S
+from stagewire.pipeline.wiring.fence import LEASE_DURATION_S, Wiring
+from stagewire.pipeline.wiring.messages import Commit, Endorsement, EpochLeft, Heartbeat, Prepare, Prepared, Refused
 from stagewire.pipeline.wiring.participant import WiringParticipant
 from stagewire.transport.interface import NodeId, Timer
 
@@ -44,6 +45,7 @@ class WiringCoordinator:
         self._handle_commit = handle_commit
         self._proposal: Proposal | None = None
         self._highest_epoch = 0
+        self._stamps: list[float | None] = []
         self._backoff_s = MIN_BACKOFF_S
         self._timer: Timer = context.actor.call_later(0, self._propose_epoch)
 
@@ -59,6 +61,20 @@ class WiringCoordinator:
 
     def clear_failures(self) -> None:
         self._backoff_s, self.blocked_link, self.refusal = MIN_BACKOFF_S, None, None
+
+    @property
+    def has_completed_heartbeat(self) -> bool:
+        """Whether a heartbeat of the committed epoch has returned."""
+        return self._stamps[0] is not None
+
+    def send_heartbeat(self, wiring: Wiring, interval_s: float, report: RingReport) -> None:
+        heartbeat = Heartbeat(wiring.pipeline, wiring.epoch, list(self._stamps), interval_s, report)
+        self._participant.forward_heartbeat(wiring, heartbeat)
+
+    def complete_heartbeat(self, heartbeat: Heartbeat) -> float:
+        """Keep the stamps of a returned heartbeat for the next one, and return its round trip in seconds."""
+        self._stamps = heartbeat.stamps
+        return self._clock.now() - (heartbeat.stamps[0] or 0.0)
 
     def check_progress(self) -> None:
         """Start again after a lease period with no lease and no handshake progress."""
@@ -148,6 +164,7 @@ class WiringCoordinator:
         proposal.is_committed, proposal.progress_at = True, self._clock.now()
         commit = Commit(self._pipeline, proposal.epoch, proposal.holders)
         self._participant.handle_commit(actor.address, commit)
+        self._stamps = [None] * len(proposal.holders)
         self._handle_commit()
 
     def _set_timer(self, delay_s: float, callback: Callable[[], None]) -> None:

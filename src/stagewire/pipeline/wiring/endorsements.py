@@ -2,8 +2,8 @@
 
 from collections.abc import Collection, Iterable, Mapping
 
-from stagewire.pipeline.messages import Endorsement
 from stagewire.pipeline.wiring.fence import LEASE_DURATION_S, Wiring
+from stagewire.pipeline.wiring.messages import Endorsement
 from stagewire.transport.interface import NodeId
 
 DRIFT_FACTOR = 1.05  # Clocks may differ in rate by this factor.

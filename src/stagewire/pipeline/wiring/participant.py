@@ -4,19 +4,11 @@ from collections.abc import Callable
 
 from stagewire.actor import CONTROL_LANE, ActorAddress
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.messages import (
-    DECODE_LANE,
-    PREFILL_LANES,
-    Commit,
-    EpochLeft,
-    Heartbeat,
-    Prepare,
-    Prepared,
-    Refused,
-)
+from stagewire.pipeline.messages import DECODE_LANE, PREFILL_LANES
 from stagewire.pipeline.names import StageName
 from stagewire.pipeline.wiring.endorsements import EndorsementLog
 from stagewire.pipeline.wiring.fence import Wiring
+from stagewire.pipeline.wiring.messages import Commit, EpochLeft, Heartbeat, Prepare, Prepared, Refused
 from stagewire.transport.interface import NodeId
 
 

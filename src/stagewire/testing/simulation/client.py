@@ -1,7 +1,6 @@
 """A resuming client of one request. It calls `EntryService` as the HTTP routes do, and records what it receives."""
 
 import asyncio
-import itertools
 from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
 from typing import Any
@@ -112,15 +111,9 @@ class SimulatedClient:
             response = await self._call_service(entry, partial(service.resume_request, last_event_id=last_event_id))
         else:
             record = replace(self.record, created_at=entry.process.clock.get_unix_time())
-            submit = partial(service.submit_request, record, is_idempotent=True, last_event_id=last_event_id)
-            call_numbers = itertools.count()
-
-            async def submit_while_connected() -> RequestState:
-                if next(call_numbers) and connection_number != self._connection_number:
-                    raise asyncio.CancelledError  # As in the HTTP handler of a closed connection.
-                return await submit()
-
-            response = await capture_response(service.retry_submission(record, submit_while_connected))
+            response = await capture_response(
+                service.submit_request(record, is_idempotent=True, last_event_id=last_event_id)
+            )
         if connection_number != self._connection_number:
             return
         if isinstance(response, EntryError):

@@ -1,6 +1,6 @@
 """Observes every forward pass from inside the model, so that I4 to I6 do not rely on what a stage reports."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -22,10 +22,11 @@ class _ObservedStage(SyntheticStage):
         super().__init__(config, stage_index)
         self._handle_pass = partial(handle_pass, stage_index)
 
-    def forward(self, cache: KvCache, activations: memoryview) -> None:
-        super().forward(cache, activations)
-        assert isinstance(cache, SyntheticCache)
-        self._handle_pass(cache)
+    def forward(self, caches: Sequence[KvCache], position_counts: Sequence[int], activations: memoryview) -> None:
+        super().forward(caches, position_counts, activations)
+        for cache in caches:
+            assert isinstance(cache, SyntheticCache)
+            self._handle_pass(cache)
 
 
 class _ObservedBackend(SyntheticBackend):
@@ -60,7 +61,7 @@ class ComputeChecker:
         for token_id in prompt_ids + output.token_ids:
             activation = self._stages[0].embed_tokens([token_id])
             for stage_index, cache in enumerate(caches):
-                self._stages[stage_index].forward(cache, activation)
+                self._stages[stage_index].forward([cache], [1], activation)
                 self._reference_states.add((stage_index, cache.digest.intdigest()))
 
     def _check_pass(self, process: SimulatedProcess, stage_index: int, cache: SyntheticCache) -> None:

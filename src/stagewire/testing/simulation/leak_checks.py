@@ -2,7 +2,14 @@
 
 from stagewire.testing.simulation.cluster import SimulatedCluster
 
-_IDLE_GAUGES = ("num_requests_running", "num_requests_waiting", "request_replicas", "kv_cache_usage_perc")
+_IDLE_GAUGES = (
+    "num_requests_running",
+    "num_requests_waiting",
+    "request_replicas",
+    "kv_cache_usage_perc",
+    "kv_blocks_pinned",
+    "kv_blocks_above_budget",
+)
 
 
 def find_leaks(cluster: SimulatedCluster) -> list[str]:
@@ -13,9 +20,4 @@ def find_leaks(cluster: SimulatedCluster) -> list[str]:
         counts |= {(machine.host, name): statistics.get(name, 0) for name in _IDLE_GAUGES}
     for entry in cluster.entries:
         counts[entry.host, "streams"] = len(entry.node.dispatcher.streams)
-        counts[entry.host, "streams in flight"] = entry.node.dispatcher.estimate_load().stream_count
-    for stage in cluster.stages:
-        manager = stage.node.stage.worker.table.manager
-        counts[stage.host, "pinned blocks"] = sum(block.pin_count != 0 for block in manager.blocks.values())
-        counts[stage.host, "blocks above the budget"] = max(0, len(manager.blocks) - manager.capacity)
     return [f"leak: {host} has {name} = {count:g} while idle" for (host, name), count in counts.items() if count]

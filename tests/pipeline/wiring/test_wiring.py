@@ -3,9 +3,9 @@
 import pytest
 
 from stagewire.membership import MembershipSettings
-from stagewire.pipeline.messages import Endorsement
 from stagewire.pipeline.wiring.endorsements import compute_lease_wait
 from stagewire.pipeline.wiring.epochs import choose_epoch
+from stagewire.pipeline.wiring.messages import Endorsement
 from tests.support.pipelines import find_longest_gap, start_streams
 
 
