@@ -7,6 +7,7 @@ import secrets
 from collections.abc import Sequence
 from urllib.parse import urlsplit
 
+import msgspec
 from aiohttp import web
 
 from stagewire.api.errors import ApiError
@@ -23,6 +24,13 @@ class Caller:
     def __init__(self, api_key: str) -> None:
         self._api_key = _encode_header(api_key)
         self.principal = hmac.digest(self._api_key, b"principal", "sha256")[:16].hex()
+        self.name = ""
+        self.weight = 1.0
+
+    def create_cache_namespace(self, user: str, cache_salt: str | None) -> str:
+        """Requests of this key share cached prefixes if they have equal salts, or no salt and equal users."""
+        scope = ("cache_salt", cache_salt) if cache_salt else ("user", user)
+        return hashlib.sha256(msgspec.json.encode((self.principal, *scope))).digest()[:16].hex()
 
     def create_request_id(self, endpoint: Endpoint, idempotency_key: str | None, body: bytes) -> str:
         """Return a random id, or with an `idempotency_key` the id that every entry node derives for this request."""

@@ -17,19 +17,19 @@ from stagewire.api.authentication import REQUEST_ID_BYTES, REQUEST_ID_PREFIXES, 
 from stagewire.api.body_reader import SMALL_BODY_BYTES, BodyReader
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import ApiError, InvalidRequestError
-from stagewire.api.formats.completions import CompletionFormat
-from stagewire.api.formats.interface import OutputFormat, get_error
-from stagewire.api.formats.responses import FIRST_TOKEN_SEQUENCE_NUMBER, ResponseFormat
+from stagewire.api.formats.interface import get_error
+from stagewire.api.formats.responses import FIRST_TOKEN_SEQUENCE_NUMBER
 from stagewire.api.latency import LatencyMetrics, RequestTimer
-from stagewire.api.parsing import Endpoint, ParsedRequest, Presentation, parse_generation_request
+from stagewire.api.parsing import Endpoint, ParsedRequest
+from stagewire.api.rendering import convert_to_sequence_number, create_format, describe_request
 from stagewire.api.sse import parse_index, read_last_event_id
 from stagewire.api.streaming import FlushQueue, TokenStream, wait_for_outcome
+from stagewire.api.submission import create_record
 from stagewire.entry.errors import EntryError
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.requests.request_state import RequestState
 
 _REQUEST_ID_PATTERN = re.compile(f"({'|'.join(REQUEST_ID_PREFIXES.values())})[0-9a-f]{{{2 * REQUEST_ID_BYTES}}}")
-_PRESENTATION_DECODER = msgspec.json.Decoder(Presentation)
 
 
 class GenerationRoutes:
@@ -69,7 +69,7 @@ class GenerationRoutes:
             self._service.submit_request(record, is_idempotent=is_idempotent, last_event_id=last_event_id)
         )
         timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
-        output_format = _create_format(state, _convert_to_sequence_number(last_event_id))
+        output_format = create_format(state, convert_to_sequence_number(last_event_id))
         if parsed.is_streaming:
             stream = TokenStream(request, state, output_format, last_event_id, timer)
             return await stream.send_response(self._flush_queue)
@@ -83,59 +83,42 @@ class GenerationRoutes:
     async def _read_record(
         self, request: web.Request, endpoint: Endpoint, caller: Caller
     ) -> tuple[ParsedRequest, RequestRecord]:
-        context = self._context
         idempotency_key = request.headers.get("Idempotency-Key")
-
-        def parse_body(body: bytes) -> tuple[ParsedRequest, str]:
-            parsed = parse_generation_request(body, endpoint, context.backend, context.tokenizer, context.config)
-            return parsed, caller.create_request_id(endpoint, idempotency_key, body)
-
         async with self._body_reader.read_body(request) as body:
+            parse_body = functools.partial(create_record, self._context, caller, endpoint, idempotency_key, body)
             if len(body) <= SMALL_BODY_BYTES:
-                parsed, request_id = parse_body(body)
-            else:
-                loop = asyncio.get_running_loop()
-                parsed, request_id = await loop.run_in_executor(self._parser_executor, parse_body, body)
-        return parsed, RequestRecord(
-            request_id=request_id,
-            principal=caller.principal,
-            user=parsed.user,
-            created_at=context.membership.environment.clock.get_unix_time(),
-            fingerprint=context.backend.fingerprint,
-            prompt_ids=parsed.prompt_ids,
-            sampling=parsed.sampling,
-            presentation=msgspec.json.encode(parsed.presentation),
-        )
+                return parse_body()
+            return await asyncio.get_running_loop().run_in_executor(self._parser_executor, parse_body)
 
     async def _get_request(self, request: web.Request) -> web.Response:
         state = await _shield_call(self._service.find_request(*self._identify_request(request)))
-        return _create_response(state, _describe_request(state))
+        return _create_response(state, describe_request(state))
 
     async def _cancel_request(self, request: web.Request) -> web.Response:
         state = await _shield_call(self._service.cancel_request(*self._identify_request(request)))
-        return _create_response(state, _describe_request(state))
+        return _create_response(state, describe_request(state))
 
     async def _get_response(self, request: web.Request) -> web.StreamResponse:
         if request.query.get("stream", "").lower() in ("true", "1"):
             return await self._resume_stream(request)
         state = await _shield_call(self._service.find_request(*self._identify_request(request)))
-        return _create_response(state, _create_format(state).build_result())
+        return _create_response(state, create_format(state).build_result())
 
     async def _cancel_response(self, request: web.Request) -> web.Response:
         state = await _shield_call(self._service.cancel_request(*self._identify_request(request)))
-        return _create_response(state, _create_format(state).build_result())
+        return _create_response(state, create_format(state).build_result())
 
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
         request_id, principal = self._identify_request(request)
         last_event_id = read_last_event_id(request.headers)
-        sequence_number = _convert_to_sequence_number(last_event_id)
+        sequence_number = convert_to_sequence_number(last_event_id)
         if request_id.startswith(REQUEST_ID_PREFIXES["responses"]):
             sequence_number = max(sequence_number, parse_index("starting_after", request.query.get("starting_after")))
             if sequence_number >= FIRST_TOKEN_SEQUENCE_NUMBER:
                 last_event_id = sequence_number - FIRST_TOKEN_SEQUENCE_NUMBER
         state = await _shield_call(self._service.resume_request(request_id, principal, last_event_id))
         timer = RequestTimer(self._latency, state, None)
-        output_format = _create_format(state, sequence_number)
+        output_format = create_format(state, sequence_number)
         return await TokenStream(request, state, output_format, last_event_id, timer).send_response(self._flush_queue)
 
     def _identify_request(self, request: web.Request) -> tuple[str, str]:
@@ -163,35 +146,6 @@ async def _shield_call(call: Awaitable[RequestState]) -> RequestState:
     return result
 
 
-def _convert_to_sequence_number(token_index: int | None) -> int:
-    return -1 if token_index is None else token_index + FIRST_TOKEN_SEQUENCE_NUMBER
-
-
-def _create_format(state: RequestState, starting_after: int = -1) -> OutputFormat:
-    presentation = _PRESENTATION_DECODER.decode(state.record.presentation)
-    if presentation.endpoint == "responses":
-        return ResponseFormat(state, presentation, starting_after)
-    return CompletionFormat(state, presentation)
-
-
 def _create_response(state: RequestState, payload: object) -> web.Response:
     headers = {"X-Request-Id": state.record.request_id, "Cache-Control": "no-store"}
     return web.json_response(body=msgspec.json.encode(payload), headers=headers)
-
-
-def _describe_request(state: RequestState) -> dict[str, object]:
-    outcome = state.outcome
-    error = None
-    if outcome is not None and outcome.status != "completed":
-        code, message = get_error(outcome)
-        error = {"message": message, "type": "server_error", "code": code}
-    return {
-        "id": state.record.request_id,
-        "status": state.status,
-        "text": state.get_text(),
-        "token_count": len(state.texts),
-        "finish_reason": outcome and outcome.finish_reason,
-        "error": error,
-        "recorded_on": state.recorded_on,
-        "pipeline": state.pipeline,
-    }
