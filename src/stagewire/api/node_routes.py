@@ -12,6 +12,7 @@ from stagewire.api.authentication import Authenticator
 from stagewire.api.cluster_view import ClusterReporter
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import RETRY_HEADERS, ApiError
+from stagewire.api.health import build_health_body
 from stagewire.api.latency import BUCKET_BOUNDS_S, LatencyMetrics
 from stagewire.api.metrics import METRICS_CONTENT_TYPE, render_metrics
 from stagewire.api.parsing import check_model_id
@@ -76,9 +77,9 @@ class NodeRoutes:
         return web.Response(body=body, headers={"Content-Type": METRICS_CONTENT_TYPE})
 
     async def _check_health(self, request: web.Request) -> web.Response:
-        if reason := self._context.service.check_health():
-            return web.json_response({"status": "unavailable", "reason": reason}, status=503, headers=RETRY_HEADERS)
-        return _create_response({"status": "ok"})
+        reason = self._context.service.check_health()
+        body = build_health_body(reason, self._context.dispatcher.describe_pipelines)
+        return web.json_response(body, status=503, headers=RETRY_HEADERS) if reason else _create_response(body)
 
     async def _check_liveness(self, request: web.Request) -> web.Response:
         return _create_response({"status": "ok"})

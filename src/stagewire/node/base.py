@@ -4,6 +4,7 @@ import abc
 from collections.abc import Sequence
 
 from stagewire.actor import ActorSystem
+from stagewire.api.health import build_health_body
 from stagewire.config import Config
 from stagewire.membership import Membership, MembershipSettings
 from stagewire.model.backends import create_backend
@@ -51,6 +52,14 @@ class Node(abc.ABC):
             await self.membership.leave()
         finally:
             self.system.stop()
+
+    def check_health(self) -> str | None:
+        """Return why this node cannot work, or None."""
+        return "draining" if self.control.drain_requested.is_set() else None
+
+    def describe_health(self) -> dict[str, str]:
+        """Return the body of `GET /health`."""
+        return build_health_body(self.check_health())
 
     def get_statistics(self) -> dict[str, float]:
         return self.membership.get_statistics() | self.system.get_statistics() | self.registry.get_statistics()

@@ -2,6 +2,8 @@
 
 from collections.abc import Sequence
 
+from stagewire.api.health import build_health_body
+from stagewire.api.peer_exchange import PeerExchange
 from stagewire.config import Config
 from stagewire.entry.request_log.disk import Disk
 from stagewire.entry.routing.dispatcher import Dispatcher
@@ -32,6 +34,7 @@ class EntryNode(Node):
         self.tokenizer = self.backend.load_tokenizer()
         self.dispatcher = Dispatcher(self.system, self.registry, self.backend, config)
         self.service = EntryService(self.system, self.dispatcher, self.backend, self.tokenizer, disk, config)
+        self.exchange = PeerExchange(self.system)
         self.planner = Planner(
             self.system,
             self.registry,
@@ -44,6 +47,12 @@ class EntryNode(Node):
         self.membership.start()
         await self.service.start()
         self.planner.start()
+
+    def check_health(self) -> str | None:
+        return self.service.check_health()
+
+    def describe_health(self) -> dict[str, str]:
+        return build_health_body(self.check_health(), self.dispatcher.describe_pipelines)
 
     def get_statistics(self) -> dict[str, float]:
         return (

@@ -1,0 +1,31 @@
+"""The bodies of `GET /health`. A stage imports this module, so it must not import aiohttp."""
+
+from collections.abc import Callable, Sequence
+
+from stagewire.pipeline.summary import PipelineSummary
+
+MAX_LISTED_PIPELINES = 8
+
+_EXPLANATIONS = {
+    "draining": "This node is handing over its work and will stop.",
+    "insufficient_entry_nodes": "Fewer than 2 entry nodes can record a request, so new prompts are refused.",
+    "entry_node_syncing": "This entry node is copying requests from the other entry nodes.",
+    "no_pipeline_ready": "No pipeline is ready.",
+}
+
+
+def explain_health_reason(reason: str) -> str:
+    return _EXPLANATIONS.get(reason, reason)
+
+
+def build_health_body(
+    reason: str | None, describe_pipelines: Callable[[], Sequence[PipelineSummary]] = tuple
+) -> dict[str, str]:
+    """The body has no address, because the route requires no API key."""
+    if reason is None:
+        return {"status": "ok"}
+    sentences = [explain_health_reason(reason)]
+    if reason == "no_pipeline_ready":
+        summaries = [summary for summary in describe_pipelines() if summary.reason][:MAX_LISTED_PIPELINES]
+        sentences += [f"Pipeline {summary.pipeline}: {summary.reason}." for summary in summaries]
+    return {"status": "unavailable", "reason": reason, "detail": " ".join(sentences)}

@@ -1,0 +1,82 @@
+"""Entry nodes send each other small periodic reports, from which each derives figures for the whole cluster."""
+
+from collections.abc import Callable
+from typing import Any, Generic, NamedTuple, TypeVar
+
+import msgspec
+
+from stagewire.actor import Actor, ActorAddress, ActorSystem, Message
+from stagewire.pipeline.names import ENTRY_ROLE
+from stagewire.transport.interface import NodeId
+
+EXCHANGE_ACTOR_ID = "peer_exchange"
+EXCHANGE_INTERVAL_S = 1.0
+REPORT_TIMEOUT_S = 3 * EXCHANGE_INTERVAL_S
+
+T = TypeVar("T")
+
+
+class PeerReport(Message, tag="peer_report"):
+    topic: str
+    body: msgspec.Raw
+
+
+class _ReceivedReport(NamedTuple):
+    received_at: float
+    body: Any
+
+
+class Topic(Generic[T]):
+    def __init__(self, report_type: type[T], build_report: Callable[[], T], get_time: Callable[[], float]) -> None:
+        self.build_report = build_report
+        self._decoder = msgspec.msgpack.Decoder(report_type)
+        self._get_time = get_time
+        self._reports: dict[NodeId, _ReceivedReport] = {}
+
+    def get_peer_reports(self) -> dict[NodeId, T]:
+        """Return the latest report of each other entry node that sent one within `REPORT_TIMEOUT_S`."""
+        self.remove_expired_reports()
+        return {node_id: report.body for node_id, report in self._reports.items()}
+
+    def store_report(self, node_id: NodeId, body: msgspec.Raw) -> None:
+        self._reports[node_id] = _ReceivedReport(self._get_time(), self._decoder.decode(body))
+
+    def remove_expired_reports(self) -> None:
+        oldest_time = self._get_time() - REPORT_TIMEOUT_S
+        self._reports = {node_id: item for node_id, item in self._reports.items() if item.received_at > oldest_time}
+
+
+class PeerExchange(Actor):
+    """A report may be lost, so each must be a complete state and not a difference from the previous one."""
+
+    message_types = (PeerReport,)
+
+    def __init__(self, system: ActorSystem) -> None:
+        super().__init__(system, EXCHANGE_ACTOR_ID)
+        self._topics: dict[str, Topic[Any]] = {}
+
+    def register_topic(self, name: str, report_type: type[T], build_report: Callable[[], T]) -> Topic[T]:
+        """Call `build_report` once every `EXCHANGE_INTERVAL_S`, and send its result to the other entry nodes."""
+        if not self._topics:
+            self.call_every(EXCHANGE_INTERVAL_S, self._send_reports)
+        topic = self._topics[name] = Topic(report_type, build_report, self.system.environment.clock.now)
+        return topic
+
+    def receive(self, sender: ActorAddress, message: PeerReport, payload: memoryview | None) -> None:
+        if topic := self._topics.get(message.topic):
+            try:
+                topic.store_report(sender.node_id, message.body)
+            except msgspec.ValidationError as error:  # The sender runs another release.
+                self.system.record_undecodable_message(sender.node_id, EXCHANGE_ACTOR_ID, error)
+
+    def _send_reports(self) -> None:
+        peers = [
+            ActorAddress(member.node_id, EXCHANGE_ACTOR_ID)
+            for member in self.system.membership.get_members()
+            if member.role == ENTRY_ROLE and member.is_live and member.node_id != self.address.node_id
+        ]
+        for name, topic in self._topics.items():
+            topic.remove_expired_reports()
+            report = PeerReport(name, msgspec.Raw(msgspec.msgpack.encode(topic.build_report())))
+            for peer in peers:
+                self.send(peer, report)
