@@ -56,6 +56,8 @@ _FIELD_TYPES: dict[str, Any] = {
     "stream_options": StreamOptions,
     "background": bool,
     "user": _ShortString,
+    "cache_salt": Annotated[str, Meta(min_length=1, max_length=512)],
+    "store": bool,
     "safety_identifier": _ShortString,
     "metadata": Annotated[dict[_ShortString, _ShortString], Meta(max_length=16)],
 }

@@ -35,15 +35,24 @@ class ParsedRequest(msgspec.Struct, frozen=True):
     presentation: Presentation
     is_streaming: bool
     user: str
+    cache_salt: str
+    is_stored: bool
 
 
 def parse_generation_request(
-    body: bytes, endpoint: Endpoint | None, backend: ModelBackend, tokenizer: Tokenizer, config: Config
+    body: bytes,
+    endpoint: Endpoint | None,
+    backend: ModelBackend,
+    tokenizer: Tokenizer,
+    config: Config,
+    *,
+    request_id: str = "",
+    created_at: float | None = None,
 ) -> ParsedRequest:
     """Parse `body`, or raise `ApiError`. If `endpoint` is None, the prompt field that is present selects it."""
     fields = RequestFields(body)
     endpoint = _select_endpoint(fields, endpoint)
-    check_model_id(fields.read_value("model") or backend.model_id, backend)
+    check_model_id(fields.read_value("model") or backend.model_id, backend, config.model.aliases)
     fields.check_supported()
     prompt_ids = _encode_prompt(fields, endpoint, tokenizer, backend.max_context_tokens)
     max_tokens = _read_max_tokens(fields, len(prompt_ids), backend.max_context_tokens, config.model.max_output_tokens)
@@ -62,11 +71,13 @@ def parse_generation_request(
         presentation=presentation,
         is_streaming=fields.read_value("stream", False),
         user=fields.read_value("user") or fields.read_value("safety_identifier", ""),
+        cache_salt=fields.read_value("cache_salt", ""),
+        is_stored=fields.read_value("store", True),
     )
 
 
-def check_model_id(model_id: str, backend: ModelBackend) -> None:
-    if model_id != backend.model_id:
+def check_model_id(model_id: str, backend: ModelBackend, aliases: tuple[str, ...] = ()) -> None:
+    if model_id != backend.model_id and model_id not in aliases:
         message = f"The model {model_id!r} does not exist. This cluster serves {backend.model_id!r}."
         raise ApiError(404, "model_not_found", message, parameter="model")
 
