@@ -7,6 +7,7 @@ import msgspec
 from stagewire.model.interface import FinishReason, SamplingParams
 
 OutcomeStatus = Literal["completed", "failed", "cancelled"]
+ErasureReason = Literal["deleted", "not_stored"]
 
 
 class RequestRecord(msgspec.Struct, frozen=True):
@@ -34,3 +35,4 @@ class Outcome(msgspec.Struct, frozen=True, omit_defaults=True):
     cached_token_count: int = 0
     # Of a failure: the tokens that a client had when the stall timer started, if the driver had fewer.
     client_token_count: int = 0
+    erasure_reason: ErasureReason | None = None  # Set in a tombstone, which has no record and no tokens.

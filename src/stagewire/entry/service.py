@@ -1,6 +1,8 @@
-"""The operations that an entry node offers to its API: submit, resume, find, cancel and drain."""
+"""The operations that an entry node offers to its API: submit, resume, find, cancel, delete and drain."""
 
 import asyncio
+from collections.abc import Callable
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -8,8 +10,16 @@ from stagewire.actor import ActorSystem
 from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
-from stagewire.entry.records import Outcome, RequestRecord
-from stagewire.entry.request_log.copies import QUORUM_SIZE, RequestCopy, decode_record, encode_record, merge_store_sets
+from stagewire.entry.records import RequestRecord
+from stagewire.entry.request_log.copies import (
+    QUORUM_SIZE,
+    RequestCopy,
+    create_cancel_outcome,
+    create_tombstone,
+    decode_record,
+    encode_record,
+    merge_store_sets,
+)
 from stagewire.entry.request_log.disk import Disk
 from stagewire.entry.request_log.log_messages import SyncNotice
 from stagewire.entry.request_log.lookup import LookupMode, LookupResult
@@ -43,6 +53,8 @@ class EntryService:
         self._context, self._stores = self.actor.context, self.actor.stores
         self._drivers = self.actor.driver_table.drivers
         self._dispatcher = dispatcher
+        self._finish_reporter = self.actor.driver_table.finish_reporter
+        self._finished_states: WeakValueDictionary[str, RequestState] = WeakValueDictionary()
         self._accepted_count = 0
 
     @property
@@ -51,6 +63,14 @@ class EntryService:
 
     async def start(self) -> None:
         await self.actor.start()
+
+    def subscribe_finished(self, callback: Callable[[RequestState], None]) -> None:
+        """`callback` runs on one entry node for each request, or on several across a partition."""
+        self._finish_reporter.subscribers.append(callback)
+
+    def list_active_states(self) -> list[RequestState]:
+        """Return the requests that this node drives."""
+        return [driver.state for driver in self._drivers.values()]
 
     async def submit_request(
         self, record: RequestRecord, *, is_idempotent: bool, last_event_id: int | None = None
@@ -105,21 +125,20 @@ class EntryService:
 
     async def cancel_request(self, request_id: str, principal: str) -> RequestState:
         """Return once two stores have fsynced the cancel. A request that has already ended keeps its outcome."""
-        if driver := self._drivers.get(request_id):
-            record, copy = driver.state.record, driver.build_copy(driver.outcome)
-            _check_principal(record, principal)
-        else:
-            result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
-            record, copy = _get_request(request_id, principal, result)
-        if copy.outcome is None:
-            unix_time = self._context.clock.get_unix_time()
-            copy = replace(
-                copy, outcome=Outcome("cancelled", None, "cancelled", "the request was cancelled", unix_time)
-            )
-        if copy.outcome and copy.outcome.status == "cancelled":
-            await self._wait_for_writable_stores()
-            copy = await self.actor.replicator.replicate_copy(copy)
+        record, copy = await self._find_copy(request_id, principal)
+        if copy.outcome is None or copy.outcome.status == "cancelled":
+            copy = await self._record_cancel(record, copy)
         return self._create_snapshot(record, copy)
+
+    async def delete_request(self, request_id: str, principal: str) -> None:
+        """Cancel the request and erase its content. Return once two stores have fsynced the tombstone."""
+        record, copy = await self._find_copy(request_id, principal)
+        if copy.outcome is None:
+            copy = await self._record_cancel(record, copy)
+        await self._wait_for_writable_stores()
+        await self.actor.replicator.replicate_copy(
+            create_tombstone(copy, "deleted", self._context.clock.get_unix_time())
+        )
 
     def check_health(self) -> str | None:
         """Return why this node should receive no prompts, or None."""
@@ -170,6 +189,20 @@ class EntryService:
             self.actor.synchronizer.publish_store()
         return True
 
+    async def _find_copy(self, request_id: str, principal: str) -> tuple[RequestRecord, RequestCopy]:
+        if driver := self._drivers.get(request_id):
+            _check_principal(driver.state.record, principal)
+            return driver.state.record, driver.build_copy(driver.outcome)
+        return _get_request(request_id, principal, await self.actor.look_up_request(request_id, LookupMode.INSPECT))
+
+    async def _record_cancel(self, record: RequestRecord, copy: RequestCopy) -> RequestCopy:
+        await self._wait_for_writable_stores()
+        outcome = create_cancel_outcome(self._context.clock.get_unix_time())
+        recorded = await self.actor.replicator.replicate_copy(replace(copy, outcome=copy.outcome or outcome))
+        if copy.outcome is None and recorded.outcome == outcome:
+            self._finish_reporter.report_request(self._create_snapshot(record, recorded))
+        return recorded
+
     async def _accept_request(self, record: RequestRecord, is_idempotent: bool) -> RequestState:
         """The stream starts during the write, but no client sees a token before the quorum."""
         self._check_serving()
@@ -215,14 +248,20 @@ class EntryService:
         return self._create_snapshot(record, copy)
 
     def _create_snapshot(self, record: RequestRecord, copy: RequestCopy) -> RequestState:
+        _check_not_erased(copy)
         factory = self._state_factory
         if copy.outcome is None or copy.outcome.status == "completed":  # An error can be reported without the text.
             factory.check_model(record)
-        state = factory.create_state(record, copy.token_ids if factory.can_decode(record) else ())
+        state = self._finished_states.get(record.request_id)  # Many clients may read one long answer.
+        if state is None or state.outcome != copy.outcome or len(state.token_ids) != len(copy.token_ids):
+            state = factory.create_state(record)
+            if factory.can_decode(record):
+                state.append_tokens(copy.token_ids, copy.logprobs)
+            if copy.outcome is not None:
+                state.set_outcome(copy.outcome)
+                self._finished_states[record.request_id] = state
         active_stores = [store_id for store_id in copy.recorded_on if store_id in self._stores.roster.active_stores]
         state.recorded_on = active_stores if len(active_stores) >= QUORUM_SIZE else list(copy.recorded_on)
-        if copy.outcome is not None:
-            state.set_outcome(copy.outcome)
         return state
 
     async def _wait_for_writable_stores(self) -> None:
@@ -239,6 +278,7 @@ class EntryService:
 
 def _get_request(request_id: str, principal: str, result: LookupResult) -> tuple[RequestRecord, RequestCopy]:
     if result.copy is not None:
+        _check_not_erased(result.copy)
         record = decode_record(result.copy.record)
         _check_principal(record, principal)
         return record, result.copy
@@ -247,6 +287,11 @@ def _get_request(request_id: str, principal: str, result: LookupResult) -> tuple
     raise UnavailableError(
         "insufficient_entry_nodes", f"too few entry nodes answered to tell whether request {request_id!r} exists"
     )
+
+
+def _check_not_erased(copy: RequestCopy) -> None:
+    if copy.is_tombstone:
+        raise _create_not_found_error(copy.request_id)
 
 
 def _check_principal(record: RequestRecord, principal: str) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from stagewire.entry.records import Outcome, RequestRecord
+from stagewire.entry.records import ErasureReason, Outcome, RequestRecord
 
 StoreId = str  # 16 hexadecimal digits, random for each data directory.
 StoreSet = tuple[StoreId, ...]  # Sorted, without duplicates.
@@ -16,6 +16,7 @@ STAGE_UNAVAILABLE = "stage_unavailable"
 
 _OUTCOME_RANKS = {"failed": 1, "cancelled": 2, "completed": 3}
 _MISMATCH_RANK = 4
+_TOMBSTONE_RANK = 5
 
 encode_record = msgspec.msgpack.Encoder().encode
 decode_record = msgspec.msgpack.Decoder(RequestRecord).decode
@@ -28,6 +29,11 @@ class RequestCopy(msgspec.Struct, frozen=True, array_like=True, gc=False):
     recorded_on: StoreSet = ()  # Stores that are known to have fsynced one.
     token_ids: list[int] = []
     outcome: Outcome | None = None
+    logprobs: list[bytes] = []  # See `compact_logprobs`.
+
+    @property
+    def is_tombstone(self) -> bool:
+        return get_outcome_rank(self.outcome) == _TOMBSTONE_RANK
 
     @property
     def precedence(self) -> int:
@@ -39,6 +45,8 @@ class RequestCopy(msgspec.Struct, frozen=True, array_like=True, gc=False):
 def get_outcome_rank(outcome: Outcome | None) -> int:
     if outcome is None:
         return 0
+    if outcome.erasure_reason is not None:
+        return _TOMBSTONE_RANK
     return _MISMATCH_RANK if outcome.error_code == TOKEN_MISMATCH else _OUTCOME_RANKS[outcome.status]
 
 
@@ -74,17 +82,40 @@ def has_token_mismatch(token_ids: list[int], other_ids: list[int], start_index: 
     return overlap != other_ids[: len(overlap)]
 
 
+def compact_logprobs(logprobs: list[bytes]) -> list[bytes]:
+    """Return one element for each token, or none if the request did not ask for logprobs."""
+    return list(logprobs) if any(logprobs) else []
+
+
+def expand_logprobs(logprobs: list[bytes], token_count: int) -> list[bytes]:
+    return list(logprobs) or [b""] * token_count
+
+
+def create_cancel_outcome(unix_time: float, erasure_reason: ErasureReason | None = None) -> Outcome:
+    message = "the request was cancelled"
+    return Outcome("cancelled", None, "cancelled", message, unix_time, erasure_reason=erasure_reason)
+
+
+def create_tombstone(copy: RequestCopy, reason: ErasureReason, unix_time: float) -> RequestCopy:
+    return RequestCopy(
+        copy.request_id, b"", copy.holders, copy.recorded_on, [], create_cancel_outcome(unix_time, reason)
+    )
+
+
 def create_mismatch_outcome(unix_time: float) -> Outcome:
     return Outcome("failed", None, TOKEN_MISMATCH, "two copies of the request have different tokens", unix_time)
 
 
-def _get_merge_rank(copy: RequestCopy) -> tuple[int, ...]:
-    """A later token disproves `stage_unavailable`, so that failure loses to an unfinished copy with more tokens."""
+def _get_merge_rank(copy: RequestCopy) -> tuple[float, ...]:
+    """A later token disproves `stage_unavailable`, so that failure loses to an unfinished copy with more tokens.
+
+    Of two equal outcomes the earlier one wins, so that one of two drivers reports the request.
+    """
     if copy.outcome is None:
         return 0, len(copy.token_ids), -1
     if is_stall_failure(copy.outcome):
-        return 0, len(copy.token_ids), copy.outcome.client_token_count
-    return (get_outcome_rank(copy.outcome),)
+        return 0, len(copy.token_ids), copy.outcome.client_token_count, -copy.outcome.finished_at
+    return get_outcome_rank(copy.outcome), -copy.outcome.finished_at
 
 
 def merge_copies(copy: RequestCopy, other: RequestCopy, unix_time: float) -> RequestCopy:
@@ -93,10 +124,11 @@ def merge_copies(copy: RequestCopy, other: RequestCopy, unix_time: float) -> Req
     shorter, longer = sorted((copy, other), key=lambda candidate: len(candidate.token_ids))
     is_shorter_complete = shorter.outcome is not None and shorter.outcome.status == "completed"
     token_ids, outcome = longer.token_ids, winner.outcome
-    if get_outcome_rank(outcome) == _MISMATCH_RANK:
+    if get_outcome_rank(outcome) >= _MISMATCH_RANK:
         token_ids = []
     elif has_token_mismatch(token_ids, shorter.token_ids) or (is_shorter_complete and token_ids != shorter.token_ids):
         token_ids, outcome = [], create_mismatch_outcome(unix_time)
     holders = merge_store_sets(copy.holders, other.holders)
     recorded_on = merge_store_sets(copy.recorded_on, other.recorded_on)
-    return RequestCopy(copy.request_id, winner.record, holders, recorded_on, token_ids, outcome)
+    logprobs = longer.logprobs if token_ids else []
+    return RequestCopy(copy.request_id, winner.record, holders, recorded_on, token_ids, outcome, logprobs)

@@ -38,6 +38,7 @@ class Progress(msgspec.Struct, array_like=True, gc=False):
     token_ids: list[int]
     checkpoint: Checkpoint
     driver: DriverStatus | None = None  # In heartbeats only.
+    logprobs: list[bytes] = []  # See `compact_logprobs`.
 
 
 class ProgressBatch(Message, tag="progress_batch"):

@@ -85,7 +85,7 @@ class Replicator:
             for copy in copies:
                 context.handle_unstored_copy(copy)
         return [
-            StoreReply(merged if merged.precedence != copy.precedence else None)
+            StoreReply(None if (merged.precedence, merged.outcome) == (copy.precedence, copy.outcome) else merged)
             for copy, merged in zip(copies, merged_copies, strict=False)
         ]
 

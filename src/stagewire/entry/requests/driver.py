@@ -1,7 +1,7 @@
 """Runs one request on this entry node, from its acceptance or takeover to its outcome (I8, I9)."""
 
 from contextlib import suppress
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -13,7 +13,9 @@ from stagewire.entry.request_log.copies import (
     RequestCopy,
     StoreId,
     StoreSet,
+    compact_logprobs,
     create_mismatch_outcome,
+    create_tombstone,
     get_outcome_rank,
     has_token_mismatch,
     is_client_ahead,
@@ -22,25 +24,38 @@ from stagewire.entry.request_log.copies import (
     merge_copies,
     merge_store_sets,
 )
+from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import DriverStatus, Progress
-from stagewire.entry.request_log.replication import choose_replacements
+from stagewire.entry.request_log.replication import Replicator, choose_replacements
+from stagewire.entry.requests.finish_reporter import FinishReporter
 from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.routing.dispatcher import Dispatcher
 from stagewire.entry.routing.stream import Stream
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.model.interface import FinishReason
 from stagewire.transport.interface import NodeId
 
-if TYPE_CHECKING:
-    from stagewire.entry.requests.driver_table import DriverTable
-
 MAX_TOKEN_LAG = 32  # A driver that is further behind another adopts its tokens.
 SUBSCRIBE_TIMEOUT_S = 1.0  # A client that was given the state counts as attached for this long.
+
+
+class DriverOwner(Protocol):
+    context: LogContext
+    dispatcher: Dispatcher
+    replicator: Replicator
+    finish_reporter: FinishReporter
+
+    def schedule_progress(self, driver: "Driver") -> None: ...
+
+    def announce_acceptance(self, driver: "Driver") -> None: ...
+
+    def remove_driver(self, driver: "Driver", *, is_finished: bool) -> None: ...
 
 
 class Driver:
     """Two nodes may drive one request. They compare tokens, and one without a client yields to the other."""
 
-    def __init__(self, table: "DriverTable", state: RequestState, copy: RequestCopy, checkpoint: Checkpoint) -> None:
+    def __init__(self, table: DriverOwner, state: RequestState, copy: RequestCopy, checkpoint: Checkpoint) -> None:
         self.state = state
         self.request_id = copy.request_id
         self.holders = copy.holders
@@ -56,6 +71,7 @@ class Driver:
         self._is_new_request = not copy.recorded_on
         self._client_token_count = 0  # At the last reset of the stall timer for a client that was ahead.
         self._subscribe_deadline = 0.0
+        self._first_token_at: float | None = None  # Unix seconds.
         self._stream = self._start_stream(checkpoint)
         state.recorded_on = list(copy.recorded_on)
         self.update_state()
@@ -68,7 +84,9 @@ class Driver:
         state = self.state
         if state.status != "running":
             self.update_state()
-        state.append_token(token_id)
+        if not state.token_ids:
+            self._first_token_at = self._context.clock.get_unix_time()
+        state.append_token(token_id, logprobs)
         self._table.schedule_progress(self)
         if state.output_text.is_stopped:
             self.handle_finish("stop")
@@ -83,17 +101,18 @@ class Driver:
         token_counts = self.state.cached_token_count, self._client_token_count
         self.end_request(Outcome("failed", None, code, message, unix_time, *token_counts))
 
-    def end_request(self, outcome: Outcome) -> None:
+    def end_request(self, outcome: Outcome, *, is_adopted: bool = False) -> None:
+        """`is_adopted` means that `outcome` came from a store, so the node that created it reports it."""
         if self.outcome is None:
             self._stream.stop()
-            self._context.actor.spawn_task(self._record_outcome())
+            self._context.actor.spawn_task(self._record_outcome(None if is_adopted else outcome))
         if get_outcome_rank(outcome) > get_outcome_rank(self.outcome):
             self.outcome = outcome
 
     def release_request(self) -> None:
         """Stop without an outcome, because another node drives the request or will take it over."""
         if self.outcome is None:
-            self._stream.stop()
+            self._stream.stop(is_finished=False)
             self._table.remove_driver(self, is_finished=False)
             self.state.detach_clients()
 
@@ -111,8 +130,13 @@ class Driver:
         return checkpoint
 
     def build_copy(self, outcome: Outcome | None = None) -> RequestCopy:
-        token_ids = list(self.state.token_ids)
-        return RequestCopy(self.request_id, self._encoded_record, self.holders, self.recorded_on, token_ids, outcome)
+        token_ids, logprobs = list(self.state.token_ids), compact_logprobs(self.state.logprobs)
+        copy = RequestCopy(
+            self.request_id, self._encoded_record, self.holders, self.recorded_on, token_ids, outcome, logprobs
+        )
+        if outcome is not None and outcome.erasure_reason is not None:
+            return create_tombstone(copy, outcome.erasure_reason, outcome.finished_at)
+        return copy
 
     def get_status(self) -> DriverStatus:
         return DriverStatus(self.state.status, self._is_stalled(), self.has_client, self.holders, self.recorded_on)
@@ -147,6 +171,7 @@ class Driver:
         """Return what the other holders have not been sent."""
         start_index, token_ids = self._sent_token_count, self.state.token_ids
         progress = Progress(self.request_id, start_index, token_ids[start_index:], self.update_state())
+        progress.logprobs = compact_logprobs(self.state.logprobs[start_index:])
         self._sent_token_count = len(token_ids)
         if self._is_heartbeat_due:
             progress.driver, self._is_heartbeat_due = self.get_status(), False
@@ -158,8 +183,9 @@ class Driver:
             return
         merged = merge_copies(self.build_copy(), copy, self._context.clock.get_unix_time())
         if merged.outcome is not None and not is_recoverable_failure(merged.outcome):
-            self.end_request(merged.outcome)
-            self.state.append_tokens(merged.token_ids[len(self.state.token_ids) :])
+            self.end_request(merged.outcome, is_adopted=merged.outcome == copy.outcome)
+            token_count = len(self.state.token_ids)
+            self.state.append_tokens(merged.token_ids[token_count:], merged.logprobs[token_count:])
 
     def handle_progress(self, node_id: NodeId, progress: Progress) -> bool:
         """Process another driver's progress. Return False if that driver should resend its tokens."""
@@ -180,14 +206,15 @@ class Driver:
             return True
         if progress.start_index > token_count:
             return False
-        if new_token_ids := progress.token_ids[token_count - progress.start_index :]:
-            self._relay_tokens(new_token_ids, progress.checkpoint)
+        overlap_count = token_count - progress.start_index
+        if new_token_ids := progress.token_ids[overlap_count:]:
+            self._relay_tokens(new_token_ids, progress.logprobs[overlap_count:], progress.checkpoint)
         return True
 
-    def _relay_tokens(self, token_ids: list[int], checkpoint: Checkpoint) -> None:
+    def _relay_tokens(self, token_ids: list[int], logprobs: list[bytes], checkpoint: Checkpoint) -> None:
         """Serve this node's clients from the other driver, while this node reaches no pipeline or lags."""
-        self._stream.stop()
-        self.state.append_tokens(token_ids)
+        self._stream.stop(is_finished=False)
+        self.state.append_tokens(token_ids, logprobs)
         if self.state.output_text.is_stopped:
             self.handle_finish("stop")
         else:  # The tokens are new to a client, however long the other driver has been stalled.
@@ -198,7 +225,7 @@ class Driver:
     def _reset_stall_timer(self) -> None:
         checkpoint = self._stream.get_checkpoint()
         if checkpoint.stalled_s > 0 and self.outcome is None:
-            self._stream.stop()
+            self._stream.stop(is_finished=False)
             self._stream = self._start_stream(replace(checkpoint, stalled_s=0.0))
 
     def _is_stalled(self) -> bool:
@@ -218,13 +245,15 @@ class Driver:
             self._is_heartbeat_due = True
             self._table.announce_acceptance(self)
 
-    async def _record_outcome(self) -> None:
+    async def _record_outcome(self, own_outcome: Outcome | None) -> None:
         is_replicated = is_stale = False
         try:
             # Without a quorum, peers fetch it later from this store. If no store has it, a takeover recomputes it.
             with suppress(UnavailableError):
                 copy = await self._table.replicator.replicate_copy(self.build_copy(self.outcome))
                 is_replicated = copy.outcome is not None
+                if copy.outcome != own_outcome:
+                    own_outcome = None
             is_stale = is_stale_failure(self.build_copy(self.outcome), self.state.client_token_count)
         finally:
             assert self.outcome is not None
@@ -234,3 +263,5 @@ class Driver:
             else:
                 self._table.remove_driver(self, is_finished=is_replicated)
                 self.state.set_outcome(self.outcome)
+                if self.outcome == own_outcome:
+                    self._table.finish_reporter.report_request(self.state, self._first_token_at)

@@ -9,6 +9,7 @@ from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import Progress, ProgressBatch
 from stagewire.entry.request_log.replication import Replicator
 from stagewire.entry.requests.driver import Driver
+from stagewire.entry.requests.finish_reporter import FinishReporter
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.routing.dispatcher import Dispatcher
 
@@ -27,6 +28,7 @@ class DriverTable:
         self.context = context
         self.dispatcher = dispatcher
         self.replicator = replicator
+        self.finish_reporter = FinishReporter(context.environment)
         self.drivers: dict[str, Driver] = {}
         self._handle_release = handle_release
         self._pending_drivers: dict[Driver, None] = {}

@@ -14,6 +14,7 @@ from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.batching import Batcher
 from stagewire.entry.request_log.copies import (
     RequestCopy,
+    compact_logprobs,
     create_mismatch_outcome,
     decode_record,
     is_stall_failure,
@@ -149,9 +150,9 @@ class LogActor(Actor):
         assert result.copy is not None
         self.replica_table.replicas.pop(record.request_id, None)
         copy = replace(result.copy, holders=merge_store_sets(result.copy.holders, [self.log.store_id]))
-        driver = self.driver_table.start_driver(
-            self._state_factory.create_state(record, copy.token_ids), copy, result.checkpoint
-        )
+        state = self._state_factory.create_state(record)
+        state.append_tokens(copy.token_ids, copy.logprobs)
+        driver = self.driver_table.start_driver(state, copy, result.checkpoint)
         driver.schedule_heartbeat()
         self.replicator.replicate_in_background(copy)
         self.takeover_count += 1
@@ -183,7 +184,11 @@ class LogActor(Actor):
             progress = driver.build_copy()
         elif replica := self.replica_table.replicas.get(copy.request_id):
             progress = replace(
-                copy, recorded_on=replica.recorded_on, token_ids=list(replica.token_ids), outcome=replica.completion
+                copy,
+                recorded_on=replica.recorded_on,
+                token_ids=list(replica.token_ids),
+                outcome=replica.completion,
+                logprobs=compact_logprobs(replica.logprobs),
             )
         else:
             return copy
@@ -255,7 +260,9 @@ class LogActor(Actor):
             return
         copy = result.copy and self._merge_unstored_progress(result.copy)
         if copy and replica.has_mismatch:
-            copy = replace(copy, token_ids=[], outcome=create_mismatch_outcome(self._clock.get_unix_time()))
+            copy = replace(
+                copy, token_ids=[], logprobs=[], outcome=create_mismatch_outcome(self._clock.get_unix_time())
+            )
         if copy is None:
             if result.is_conclusive:
                 del self.replica_table.replicas[replica.request_id]

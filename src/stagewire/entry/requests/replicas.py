@@ -12,6 +12,8 @@ from stagewire.entry.records import Outcome
 from stagewire.entry.request_log.copies import (
     RequestCopy,
     StoreSet,
+    compact_logprobs,
+    expand_logprobs,
     get_outcome_rank,
     has_token_mismatch,
     merge_store_sets,
@@ -33,6 +35,7 @@ class StoredProgress(msgspec.Struct, array_like=True, gc=False):
     token_ids: list[int]
     recorded_on: StoreSet
     stalled_s: float
+    logprobs: list[bytes] = []
 
 
 @dataclass(slots=True, eq=False)
@@ -41,6 +44,7 @@ class Replica:
     holders: StoreSet
     recorded_on: StoreSet = ()
     token_ids: list[int] = field(default_factory=list)
+    logprobs: list[bytes] = field(default_factory=list)  # One element for each token.
     checkpoint: Checkpoint = field(default_factory=Checkpoint)
     completion: Outcome | None = None  # A client may have received it, although no quorum has recorded it.
     driver_id: NodeId | None = None
@@ -71,15 +75,21 @@ class ReplicaTable:
             replica = self.replicas[request_id] = Replica(request_id, holders)
             if checkpoint := checkpoints.get(request_id):
                 replica.token_ids, replica.recorded_on = checkpoint.token_ids, checkpoint.recorded_on
+                replica.logprobs = expand_logprobs(checkpoint.logprobs, len(checkpoint.token_ids))
                 replica.checkpoint = Checkpoint(stalled_s=checkpoint.stalled_s)
 
     async def save_checkpoints(self, drivers: Iterable[Driver]) -> None:
         checkpoints = {
-            replica.request_id: StoredProgress(replica.token_ids, replica.recorded_on, replica.checkpoint.stalled_s)
+            replica.request_id: StoredProgress(
+                replica.token_ids, replica.recorded_on, replica.checkpoint.stalled_s, compact_logprobs(replica.logprobs)
+            )
             for replica in self.replicas.values()
         } | {
             driver.request_id: StoredProgress(
-                driver.state.token_ids, driver.recorded_on, driver.update_state().stalled_s
+                driver.state.token_ids,
+                driver.recorded_on,
+                driver.update_state().stalled_s,
+                compact_logprobs(driver.state.logprobs),
             )
             for driver in drivers
         }
@@ -89,7 +99,12 @@ class ReplicaTable:
 
     def add_released_request(self, driver: Driver) -> None:
         replica = self.replicas[driver.request_id] = Replica(
-            driver.request_id, driver.holders, driver.recorded_on, list(driver.state.token_ids), driver.update_state()
+            driver.request_id,
+            driver.holders,
+            driver.recorded_on,
+            list(driver.state.token_ids),
+            list(driver.state.logprobs),
+            driver.update_state(),
         )
         if driver.outcome is not None and driver.outcome.status == "completed":
             replica.completion = driver.outcome
@@ -121,6 +136,7 @@ class ReplicaTable:
             replica.has_mismatch = True
         elif overlap_count >= 0:
             replica.token_ids += progress.token_ids[overlap_count:]
+            replica.logprobs += expand_logprobs(progress.logprobs, len(progress.token_ids))[overlap_count:]
         return overlap_count >= 0
 
     def handle_driver_loss(self, node_id: NodeId, request_ids: Iterable[str]) -> None:

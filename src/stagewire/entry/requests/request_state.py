@@ -1,6 +1,7 @@
 """A request as its clients see it."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
+from itertools import repeat
 
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.model.interface import Detokenizer
@@ -8,12 +9,13 @@ from stagewire.model.output_text import OutputText
 
 
 class RequestState:
-    """`token_ids` and `texts` are append-only and have the same length. `outcome` is set at most once."""
+    """`token_ids`, `logprobs` and `texts` are append-only and have the same length. `outcome` is set at most once."""
 
-    def __init__(self, record: RequestRecord, detokenizer: Detokenizer, token_ids: Iterable[int] = ()) -> None:
+    def __init__(self, record: RequestRecord, detokenizer: Detokenizer) -> None:
         self.record = record
         self.output_text = OutputText(detokenizer, record.sampling)
         self.token_ids: list[int] = []
+        self.logprobs: list[bytes] = []  # Opaque, and empty for each token unless the request asks for them.
         self.texts = self.output_text.texts
         self.final_text = ""  # Held back as a possible stop string, and released by the finish chunk.
         self.outcome: Outcome | None = None
@@ -24,7 +26,6 @@ class RequestState:
         self.client_token_count = 0  # The most tokens that a client had received when it attached.
         self.is_detached = False  # This node stopped serving the request. Its clients must resume.
         self.subscribers: tuple[Callable[[], None], ...] = ()
-        self.append_tokens(token_ids)
 
     def get_text(self) -> str:
         return "".join(self.texts) + self.final_text
@@ -36,14 +37,15 @@ class RequestState:
     def unsubscribe(self, callback: Callable[[], None]) -> None:
         self.subscribers = tuple(subscriber for subscriber in self.subscribers if subscriber != callback)
 
-    def append_token(self, token_id: int) -> None:
+    def append_token(self, token_id: int, logprobs: bytes = b"") -> None:
         self.token_ids.append(token_id)
+        self.logprobs.append(logprobs)
         self.output_text.append_token(token_id)
         self._notify_subscribers()
 
-    def append_tokens(self, token_ids: Iterable[int]) -> None:
-        for token_id in token_ids:
-            self.append_token(token_id)
+    def append_tokens(self, token_ids: Sequence[int], logprobs: Sequence[bytes] = ()) -> None:
+        for token_id, token_logprobs in zip(token_ids, logprobs or repeat(b""), strict=False):
+            self.append_token(token_id, token_logprobs)
 
     def set_outcome(self, outcome: Outcome) -> None:
         self.outcome = outcome

@@ -1,6 +1,5 @@
 """Turns a stored request into a `RequestState`. Its token ids may belong to a model that this node does not run."""
 
-from collections.abc import Iterable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -29,8 +28,8 @@ class StateFactory:
             message = f"the request's model fingerprint differs from this entry node's, {self.backend.fingerprint}"
             raise UnavailableError("model_mismatch", message)
 
-    def create_state(self, record: RequestRecord, token_ids: Iterable[int] = ()) -> RequestState:
+    def create_state(self, record: RequestRecord) -> RequestState:
         """The state of a request that this node cannot decode has no text and matches no pipeline, so it stalls."""
         if self.can_decode(record):
-            return RequestState(record, self.tokenizer.create_detokenizer(), token_ids)
-        return RequestState(replace(record, fingerprint=""), _EmptyDetokenizer(), token_ids)
+            return RequestState(record, self.tokenizer.create_detokenizer())
+        return RequestState(replace(record, fingerprint=""), _EmptyDetokenizer())
