@@ -41,6 +41,10 @@ class StageNode(Node):
         self.membership.start()
         self.claimant.start()
 
+    def check_health(self) -> str | None:
+        """Return why this node could serve no name, or None."""
+        return self.claimant.check_health()
+
     def get_statistics(self) -> dict[str, float]:
         return super().get_statistics() | self.claimant.get_statistics() | self.stage.get_statistics()
 

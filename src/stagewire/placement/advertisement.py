@@ -7,6 +7,7 @@ import msgspec
 
 from stagewire.membership import Membership
 from stagewire.pipeline.names import StageName
+from stagewire.transport.interface import NodeId
 
 
 class Advertisement(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -17,7 +18,12 @@ class Advertisement(msgspec.Struct, frozen=True, omit_defaults=True):
     # A suggested name that the node has accepted and not yet claimed.
     target_pipeline: int | None = None
     target_stage: int | None = None
+    replaced_id: NodeId | None = msgspec.field(name="replaces", default=None)  # The target's holder, which must yield.
+    # "draining", "releasing" (it moves its streams away before a planned move) or "yielding" (to its replacement).
     unavailable_reason: str | None = msgspec.field(name="unavailable", default=None)
+    loading_stage: int | None = msgspec.field(name="loading", default=None)
+    load_time_s: float = msgspec.field(name="load_time", default=0.0)  # Of the last load that succeeded.
+    failure: str | None = None  # Why the node cannot load its weights or compute.
 
     @property
     def pinned_name(self) -> StageName | None:

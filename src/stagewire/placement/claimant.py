@@ -75,6 +75,9 @@ class Claimant(Actor):
         self.begin_drain()
         self._withdraw_claim("draining")
 
+    def check_health(self) -> str | None:
+        return self._advertisement.failure or self._advertisement.unavailable_reason
+
     def get_statistics(self) -> dict[str, float]:
         return {"is_spare": float(self._claimed_name is None)}
 
