@@ -20,6 +20,15 @@ class SamplingParams(msgspec.Struct, frozen=True, omit_defaults=True):
     temperature: float = 0.0
     top_p: float = 1.0
     stop: tuple[str, ...] = ()
+    stop_start_index: int = 0  # Tokens before this index cannot complete a stop string.
+    top_k: int = 0  # 0 is no limit.
+    min_p: float = 0.0
+    repetition_penalty: float = 1.0
+    frequency_penalty: float = 0.0
+    presence_penalty: float = 0.0
+    logit_bias: tuple[tuple[int, float], ...] = ()  # Distinct token ids, each with its bias.
+    top_logprobs: int | None = None  # The number of alternatives in `Sample.logprobs`. None requests no logprobs.
+    grammar: str = ""  # In llguidance's Lark syntax. The output is one of its sentences, or a prefix at `max_tokens`.
 
 
 class KvBlock(Protocol):
@@ -95,6 +104,12 @@ class StageModel(Protocol):
 class Detokenizer(Protocol):
     def decode_token(self, token_id: int) -> str:
         """Return the text that the next output token adds. It is empty while a character is incomplete."""
+
+
+@runtime_checkable
+class BufferingDetokenizer(Detokenizer, Protocol):
+    def get_pending_text(self) -> str:
+        """Return the withheld text, as it reads if no token follows."""
 
 
 class Tokenizer(Protocol):
