@@ -27,16 +27,25 @@ class _ReceivedReport(NamedTuple):
 
 
 class Topic(Generic[T]):
-    def __init__(self, report_type: type[T], build_report: Callable[[], T], get_time: Callable[[], float]) -> None:
-        self.build_report = build_report
+    def __init__(self, actor: Actor, name: str, report_type: type[T], build_report: Callable[[], T]) -> None:
+        self._actor = actor
+        self._name = name
+        self._build_report = build_report
         self._decoder = msgspec.msgpack.Decoder(report_type)
-        self._get_time = get_time
+        self._get_time = actor.system.environment.clock.now
         self._reports: dict[NodeId, _ReceivedReport] = {}
 
     def get_peer_reports(self) -> dict[NodeId, T]:
         """Return the latest report of each other entry node that sent one within `REPORT_TIMEOUT_S`."""
         self.remove_expired_reports()
         return {node_id: report.body for node_id, report in self._reports.items()}
+
+    def send_report(self) -> None:
+        """Build a report now, and send it to the other entry nodes."""
+        report = PeerReport(self._name, msgspec.Raw(msgspec.msgpack.encode(self._build_report())))
+        for member in self._actor.system.membership.get_members():
+            if member.role == ENTRY_ROLE and member.is_live and member.node_id != self._actor.address.node_id:
+                self._actor.send(ActorAddress(member.node_id, EXCHANGE_ACTOR_ID), report)
 
     def store_report(self, node_id: NodeId, body: msgspec.Raw) -> None:
         self._reports[node_id] = _ReceivedReport(self._get_time(), self._decoder.decode(body))
@@ -59,7 +68,7 @@ class PeerExchange(Actor):
         """Call `build_report` once every `EXCHANGE_INTERVAL_S`, and send its result to the other entry nodes."""
         if not self._topics:
             self.call_every(EXCHANGE_INTERVAL_S, self._send_reports)
-        topic = self._topics[name] = Topic(report_type, build_report, self.system.environment.clock.now)
+        topic = self._topics[name] = Topic(self, name, report_type, build_report)
         return topic
 
     def receive(self, sender: ActorAddress, message: PeerReport, payload: memoryview | None) -> None:
@@ -70,13 +79,6 @@ class PeerExchange(Actor):
                 self.system.record_undecodable_message(sender.node_id, EXCHANGE_ACTOR_ID, error)
 
     def _send_reports(self) -> None:
-        peers = [
-            ActorAddress(member.node_id, EXCHANGE_ACTOR_ID)
-            for member in self.system.membership.get_members()
-            if member.role == ENTRY_ROLE and member.is_live and member.node_id != self.address.node_id
-        ]
-        for name, topic in self._topics.items():
+        for topic in self._topics.values():
             topic.remove_expired_reports()
-            report = PeerReport(name, msgspec.Raw(msgspec.msgpack.encode(topic.build_report())))
-            for peer in peers:
-                self.send(peer, report)
+            topic.send_report()
