@@ -73,11 +73,17 @@ class EntryService:
         return [driver.state for driver in self._drivers.values()]
 
     async def submit_request(
-        self, record: RequestRecord, *, is_idempotent: bool, last_event_id: int | None = None
+        self,
+        record: RequestRecord,
+        *,
+        is_idempotent: bool,
+        last_event_id: int | None = None,
+        check_quota: Callable[[], None] = lambda: None,
     ) -> RequestState:
         """Return once two stores have fsynced the request. An id that already exists resumes that request.
 
         A `last_event_id` means that the client has received tokens, so the request is never created anew.
+        `check_quota` runs just before a new request starts, and refuses it by raising `OverloadedError`.
         """
         if last_event_id is not None:
             return await self.resume_request(record.request_id, record.principal, last_event_id)
@@ -90,6 +96,9 @@ class EntryService:
             await self._wait_for_writable_stores()
         if driver := self._drivers.get(record.request_id):
             return await self._attach_client(driver, record.principal)
+        self._check_serving()
+        self._dispatcher.check_admission(record, len(self._stores.responsive_peers) + 1)
+        check_quota()
         return await self._accept_request(record, is_idempotent)
 
     async def resume_request(self, request_id: str, principal: str, last_event_id: int | None = None) -> RequestState:
@@ -205,8 +214,6 @@ class EntryService:
 
     async def _accept_request(self, record: RequestRecord, is_idempotent: bool) -> RequestState:
         """The stream starts during the write, but no client sees a token before the quorum."""
-        self._check_serving()
-        self._dispatcher.check_admission(record, len(self._stores.responsive_peers) + 1)
         holders = merge_store_sets(choose_holders(self._context), [self.store_id])
         copy = RequestCopy(record.request_id, encode_record(record), holders)
         self.actor.replica_table.replicas.pop(record.request_id, None)

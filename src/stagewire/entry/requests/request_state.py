@@ -72,8 +72,9 @@ class StreamCursor:
         self.next_index = 0 if last_event_id is None else last_event_id + 1
         state.client_token_count = max(state.client_token_count, self.next_index)
 
-    def read_tokens(self) -> list[tuple[int, str]]:
-        """Return the index and the text of each token that the client has not received."""
-        tokens = list(enumerate(self._texts[self.next_index :], self.next_index))
+    def read_tokens(self, max_count: int | None = None) -> list[tuple[int, str]]:
+        """Return the index and the text of up to `max_count` tokens that the client has not received."""
+        stop_index = None if max_count is None else self.next_index + max_count
+        tokens = list(enumerate(self._texts[self.next_index : stop_index], self.next_index))
         self.next_index += len(tokens)
         return tokens
