@@ -1,3 +1,5 @@
+import errno
+import os
 import socket
 
 import pytest
@@ -52,7 +54,7 @@ async def test_first_datagram_and_connection_reach_a_dns_name(start_node):
 async def test_resolver_follows_changes_and_keeps_its_result_during_an_outage(monkeypatch):
     results = iter([None, ["192.0.2.1"], None, ["192.0.2.2"]])
 
-    async def look_up_host(host, family):
+    async def look_up_host(host):
         if result := next(results):
             return result
         raise socket.gaierror(socket.EAI_AGAIN, "temporary failure")
@@ -88,3 +90,52 @@ async def test_unreachable_advertised_address_is_reported(start_node, events, bo
         bound_address: "refused",
         other_node.address: "wrong_recipient",
     }
+
+
+@pytest.fixture
+def require_ipv6():
+    try:
+        with socket.socket(socket.AF_INET6) as stream_socket:
+            stream_socket.bind(("::1", 0))
+    except OSError:
+        pytest.skip("this machine has no IPv6 loopback address")
+
+
+@pytest.mark.parametrize("listen_addresses", [("127.0.0.1:0", "[::1]:0"), ("[::1]:0", "localhost:0")])
+async def test_ipv4_and_ipv6_nodes_reach_each_other(require_ipv6, start_node, events, listen_addresses):
+    first, second = [await start_node(address) for address in listen_addresses]
+    connections = []
+    for sender, recipient in ((first, second), (second, first)):
+        sender.network.send_datagram(recipient.address, b"payload")
+        connections.append(sender.dial_address(recipient.address)[0])
+    await wait_until(lambda: first.datagrams and second.datagrams and all(c.peer_id for c in connections))
+    assert first.datagrams == [(second.node_id, second.address, b"payload")]
+    assert not events.find_events("address_unreachable")
+
+
+async def test_an_address_family_that_the_host_lacks_is_logged(start_node, events, monkeypatch):
+    node = await start_node()
+
+    def create_socket(family, socket_type):
+        raise OSError(errno.EAFNOSUPPORT, os.strerror(errno.EAFNOSUPPORT))
+
+    with monkeypatch.context() as patches:
+        patches.setattr(socket, "socket", create_socket)
+        node.network.send_datagram("[::1]:7", b"payload")
+    (event,) = events.find_events("address_unreachable", address="[::1]:7")
+    assert "IPv6" in event["detail"]
+    assert os.strerror(errno.EAFNOSUPPORT) in event["detail"]
+
+
+async def test_port_check_needs_no_answer_from_the_process(start_node, events, bound_socket, bound_address):
+    node, peer = await start_node(), await start_node()
+    results = []
+    node.network.check_port(peer.address, results.append).cancel()
+    node.network.check_port(bound_address, results.append)
+    await wait_until(lambda: results)
+    bound_socket.listen()  # Nothing accepts the connection, as in a frozen process.
+    for address in (bound_address, peer.address):
+        node.network.check_port(address, results.append)
+    await wait_until(lambda: len(results) == 3)
+    assert results == [False, True, True]
+    assert not events.find_events("connection_rejected")

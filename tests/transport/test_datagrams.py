@@ -6,7 +6,7 @@ from stagewire.transport import datagrams
 from stagewire.transport.datagrams import Datagram, DatagramDecoder, DatagramEncoder
 from stagewire.transport.interface import MAX_DATAGRAM_PAYLOAD_BYTES
 from stagewire.transport.keys import ClusterKeys
-from stagewire.transport.protocol import ProtocolError
+from stagewire.transport.protocol import PROTOCOL_VERSION, ProtocolError
 
 KEYS = ClusterKeys((bytes(32),))
 SENDER = ("0123456789abcdef", "localhost:7000")
@@ -37,10 +37,18 @@ def test_arbitrary_bytes_raise_protocol_error(prefix, data):
         DatagramDecoder(KEYS).decode_datagram(prefix + data)
 
 
-def test_wrong_version_is_named():
+@pytest.mark.parametrize(("newest", "oldest"), [(PROTOCOL_VERSION + 2, PROTOCOL_VERSION + 1), (4, 0)])
+def test_a_disjoint_version_range_is_named(monkeypatch, newest, oldest):
+    monkeypatch.setattr(datagrams, "VERSION_RANGE", bytes((newest, oldest)))
     encoded = DatagramEncoder(KEYS, *SENDER).encode_datagram(b"")
-    with pytest.raises(ProtocolError, match="protocol version 9"):
-        DatagramDecoder(KEYS).decode_datagram(encoded[:2] + b"\x09" + encoded[3:])
+    with pytest.raises(ProtocolError, match=f"protocol version {newest}"):
+        DatagramDecoder(KEYS).decode_datagram(encoded)
+
+
+def test_a_later_release_that_supports_this_version_is_accepted(monkeypatch):
+    monkeypatch.setattr(datagrams, "VERSION_RANGE", bytes((PROTOCOL_VERSION + 1, PROTOCOL_VERSION)))
+    encoded = DatagramEncoder(KEYS, *SENDER).encode_datagram(b"payload")
+    assert DatagramDecoder(KEYS).decode_datagram(encoded).payload == b"payload"
 
 
 def test_largest_datagram_fits_the_limit_and_is_encrypted():
@@ -57,6 +65,6 @@ def test_sender_replaces_its_key_and_receiver_cache_is_bounded(monkeypatch):
     monkeypatch.setattr(datagrams, "MAX_CACHED_SENDERS", 3)
     encoder, decoder = DatagramEncoder(KEYS, *SENDER), DatagramDecoder(KEYS)
     encoded = [encoder.encode_datagram(b"payload") for _ in range(10)]
-    assert len({data[3:19] for data in encoded}) == 5
+    assert len({data[4:20] for data in encoded}) == 5
     assert [decoder.decode_datagram(data).payload for data in encoded] == [b"payload"] * 10
     assert len(decoder._senders) == 3

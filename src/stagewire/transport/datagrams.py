@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from stagewire.transport.interface import MAX_DATAGRAM_PAYLOAD_BYTES, Address, NodeId
 from stagewire.transport.keys import ClusterKeys, derive_key
-from stagewire.transport.protocol import PROTOCOL_VERSION, ProtocolError, RejectionReason, VersionError
+from stagewire.transport.protocol import VERSION_RANGE, ProtocolError, RejectionReason, check_version_range
 
 MAX_DATAGRAM_BYTES = 1400
 MAX_ADVERTISED_ADDRESS_BYTES = 128  # Keeps a datagram with the largest payload under MAX_DATAGRAM_BYTES.
@@ -26,7 +26,7 @@ REPLAY_WINDOW_SIZE = 4096
 _MAGIC = b"SW"
 _SALT_BYTES = 16
 _NONCE_BYTES = 12
-_HEADER = struct.Struct(f"<2sB{_SALT_BYTES}sI")  # Magic, protocol version, salt, counter. All are associated data.
+_HEADER = struct.Struct(f"<2s2s{_SALT_BYTES}sI")  # Magic, version range, salt, counter. All are associated data.
 _REPLAY_WINDOW_MASK = (1 << REPLAY_WINDOW_SIZE) - 1
 
 
@@ -53,7 +53,7 @@ class DatagramEncoder:
         if self._counter >= MAX_DATAGRAMS_PER_KEY:
             self._replace_key()
         self._counter += 1
-        header = _HEADER.pack(_MAGIC, PROTOCOL_VERSION, self._salt, self._counter)
+        header = _HEADER.pack(_MAGIC, VERSION_RANGE, self._salt, self._counter)
         plaintext = msgspec.msgpack.encode(Datagram(self._sender_id, self._sender_address, payload))
         return header + self._cipher.encrypt(self._counter.to_bytes(_NONCE_BYTES), plaintext, header)
 
@@ -91,9 +91,8 @@ class DatagramDecoder:
         """Return the authenticated datagram, or None for a duplicate. Raises `ProtocolError` for anything else."""
         if len(data) <= _HEADER.size or not data.startswith(_MAGIC):
             raise ProtocolError(RejectionReason.MALFORMED, "not a stagewire datagram")
-        _, version, salt, counter = _HEADER.unpack_from(data)
-        if version != PROTOCOL_VERSION:
-            raise VersionError(version)
+        _, version_range, salt, counter = _HEADER.unpack_from(data)
+        check_version_range(version_range)
         sender, plaintext = self._decrypt_datagram(data, salt, counter)
         self._senders[salt] = sender
         self._senders.move_to_end(salt)

@@ -4,7 +4,6 @@ The dialer sends its frames directly after its hello. The acceptor delivers them
 """
 
 import asyncio
-import random
 import ssl
 from typing import TypeVar
 
@@ -78,9 +77,7 @@ class OutboundConnection(StreamConnection):
         except UsageError as error:
             self._endpoint.count_event("address_invalid", detail=str(error))
         else:
-            ip_addresses = await resolver.resolve_host(host)
-            # A random order keeps one unreachable address of a name from timing out every attempt.
-            for ip_address in random.sample(ip_addresses, len(ip_addresses)):
+            for ip_address in await resolver.resolve_host(host):
                 try:
                     await self._loop.create_connection(lambda: self, ip_address, port)
                     return

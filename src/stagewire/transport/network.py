@@ -1,14 +1,14 @@
-"""The `Network` of a real process: one TCP listener and one UDP socket."""
+"""The `Network` of a real process: one TCP listener and one UDP socket, which reach both address families."""
 
 import asyncio
+import errno
 import socket
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 
 from stagewire.errors import UsageError
-from stagewire.transport.address import parse_address
+from stagewire.transport.address import format_address, get_address_family, parse_address
 from stagewire.transport.certificates import create_tls_context
 from stagewire.transport.connection import StreamEndpoint
 from stagewire.transport.datagrams import MAX_DATAGRAM_BYTES, DatagramDecoder, DatagramEncoder
@@ -20,6 +20,7 @@ from stagewire.transport.interface import (
     ConnectionHandler,
     DatagramHandler,
     NodeId,
+    Timer,
 )
 from stagewire.transport.keys import ClusterKeys
 from stagewire.transport.protocol import ProtocolError
@@ -31,6 +32,16 @@ FLUSH_TIMEOUT_S = 0.5
 _FLUSH_POLL_INTERVAL_S = 0.002
 _MAX_DATAGRAMS_PER_POLL = 64
 _MAX_DESTINATIONS_PER_NAME = 4
+_PACKET_LOSS_ERRORS = (errno.EAGAIN, errno.ENOBUFS)  # A full buffer.
+_FAMILY_NAMES = {socket.AF_INET: "IPv4", socket.AF_INET6: "IPv6"}
+
+
+class _PortCheck:
+    def __init__(self, task: "asyncio.Task[None]") -> None:
+        self._task = task
+
+    def cancel(self) -> None:
+        self._task.cancel()
 
 
 class SocketNetwork:
@@ -47,6 +58,8 @@ class SocketNetwork:
         self._loop = asyncio.get_running_loop()
         self._stream_socket = stream_socket
         self._datagram_socket = datagram_socket
+        # Peers answer to the advertised address, so a socket for the other family only sends.
+        self._sending_sockets = {datagram_socket.family: datagram_socket}
         self._endpoint = StreamEndpoint(node_id, address, count_event)
         self._resolver = Resolver(datagram_socket.family, count_event)
         self._datagram_handler: DatagramHandler | None = None
@@ -90,6 +103,9 @@ class SocketNetwork:
             for connection in list(connections):
                 connection.abort()
             self._resolver.close()
+            for sending_socket in self._sending_sockets.values():
+                if sending_socket is not self._datagram_socket:
+                    sending_socket.close()
         await asyncio.sleep(0)  # Aborted transports close their sockets in the next event loop iteration.
 
     def set_datagram_handler(self, handler: DatagramHandler) -> None:
@@ -118,11 +134,51 @@ class SocketNetwork:
             connection.abort()
         return connection
 
+    def check_port(self, address: Address, callback: Callable[[bool], None]) -> Timer:
+        return _PortCheck(self._loop.create_task(self._check_port(address, callback)))
+
+    async def _check_port(self, address: Address, callback: Callable[[bool], None]) -> None:
+        try:
+            host, port = parse_address(address)
+        except UsageError:
+            return
+        is_refused = False
+        for ip_address in await self._resolver.resolve_host(host):
+            try:
+                transport, _ = await self._loop.create_connection(asyncio.Protocol, ip_address, port)
+            except OSError as error:
+                is_refused |= isinstance(error, ConnectionError)
+            else:
+                transport.close()
+                callback(True)
+                return
+        if is_refused:
+            callback(False)
+
     def _write_datagram(self, data: bytes, port: int, ip_addresses: list[str]) -> None:
         # A peer may listen on only one address of its name. If it listens on several, it discards the duplicates.
-        for ip_address in ip_addresses[:_MAX_DESTINATIONS_PER_NAME]:
-            with suppress(OSError):  # A full socket buffer or a missing route is packet loss.
-                self._datagram_socket.sendto(data, (ip_address, port))
+        failures: list[tuple[str, OSError]] = []
+        destinations = ip_addresses[:_MAX_DESTINATIONS_PER_NAME]
+        for ip_address in destinations:
+            try:
+                self._get_sending_socket(get_address_family(ip_address)).sendto(data, (ip_address, port))
+            except OSError as error:
+                if error.errno not in _PACKET_LOSS_ERRORS:
+                    failures.append((ip_address, error))
+        if len(failures) == len(destinations):
+            for ip_address, failure in failures:
+                self._endpoint.count_event(
+                    "address_unreachable",
+                    address=format_address(ip_address, port),
+                    detail=f"this node, at {self.address}, cannot send to that"
+                    f" {_FAMILY_NAMES[get_address_family(ip_address)]} address: {failure.strerror}",
+                )
+
+    def _get_sending_socket(self, family: socket.AddressFamily) -> socket.socket:
+        if family not in self._sending_sockets:
+            self._sending_sockets[family] = socket.socket(family, socket.SOCK_DGRAM)
+            self._sending_sockets[family].setblocking(False)
+        return self._sending_sockets[family]
 
     def _receive_datagrams(self) -> None:
         for _ in range(_MAX_DATAGRAMS_PER_POLL):

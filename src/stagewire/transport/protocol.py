@@ -2,7 +2,10 @@
 
 import enum
 
-PROTOCOL_VERSION = 4
+# This release speaks every version from MIN_PROTOCOL_VERSION to PROTOCOL_VERSION. docs/membership.md has the rules.
+PROTOCOL_VERSION = 5
+MIN_PROTOCOL_VERSION = 5
+VERSION_RANGE = bytes((PROTOCOL_VERSION, MIN_PROTOCOL_VERSION))  # Part of every datagram and every hello.
 
 
 class RejectionReason(enum.StrEnum):
@@ -32,5 +35,15 @@ class VersionError(ProtocolError):
     def __init__(self, peer_version: int) -> None:
         super().__init__(
             RejectionReason.WRONG_PROTOCOL_VERSION,
-            f"the peer uses protocol version {peer_version} and this node uses version {PROTOCOL_VERSION}",
+            f"the peer uses protocol version {peer_version}, and this node supports versions"
+            f" {MIN_PROTOCOL_VERSION} to {PROTOCOL_VERSION}",
         )
+
+
+def check_version_range(version_range: bytes) -> None:
+    """Raise `ProtocolError` unless the peer's `VERSION_RANGE` shares a version with that of this node."""
+    if len(version_range) != len(VERSION_RANGE):
+        raise ProtocolError(RejectionReason.MALFORMED, "the protocol version is missing")
+    newest_version, oldest_version = version_range
+    if newest_version < MIN_PROTOCOL_VERSION or oldest_version > PROTOCOL_VERSION:
+        raise VersionError(newest_version)

@@ -2,13 +2,14 @@
 
 import asyncio
 import math
+import random
 import socket
 import time
 from collections import OrderedDict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from stagewire.transport.address import parse_ip_address
+from stagewire.transport.address import get_address_family, parse_ip_address
 
 CACHE_LIFETIME_S = 2.0
 REFRESH_TIMEOUT_S = 0.1
@@ -26,7 +27,7 @@ class _CacheEntry:
     callbacks: deque[ResolutionCallback] = field(default_factory=lambda: deque(maxlen=MAX_CALLBACKS_PER_NAME))
 
 
-async def look_up_host(host: str, family: socket.AddressFamily) -> list[str]:
+async def look_up_host(host: str, family: socket.AddressFamily = socket.AF_UNSPEC) -> list[str]:
     """Return the IP addresses of `host`. Raises `OSError`."""
     try:
         results = await asyncio.get_running_loop().getaddrinfo(host, 0, family=family, type=socket.SOCK_STREAM)
@@ -38,19 +39,22 @@ async def look_up_host(host: str, family: socket.AddressFamily) -> list[str]:
 class Resolver:
     """Runs one lookup per name at a time. A failed lookup keeps the previous result, to outlast a DNS outage."""
 
-    def __init__(self, family: socket.AddressFamily, count_event: Callable[..., None]) -> None:
-        self._family = family
+    def __init__(self, preferred_family: socket.AddressFamily, count_event: Callable[..., None]) -> None:
+        self._preferred_family = preferred_family
         self._count_event = count_event
         self._entries: OrderedDict[str, _CacheEntry] = OrderedDict()  # Least recently used first.
 
     async def resolve_host(self, host: str) -> list[str]:
-        """Return the IP addresses of `host`, if any. An expired result is used only if its refresh is slow or fails."""
+        """Return the IP addresses of `host` in dial order. An expired result is used if its refresh is slow or fails.
+
+        The order within a family is random, so that one unreachable address does not time out every attempt.
+        """
         if parse_ip_address(host) is not None:
             return [host]
         entry = self._refresh_entry(host)
         if entry.lookup is not None:
             await asyncio.wait([entry.lookup], timeout=REFRESH_TIMEOUT_S if entry.ip_addresses else None)
-        return entry.ip_addresses
+        return self._sort_by_family(random.sample(entry.ip_addresses, len(entry.ip_addresses)))
 
     def call_when_resolved(self, host: str, callback: ResolutionCallback) -> None:
         """Pass the last known IP addresses of `host` to `callback`, which may be dropped while there are none."""
@@ -66,6 +70,9 @@ class Resolver:
     def close(self) -> None:
         while self._entries:
             self._evict_entry()
+
+    def _sort_by_family(self, ip_addresses: list[str]) -> list[str]:
+        return sorted(ip_addresses, key=lambda ip_address: get_address_family(ip_address) != self._preferred_family)
 
     def _evict_entry(self) -> None:
         _, entry = self._entries.popitem(last=False)
@@ -85,7 +92,7 @@ class Resolver:
 
     async def _run_lookup(self, host: str, entry: _CacheEntry) -> None:
         try:
-            entry.ip_addresses = await look_up_host(host, self._family)
+            entry.ip_addresses = self._sort_by_family(await look_up_host(host))
         except OSError as error:
             self._count_event("dns_lookup_failed", host=host, reason=error.strerror)
         entry.lookup = None

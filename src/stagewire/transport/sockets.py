@@ -6,7 +6,13 @@ import socket
 from contextlib import ExitStack, suppress
 
 from stagewire.errors import UsageError
-from stagewire.transport.address import format_address, is_wildcard_host, parse_address, parse_ip_address
+from stagewire.transport.address import (
+    format_address,
+    get_address_family,
+    is_wildcard_host,
+    parse_address,
+    parse_ip_address,
+)
 from stagewire.transport.datagrams import MAX_ADVERTISED_ADDRESS_BYTES
 from stagewire.transport.interface import Address
 from stagewire.transport.resolver import look_up_host
@@ -50,7 +56,7 @@ async def bind_sockets(listen: Address) -> tuple[socket.socket, socket.socket]:
     """Return a listening TCP socket and a UDP socket with the same port. Port 0 picks one that is free for both."""
     host, port = parse_address(listen)
     try:
-        ip_address = min(await look_up_host(host, socket.AF_UNSPEC), key=_get_family)  # IPv4 is preferred.
+        ip_address = min(await look_up_host(host), key=get_address_family)  # IPv4 is preferred.
         for _ in range(_MAX_BIND_ATTEMPTS if port == 0 else 0):
             with suppress(OSError):
                 return _bind_socket_pair(ip_address, port)
@@ -69,7 +75,7 @@ def choose_advertised_address(listen: Address, advertise: Address | None, bound_
     if is_wildcard_host(host):
         if advertise:
             raise UsageError(f"--advertise {advertise} is a wildcard: pass an address that other nodes can reach")
-        candidates = _list_interface_addresses(_get_family(host))
+        candidates = _list_interface_addresses(get_address_family(host))
         if len(candidates) != 1:
             raise UsageError(
                 f"--listen {listen} needs --advertise HOST:PORT, because this machine does not have exactly one"
@@ -82,12 +88,8 @@ def choose_advertised_address(listen: Address, advertise: Address | None, bound_
     return address
 
 
-def _get_family(ip_address: str) -> socket.AddressFamily:
-    return socket.AF_INET6 if ":" in ip_address else socket.AF_INET
-
-
 def _bind_socket_pair(ip_address: str, port: int) -> tuple[socket.socket, socket.socket]:
-    family = _get_family(ip_address)
+    family = get_address_family(ip_address)
     with ExitStack() as cleanup:
         stream_socket = cleanup.enter_context(socket.socket(family, socket.SOCK_STREAM))
         stream_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
