@@ -45,7 +45,7 @@ def test_conversations_grow_within_the_context():
 
 def test_workers_together_send_the_requested_rate():
     workloads = [Workload(WorkloadSpec(requests_per_s=50), MODEL, index, 3) for index in range(3)]
-    offsets = [itertools.takewhile(lambda offset: offset < 100, item.generate_arrival_offsets()) for item in workloads]
+    offsets = [itertools.takewhile(lambda arrival: arrival[0] < 100, item.generate_arrivals()) for item in workloads]
     assert len(list(itertools.chain(*offsets))) == pytest.approx(5000, rel=0.05)
 
 

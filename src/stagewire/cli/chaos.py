@@ -34,7 +34,7 @@ from stagewire.testing.workloads import WorkloadSpec
 _KINDS_HELP = (
     f"Comma-separated: {', '.join(name for name, kind in FAULT_KINDS.items() if not kind.needs_network)}. "
     f"These need root: {', '.join(name for name, kind in FAULT_KINDS.items() if kind.needs_network)}. "
-    "Groups: none, process, and with root churn and all."
+    "Groups: none, process, model, and with root churn, mass and all."
 )
 
 
@@ -129,6 +129,7 @@ def run_chaos(
             output_directory,
             config,
             has_network=bool(network_faults),
+            has_faulty_backend=any(FAULT_KINDS[kind].needs_faulty_backend for kind in kinds),
             pipeline_count=pipeline_count,
             entry_count=entry_count,
             spare_count=spare_count,

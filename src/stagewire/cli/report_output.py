@@ -17,7 +17,7 @@ from rich.text import Text
 from stagewire.launcher.event_logs import Event
 from stagewire.testing.history import History
 from stagewire.testing.load import LoadRun
-from stagewire.testing.promises import Verdict, verify_promises
+from stagewire.testing.promises import PromiseResult, verify_promises
 from stagewire.testing.reference_comparison import compare_streams
 from stagewire.testing.report import Distribution, Report
 
@@ -30,7 +30,7 @@ progress_console = Console(stderr=True, markup=False, highlight=False, emoji=Fal
 
 class RunResult(msgspec.Struct, omit_defaults=True):
     report: Report
-    verdicts: list[Verdict] = []
+    verdicts: list[PromiseResult] = []
     errors: list[str] = []
 
 
@@ -55,7 +55,7 @@ def show_load_progress(load: LoadRun, expected_duration_s: float) -> Iterator[No
             time.sleep(0.1)
 
 
-def verify_with_progress(history: History, events: Sequence[Event], clock_skew_s: float = 0.0) -> list[Verdict]:
+def verify_with_progress(history: History, events: Sequence[Event], clock_skew_s: float = 0.0) -> list[PromiseResult]:
     streams = history.accepted_streams
     mismatches = track(
         compare_streams(streams, history.config),
@@ -107,7 +107,8 @@ def _describe_report(report: Report) -> Iterator[tuple[str, str]]:
     if report.error_codes:
         yield "Errors", _format_counts(report.error_codes)
     yield "Throughput", f"{report.tokens_per_s:,.0f} tokens/s, {report.accepted_per_s:,.1f} prompts/s"
-    yield "Cached", f"{report.cached_share:.1%} of prompt tokens"
+    hits = "" if report.cache_hit_share is None else f", {report.cache_hit_share:.1%} of the reusable ones"
+    yield "Cached", f"{report.cached_share:.1%} of prompt tokens{hits}"
     if report.roofline_share is not None:
         bounds = _format_counts(report.bounds_tokens_per_s)
         yield "Roofline", f"{report.roofline_share:.1%} of the {report.binding_bound} bound (tokens/s: {bounds})"
@@ -132,7 +133,10 @@ def _build_latency_table(report: Report) -> Table:
         "First token, no fault": report.time_to_first_token,
         "Token time, no fault": report.token_time,
         "Token gap, no fault": report.token_gap,
+        "Longest gap of a stream, no fault": report.longest_gap,
     }
+    if report.time_to_rejection:
+        rows["Rejection"] = report.time_to_rejection
     for kind, summary in report.faults.items():
         failures = f", {summary.failed_count} streams failed" if summary.failed_count else ""
         rows[f"Fault gap, {summary.fault_count} x {kind}{failures}"] = summary.gap

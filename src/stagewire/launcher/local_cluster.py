@@ -58,6 +58,7 @@ class LocalCluster:
     seed: int | None = None  # Of the start order.
     node_command: Sequence[str] = DEFAULT_NODE_COMMAND
     environment: Mapping[str, str] = dataclasses.field(default_factory=dict)  # Added to that of each node.
+    get_node_config: Callable[[NodeSpec], Config] | None = None  # Default: `config` for every node.
     create_host: Callable[[], Host] = Host  # Default: loopback. See `NamespaceNetwork.create_host`.
     ready_timeout_s: float | None = None  # Default: 2 minutes, or an hour for a model that may download weights.
 
@@ -69,6 +70,7 @@ class LocalCluster:
         self._ports = PortAllocator()
         self._exit_stack = contextlib.ExitStack()
         self._entry_directory_count = 0
+        self._config_paths: dict[Config, Path] = {}
 
     def __enter__(self) -> Self:
         try:
@@ -111,10 +113,9 @@ class LocalCluster:
         directory = self.directory or self._exit_stack.enter_context(tempfile.TemporaryDirectory(prefix="stagewire-"))
         self.root_directory = Path(directory).resolve()
         self.log_directory = self.root_directory / "logs"
-        self.config_path = self.root_directory / "node-config.toml"
         try:
             self.log_directory.mkdir(parents=True, exist_ok=True)
-            self.config_path.write_text(format_config(self.config), encoding="utf-8")
+            self.config_path = self._write_config(self.config)
         except OSError as error:
             raise UsageError(f"cannot write to {self.root_directory}: {error.strerror}") from error
         self._earlier_log_count = len(list(self.log_directory.iterdir()))
@@ -150,8 +151,11 @@ class LocalCluster:
         spec = NodeSpec(ENTRY_ROLE, Host(), "", site=site, data_directory=data_directory)
         return self._assign_addresses(spec, http_port)
 
-    def start_node(self, spec: NodeSpec, *, seeds: Sequence[str] | None = None) -> NodeProcess:
+    def start_node(
+        self, spec: NodeSpec, *, seeds: Sequence[str] | None = None, config: Config | None = None
+    ) -> NodeProcess:
         """Start a process. By default its seeds are running nodes."""
+        config = config or (self.get_node_config(spec) if self.get_node_config else self.config)
         seeds = seeds or [node.spec.address for node in (self.entries + self.stages)[:SEED_COUNT]] or [spec.address]
         environment = {name: value for name, value in os.environ.items() if not name.startswith("STAGEWIRE_")}
         environment |= {"OPENBLAS_NUM_THREADS": "1", "STAGEWIRE_CLUSTER_KEY": self.cluster_key}
@@ -164,7 +168,7 @@ class LocalCluster:
                     *spec.host.command_prefix,
                     *self.node_command,
                     *spec.build_arguments(),
-                    *("--seeds", ",".join(seeds), "--config", str(self.config_path)),
+                    *("--seeds", ",".join(seeds), "--config", str(self._write_config(config))),
                 ],
                 env={**environment, **self.environment},
                 stdout=log_file,
@@ -260,6 +264,16 @@ class LocalCluster:
 
     def get_cpu_seconds(self) -> float:
         return sum(node.get_cpu_seconds() for node in self.nodes)
+
+    def _write_config(self, config: Config) -> Path:
+        """Default values are omitted, so that the nodes of an older release accept the file."""
+        if config not in self._config_paths:
+            default_lines = {line for line in format_config(Config()).split("\n") if " = " in line}
+            lines = [line for line in format_config(config).split("\n") if line not in default_lines]
+            suffix = f"-{len(self._config_paths)}" if self._config_paths else ""
+            path = self._config_paths[config] = self.root_directory / f"node-config{suffix}.toml"
+            path.write_text("\n".join(lines), encoding="utf-8")
+        return self._config_paths[config]
 
     def _select_nodes(self, role: str) -> list[NodeProcess]:
         return [node for node in self.nodes if node.spec.role == role and node.is_running and not node.is_exit_expected]

@@ -9,6 +9,8 @@ from urllib.parse import urlsplit
 from stagewire.launcher.event_logs import Event
 from stagewire.testing.history import FaultRecord, History, StreamRecord
 
+Wiring = tuple[int, int]  # A pipeline and an epoch.
+
 
 class Dependency(NamedTuple):
     """During this interval a stream relied on these nodes."""
@@ -16,6 +18,13 @@ class Dependency(NamedTuple):
     started_at: float
     ended_at: float
     node_labels: frozenset[str]  # Node ids, or the spellings of an entry node's URL.
+    wiring: Wiring | None = None
+
+
+class Touch(NamedTuple):
+    time: float  # From which the stream relied on a faulty node.
+    fault: FaultRecord
+    is_rewiring: bool = False  # The stream's own wiring was intact, but the repair of `fault` replaced it.
 
 
 class FaultAttribution:
@@ -23,14 +32,23 @@ class FaultAttribution:
 
     def __init__(self, history: History, events: Sequence[Event]) -> None:
         self._first_seen: dict[str, tuple[float, str]] = {}  # The time and the address, by node id.
-        self._epoch_members: dict[tuple[int, int], list[str]] = {}
+        self._faults = history.faults
+        self._epoch_members: dict[Wiring, list[str]] = {}
+        self._wired_at: dict[Wiring, float] = {}
+        self._replaced_at: dict[Wiring, float] = {}  # When one of its members started another epoch.
+        wirings: dict[str, Wiring] = {}  # The latest, by node id.
         self._attempts: dict[str, list[Event]] = defaultdict(list)
         self._sampled_members: dict[int, list[tuple[float, frozenset[str]]]] = defaultdict(list)
         for event in events:
             if event["event"] == "node_started":
                 self._first_seen[event["node_id"]] = event["time"], event["address"]
             elif event["event"] == "epoch_started":
-                self._epoch_members[event["pipeline"], event["epoch"]] = event["members"]
+                wiring = event["pipeline"], event["epoch"]
+                self._epoch_members[wiring] = event["members"]
+                self._wired_at.setdefault(wiring, event["time"])
+                if (previous := wirings.get(event["node_id"], wiring)) != wiring:
+                    self._replaced_at.setdefault(previous, event["time"])
+                wirings[event["node_id"]] = wiring
             elif event["event"] in ("attempt_started", "hedge_abandoned"):  # Each names where the stream now runs.
                 self._attempts[event["request_id"]].append(event)
         for sample in history.cluster_samples:
@@ -68,15 +86,55 @@ class FaultAttribution:
                 touched.append((stream, min(times)))
         return touched
 
+    def find_touches(self) -> list[tuple[StreamRecord, list[Touch]]]:
+        """Return each touched stream with its touches in time order."""
+        touches: dict[int, list[Touch]] = defaultdict(list)
+        for fault in self._faults:
+            for stream, touched_at in self.find_touched_streams(fault):
+                touches[id(stream)].append(Touch(touched_at, fault))
+        rewirings = self._find_unforced_rewirings()
+        for stream, dependencies in self._dependencies:
+            for dependency in dependencies:
+                touch = rewirings.get(dependency.wiring) if dependency.wiring else None
+                if touch and touch.time < dependency.ended_at:
+                    touches[id(stream)].append(touch._replace(time=max(touch.time, dependency.started_at)))
+        return [
+            (stream, sorted(touches[id(stream)], key=lambda touch: touch.time))
+            for stream, _ in self._dependencies
+            if id(stream) in touches
+        ]
+
+    def _find_unforced_rewirings(self) -> dict[Wiring, Touch]:
+        """Find wirings that were replaced although no member had a fault, as when a joiner displaces a spare.
+
+        Each is charged to the fault that last began or ended before it.
+        """
+        victims = [(fault, self.resolve_node_ids(fault)) for fault in self._faults]
+        changes = [Touch(time, fault, True) for fault in self._faults for time in (fault.time, fault.ended_at) if time]
+        rewirings = {}
+        for wiring, replaced_at in self._replaced_at.items():
+            is_forced = any(
+                self._wired_at[wiring] < fault.time < replaced_at and node_ids.intersection(self._epoch_members[wiring])
+                for fault, node_ids in victims
+            )
+            if not is_forced and (earlier := [change for change in changes if change.time < replaced_at]):
+                rewirings[wiring] = max(earlier, key=lambda change: change.time)
+        return rewirings
+
     def _find_dependencies(self, stream: StreamRecord) -> list[Dependency]:
         if attempts := self._attempts.get(stream.request_id or ""):
-            placements = [(attempt["time"], self._get_attempt_nodes(attempt)) for attempt in attempts]
+            placements: list[tuple[float, frozenset[str], Wiring | None]] = [
+                (attempt["time"], self._get_attempt_nodes(attempt), (attempt["pipeline"], attempt["epoch"]))
+                for attempt in attempts
+            ]
         else:
-            placements = [(time, self._get_sampled_members(pipeline, time)) for time, pipeline in stream.pipelines]
-        end_times = [*(time for time, _ in placements[1:]), stream.ended_at]
+            placements = [
+                (time, self._get_sampled_members(pipeline, time), None) for time, pipeline in stream.pipelines
+            ]
+        end_times = [*(time for time, _, _ in placements[1:]), stream.ended_at]
         dependencies = [
-            Dependency(started_at, min(ended_at, stream.ended_at), node_ids)
-            for (started_at, node_ids), ended_at in zip(placements, end_times, strict=False)
+            Dependency(started_at, min(ended_at, stream.ended_at), node_ids, wiring)
+            for (started_at, node_ids, wiring), ended_at in zip(placements, end_times, strict=False)
         ]
         for connection in stream.connections:
             parts = urlsplit(connection.url)

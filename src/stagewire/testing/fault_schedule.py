@@ -19,6 +19,7 @@ from stagewire.testing.history import FaultRecord
 
 T = TypeVar("T")
 
+MASS_LOSS_SHARE = 0.1
 RETRY_INTERVAL_S = 0.25
 ENTRY_REPAIR_S = 5.0  # Between entry faults. Losing two disks before a repair is beyond the promise of two copies.
 
@@ -33,9 +34,32 @@ class Target(NamedTuple):
 class FaultKind(NamedTuple):
     inject: Callable[[FaultInjector, Target], ActiveFault]
     is_entry_fault: bool = False
+    is_mass_fault: bool = False  # It includes stages and entry nodes, and waits until no other fault is active.
     needs_network: bool = False
+    needs_faulty_backend: bool = False
     is_loss: bool = False  # It ends with a replacement.
     is_restart: bool = False  # It ends at once.
+
+
+def _inject_mass_loss(injector: FaultInjector, target: Target) -> ActiveFault:
+    cluster, generator = injector.cluster, random.Random(target.seed)
+    stages = generator.sample(cluster.stages, max(1, round(MASS_LOSS_SHARE * len(cluster.stages))))
+    return injector.lose_nodes_silently([*stages, generator.choice(cluster.entries)])
+
+
+def _inject_pipeline_partition(injector: FaultInjector, target: Target) -> ActiveFault:
+    """Cut off every third pipeline and entry node, which is one whole site of a cluster with three."""
+    cluster, first_index = injector.cluster, target.seed % 3
+    pipelines = [nodes for _, nodes in sorted(cluster.get_ready_pipelines().items())]
+    entries = sorted(cluster.entries, key=lambda entry: str(entry.spec.data_directory))
+    stages = itertools.chain.from_iterable(pipelines[first_index % max(1, len(pipelines)) :: 3])
+    return injector.partition_nodes([*stages, *entries[first_index::3]] or [target.node])
+
+
+def _inject_random_partition(injector: FaultInjector, target: Target) -> ActiveFault:
+    cluster, generator = injector.cluster, random.Random(target.seed)
+    samples = (generator.sample(nodes, round(len(nodes) / 3)) for nodes in (cluster.stages, cluster.entries))
+    return injector.partition_nodes(list(itertools.chain.from_iterable(samples)))
 
 
 _NODE_FAULT_KINDS = {
@@ -48,9 +72,12 @@ _NODE_FAULT_KINDS = {
 }
 _create_entry_restart = functools.partial(FaultKind, is_entry_fault=True, is_restart=True)
 _create_network_fault = functools.partial(FaultKind, needs_network=True)
+_create_backend_fault = functools.partial(FaultKind, needs_faulty_backend=True)
+_create_mass_fault = functools.partial(FaultKind, needs_network=True, is_mass_fault=True)
 FAULT_KINDS = {
     **_NODE_FAULT_KINDS,
     "restart": FaultKind(lambda injector, target: injector.restart_node(target.node), is_restart=True),
+    "rolling": FaultKind(lambda injector, target: injector.roll_node(target.node)),
     **{f"entry-{name}": kind._replace(is_entry_fault=True) for name, kind in _NODE_FAULT_KINDS.items()},
     "restart-same-disk": _create_entry_restart(lambda injector, target: injector.restart_node(target.node, "same")),
     "restart-old-disk": _create_entry_restart(lambda injector, target: injector.restart_node(target.node, "old")),
@@ -59,15 +86,32 @@ FAULT_KINDS = {
     "one-way-partition": _create_network_fault(
         lambda injector, target: injector.partition_nodes(target.minority, is_one_way=True)
     ),
+    "one-way-cut": _create_network_fault(
+        lambda injector, target: injector.cut_one_direction(target.node, is_inbound=bool(target.seed % 2))
+    ),
+    "large-packet-loss": _create_network_fault(lambda injector, target: injector.drop_large_packets(target.node)),
     "tcp-block": _create_network_fault(lambda injector, target: injector.block_tcp(target.node, target.successor)),
     "delay": _create_network_fault(
         lambda injector, target: injector.delay_nodes([target.node], LinkConditions(seed=target.seed))
     ),
     "cpu-saturation": FaultKind(lambda injector, target: injector.saturate_cpu(target.node)),
+    "forward-error": _create_backend_fault(lambda injector, target: injector.fail_forward(target.node)),
+    "forward-hang": _create_backend_fault(lambda injector, target: injector.hang_forward(target.node)),
+    "load-hang": _create_backend_fault(lambda injector, target: injector.hang_load(target.node)),
+    "failing-request": _create_backend_fault(lambda injector, target: injector.send_failing_request()),
+    "mass-loss": _create_mass_fault(_inject_mass_loss, is_loss=True),
+    "pipeline-partition": _create_mass_fault(_inject_pipeline_partition),
+    "random-partition": _create_mass_fault(_inject_random_partition),
 }
 FAULT_GROUPS = {
     "none": [],
-    "process": [name for name, kind in FAULT_KINDS.items() if not kind.needs_network and name != "cpu-saturation"],
+    "process": [
+        name
+        for name, kind in FAULT_KINDS.items()
+        if not kind.needs_network and not kind.needs_faulty_backend and name != "cpu-saturation"
+    ],
+    "model": [name for name, kind in FAULT_KINDS.items() if kind.needs_faulty_backend],
+    "mass": [name for name, kind in FAULT_KINDS.items() if kind.is_mass_fault],
     "churn": ["kill", "silent-loss", "pause", "drain", "partition"],
     "all": list(FAULT_KINDS),
 }
@@ -154,7 +198,7 @@ class ScheduleRunner:
             self._scheduler.enter(RETRY_INTERVAL_S, 1, self._inject_fault, (index,))
             return
         fault = kind.inject(self._injector, target)
-        if not kind.is_entry_fault:
+        if fault.record.nodes and not kind.is_entry_fault and not kind.is_mass_fault:
             fault.record.description = f"stage index {planned.stage_index}: {fault.record.description}"
         self._records.append(fault.record)
         self._report_fault(fault.record)
@@ -177,6 +221,8 @@ class ScheduleRunner:
             entry = generator.choice(entries)
             return Target(entry, entry, [entry], planned.seed)
         faulty_labels = self._get_faulty_labels(0.0)
+        if FAULT_KINDS[planned.kind].is_mass_fault and (faulty_labels or not are_entries_intact):
+            return None
         observer = next((entry for entry in entries if entry.url not in faulty_labels), None)
         pipelines = [
             nodes

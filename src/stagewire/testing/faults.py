@@ -3,8 +3,10 @@
 import contextlib
 import itertools
 import os
+import secrets
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import psutil
@@ -13,10 +15,13 @@ from stagewire.errors import UsageError
 from stagewire.launcher.local_cluster import DiskState, LocalCluster
 from stagewire.launcher.node_process import Host, NodeProcess
 from stagewire.pipeline.names import ENTRY_ROLE
+from stagewire.testing.backend_faults import BackendFaults
 from stagewire.testing.delay_relay import LinkConditions
 from stagewire.testing.history import FaultRecord
 from stagewire.testing.namespace_network import RELAY_LINK, NamespaceNetwork
+from stagewire.testing.recording import send_requests
 
+FAILING_PROMPT_TOKENS = 9000
 BUSY_LOOP_COUNT = 2
 DRAIN_TIMEOUT_S = 30.0
 
@@ -36,10 +41,16 @@ class ActiveFault:
 class FaultInjector:
     """A lost stage is replaced at a new address. An entry node keeps its address, which clients know."""
 
-    def __init__(self, cluster: LocalCluster, network: NamespaceNetwork | None = None) -> None:
+    def __init__(
+        self,
+        cluster: LocalCluster,
+        network: NamespaceNetwork | None = None,
+        backend_faults: BackendFaults | None = None,
+    ) -> None:
         self.cluster = cluster
         self.records: list[FaultRecord] = []
         self._network = network
+        self._backend_faults = backend_faults
         self._core_indexes = itertools.count(os.getpid())  # Concurrent runs start at different cores.
 
     @property
@@ -48,6 +59,12 @@ class FaultInjector:
             raise UsageError("this fault needs a cluster on a NamespaceNetwork")
         return self._network
 
+    @property
+    def backend_faults(self) -> BackendFaults:
+        if self._backend_faults is None:
+            raise UsageError("this fault needs a scenario with has_faulty_backend")
+        return self._backend_faults
+
     def kill_node(self, node: NodeProcess) -> ActiveFault:
         record = self._record_node_fault("kill", node)
         node.kill()
@@ -55,16 +72,56 @@ class FaultInjector:
 
     def lose_node_silently(self, node: NodeProcess) -> ActiveFault:
         """Kill `node` so that no peer receives a TCP reset or an ICMP error, as when a machine loses power."""
-        record = self._record_node_fault("silent-loss", node)
-        reconnect_host = self.network.isolate_host(node.spec.host)
+        return self._lose_nodes(self._record_node_fault("silent-loss", node), [node])
+
+    def lose_nodes_silently(self, nodes: Sequence[NodeProcess]) -> ActiveFault:
+        """Lose all of `nodes` at the same instant."""
+        return self._lose_nodes(self.record_fault("mass-loss", nodes), nodes)
+
+    def fail_forward(self, node: NodeProcess) -> ActiveFault:
+        record = self.record_fault("forward-error", [node])
+        self.backend_faults.fail_forward(node)
+        return ActiveFault(record, lambda: self.backend_faults.clear_fault(node))
+
+    def hang_forward(self, node: NodeProcess) -> ActiveFault:
+        record = self.record_fault("forward-hang", [node])
+        self.backend_faults.hang_forward(node)
+        return ActiveFault(record, lambda: self.backend_faults.clear_fault(node))
+
+    def hang_load(self, node: NodeProcess) -> ActiveFault:
+        """Restart `node` as a process that never finishes loading its stage."""
+        record = self.record_fault("load-hang", [node])
         node.kill()
+        loading_node = self.cluster.start_node(node.spec, config=self.backend_faults.hanging_load_config)
+        return ActiveFault(record, lambda: self._replace_node(loading_node))
 
-        def replace_node() -> None:
-            if node.spec.role == ENTRY_ROLE:
-                reconnect_host()
-            self._replace_node(node)
+    def send_failing_request(self) -> ActiveFault:
+        """Send a prompt that is longer than any in `chat`, while sequences of that length fail on every stage."""
+        cluster, stages = self.cluster, self.cluster.stages
+        prompt_tokens = min(FAILING_PROMPT_TOKENS, cluster.config.model.max_context_tokens - 1)
+        record = self.record_fault("failing-request", [])
+        for node in stages:
+            self.backend_faults.fail_forward(node, prompt_tokens - 1)
+        body = {"prompt": " ".join([secrets.token_urlsafe(6)] * prompt_tokens), "max_tokens": 1}
+        executor = ThreadPoolExecutor(1)
+        future = executor.submit(send_requests, cluster.entry_urls, cluster.api_key, [body])
+        executor.shutdown(wait=False)
 
-        return ActiveFault(record, replace_node)
+        def clear_faults() -> None:
+            record.description = f"ended with {future.result()[0].error_code}" if future.done() else "still running"
+            for node in stages:
+                self.backend_faults.clear_fault(node)
+
+        return ActiveFault(record, clear_faults)
+
+    def roll_node(self, node: NodeProcess) -> ActiveFault:
+        """Replace `node` on purpose: start the new process, then drain the old one."""
+        cluster, spec = self.cluster, node.spec
+        record = self.record_fault("rolling", [node])
+        replacement = cluster.start_node(cluster.create_stage_spec(spec.stage_index, spec.pipeline, spec.site))
+        cluster.wait_until(lambda: replacement.node_id, f"{replacement.log_path.stem} to start")
+        node.drain()
+        return ActiveFault(record, lambda: self._wait_for_exit(node))
 
     def pause_node(self, node: NodeProcess) -> ActiveFault:
         record = self._record_node_fault("pause", node)
@@ -76,7 +133,7 @@ class FaultInjector:
         node.drain()
 
         def replace_node() -> None:
-            self.cluster.wait_until(lambda: not node.is_running, f"{node.log_path.stem} to drain", DRAIN_TIMEOUT_S)
+            self._wait_for_exit(node)
             self._replace_node(node)
 
         return ActiveFault(record, replace_node)
@@ -91,6 +148,15 @@ class FaultInjector:
         """Cut `nodes` off from the other nodes, or drop only what they send to them. Clients reach both sides."""
         record = self.record_fault("one-way-partition" if is_one_way else "partition", nodes)
         return ActiveFault(record, self.network.partition_hosts(_get_hosts(nodes), is_one_way=is_one_way))
+
+    def cut_one_direction(self, node: NodeProcess, *, is_inbound: bool) -> ActiveFault:
+        record = self.record_fault("one-way-cut", [node])
+        return ActiveFault(record, self.network.cut_one_direction(node.spec.host, is_inbound=is_inbound))
+
+    def drop_large_packets(self, node: NodeProcess) -> ActiveFault:
+        """`node` receives heartbeats and probes, but no activation."""
+        record = self.record_fault("large-packet-loss", [node])
+        return ActiveFault(record, self.network.drop_large_packets(node.spec.host))
 
     def block_tcp(self, first: NodeProcess, second: NodeProcess) -> ActiveFault:
         record = self.record_fault("tcp-block", [first, second])
@@ -134,6 +200,24 @@ class FaultInjector:
 
     def _record_node_fault(self, kind: str, node: NodeProcess) -> FaultRecord:
         return self.record_fault(f"entry-{kind}" if node.spec.role == ENTRY_ROLE else kind, [node])
+
+    def _lose_nodes(self, record: FaultRecord, nodes: Sequence[NodeProcess]) -> ActiveFault:
+        for node in nodes:  # Signals arrive within microseconds of each other, whereas each rule takes milliseconds.
+            node.pause()
+        reconnect_functions = [self.network.isolate_host(node.spec.host) for node in nodes]
+        for node in nodes:
+            node.kill()
+
+        def replace_nodes() -> None:
+            for node, reconnect_host in zip(nodes, reconnect_functions, strict=True):
+                if node.spec.role == ENTRY_ROLE:
+                    reconnect_host()
+                self._replace_node(node)
+
+        return ActiveFault(record, replace_nodes)
+
+    def _wait_for_exit(self, node: NodeProcess) -> None:
+        self.cluster.wait_until(lambda: not node.is_running, f"{node.log_path.stem} to drain", DRAIN_TIMEOUT_S)
 
     def _replace_node(self, node: NodeProcess) -> None:
         self.cluster.restart_node(node, disk="empty", is_same_address=node.spec.role == ENTRY_ROLE)

@@ -34,13 +34,18 @@ class StreamRecord(msgspec.Struct, tag="stream", omit_defaults=True):
     http_status: int | None = None
     error_code: str | None = None
     error_message: str | None = None
-    prompt_tokens: int = 0
+    prompt_tokens: int = 0  # The load generator's count, until the usage of a completed stream replaces it.
     cached_tokens: int = 0
     connections: list[ConnectionRecord] = []
     recorded_on: list[str] | None = None  # From a lookup directly after acceptance.
     pipelines: list[tuple[float, int]] = []  # From lookups: when the request was seen on which pipeline.
     stored_text: str | None = None  # From a lookup at the end of the run, if the status was `completed`.
     not_found_at: float | None = None  # A lookup within the retention period returned 404.
+    is_cancel_requested: bool = False  # By the load generator, after the measurement.
+
+    @property
+    def is_successful(self) -> bool:
+        return self.outcome == "completed" or (self.is_cancel_requested and self.error_code == "cancelled")
 
     def get_token_gaps(self) -> list[float]:
         return [later - earlier for earlier, later in itertools.pairwise(self.token_times)]
@@ -69,6 +74,7 @@ class Hardware(msgspec.Struct, frozen=True):
     core_count: int | None = None
     link_bytes_per_s: float | None = None
     floor_cpu_s_per_hop: float | None = None
+    relative_speed: float = 1.0  # The mean speed of the pipelines' slowest stages, against the configured delays.
 
 
 class RunStart(msgspec.Struct, tag="run_start"):

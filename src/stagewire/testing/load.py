@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 import msgspec
 
@@ -30,6 +30,7 @@ from stagewire.testing.history import (
     StreamRecord,
 )
 from stagewire.testing.load_worker import WorkerPlan, WorkerProgress
+from stagewire.testing.recording import send_requests
 from stagewire.testing.workloads import STREAMS_PER_PIPELINE, Workload, WorkloadSpec
 from stagewire.transport.sockets import raise_descriptor_limit
 
@@ -89,20 +90,25 @@ class LoadRun:
     hardware: Hardware = dataclasses.field(default_factory=Hardware)
     is_fault_list_complete: bool = False
     should_poll_pipelines: bool = False  # Needed to attribute faults to streams without event logs.
+    should_cancel_at_stop: bool = False  # Cancels each open stream after its next token, instead of awaiting its end.
     sample_resources: Callable[[], ResourceSample] | None = None
 
     def __enter__(self) -> Self:
-        Workload(self.workload, self.config.model)  # Reports an invalid trace before any process starts.
+        workload = Workload(self.workload, self.config.model)  # Reports an invalid trace before any process starts.
         raise_descriptor_limit()
-        model_id, ready_count = asyncio.run(self._inspect_cluster())
-        if not self.workload.stream_count and not self.workload.requests_per_s:
+        self._model_id, ready_count = asyncio.run(self._inspect_cluster())
+        if self.workload.name == "mixed" and not self.workload.requests_per_s:
+            requests_per_s = workload.compute_capacity(self.config.compute) * max(1, ready_count) / 2
+            self.workload = msgspec.structs.replace(self.workload, requests_per_s=requests_per_s)
+        elif not self.workload.stream_count and not self.workload.requests_per_s:
             stream_count = STREAMS_PER_PIPELINE * max(1, ready_count)
             self.workload = msgspec.structs.replace(self.workload, stream_count=stream_count)
         self._stopped_at: float | None = None
+        self._extra_request_count = 0
         self._closed = threading.Event()
         with contextlib.ExitStack() as stack:
             self.writer = stack.enter_context(contextlib.closing(HistoryWriter(self.history_path)))
-            plans = self._create_plans(model_id)
+            plans = self._create_plans()
             executor = stack.enter_context(ThreadPoolExecutor(len(plans) + 1))
             stack.callback(self._closed.set)
             group = stack.enter_context(contextlib.closing(ProcessGroup()))
@@ -139,6 +145,14 @@ class LoadRun:
                 progress = self.get_progress()
                 self.writer.write_record(RunEnd(stopped_at, progress.request_count, progress.utilization))
 
+    def send_requests(self, bodies: Sequence[dict[str, Any]]) -> list[StreamRecord]:
+        """Send `bodies` at once beside the workload, wait for their ends, and add them to the history."""
+        records = send_requests(self.entry_urls, self.api_key, bodies)
+        self._extra_request_count += len(records)
+        for record in records:
+            self.writer.write_record(record)
+        return records
+
     def stop_sending(self) -> float:
         """Send no new request, and return the time of the first call."""
         if self._stopped_at is None:
@@ -153,13 +167,13 @@ class LoadRun:
     def get_progress(self) -> WorkerProgress:
         reports = [worker.progress for worker in self._workers]
         return WorkerProgress(
-            sum(report.request_count for report in reports),
+            sum(report.request_count for report in reports) + self._extra_request_count,
             sum(report.token_count for report in reports),
             sum(report.open_stream_count for report in reports),
             max(report.utilization for report in reports),
         )
 
-    def _create_plans(self, model_id: str) -> list[WorkerPlan]:
+    def _create_plans(self) -> list[WorkerPlan]:
         needed_count = max(
             (self.workload.stream_count or 0) / STREAMS_PER_WORKER,
             (self.workload.requests_per_s or 0) / REQUESTS_PER_S_PER_WORKER,
@@ -171,11 +185,12 @@ class LoadRun:
                 api_key=self.api_key,
                 workload=self.workload,
                 config=self.config,
-                model_id=model_id,
+                model_id=self._model_id,
                 worker_index=worker_index,
                 worker_count=worker_count,
                 ramp_s=self.warmup_s / 2,
                 should_poll_pipelines=self.should_poll_pipelines,
+                should_cancel_at_stop=self.should_cancel_at_stop,
             )
             for worker_index in range(worker_count)
         ]

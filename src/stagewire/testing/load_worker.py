@@ -7,19 +7,22 @@ Standard output carries `WorkerProgress` and `StreamRecord` lines.
 import asyncio
 import contextlib
 import gc
+import math
 import random
 import sys
 import time
 from collections import deque
+from collections.abc import Callable
+from typing import Any
 
 import msgspec
 import uvloop
 
-from stagewire.client import AsyncClient
+from stagewire.client import AsyncClient, ClientError
 from stagewire.config import Config
 from stagewire.testing.history import StreamRecord
 from stagewire.testing.recording import look_up_request, record_stream
-from stagewire.testing.workloads import Workload, WorkloadSpec
+from stagewire.testing.workloads import Workload, WorkloadSpec, count_message_tokens
 
 PROGRESS_INTERVAL_S = 0.5
 REJECTION_BACKOFF_S = 1.0
@@ -40,6 +43,7 @@ class WorkerPlan(msgspec.Struct):
     worker_count: int
     ramp_s: float
     should_poll_pipelines: bool
+    should_cancel_at_stop: bool
 
 
 class WorkerProgress(msgspec.Struct, tag="progress"):
@@ -55,6 +59,7 @@ class LoadWorker:
         self._workload = Workload(plan.workload, plan.config.model, plan.worker_index, plan.worker_count)
         self._client = AsyncClient(plan.entry_urls, plan.api_key)
         self._stop_requested = asyncio.Event()
+        self._stopped_at = math.inf
         self._tasks = asyncio.TaskGroup()
         self._open_streams: dict[asyncio.Timeout, StreamRecord] = {}
         self._unaudited: deque[StreamRecord] = deque()
@@ -74,6 +79,7 @@ class LoadWorker:
                         self._tasks.create_task(self._run_closed_loop())
                 await asyncio.to_thread(sys.stdin.buffer.read)
                 self._stop_requested.set()
+                self._stopped_at = time.time()
                 self._progress.utilization = (time.process_time() - cpu_started_s) / (time.time() - started_at)
             await asyncio.gather(*(self._audit_streams(0) for _ in range(AUDIT_CONCURRENCY)))
         monitor.cancel()
@@ -87,26 +93,32 @@ class LoadWorker:
 
     async def _run_closed_loop(self) -> None:
         await self._sleep_unless_stopped(random.uniform(0, self._plan.ramp_s))
+        create_request: Callable[[], dict[str, Any]] = self._workload.create_first_request
         while not self._stop_requested.is_set():
-            if (await self._send_request()).outcome != "completed":
+            record = await self._send_request(create_request())
+            if record.accepted_at is not None:
+                create_request = self._workload.create_request
+            if record.outcome != "completed":
                 await self._sleep_unless_stopped(REJECTION_BACKOFF_S * random.uniform(0.5, 1.5))
 
     async def _run_open_loop(self, started_at: float) -> None:
         slots = asyncio.Semaphore(MAX_OPEN_STREAMS)
-        for offset_s in self._workload.generate_arrival_offsets():
+        for offset_s, burst_user in self._workload.generate_arrivals():
             await self._sleep_unless_stopped(started_at + offset_s - time.time())
             await slots.acquire()
             if self._stop_requested.is_set():
                 return
-            self._tasks.create_task(self._send_request()).add_done_callback(lambda _: slots.release())
+            task = self._tasks.create_task(self._send_request(self._workload.create_request(burst_user)))
+            task.add_done_callback(lambda _: slots.release())
 
     async def _sleep_unless_stopped(self, duration_s: float) -> None:
         if duration_s > 0:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._stop_requested.wait(), duration_s)
 
-    async def _send_request(self) -> StreamRecord:
-        record = StreamRecord({"model": self._plan.model_id, **self._workload.create_request()}, time.time())
+    async def _send_request(self, body: dict[str, Any]) -> StreamRecord:
+        prompt_tokens = count_message_tokens(body["messages"])
+        record = StreamRecord({"model": self._plan.model_id, **body}, time.time(), prompt_tokens=prompt_tokens)
         self._progress.request_count += 1
         answered = asyncio.Event()
         self._tasks.create_task(self._observe_request(record, answered))
@@ -119,6 +131,8 @@ class LoadWorker:
         self._ended_token_count += len(record.texts)
         if record.outcome == "completed":
             self._workload.record_reply(record.body, "".join(record.texts))
+        elif record.accepted_at is None:
+            del record.body["messages"]  # Nothing is compared with a refused prompt.
         self._unaudited.append(record)
         await self._audit_streams(MAX_UNAUDITED_STREAMS)
         return record
@@ -150,6 +164,16 @@ class LoadWorker:
                 last_progress_at = record.token_times[-1] if record.token_times else record.sent_at
                 if last_progress_at < oldest_allowed and not timeout.expired():
                     timeout.reschedule(0)
+                # Only after a further token, so that no wait that began during the measurement is cut short.
+                has_progressed = bool(record.token_times) and last_progress_at > self._stopped_at
+                if self._plan.should_cancel_at_stop and has_progressed and not record.is_cancel_requested:
+                    record.is_cancel_requested = True
+                    self._tasks.create_task(self._cancel_request(record))
+
+    async def _cancel_request(self, record: StreamRecord) -> None:
+        assert record.request_id is not None
+        with contextlib.suppress(ClientError):  # The stream then runs to its end.
+            await self._client.cancel_request(record.request_id)
 
 
 def _write_line(record: WorkerProgress | StreamRecord) -> None:

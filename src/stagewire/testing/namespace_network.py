@@ -32,6 +32,7 @@ SUBNET = ipaddress.IPv4Network("198.18.0.0/15")  # Reserved for benchmarks by RF
 DEFAULT_MTU = 60_000  # Keeps the packet rate within reach of the delay relay.
 RELAY_LINK = LinkConditions()
 _REQUIRED_PACKAGES = {"ip": "iproute2", "nft": "nftables", "nsenter": "util-linux"}
+_ETHERNET_MTU = 1500
 _CLONE_NEWNET = 0x40000000
 _TUNSETIFF = 0x400454CA
 _TUN_FLAGS = 0x0001 | 0x1000  # IFF_TUN | IFF_NO_PI
@@ -54,6 +55,7 @@ class NamespaceNetwork:
     def __init__(self, mtu: int = DEFAULT_MTU) -> None:
         self._mtu = mtu
         self._host_fds: dict[Host, int] = {}
+        self._devices: dict[Host, str] = {}  # The router's end of each host's link.
         self._addresses = map(str, SUBNET.hosts())
         self._router_address = next(self._addresses)
         self._identifiers = itertools.count(1000)  # Above the reserved routing table numbers.
@@ -94,7 +96,7 @@ class NamespaceNetwork:
             f"route add {SUBNET} via {self._router_address}",
         )
         host = Host(address, _build_prefix(namespace_fd))
-        self._host_fds[host] = namespace_fd
+        self._host_fds[host], self._devices[host] = namespace_fd, device
         return host
 
     def isolate_host(self, host: Host) -> Undo:
@@ -110,6 +112,19 @@ class NamespaceNetwork:
         """Drop packets between `hosts` and `others` (default: all other hosts), or only those that `hosts` send."""
         matches = self._build_matches(hosts, others, excluded=hosts)
         return self._add_rules([f"{match} drop" for match in matches[: 1 if is_one_way else 2]])
+
+    def cut_one_direction(self, host: Host, *, is_inbound: bool) -> Undo:
+        """Drop the packets that other hosts send to `host`, or those that it sends to them."""
+        return self._add_rules([f"{self._build_matches([host])[is_inbound]} drop"])
+
+    def drop_large_packets(self, host: Host) -> Undo:
+        """Drop the packets to `host` that exceed an Ethernet frame, as a path MTU black hole does."""
+        return self._add_rules([f"ip daddr {host.ip_address} meta length > {_ETHERNET_MTU} drop"])
+
+    def limit_rate(self, host: Host, bytes_per_s: float) -> None:
+        """Limit all traffic to `host`, behind a deep queue."""
+        limits = f"rate {round(8 * bytes_per_s)}bit burst 128k limit 16m"
+        _run_command(self._router_fd, ["tc", "-batch", "-"], [f"qdisc add dev {self._devices[host]} root tbf {limits}"])
 
     def block_tcp(self, first: Host, second: Host) -> Undo:
         """Drop TCP between two hosts. Their UDP probes still pass."""

@@ -18,7 +18,7 @@ MAX_SAMPLE_SPACING_S = 2.0  # Nothing is assumed about a longer time between two
 FAULT_PROMISES = ("refusal", "resume")  # Only a run with faults can exercise these.
 
 
-class Verdict(msgspec.Struct):
+class PromiseResult(msgspec.Struct):
     promise: str
     status: Literal["pass", "fail", "untested"]
     evidence: str
@@ -31,7 +31,7 @@ def verify_promises(
     *,
     clock_skew_s: float = 0.0,
     mismatches: Iterable[str | None] | None = None,
-) -> list[Verdict]:
+) -> list[PromiseResult]:
     """`mismatches` is the result of `compare_streams` for the accepted streams, which is computed by default."""
     differences = list(compare_streams(history.accepted_streams, history.config) if mismatches is None else mismatches)
     outages = _find_sampled_intervals(history, is_ready=False)
@@ -44,7 +44,7 @@ def verify_promises(
     ]
 
 
-def is_verified(verdicts: Iterable[Verdict], *, is_strict: bool = False) -> bool:
+def is_verified(verdicts: Iterable[PromiseResult], *, is_strict: bool = False) -> bool:
     """Whether every promise passed. Unless `is_strict`, those that need a fault may be untested."""
     return all(
         verdict.status == "pass"
@@ -53,11 +53,13 @@ def is_verified(verdicts: Iterable[Verdict], *, is_strict: bool = False) -> bool
     )
 
 
-def _create_verdict(promise: str, violations: list[str], is_exercised: bool, evidence: str) -> Verdict:
-    return Verdict(promise, "fail" if violations else "pass" if is_exercised else "untested", evidence, violations)
+def _create_result(promise: str, violations: list[str], is_exercised: bool, evidence: str) -> PromiseResult:
+    return PromiseResult(
+        promise, "fail" if violations else "pass" if is_exercised else "untested", evidence, violations
+    )
 
 
-def _verify_durability(history: History) -> Verdict:
+def _verify_durability(history: History) -> PromiseResult:
     streams = history.accepted_streams
     lookup_count = sum(stream.recorded_on is not None for stream in streams)
     failed_count = sum(stream.outcome == "failed" for stream in streams)
@@ -65,18 +67,18 @@ def _verify_durability(history: History) -> Verdict:
     if not history.is_complete:
         evidence += "; the history lacks some of the requests that were sent"
     violations = checks.find_durability_violations(streams)
-    return _create_verdict("durability", violations, history.is_complete and lookup_count > 0, evidence)
+    return _create_result("durability", violations, history.is_complete and lookup_count > 0, evidence)
 
 
-def _verify_output(history: History, differences: Sequence[str | None]) -> Verdict:
+def _verify_output(history: History, differences: Sequence[str | None]) -> PromiseResult:
     streams = history.accepted_streams
     token_count = sum(len(stream.texts) for stream in streams)
     violations = [*checks.find_order_violations(streams), *filter(None, differences)]
     evidence = f"{token_count} tokens in {len(streams)} streams compared with the reference"
-    return _create_verdict("output", violations, token_count > 0, evidence)
+    return _create_result("output", violations, token_count > 0, evidence)
 
 
-def _verify_epochs(history: History, events: Sequence[Event], clock_skew_s: float) -> Verdict:
+def _verify_epochs(history: History, events: Sequence[Event], clock_skew_s: float) -> PromiseResult:
     request_ids = {stream.request_id for stream in history.accepted_streams}
     attempts = [event for event in select_events(events, "attempt_started") if event["request_id"] in request_ids]
     used_epochs = {(attempt["pipeline"], attempt["epoch"]) for attempt in attempts}
@@ -92,10 +94,10 @@ def _verify_epochs(history: History, events: Sequence[Event], clock_skew_s: floa
         evidence += f"; {len(unlogged)} of their members have no log and were not checked"
     if missing_indexes := sorted(set(range(history.config.model.stage_count)) - active_indexes):
         evidence = f"no event log shows this history's requests at stage indexes {missing_indexes}"
-    return _create_verdict("epochs", checks.find_epoch_violations(events, clock_skew_s), not missing_indexes, evidence)
+    return _create_result("epochs", checks.find_epoch_violations(events, clock_skew_s), not missing_indexes, evidence)
 
 
-def _verify_refusal(history: History, outages: Sequence[Interval], differences: Sequence[str | None]) -> Verdict:
+def _verify_refusal(history: History, outages: Sequence[Interval], differences: Sequence[str | None]) -> PromiseResult:
     streams = history.accepted_streams
     timeout_s = history.config.entry.stall_timeout_s
     violations = checks.find_refusal_violations(streams, outages, timeout_s)
@@ -109,10 +111,10 @@ def _verify_refusal(history: History, outages: Sequence[Interval], differences: 
     evidence = (
         f"{len(paused_differences)} streams paused with no pipeline, {refused_count} refused after {timeout_s:g} s"
     )
-    return _create_verdict("refusal", violations, refused_count > 0, evidence)
+    return _create_result("refusal", violations, refused_count > 0, evidence)
 
 
-def _verify_resume(history: History, events: Sequence[Event], outages: Sequence[Interval]) -> Verdict:
+def _verify_resume(history: History, events: Sequence[Event], outages: Sequence[Interval]) -> PromiseResult:
     streams = history.accepted_streams
     attribution = FaultAttribution(history, events)
     touched_ids = {
@@ -134,7 +136,7 @@ def _verify_resume(history: History, events: Sequence[Event], outages: Sequence[
         for stream in streams
         for violation in checks.find_resume_violations([stream], _select_reachable(history, stream, available))
     ]
-    return _create_verdict("resume", violations, bool(resumed and available), evidence)
+    return _create_result("resume", violations, bool(resumed and available), evidence)
 
 
 def _select_reachable(history: History, stream: StreamRecord, available: Sequence[Interval]) -> Sequence[Interval]:

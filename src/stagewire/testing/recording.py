@@ -2,11 +2,32 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
+from typing import Any
 
 from stagewire.client import AsyncClient, ClientError, ProtocolError, StatusError, StreamError, TokenStream
 from stagewire.testing.history import StreamRecord
 
 LOOKUP_TIMEOUT_S = 10.0
+
+
+def send_requests(
+    entry_urls: Sequence[str], api_key: str | None, bodies: Sequence[dict[str, Any]]
+) -> list[StreamRecord]:
+    """Send `bodies` at once, and return when every stream has ended and has been looked up."""
+
+    async def send_request(client: AsyncClient, body: dict[str, Any]) -> StreamRecord:
+        await record_stream(client, record := StreamRecord(body, time.time()))
+        if record.request_id:
+            await look_up_request(client, record)
+        return record
+
+    async def send_all() -> list[StreamRecord]:
+        async with AsyncClient(entry_urls, api_key) as client:
+            model_id = await client.get_model_id()
+            return await asyncio.gather(*(send_request(client, {"model": model_id, **body}) for body in bodies))
+
+    return asyncio.run(send_all())
 
 
 async def record_stream(client: AsyncClient, record: StreamRecord, accepted: asyncio.Event | None = None) -> None:

@@ -1,19 +1,22 @@
 """Compute the figures of a run from its history and, where available, the nodes' event logs."""
 
+import itertools
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from stagewire.launcher.event_logs import Event, select_events
-from stagewire.testing.attribution import FaultAttribution
+from stagewire.testing.attribution import FaultAttribution, Touch
+from stagewire.testing.cache_reuse import compute_hit_share, count_reusable_positions
 from stagewire.testing.history import FaultRecord, History, StreamRecord
 from stagewire.testing.roofline import compute_bounds
 
 # Faults that leave a node running and reachable, so that a declaration of its death is false.
-_SURVIVABLE_FAULT_KINDS = ("delay", "cpu-saturation", "tcp-block")
+_SURVIVABLE_FAULT_KINDS = ("delay", "cpu-saturation", "tcp-block", "large-packet-loss", "forward-error", "forward-hang")
 _MAX_SUSPICION_S = 30.0
 
 
@@ -31,6 +34,7 @@ class Distribution(msgspec.Struct):
 class FaultSummary(msgspec.Struct):
     fault_count: int
     touched_count: int
+    rewired_count: int  # Touched streams whose own wiring was intact, but was replaced, for example by a joiner.
     failed_count: int
     gap: Distribution | None  # The longest wait between two tokens of each touched stream; infinite if it failed.
     time_to_first_token: Distribution | None  # Of the streams that were touched before their first token.
@@ -50,13 +54,16 @@ class Report(msgspec.Struct, kw_only=True):
     window_s: float  # After the warm-up, while every client machine was sending.
     outcomes: dict[str, int]
     error_codes: dict[str, int]
-    rejected_share: float
+    rejected_share: float  # Of the requests sent in the window.
+    time_to_rejection: Distribution | None
     cached_share: float
+    cache_hit_share: float | None  # Of the prompt positions that an earlier request had already computed.
     tokens_per_s: float
     accepted_per_s: float
-    time_to_first_token: Distribution | None  # This and the next two cover streams that no fault touched.
+    time_to_first_token: Distribution | None  # This and the next three cover streams that no fault touched.
     token_time: Distribution | None  # The mean gap of each stream.
     token_gap: Distribution | None
+    longest_gap: Distribution | None  # Of each stream.
     faults: dict[str, FaultSummary]
     ready_pipelines: float
     bounds_tokens_per_s: dict[str, float]
@@ -89,12 +96,17 @@ def build_report(history: History, events: Sequence[Event] = ()) -> Report:
     start, end = get_steady_window(history)
     streams = history.accepted_streams
     attribution = FaultAttribution(history, events)
-    faults, touched_ids = _summarize_faults(history.faults, attribution)
+    touched = attribution.find_touches()
+    touched_ids = {stream.request_id for stream, _ in touched}
     untouched = [stream for stream in streams if stream.request_id not in touched_ids and stream.token_times]
-    gap_arrays = [np.diff(_select_times(stream, start, end)) for stream in untouched]
+    gap_arrays = [gaps for stream in untouched if len(gaps := _select_gaps(stream, start, end))]
+    sent = [stream for stream in history.streams if start <= stream.sent_at < end]
+    rejected = [stream for stream in sent if stream.accepted_at is None]
+    completed = [stream for stream in streams if stream.outcome == "completed"]
+    reusable_counts = count_reusable_positions(streams)
     token_count = sum(len(_select_times(stream, start, end)) for stream in streams)
     prefilled = [stream for stream in streams if stream.token_times and start <= stream.token_times[0] < end]
-    prefill_count = sum(map(_count_prefill_positions, prefilled))
+    prefill_count = _count_prefill_positions(prefilled, reusable_counts)
     ready_counts = [sample.ready_count for sample in history.cluster_samples if start <= sample.time < end]
     ready_pipelines = float(np.mean(ready_counts)) if ready_counts else 0.0
     bounds = {}
@@ -109,16 +121,20 @@ def build_report(history: History, events: Sequence[Event] = ()) -> Report:
         window_s=end - start,
         outcomes=dict(Counter[str](stream.outcome for stream in history.streams)),
         error_codes=dict(Counter(stream.error_code for stream in history.streams if stream.error_code)),
-        rejected_share=(len(history.streams) - len(streams)) / max(1, len(history.streams)),
-        cached_share=sum(item.cached_tokens for item in streams) / max(1, sum(item.prompt_tokens for item in streams)),
+        rejected_share=len(rejected) / max(1, len(sent)),
+        time_to_rejection=summarize_durations(stream.ended_at - stream.sent_at for stream in rejected),
+        cached_share=sum(item.cached_tokens for item in completed)
+        / max(1, sum(item.prompt_tokens for item in completed)),
+        cache_hit_share=compute_hit_share(completed, reusable_counts),
         tokens_per_s=token_count / (end - start),
         accepted_per_s=sum(start <= (stream.accepted_at or 0) < end for stream in streams) / (end - start),
         time_to_first_token=summarize_durations(
             stream.token_times[0] - stream.sent_at for stream in untouched if start <= stream.sent_at < end
         ),
-        token_time=summarize_durations(gaps.mean() for gaps in gap_arrays if len(gaps)),
+        token_time=summarize_durations(gaps.mean() for gaps in gap_arrays),
         token_gap=summarize_durations(np.concatenate([np.empty(0), *gap_arrays])),
-        faults=faults,
+        longest_gap=summarize_durations(gaps.max() for gaps in gap_arrays),
+        faults=_summarize_faults(history.faults, touched),
         ready_pipelines=ready_pipelines,
         bounds_tokens_per_s=bounds,
         binding_bound=min(bounds, key=bounds.__getitem__, default=None),
@@ -135,9 +151,23 @@ def _select_times(stream: StreamRecord, start: float, end: float) -> list[float]
     return [time for time in stream.token_times if start <= time < end]
 
 
-def _count_prefill_positions(stream: StreamRecord) -> int:
-    """The last prompt position produces the first token, and is counted with the tokens."""
-    return max(0, stream.prompt_tokens - stream.cached_tokens - 1)
+def _select_gaps(stream: StreamRecord, start: float, end: float) -> NDArray[np.float64]:
+    """Return the gaps that begin in the window, wherever they end."""
+    times = np.array(stream.token_times)
+    gaps: NDArray[np.float64] = np.diff(times)[(start <= times[:-1]) & (times[:-1] < end)]
+    return gaps
+
+
+def _count_prefill_positions(streams: Iterable[StreamRecord], reusable_counts: Mapping[str | None, int]) -> int:
+    """The last prompt position produces the first token, and is counted with the tokens.
+
+    Only a completed stream reports its cached positions. For any other, all that are reusable are taken as cached.
+    """
+    total_count = 0
+    for stream in streams:
+        cached_count = stream.cached_tokens if stream.outcome == "completed" else reusable_counts[stream.request_id]
+        total_count += max(0, stream.prompt_tokens - cached_count - 1)
+    return total_count
 
 
 def _get_cpu_seconds(history: History, start: float, end: float) -> float:
@@ -147,29 +177,51 @@ def _get_cpu_seconds(history: History, start: float, end: float) -> float:
 
 
 def _summarize_faults(
-    faults: Sequence[FaultRecord], attribution: FaultAttribution
-) -> tuple[dict[str, FaultSummary], set[str | None]]:
-    touches: dict[str, dict[str | None, tuple[StreamRecord, float]]] = defaultdict(dict)
-    for fault in faults:
-        for stream, touched_at in attribution.find_touched_streams(fault):
-            touches[fault.kind].setdefault(stream.request_id, (stream, touched_at))
+    faults: Sequence[FaultRecord], touched: Sequence[tuple[StreamRecord, list[Touch]]]
+) -> dict[str, FaultSummary]:
     summaries = {}
     for kind, fault_count in sorted(Counter(fault.kind for fault in faults).items()):
-        completed = [(stream, time) for stream, time in touches[kind].values() if stream.outcome == "completed"]
-        failed_count = len(touches[kind]) - len(completed)
-        gaps = [max(stream.get_token_gaps()) for stream, _ in completed if len(stream.token_times) > 1]
+        gaps, first_token_times = [], []
+        touched_count = rewired_count = failed_count = 0
+        for stream, touches in touched:
+            if not (own_touches := [touch for touch in touches if touch.fault.kind == kind]):
+                continue
+            touched_count += 1
+            rewired_count += any(touch.is_rewiring for touch in own_touches)
+            if not stream.is_successful:
+                failed_count += 1
+                gaps.append(math.inf)
+                continue
+            if own_gaps := _select_gaps_of_kind(stream, touches, kind):
+                gaps.append(max(own_gaps))
+            if stream.token_times and own_touches[0].time < stream.token_times[0]:
+                first_token_times.append(stream.token_times[0] - stream.sent_at)
         summaries[kind] = FaultSummary(
             fault_count,
-            len(touches[kind]),
+            touched_count,
+            rewired_count,
             failed_count,
-            summarize_durations(gaps + [math.inf] * failed_count),
-            summarize_durations(
-                stream.token_times[0] - stream.sent_at
-                for stream, touched_at in completed
-                if stream.token_times and touched_at < stream.token_times[0]
-            ),
+            summarize_durations(gaps),
+            summarize_durations(first_token_times),
         )
-    return summaries, {request_id for streams in touches.values() for request_id in streams}
+    return summaries
+
+
+def _select_gaps_of_kind(stream: StreamRecord, touches: Sequence[Touch], kind: str) -> list[float]:
+    """Each touch answers for the gaps that overlap the time until the next touch, and the first also for earlier ones.
+
+    Every gap thus counts under some kind, and all of them do if a single kind touched the stream.
+    """
+    bounds = [-math.inf, *(touch.time for touch in touches[1:]), math.inf]
+    periods = [
+        period for touch, period in zip(touches, itertools.pairwise(bounds), strict=True) if touch.fault.kind == kind
+    ]
+    return [
+        later - earlier
+        for start, end in periods
+        for earlier, later in itertools.pairwise(stream.token_times)
+        if start < later and earlier < end
+    ]
 
 
 def _summarize_events(history: History, events: Sequence[Event], attribution: FaultAttribution) -> EventSummary:
@@ -223,7 +275,8 @@ def _compute_extra_work(history: History, events: Sequence[Event]) -> float | No
         (event["node_id"], event["pipeline"], event["epoch"]): event["processed_count"]
         for event in select_events(events, "epoch_progress", "epoch_ended")
     }
-    position_count = sum(_count_prefill_positions(stream) + len(stream.texts) for stream in streams)
+    position_count = _count_prefill_positions(streams, count_reusable_positions(streams))
+    position_count += sum(len(stream.texts) for stream in streams)
     if not position_count or not processed_counts:
         return None
     return float(sum(processed_counts.values()) / (position_count * history.config.model.stage_count) - 1)

@@ -27,7 +27,7 @@ def compute_bounds(
     ring_ms = model.stage_count * (compute.delay_ms + compute.batch_delay_ms)
     bounds = {}
     if device_ms:
-        bounds["compute"] = 1000 * pipeline_count / device_ms
+        bounds["compute"] = 1000 * pipeline_count * hardware.relative_speed / device_ms
         if stream_count and ring_ms:  # Too few streams cannot keep every stage busy.
             bounds["compute"] = min(bounds["compute"], 1000 * stream_count / ring_ms)
     if hardware.link_bytes_per_s:

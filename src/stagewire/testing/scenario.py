@@ -11,8 +11,9 @@ from stagewire.config import Config
 from stagewire.errors import UsageError
 from stagewire.launcher.event_logs import Event, load_event_logs
 from stagewire.launcher.local_cluster import LocalCluster
+from stagewire.testing.backend_faults import BackendFaults
 from stagewire.testing.faults import FaultInjector
-from stagewire.testing.history import History, ResourceSample, load_history
+from stagewire.testing.history import Hardware, History, ResourceSample, load_history
 from stagewire.testing.load import LoadRun
 from stagewire.testing.namespace_network import NamespaceNetwork
 from stagewire.testing.roofline import measure_local_hardware
@@ -28,9 +29,12 @@ class Scenario:
 
     @contextlib.contextmanager
     def run_load(
-        self, workload: WorkloadSpec, *, warmup_s: float = 5.0, worker_count: int | None = None
+        self, workload: WorkloadSpec, *, hardware: Hardware | None = None, **load_options: Any
     ) -> Iterator[LoadRun]:
-        """Send `workload` during the block, and save the history with every fault of `injector`. Use it once."""
+        """Send `workload` during the block, and save the history with every fault of `injector`. Use it once.
+
+        `load_options` are fields of `LoadRun`.
+        """
         cluster = self.cluster
         with LoadRun(
             cluster.entry_urls,
@@ -38,11 +42,10 @@ class Scenario:
             cluster.root_directory / HISTORY_FILE_NAME,
             config=cluster.config,
             api_key=cluster.api_key,
-            warmup_s=warmup_s,
-            worker_count=worker_count,
-            hardware=measure_local_hardware(cluster.config.model),
+            hardware=hardware or measure_local_hardware(cluster.config.model),
             is_fault_list_complete=True,
             sample_resources=self._sample_resources,
+            **load_options,
         ) as load:
             try:
                 yield load
@@ -61,17 +64,27 @@ class Scenario:
 
 @contextlib.contextmanager
 def open_scenario(
-    output_directory: Path, config: Config, *, has_network: bool = False, **cluster_options: Any
+    output_directory: Path,
+    config: Config,
+    *,
+    has_network: bool = False,
+    has_faulty_backend: bool = False,
+    **cluster_options: Any,
 ) -> Iterator[Scenario]:
-    """Start a `LocalCluster`. With `has_network`, which needs root, each node has its own network namespace."""
+    """Start a `LocalCluster`.
+
+    With `has_network`, which needs root, each node has its own network namespace. With `has_faulty_backend`, the stages
+    run the synthetic model on a thread, through a backend that can raise and hang.
+    """
     if (output_directory / HISTORY_FILE_NAME).exists():
         raise UsageError(f"{output_directory} already holds a run; choose another output directory")
     with contextlib.ExitStack() as stack:
         network = stack.enter_context(NamespaceNetwork()) if has_network else None
         if network:
             cluster_options["create_host"] = network.create_host
-        cluster = stack.enter_context(LocalCluster(config, directory=output_directory, **cluster_options))
-        yield Scenario(cluster, FaultInjector(cluster, network))
+        cluster = LocalCluster(config, directory=output_directory, **cluster_options)
+        backend_faults = BackendFaults(cluster) if has_faulty_backend else None
+        yield Scenario(stack.enter_context(cluster), FaultInjector(cluster, network, backend_faults))
 
 
 def load_results(output_directory: Path) -> tuple[History, list[Event]]:

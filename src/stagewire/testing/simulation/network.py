@@ -14,6 +14,7 @@ from stagewire.transport.interface import (
     ConnectionHandler,
     DatagramHandler,
     NodeId,
+    Timer,
 )
 
 DATAGRAM_OVERHEAD_BYTES = 90  # IP and UDP headers, sender, nonce and authentication tag.
@@ -118,6 +119,19 @@ class Endpoint:
         connection = SimulatedConnection(self, address, recipient_id, service)
         connection.start_handshake(handler)
         return connection
+
+    def check_port(self, address: Address, callback: Callable[[bool], None]) -> Timer:
+        network = self.network
+        address = network.resolve_address(address)
+        host = address.rpartition(":")[0]
+        links = network.get_conditions(self.host, host), network.get_conditions(host, self.host)
+        answer_at = network.scheduler.now + sum(map(network.sample_delay, links))
+        handle = network.scheduler.schedule(answer_at, self.loop, callback, (address in network.endpoints,))
+        if address in network.silent_addresses or any(
+            link.blocks_tcp or network.random.random() < link.loss_rate for link in links
+        ):
+            handle.cancel()
+        return handle
 
     def release_address(self, *, silent: bool) -> None:
         """Stop listening. If `silent`, nothing more is sent, and peers get no answer until the address is reused."""
