@@ -15,8 +15,8 @@ BODY = {"prompt": "Hello", "max_tokens": 3, "stream": True}
 async def open_proxy_session(*urls, **options):
     async with (
         AsyncClient(urls, **options) as client,
-        proxy.serve_proxy(client, "127.0.0.1:0") as port,
-        create_session(f"http://127.0.0.1:{port}") as session,
+        proxy.serve_proxy(client, "127.0.0.1:0") as listener,
+        create_session(f"http://127.0.0.1:{listener.port}") as session,
     ):
         yield session
 

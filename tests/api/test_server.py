@@ -1,21 +1,19 @@
 import asyncio
 import contextlib
-import datetime
 import gc
 import ssl
 
 import aiohttp
 import pytest
-from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from prometheus_client.parser import text_string_to_metric_families
 
+from stagewire.api.certificate import ServerCertificate
 from stagewire.api.metrics import start_metrics_server
 from stagewire.entry.errors import OverloadedError, RequestNotFoundError, UnavailableError
 from stagewire.entry.records import Outcome
 from stagewire.errors import UsageError
 from stagewire.launcher.processes import PortAllocator
+from tests.support.certificates import write_certificate
 from tests.support.http_api import API_KEY, create_session, serve_scripted_api
 
 BODY = {"prompt": "Hello", "max_tokens": 3, "stream": True}
@@ -32,6 +30,7 @@ async def test_every_route_except_the_health_checks_requires_a_key(api, authoriz
         "GET": "/ /metrics /v1/models /v1/models/synthetic /v1/cluster /v1/cluster/activity /v1/requests/x "
         "/v1/requests/x/stream /v1/responses/x",
         "POST": "/v1/completions /v1/chat/completions /v1/responses /v1/requests/x/cancel /v1/responses/x/cancel",
+        "DELETE": "/v1/requests/x /v1/responses/x",
     }
     for method, paths in routes.items():
         for path in paths.split():
@@ -72,6 +71,11 @@ async def test_refusal_has_retry_after(api, error_type, status):
     response = await api.session.post("/v1/completions", json=BODY)
     assert (response.status, response.headers["Retry-After"]) == (status, "1")
     assert (await response.json())["error"]["code"] == "some_code"
+
+
+async def test_retry_after_is_the_rounded_up_delay_of_the_refusal(api):
+    api.service.error = OverloadedError("overloaded", "Try later.", retry_after_s=6.2)
+    assert (await api.session.post("/v1/completions", json=BODY)).headers["Retry-After"] == "7"
 
 
 async def test_unexpected_error_is_logged_without_its_message(api):
@@ -118,35 +122,23 @@ async def test_histograms_count_new_tokens_and_not_replayed_ones(api):
     assert samples["stagewire_time_to_first_token_seconds_count"] == 1
     assert samples["stagewire_inter_token_latency_seconds_count"] == 2
     assert samples["stagewire_e2e_request_latency_seconds_count"] == 1
-    assert (samples["stagewire_num_requests_running"], samples["stagewire_generation_tokens_total"]) == (3, 7)
+    assert (samples["stagewire_num_requests_running"], samples["stagewire_requests_accepted_total"]) == (3, 7)
 
 
 async def test_metrics_server():
     with contextlib.closing(PortAllocator()) as ports:
         address = f"127.0.0.1:{ports.allocate_port()}"
-        stop_server = start_metrics_server(address, lambda: {"kv_cache_usage_perc": 0.25})
+        stop_server = start_metrics_server(address, lambda: {"kv_cache_usage_perc": 0.25}, lambda: {"status": "ok"})
     async with create_session(f"http://{address}") as session:
         assert parse_samples(await (await session.get("/metrics")).text())["stagewire_kv_cache_usage_perc"] == 0.25
         assert (await session.get("/")).status == 404
     stop_server()
 
 
-def write_certificate(path):
-    key = Ed25519PrivateKey.generate()
-    name = x509.Name.from_rfc4514_string("CN=localhost")
-    now, day = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=1)
-    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day)
-    builder = builder.add_extension(x509.SubjectAlternativeName([x509.DNSName("localhost")]), critical=False)
-    key_bytes = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
-    path.write_bytes(builder.sign(key, None).public_bytes(Encoding.PEM) + key_bytes)
-
-
 async def test_https_stream(tmp_path):
     write_certificate(path := tmp_path / "server.pem")
-    server_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    server_context.load_cert_chain(path)
     options = {"ssl": ssl.create_default_context(cafile=path), "server_hostname": "localhost"}
-    async with serve_scripted_api(ssl_context=server_context) as api:
+    async with serve_scripted_api(certificate=ServerCertificate(path, path)) as api:
         api.service.is_automatic = False
         with pytest.raises(aiohttp.ClientError):
             await api.session.get(f"http://127.0.0.1:{api.port}/live")

@@ -1,21 +1,19 @@
 """Single node processes: start-up errors, signals, metrics and HTTPS."""
 
 import contextlib
-import datetime
 import http.client
 import json
+import os
 import signal
 import socket
 import ssl
 import subprocess
 
 import pytest
-from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from stagewire.launcher.processes import PortAllocator
 from stagewire.transport.keys import generate_cluster_key
+from tests.support.certificates import write_certificate
 from tests.support.commands import assert_error_line, build_command, run_command
 
 KEY = {"STAGEWIRE_CLUSTER_KEY": generate_cluster_key()}
@@ -63,15 +61,6 @@ def fetch_path(connection, path, headers=None):
         return response.status, response.read()
 
 
-def write_certificate(path):
-    key, name = Ed25519PrivateKey.generate(), x509.Name.from_rfc4514_string("CN=localhost")
-    now, day = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=1)
-    builder = x509.CertificateBuilder().subject_name(name).issuer_name(name).public_key(key.public_key())
-    certificate = builder.serial_number(1).not_valid_before(now - day).not_valid_after(now + day).sign(key, None)
-    key_pem = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
-    path.write_bytes(certificate.public_bytes(Encoding.PEM) + key_pem)
-
-
 @pytest.mark.parametrize(("role", "signal_number"), [("stage", signal.SIGINT), ("entry", signal.SIGTERM)])
 def test_node_serves_metrics_and_drains_on_a_signal(arguments, allocate_address, role, signal_number):
     metrics_address = allocate_address()
@@ -92,16 +81,52 @@ def test_sighup_reloads_the_key_file(arguments, tmp_path):
         assert read_event(process, "cluster_keys_reloaded")["key_count"] == 2
 
 
-def test_entry_serves_https_with_api_keys_from_a_file(arguments, tmp_path):
+@pytest.mark.parametrize("role", ["stage", "entry"])
+def test_sighup_during_start_up_is_a_reload(arguments, tmp_path, role):
+    os.mkfifo(config_path := tmp_path / "config.toml")
+    command = build_command(*arguments[role], "--config", config_path, **KEY)
+    with subprocess.Popen(**command, stderr=subprocess.PIPE) as process:
+        try:
+            with config_path.open("w"):  # The node waits in `load_config` until this closes.
+                process.send_signal(signal.SIGHUP)
+            read_event(process, "cluster_keys_reloaded")
+            assert process.poll() is None
+        finally:
+            process.kill()
+
+
+def test_sighup_reloads_api_keys_and_the_certificate_unless_they_are_invalid(arguments, tmp_path):
     pem_path, keys_path = tmp_path / "server.pem", tmp_path / "api.keys"
+    kept_key, removed_key, added_key = api_keys = [letter * 16 for letter in "abc"]
     write_certificate(pem_path)
-    keys_path.write_bytes(b"\xef\xbb\xbffirst, second\r\nthird\r\n")
+    keys_path.write_bytes(f"\ufeff# payments\r\n{kept_key}\r\n{removed_key}\r\n".encode())
     tls_arguments = ["--tls-cert", pem_path, "--tls-key", pem_path]
-    with run_node(*arguments["entry"], *tls_arguments, **KEY, STAGEWIRE_API_KEYS_FILE=str(keys_path)) as (_, started):
+    variables = {**KEY, "STAGEWIRE_API_KEYS_FILE": str(keys_path)}
+    with run_node(*arguments["entry"], *tls_arguments, **variables) as (process, started):
         host = started["url"].replace("https://127.0.0.1", "localhost")
-        for api_key, expected_status in [("first", 200), ("second", 200), ("third", 200), ("fourth", 401)]:
-            connection = http.client.HTTPSConnection(host, context=ssl.create_default_context(cafile=pem_path))
-            assert fetch_path(connection, "/v1/models", {"Authorization": f"Bearer {api_key}"})[0] == expected_status
+
+        def list_accepted_keys(context):
+            accepted_keys = []
+            for key in [*api_keys, "#", "payments", ""]:
+                connection = http.client.HTTPSConnection(host, context=context)
+                if fetch_path(connection, "/v1/models", {"Authorization": f"Bearer {key}"})[0] != 401:
+                    accepted_keys.append(key)
+            return accepted_keys
+
+        assert list_accepted_keys(ssl.create_default_context(cafile=pem_path)) == [kept_key, removed_key]
+        write_certificate(pem_path)
+        new_context = ssl.create_default_context(cafile=pem_path)
+        keys_path.write_text(f"{kept_key}\n# {removed_key}\n{added_key}\n")
+        process.send_signal(signal.SIGHUP)
+        read_event(process, "tls_certificate_reloaded")
+        assert list_accepted_keys(new_context) == [kept_key, added_key]
+        for invalid_text in ("", "# no key", f"team,{removed_key}"):
+            keys_path.write_text(invalid_text)
+            pem_path.write_text(invalid_text)
+            process.send_signal(signal.SIGHUP)
+            assert removed_key not in read_event(process, "api_keys_reload_failed")["detail"]
+            read_event(process, "tls_certificate_reload_failed")
+            assert list_accepted_keys(new_context) == [kept_key, added_key]
 
 
 def test_repeated_actor_failure_exits_with_code_1(arguments):

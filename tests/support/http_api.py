@@ -5,11 +5,12 @@ import contextlib
 import json
 import subprocess
 import sys
-import time
 from types import SimpleNamespace
 
 import aiohttp
 
+from stagewire.api.api_keys import ApiKey
+from stagewire.api.authentication import Authenticator
 from stagewire.api.context import ApiContext
 from stagewire.api.parsing import parse_generation_request
 from stagewire.api.server import serve_api
@@ -19,6 +20,7 @@ from stagewire.entry.records import Outcome
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.model.reference import ReferenceModel
+from stagewire.transport.clock import SystemClock
 
 API_KEY, OTHER_API_KEY = "first-key", "second-key"
 CONFIG = Config(model=ModelConfig(stage_count=2, activation_bytes=1024))
@@ -30,6 +32,17 @@ def compute_reference_text(**body):
     return MODEL.generate(parsed.prompt_ids, parsed.sampling).text
 
 
+class ScriptedState(RequestState):
+    def __init__(self, record, finish_callbacks):
+        super().__init__(record, MODEL.tokenizer.create_detokenizer())
+        self._finish_callbacks = finish_callbacks
+
+    def set_outcome(self, outcome):
+        super().set_outcome(outcome)
+        for callback in self._finish_callbacks:
+            callback(self)
+
+
 class ScriptedService:
     """Accepts every request. With `is_automatic` it also completes it, and otherwise the test appends the tokens."""
 
@@ -39,12 +52,14 @@ class ScriptedService:
         self.is_automatic = True
         self.error = None
         self.health_reason = None
+        self._finish_callbacks = []
 
-    async def submit_request(self, record, *, is_idempotent, last_event_id=None):
+    async def submit_request(self, record, *, is_idempotent, last_event_id=None, check_quota=None):
         if self.error:
             raise self.error
         if record.request_id not in self.states:
-            state = self.states[record.request_id] = RequestState(record, MODEL.tokenizer.create_detokenizer())
+            check_quota()
+            state = self.states[record.request_id] = ScriptedState(record, self._finish_callbacks)
             self.submissions.put_nowait(state)
             if self.is_automatic:
                 output = MODEL.generate(record.prompt_ids, record.sampling)
@@ -63,21 +78,34 @@ class ScriptedService:
 
     async def cancel_request(self, request_id, principal):
         state = await self.find_request(request_id, principal)
-        state.set_outcome(state.outcome or Outcome("cancelled"))
+        if state.outcome is None:
+            state.set_outcome(Outcome("cancelled"))
         return state
+
+    async def delete_request(self, request_id, principal):
+        await self.cancel_request(request_id, principal)
+        del self.states[request_id]
+
+    def subscribe_finished(self, callback):
+        self._finish_callbacks.append(callback)
+
+    def list_active_states(self):
+        return [state for state in self.states.values() if state.outcome is None]
 
     def check_health(self):
         return self.health_reason
 
 
 @contextlib.asynccontextmanager
-async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0.1:0", ssl_context=None):
+async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0.1:0", certificate=None):
+    """`api_keys` are `ApiKey` objects or tokens."""
     service, events = ScriptedService(), []
     environment = SimpleNamespace(
         node_id="0" * 16,
-        clock=SimpleNamespace(get_unix_time=time.time),
+        clock=SystemClock(),
         log=SimpleNamespace(write_event=lambda event, **fields: events.append({"event": event, **fields})),
     )
+    topic = SimpleNamespace(get_peer_reports=dict, send_report=lambda: None)
     context = ApiContext(
         service=service,
         dispatcher=SimpleNamespace(describe_pipelines=list, recent_failovers=[]),
@@ -85,13 +113,14 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
         backend=MODEL.backend,
         tokenizer=MODEL.tokenizer,
         config=CONFIG,
-        api_keys=api_keys,
-        get_statistics=lambda: {"num_requests_running": 3, "generation_tokens_total": 7},
+        authenticator=Authenticator([ApiKey(key) if isinstance(key, str) else key for key in api_keys]),
+        exchange=SimpleNamespace(register_topic=lambda *arguments: topic),
+        get_statistics=lambda: {"num_requests_running": 3, "requests_accepted_total": 7},
     )
-    async with serve_api(context, address, ssl_context=ssl_context) as port:
-        url = f"{'https' if ssl_context else 'http'}://127.0.0.1:{port}"
+    async with serve_api(context, address, certificate=certificate) as port:
+        url = f"{'https' if certificate else 'http'}://127.0.0.1:{port}"
         async with create_session(url) as session:
-            yield SimpleNamespace(service=service, events=events, port=port, url=url, session=session)
+            yield SimpleNamespace(service=service, events=events, port=port, url=url, session=session, context=context)
 
 
 def create_session(url):
@@ -105,10 +134,16 @@ def create_cluster(pipeline_count=1, **options):
 @contextlib.contextmanager
 def run_proxy(entry_urls):
     """Run `stagewire proxy`, and yield its URL."""
+    with run_proxy_process(entry_urls) as (_, url):
+        yield url
+
+
+@contextlib.contextmanager
+def run_proxy_process(entry_urls):
     command = [sys.executable, "-m", "stagewire", "proxy", "--entries", ",".join(entry_urls), "--http", "127.0.0.1:0"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
-            yield process.stdout.readline().split()[1].removesuffix("/v1")
+            yield process, process.stdout.readline().split()[1].removesuffix("/v1")
         finally:
             process.terminate()
     assert process.returncode == 0

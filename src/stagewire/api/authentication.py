@@ -10,22 +10,24 @@ from urllib.parse import urlsplit
 import msgspec
 from aiohttp import web
 
+from stagewire.api.api_keys import ApiKey
 from stagewire.api.errors import ApiError
 from stagewire.api.parsing import Endpoint
 from stagewire.errors import UsageError
 
 REQUEST_ID_PREFIXES: dict[Endpoint, str] = {"chat": "chatcmpl-", "completions": "cmpl-", "responses": "resp_"}
 REQUEST_ID_BYTES = 16
+_KEY_NAME = web.RequestKey("key_name", str)
 
 
 class Caller:
     """The holder of one API key. `principal` identifies the key in the request log, which never stores the key."""
 
-    def __init__(self, api_key: str) -> None:
-        self._api_key = _encode_header(api_key)
+    def __init__(self, api_key: ApiKey) -> None:
+        self._api_key = _encode_header(api_key.token)
         self.principal = hmac.digest(self._api_key, b"principal", "sha256")[:16].hex()
-        self.name = ""
-        self.weight = 1.0
+        self.name = api_key.name
+        self.weight = api_key.policy.weight
 
     def create_cache_namespace(self, user: str, cache_salt: str | None) -> str:
         """Requests of this key share cached prefixes if they have equal salts, or no salt and equal users."""
@@ -42,23 +44,39 @@ class Caller:
 
 
 class Authenticator:
-    def __init__(self, api_keys: Sequence[str]) -> None:
-        if not all(api_keys):
+    """Without `api_keys`, it accepts every request from the local origin."""
+
+    def __init__(self, api_keys: Sequence[ApiKey]) -> None:
+        self.is_key_required = False
+        self._anonymous_caller = Caller(ApiKey(""))
+        self.set_keys(api_keys)
+
+    def set_keys(self, api_keys: Sequence[ApiKey]) -> None:
+        """Replace the accepted keys. Once a key has been required, one always is."""
+        if not all(api_key.token for api_key in api_keys):
             raise UsageError("an API key must not be empty")
-        self._callers = [(_hash_header(api_key), Caller(api_key)) for api_key in api_keys]
-        self._anonymous_caller = Caller("")
+        self.is_key_required |= bool(api_keys)
+        self.policies = {api_key.name: api_key.policy for api_key in api_keys}
+        # The lookup is by digest, so its duration reveals nothing about a key's characters.
+        self._callers = {_hash_header(api_key.token): Caller(api_key) for api_key in api_keys}
 
     def identify_caller(self, request: web.Request) -> Caller:
-        """Return the caller, or raise `ApiError`. The comparison time does not depend on the configured keys."""
-        if not self._callers:
+        """Return the caller, or raise `ApiError`."""
+        if not self.is_key_required:
             check_local_origin(request)
-            return self._anonymous_caller
-        digest = _hash_header(read_bearer_token(request))
-        matches = [caller for expected, caller in self._callers if hmac.compare_digest(expected, digest)]
-        if not matches:
+            caller: Caller | None = self._anonymous_caller
+        else:
+            caller = self._callers.get(_hash_header(read_bearer_token(request)))
+        if caller is None:
             message = "The API key is missing or invalid. Send the header `Authorization: Bearer KEY`."
             raise ApiError(401, "invalid_api_key", message, headers={"WWW-Authenticate": "Bearer"})
-        return matches[0]
+        request[_KEY_NAME] = caller.name
+        return caller
+
+
+def get_key_name(request: web.Request) -> str:
+    """Return the name of the key that `identify_caller` accepted for `request`, or an empty string."""
+    return str(request.get(_KEY_NAME, ""))
 
 
 def read_bearer_token(request: web.Request) -> str:

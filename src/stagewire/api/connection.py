@@ -1,16 +1,19 @@
-"""One HTTP connection, with limits on the size of a read and on a request head that never finishes."""
+"""One HTTP connection, with limits on the size of a read, on an unfinished request head and on an unread response."""
 
 import asyncio
 import contextlib
 import logging
 import socket
 import struct
+from typing import cast
 
 from aiohttp import web
 
 READ_BUFFER_BYTES = 32 * 2**10
 MAX_HEAD_BYTES = 32 * 2**10
 HEAD_TIMEOUT_S = 10.0
+WRITE_BUFFER_BYTES = 32 * 2**10  # Above this, writing pauses.
+WRITE_TIMEOUT_S = 300.0  # Of one pause.
 IDLE_TIMEOUT_S = 620.0  # Above the idle timeouts of load balancers and client pools, so that they close first.
 _HEAD_TERMINATOR = b"\r\n\r\n"
 
@@ -38,20 +41,34 @@ class HttpConnection(web.RequestHandler):
         self._connections = connections
         self._idle_connections = idle_connections
         self._head_timer: asyncio.TimerHandle | None = None
+        self._write_timer: asyncio.TimerHandle | None = None
+        self._open_transport: asyncio.Transport | None = None  # aiohttp forgets one that closes with unsent bytes.
         self._head_bytes: int | None = 0  # None from the end of a head until the end of its response.
         self._head_suffix = b""
         self._resets_on_close = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
+        self._open_transport = cast(asyncio.Transport, transport)
+        self._open_transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
         self._connections.add(self)
         self._idle_connections[self] = None
         self._start_head_timer()
 
     def connection_lost(self, exc: BaseException | None) -> None:
         self._stop_head_timer()
+        self._stop_write_timer()
+        self._open_transport = None
         self._unregister_connection()
         super().connection_lost(exc)
+
+    def pause_writing(self) -> None:
+        self._write_timer = asyncio.get_running_loop().call_later(WRITE_TIMEOUT_S, self.abort_connection)
+        super().pause_writing()
+
+    def resume_writing(self) -> None:
+        self._stop_write_timer()
+        super().resume_writing()
 
     def data_received(self, data: bytes) -> None:
         if self._head_bytes is not None and data:
@@ -83,9 +100,9 @@ class HttpConnection(web.RequestHandler):
     def abort_connection(self) -> None:
         """Close with a TCP reset, which no client can mistake for the end of a response."""
         self._unregister_connection()
-        if self.transport is not None and not self.transport.is_closing():
+        if self._open_transport is not None:
             self._set_reset_on_close(True)
-            self.transport.abort()
+            self._open_transport.abort()
 
     def _set_reset_on_close(self, is_enabled: bool) -> None:
         if is_enabled != self._resets_on_close and self.transport is not None and not self.transport.is_closing():
@@ -105,6 +122,10 @@ class HttpConnection(web.RequestHandler):
         if self._head_timer is not None:
             self._head_timer.cancel()
             self._head_timer = None
+
+    def _stop_write_timer(self) -> None:
+        if self._write_timer is not None:
+            self._write_timer.cancel()
 
 
 class BoundedReadProtocol(asyncio.BufferedProtocol):

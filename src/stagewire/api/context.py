@@ -1,8 +1,10 @@
 """The parts of an entry node that the HTTP API serves."""
 
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable
+from dataclasses import dataclass
 
+from stagewire.api.authentication import Authenticator
+from stagewire.api.peer_exchange import PeerExchange
 from stagewire.config import Config
 from stagewire.entry.routing.dispatcher import Dispatcher
 from stagewire.entry.service import EntryService
@@ -18,5 +20,6 @@ class ApiContext:
     backend: ModelBackend
     tokenizer: Tokenizer
     config: Config
-    api_keys: Sequence[str] = field(repr=False)
+    authenticator: Authenticator
+    exchange: PeerExchange
     get_statistics: Callable[[], dict[str, float]]

@@ -1,4 +1,4 @@
-"""The routes that submit, read, resume and cancel requests.
+"""The routes that submit, read, resume, cancel and delete requests.
 
 aiohttp cancels a handler when its client disconnects, so calls that change the request log are shielded.
 """
@@ -9,19 +9,20 @@ import re
 from collections.abc import Awaitable
 from concurrent.futures import Executor
 from time import monotonic
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
 
-from stagewire.api.authentication import REQUEST_ID_BYTES, REQUEST_ID_PREFIXES, Authenticator, Caller
+from stagewire.api.authentication import REQUEST_ID_BYTES, REQUEST_ID_PREFIXES, Caller
 from stagewire.api.body_reader import SMALL_BODY_BYTES, BodyReader
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import ApiError, InvalidRequestError
 from stagewire.api.formats.interface import get_error
-from stagewire.api.formats.responses import FIRST_TOKEN_SEQUENCE_NUMBER
 from stagewire.api.latency import LatencyMetrics, RequestTimer
 from stagewire.api.parsing import Endpoint, ParsedRequest
-from stagewire.api.rendering import convert_to_sequence_number, create_format, describe_request
+from stagewire.api.quotas import Quotas
+from stagewire.api.rendering import convert_to_sequence_number, create_format, describe_request, find_last_event_id
 from stagewire.api.sse import parse_index, read_last_event_id
 from stagewire.api.streaming import FlushQueue, TokenStream, wait_for_outcome
 from stagewire.api.submission import create_record
@@ -31,14 +32,15 @@ from stagewire.entry.requests.request_state import RequestState
 
 _REQUEST_ID_PATTERN = re.compile(f"({'|'.join(REQUEST_ID_PREFIXES.values())})[0-9a-f]{{{2 * REQUEST_ID_BYTES}}}")
 
+T = TypeVar("T")
+
 
 class GenerationRoutes:
-    def __init__(
-        self, context: ApiContext, authenticator: Authenticator, latency: LatencyMetrics, parser_executor: Executor
-    ) -> None:
+    def __init__(self, context: ApiContext, quotas: Quotas, latency: LatencyMetrics, parser_executor: Executor) -> None:
         self._context = context
         self._service = context.service
-        self._authenticator = authenticator
+        self._authenticator = context.authenticator
+        self._quotas = quotas
         self._latency = latency
         self._parser_executor = parser_executor
         self._body_reader = BodyReader()
@@ -51,7 +53,9 @@ class GenerationRoutes:
             web.post("/v1/responses", functools.partial(self._submit_request, "responses")),
             web.get("/v1/responses/{id}", self._get_response, allow_head=False),
             web.post("/v1/responses/{id}/cancel", self._cancel_response),
+            web.delete("/v1/responses/{id}", functools.partial(self._delete_request, "response")),
             web.get("/v1/requests/{id}", self._get_request),
+            web.delete("/v1/requests/{id}", functools.partial(self._delete_request, "request")),
             web.get("/v1/requests/{id}/stream", self._resume_stream, allow_head=False),
             web.post("/v1/requests/{id}/cancel", self._cancel_request),
         ]
@@ -65,8 +69,11 @@ class GenerationRoutes:
         if is_resume and not is_idempotent:
             raise InvalidRequestError("Last-Event-ID", "A POST with `Last-Event-ID` requires `Idempotency-Key`.")
         parsed, record = await self._read_record(request, endpoint, caller)
+        check_quota = functools.partial(self._quotas.admit_request, record)
         state = await _shield_call(
-            self._service.submit_request(record, is_idempotent=is_idempotent, last_event_id=last_event_id)
+            self._service.submit_request(
+                record, is_idempotent=is_idempotent, last_event_id=last_event_id, check_quota=check_quota
+            )
         )
         timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
         output_format = create_format(state, convert_to_sequence_number(last_event_id))
@@ -98,6 +105,11 @@ class GenerationRoutes:
         state = await _shield_call(self._service.cancel_request(*self._identify_request(request)))
         return _create_response(state, describe_request(state))
 
+    async def _delete_request(self, object_name: str, request: web.Request) -> web.Response:
+        request_id, principal = self._identify_request(request)
+        await _shield_call(self._service.delete_request(request_id, principal))
+        return web.json_response({"id": request_id, "object": object_name, "deleted": True})
+
     async def _get_response(self, request: web.Request) -> web.StreamResponse:
         if request.query.get("stream", "").lower() in ("true", "1"):
             return await self._resume_stream(request)
@@ -113,9 +125,11 @@ class GenerationRoutes:
         last_event_id = read_last_event_id(request.headers)
         sequence_number = convert_to_sequence_number(last_event_id)
         if request_id.startswith(REQUEST_ID_PREFIXES["responses"]):
-            sequence_number = max(sequence_number, parse_index("starting_after", request.query.get("starting_after")))
-            if sequence_number >= FIRST_TOKEN_SEQUENCE_NUMBER:
-                last_event_id = sequence_number - FIRST_TOKEN_SEQUENCE_NUMBER
+            starting_after = parse_index("starting_after", request.query.get("starting_after"))
+            if starting_after >= 0:
+                found = await _shield_call(self._service.find_request(request_id, principal))
+                last_event_id = find_last_event_id(found.record, last_event_id, starting_after)
+                sequence_number = max(sequence_number, starting_after)
         state = await _shield_call(self._service.resume_request(request_id, principal, last_event_id))
         timer = RequestTimer(self._latency, state, None)
         output_format = create_format(state, sequence_number)
@@ -131,10 +145,10 @@ class GenerationRoutes:
         return request_id, principal
 
 
-async def _shield_call(call: Awaitable[RequestState]) -> RequestState:
+async def _shield_call(call: Awaitable[T]) -> T:
     """Let `call` finish after a disconnect. The event loop then reports only an unexpected exception."""
 
-    async def capture_error() -> RequestState | EntryError:
+    async def capture_error() -> T | EntryError:
         try:
             return await call
         except EntryError as error:

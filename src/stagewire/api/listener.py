@@ -4,14 +4,14 @@ import asyncio
 import contextlib
 import resource
 import socket
-import ssl
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from typing import cast
 
 from aiohttp import HttpVersion11, web
 from aiohttp.typedefs import Handler
 
 from stagewire.api.body_reader import ReadPacer
+from stagewire.api.certificate import ServerCertificate
 from stagewire.api.connection import HEAD_TIMEOUT_S, READ_BUFFER_BYTES, BoundedReadProtocol, HttpConnection
 from stagewire.api.errors import ApiError
 from stagewire.api.sockets import open_listening_socket
@@ -20,18 +20,24 @@ MAX_CONNECTIONS = 8192
 _ACCEPT_BATCH_SIZE = 128
 _ACCEPT_RETRY_DELAY_S = 0.1
 _SHUTDOWN_TIMEOUT_S = 0.2
+_DRAIN_POLL_INTERVAL_S = 0.05
 
 ErrorTranslator = Callable[[Exception], ApiError]
+ResponseObserver = Callable[[web.Request, web.StreamResponse], Awaitable[None]]
 
 
-class _Listener:
+class Listener:
     """Accepts in batches. uvloop's server accepts one connection per loop iteration, which starves them under load."""
 
-    def __init__(self, listening_socket: socket.socket, server: web.Server, ssl_context: ssl.SSLContext | None) -> None:
+    def __init__(
+        self, listening_socket: socket.socket, server: web.Server, certificate: ServerCertificate | None
+    ) -> None:
+        self.port: int = listening_socket.getsockname()[1]
+        self.is_accepting = True
         self._loop = asyncio.get_running_loop()
         self._socket = listening_socket
         self._server = server
-        self._ssl_context = ssl_context
+        self._certificate = certificate
         self._read_buffer = memoryview(bytearray(READ_BUFFER_BYTES))
         self._connections: set[HttpConnection] = set()
         self._idle_connections: dict[HttpConnection, None] = {}  # Longest idle first.
@@ -44,7 +50,18 @@ class _Listener:
     def start_accepting(self) -> None:
         self._loop.add_reader(self._socket.fileno(), self._accept_connections)
 
+    async def drain(self) -> None:
+        """Refuse new connections, and return once every request in progress has been answered."""
+        self.stop_accepting()
+        for connection in list(self._idle_connections):
+            connection.force_close()
+        while self._connections:
+            await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
+
     def stop_accepting(self) -> None:
+        if not self.is_accepting:
+            return
+        self.is_accepting = False
         self._loop.remove_reader(self._socket.fileno())
         self._socket.close()
         if self._retry_timer is not None:
@@ -77,8 +94,8 @@ class _Listener:
             await self._loop.connect_accepted_socket(
                 lambda: BoundedReadProtocol(connection, self._read_buffer),
                 client_socket,
-                ssl=self._ssl_context,
-                ssl_handshake_timeout=HEAD_TIMEOUT_S if self._ssl_context else None,
+                ssl=self._certificate.ssl_context if self._certificate else None,
+                ssl_handshake_timeout=HEAD_TIMEOUT_S if self._certificate else None,
             )
         except OSError:
             client_socket.close()
@@ -100,9 +117,11 @@ async def serve_routes(
     routes: Iterable[web.RouteDef],
     address: str,
     translate_error: ErrorTranslator,
-    ssl_context: ssl.SSLContext | None = None,
-) -> AsyncIterator[int]:
-    """Serve until the block exits, and yield the port. `translate_error` maps exceptions other than `ApiError`."""
+    *,
+    certificate: ServerCertificate | None = None,
+    observe_response: ResponseObserver | None = None,
+) -> AsyncIterator[Listener]:
+    """Serve until the block exits. `translate_error` maps exceptions other than `ApiError`."""
     pacer = ReadPacer()
 
     @web.middleware
@@ -124,8 +143,9 @@ async def serve_routes(
                 connection.abort_connection()
         is_body_complete = request.content.is_eof()
         connection.finish_request(is_body_complete=is_body_complete)
-        if not is_body_complete:
+        if not (is_body_complete and listener.is_accepting):
             response.force_close()
+        if not is_body_complete:
             with contextlib.suppress(ConnectionError):
                 await response.prepare(request)
                 await response.write_eof()
@@ -134,14 +154,16 @@ async def serve_routes(
 
     application = web.Application(middlewares=[handle_request])
     application.add_routes(routes)
+    if observe_response is not None:
+        application.on_response_prepare.append(observe_response)
     runner = web.AppRunner(application, handler_cancellation=True, shutdown_timeout=_SHUTDOWN_TIMEOUT_S)
     with open_listening_socket(address) as listening_socket:
         await runner.setup()
         assert runner.server is not None
-        listener = _Listener(listening_socket, runner.server, ssl_context)
+        listener = Listener(listening_socket, runner.server, certificate)
         listener.start_accepting()
         try:
-            yield listening_socket.getsockname()[1]
+            yield listener
         finally:
             listener.stop_accepting()
             await runner.cleanup()

@@ -72,8 +72,8 @@ class NodeRoutes:
         return _create_response(activity)
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
-        self._authenticator.identify_caller(request)
-        body = render_metrics(self._context.get_statistics())
+        caller = self._authenticator.identify_caller(request)
+        body = render_metrics(self._context.get_statistics(), caller.name)
         return web.Response(body=body, headers={"Content-Type": METRICS_CONTENT_TYPE})
 
     async def _check_health(self, request: web.Request) -> web.Response:

@@ -15,7 +15,6 @@ SSE_HEADERS = {
 DONE_FRAME = b"data: [DONE]\n\n"
 KEEP_ALIVE_FRAME = b": keep-alive\n"  # A blank line would make the openai SDK decode an event with empty data.
 KEEP_ALIVE_INTERVAL_S = 5.0
-WRITE_TIMEOUT_S = 300.0
 
 _INDEX_PATTERN = re.compile("-1|[0-9]{1,18}")
 

@@ -9,9 +9,11 @@ from aiohttp import HttpVersion11, web
 
 from stagewire.api.formats.interface import OutputFormat
 from stagewire.api.latency import RequestTimer
-from stagewire.api.sse import KEEP_ALIVE_FRAME, KEEP_ALIVE_INTERVAL_S, SSE_HEADERS, WRITE_TIMEOUT_S
+from stagewire.api.sse import KEEP_ALIVE_FRAME, KEEP_ALIVE_INTERVAL_S, SSE_HEADERS
 from stagewire.entry.records import Outcome
 from stagewire.entry.requests.request_state import RequestState, StreamCursor
+
+MAX_TOKENS_PER_WRITE = 128
 
 
 class RequestDetachedError(ConnectionError):
@@ -83,8 +85,7 @@ class TokenStream:
             outcome = await self._stream_until_outcome()
         finally:
             self._state.unsubscribe(schedule_flush)
-        async with asyncio.timeout(WRITE_TIMEOUT_S):
-            await response.write_eof(self._render_new_tokens() + self._format.render_ending(outcome))
+        await response.write_eof(self._format.render_ending(outcome))
         return response
 
     async def _stream_until_outcome(self) -> Outcome:
@@ -92,13 +93,14 @@ class TokenStream:
         while True:
             self._wakeup.clear()
             self.flush_tokens()
-            if self._state.outcome is not None:
-                return self._state.outcome
-            if self._state.is_detached:
+            if self._state.is_detached and self._state.outcome is None:
                 raise RequestDetachedError
             if self._protocol.writing_paused:
-                async with asyncio.timeout(WRITE_TIMEOUT_S):
-                    await self._request.writer.drain()
+                await self._request.writer.drain()
+            elif self._has_unsent_tokens():
+                await asyncio.sleep(0)  # Other streams run between the writes of a long backlog.
+            elif self._state.outcome is not None:
+                return self._state.outcome
             elif (remaining_s := self._written_at + KEEP_ALIVE_INTERVAL_S - monotonic()) <= 0:
                 self._write_frames(KEEP_ALIVE_FRAME, monotonic())
             else:
@@ -111,13 +113,14 @@ class TokenStream:
     def flush_tokens(self) -> None:
         now = monotonic()
         self._timer.record_progress(now)
-        if self._state.outcome is not None or self._state.is_detached or self._protocol.writing_paused:
+        if not self._protocol.writing_paused:
+            tokens = self._cursor.read_tokens(MAX_TOKENS_PER_WRITE)
+            self._write_frames(b"".join(starmap(self._render_token, tokens)), now)
+        if self._state.outcome is not None or self._state.is_detached or self._has_unsent_tokens():
             self._wakeup.set()
-        else:
-            self._write_frames(self._render_new_tokens(), now)
 
-    def _render_new_tokens(self) -> bytes:
-        return b"".join(starmap(self._render_token, self._cursor.read_tokens()))
+    def _has_unsent_tokens(self) -> bool:
+        return self._cursor.next_index < len(self._state.texts)
 
     def _write_frames(self, frames: bytes, now: float) -> None:
         if frames and not self._transport.is_closing():

@@ -11,7 +11,7 @@ COMMAND_SUMMARIES = {
     "up": "Run a local cluster until Ctrl-C.",
     "stage": "Run one stage node.",
     "entry": "Run one entry node.",
-    "keygen": "Print a new cluster key.",
+    "keygen": "Print a new cluster key or API key.",
     "status": "Show the pipelines and members of a cluster.",
     "drain": "Move a node's work elsewhere and stop it.",
     "chat": "Chat with a cluster in the terminal.",

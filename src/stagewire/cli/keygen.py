@@ -1,4 +1,4 @@
-"""`stagewire keygen`: a new cluster key."""
+"""`stagewire keygen`: a new cluster key or API key."""
 
 import os
 from pathlib import Path
@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from stagewire.api.api_keys import generate_api_key
 from stagewire.errors import UsageError
 from stagewire.transport.keys import generate_cluster_key
 
@@ -14,9 +15,10 @@ def run_keygen(
     output: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Write the key to a new file that only its owner can read.")
     ] = None,
+    is_api_key: Annotated[bool, typer.Option("--api-key", help="Generate an API key, for STAGEWIRE_API_KEYS.")] = False,
 ) -> None:
-    """Print a new cluster key, for STAGEWIRE_CLUSTER_KEY on every node."""
-    key = generate_cluster_key()
+    """Print a new cluster key, for STAGEWIRE_CLUSTER_KEY on every node, or a new API key."""
+    key = generate_api_key() if is_api_key else generate_cluster_key()
     if output is None:
         print(key)
         return

@@ -1,7 +1,8 @@
 """The entry point of the `stagewire` command."""
 
+import importlib
 import os
-import pkgutil
+import signal
 import sys
 
 from stagewire.errors import UsageError
@@ -15,7 +16,8 @@ def main() -> None:
     command, *arguments = sys.argv[1:] or [""]
     try:
         if command in NODE_COMMANDS:
-            pkgutil.resolve_name(f"stagewire.cli.{command}:run_{command}")(arguments)
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])  # It stays pending until the node can reload.
+            getattr(importlib.import_module(f"stagewire.cli.{command}"), f"run_{command}")(arguments)
         else:
             from stagewire.cli.application import create_application
 

@@ -6,7 +6,7 @@ import gc
 import os
 import signal
 import threading
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any
 
 from stagewire.node.base import Node
@@ -28,22 +28,33 @@ def run_node_process(serve_node: Coroutine[Any, Any, int]) -> None:
     raise SystemExit(run_event_loop(serve_and_limit_exit()))
 
 
-async def start_node(node: Node, metrics_address: str | None, cleanup: contextlib.AsyncExitStack) -> None:
-    """Install the signal handlers, serve the metrics and join the cluster."""
+async def start_node(
+    node: Node,
+    metrics_address: str | None,
+    cleanup: contextlib.AsyncExitStack,
+    reload_secrets: Callable[[], None] = lambda: None,
+) -> None:
+    """Install the signal handlers, serve the metrics and join the cluster. SIGHUP calls `reload_secrets`."""
     loop = asyncio.get_running_loop()
 
     def handle_interrupt() -> None:
         node.control.drain_requested.set()
         signal.signal(signal.SIGINT, signal.SIG_DFL)  # A second Ctrl-C ends the process at once.
 
+    def handle_hangup() -> None:
+        reload_cluster_keys(node.environment)
+        reload_secrets()
+
     loop.add_signal_handler(signal.SIGINT, handle_interrupt)
     loop.add_signal_handler(signal.SIGTERM, node.control.drain_requested.set)
-    loop.add_signal_handler(signal.SIGHUP, reload_cluster_keys, node.environment)
+    loop.add_signal_handler(signal.SIGHUP, handle_hangup)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # Delivers one that arrived since `main` blocked it.
+    cleanup.callback(signal.signal, signal.SIGHUP, signal.SIG_IGN)
     log_unhandled_exceptions(node.environment)
     if metrics_address is not None:
         from stagewire.api.metrics import start_metrics_server  # Imported on demand to save memory.
 
-        cleanup.callback(start_metrics_server(metrics_address, node.get_statistics))
+        cleanup.callback(start_metrics_server(metrics_address, node.get_statistics, node.describe_health))
     gc.freeze()  # Full collections would otherwise traverse every imported module, while tokens wait.
     await node.start()
 

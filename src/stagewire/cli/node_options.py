@@ -7,9 +7,7 @@ from pathlib import Path
 from stagewire.errors import UsageError
 from stagewire.transport.address import parse_address
 from stagewire.transport.interface import Address
-from stagewire.transport.keys import read_secret
 
-API_KEYS_VARIABLE = "STAGEWIRE_API_KEYS"
 MAX_SITE_BYTES = 64
 
 
@@ -51,11 +49,9 @@ def parse_seeds(text: str) -> list[Address]:
 
 
 def load_api_keys() -> list[str]:
-    text = read_secret(API_KEYS_VARIABLE)
-    api_keys = (text or "").replace(",", " ").split()
-    if text is not None and not api_keys:
-        raise UsageError(f"{API_KEYS_VARIABLE} is set but contains no key")
-    return api_keys
+    from stagewire.api import api_keys
+
+    return [api_key.token for api_key in api_keys.load_api_keys()]
 
 
 def _check_address(option: str, address: str) -> Address:

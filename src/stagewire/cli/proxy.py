@@ -12,6 +12,8 @@ from stagewire.transport.address import format_address, parse_address
 from stagewire.transport.environment import run_event_loop
 from stagewire.transport.sockets import raise_descriptor_limit
 
+_STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
 
 def run_proxy(
     entries: Annotated[str, typer.Option(metavar="URL,...", help="The entry nodes' HTTP addresses.")],
@@ -23,10 +25,18 @@ def run_proxy(
 
 
 async def _serve_until_signal(client: AsyncClient, http_address: str) -> None:
+    """The first signal lets the requests in progress finish, and the second ends the process at once."""
     stop_requested = asyncio.Event()
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
-    async with client, serve_proxy(client, http_address) as port:
-        bound_address = format_address(parse_address(http_address)[0], port)
+
+    def handle_signal() -> None:
+        stop_requested.set()
+        for signal_number in _STOP_SIGNALS:
+            signal.signal(signal_number, signal.SIG_DFL)
+
+    for signal_number in _STOP_SIGNALS:
+        asyncio.get_running_loop().add_signal_handler(signal_number, handle_signal)
+    async with client, serve_proxy(client, http_address) as listener:
+        bound_address = format_address(parse_address(http_address)[0], listener.port)
         print(f"Serving http://{bound_address}/v1 for {', '.join(client.entry_urls)}", flush=True)
         await stop_requested.wait()
+        await listener.drain()

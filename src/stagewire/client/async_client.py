@@ -119,6 +119,9 @@ class AsyncClient:
     async def cancel_request(self, request_id: str) -> dict[str, Any]:
         return await self._fetch_json("POST", f"/v1/requests/{quote(request_id, safe='')}/cancel")
 
+    async def delete_request(self, request_id: str) -> dict[str, Any]:
+        return await self._fetch_json("DELETE", f"/v1/requests/{quote(request_id, safe='')}")
+
     async def get_cluster(self) -> dict[str, Any]:
         return await self._fetch_json("GET", "/v1/cluster")
 

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import ipaddress
-import ssl
 from collections.abc import AsyncIterator, Mapping
 from time import monotonic
 
@@ -13,12 +12,11 @@ from aiohttp import web
 from stagewire.api.authentication import check_local_origin, read_bearer_token
 from stagewire.api.body_reader import BodyReader
 from stagewire.api.errors import RETRY_HEADERS, ApiError
-from stagewire.api.listener import serve_routes
+from stagewire.api.listener import Listener, serve_routes
 from stagewire.api.sse import (
     KEEP_ALIVE_FRAME,
     KEEP_ALIVE_INTERVAL_S,
     SSE_HEADERS,
-    WRITE_TIMEOUT_S,
     read_last_event_id,
     render_error_frames,
 )
@@ -99,19 +97,18 @@ class _ForwardedError(ApiError):
 
 
 @contextlib.asynccontextmanager
-async def serve_proxy(
-    client: AsyncClient, http_address: str, *, ssl_context: ssl.SSLContext | None = None
-) -> AsyncIterator[int]:
-    """Serve until the block exits, and yield the port. `client` must have no API key of its own."""
+async def serve_proxy(client: AsyncClient, http_address: str) -> AsyncIterator[Listener]:
+    """Serve until the block exits. `client` must have no API key of its own."""
     proxy = _Proxy(client)
     routes = [
         web.get("/v1/{path:.+}", proxy.forward_request, allow_head=False),
         web.post("/v1/{path:.+}", proxy.forward_request),
+        web.delete("/v1/{path:.+}", proxy.forward_request),
         web.get("/health", proxy.forward_request),
         web.get("/live", proxy.check_liveness),
     ]
-    async with serve_routes(routes, http_address, _translate_error, ssl_context) as port:
-        yield port
+    async with serve_routes(routes, http_address, _translate_error) as listener:
+        yield listener
 
 
 async def _relay_stream(request: web.Request, stream: EventStream) -> web.StreamResponse:
@@ -122,8 +119,7 @@ async def _relay_stream(request: web.Request, stream: EventStream) -> web.Stream
     async def write_frames(frames: bytes) -> None:
         nonlocal written_at
         written_at = monotonic()
-        async with asyncio.timeout(WRITE_TIMEOUT_S):
-            await response.write(frames)
+        await response.write(frames)
 
     async def send_keep_alives() -> None:
         with contextlib.suppress(OSError):

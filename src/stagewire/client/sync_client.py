@@ -120,5 +120,8 @@ class Client:
     def cancel_request(self, request_id: str) -> dict[str, Any]:
         return _run_in_loop(self._loop, lambda: self._client.cancel_request(request_id))
 
+    def delete_request(self, request_id: str) -> dict[str, Any]:
+        return _run_in_loop(self._loop, lambda: self._client.delete_request(request_id))
+
     def get_cluster(self) -> dict[str, Any]:
         return _run_in_loop(self._loop, self._client.get_cluster)

@@ -20,6 +20,8 @@ class GenerationOptions(TypedDict, total=False):
     top_p: float
     stop: Sequence[str]
     user: str
+    cache_salt: str
+    store: bool
 
 
 class Token(NamedTuple):

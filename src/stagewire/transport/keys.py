@@ -37,6 +37,12 @@ def derive_key(cluster_key: bytes, purpose: bytes, salt: bytes | None = None) ->
 
 
 def read_secret(name: str, environ: Mapping[str, str] = os.environ) -> str | None:
+    """Return the result of `read_secret_text` without surrounding whitespace."""
+    text = read_secret_text(name, environ)
+    return text and text.strip()
+
+
+def read_secret_text(name: str, environ: Mapping[str, str]) -> str | None:
     """Return the variable `name`, or the content of the file that `name`_FILE names, or None if neither is set."""
     value = environ.get(name, "").strip()
     path = environ.get(f"{name}_FILE")
@@ -45,13 +51,13 @@ def read_secret(name: str, environ: Mapping[str, str] = os.environ) -> str | Non
     if value:
         raise UsageError(f"both {name} and {name}_FILE are set: unset one of them")
     try:
-        value = Path(path).read_text(encoding="utf-8-sig").strip()
+        value = Path(path).read_text(encoding="utf-8-sig")
     except OSError as error:
         # The path is omitted because a common mistake is to put the secret itself in this variable.
         raise UsageError(f"cannot read the file that {name}_FILE names: {error.strerror}") from None
     except UnicodeDecodeError:
         raise UsageError(f"{name}_FILE {path!r} is not UTF-8 text") from None
-    if not value:
+    if not value.strip():
         raise UsageError(f"{name}_FILE {path!r} is empty")
     return value
 

@@ -1,0 +1,122 @@
+"""Reads API keys from the environment, from a file with one key per line, or from a TOML file of named keys.
+
+No error message quotes a line or a value, because it may be a key.
+"""
+
+import os
+import re
+import secrets
+import tomllib
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta
+
+from stagewire.errors import UsageError
+from stagewire.transport.keys import read_secret_text
+
+API_KEYS_VARIABLE = "STAGEWIRE_API_KEYS"
+MIN_API_KEY_CHARACTERS = 16
+UNNAMED_KEY_NAME = "unnamed"
+
+_COMMENT_PATTERN = re.compile(r"(?:^|\s)#.*")
+_KEY_PATTERN = re.compile(r"""[^\x00-\x20\x7f-\U0010ffff#,;"']*""")
+_NAME_PATTERN = re.compile(r"\w[\w.@-]{0,63}")
+
+
+class KeyPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The share and the cluster-wide limits of one key name."""
+
+    weight: Annotated[float, Meta(ge=0.001, le=1000)] = 1.0
+    max_streams: Annotated[int, Meta(ge=1, le=2**53)] | None = None
+    max_tokens_per_minute: Annotated[int, Meta(ge=1, le=2**53)] | None = None
+
+    @property
+    def has_limit(self) -> bool:
+        return self.max_streams is not None or self.max_tokens_per_minute is not None
+
+
+class _KeyTable(KeyPolicy, frozen=True, kw_only=True):
+    key: str | Annotated[list[str], Meta(min_length=1)]  # Several keys share a name during a rotation.
+
+
+class _KeyDocument(msgspec.Struct, forbid_unknown_fields=True):
+    keys: dict[str, Any] = {}
+
+
+@dataclass(frozen=True)
+class ApiKey:
+    token: str = field(repr=False)
+    name: str = UNNAMED_KEY_NAME
+    policy: KeyPolicy = field(default_factory=KeyPolicy, repr=False)
+
+
+def generate_api_key() -> str:
+    return f"sk-{secrets.token_hex(24)}"
+
+
+def load_api_keys(environ: Mapping[str, str] = os.environ) -> list[ApiKey]:
+    """Return no key only if neither the variable nor its file is set. Raises `UsageError`."""
+    text = read_secret_text(API_KEYS_VARIABLE, environ)
+    if text is None:
+        return []
+    if path := environ.get(f"{API_KEYS_VARIABLE}_FILE"):
+        source = f"{API_KEYS_VARIABLE}_FILE {path!r}"
+        try:
+            api_keys = _parse_named_keys(text) if path.lower().endswith(".toml") else _parse_key_lines(text)
+        except UsageError as error:
+            raise UsageError(f"{source}: {error}") from None
+    else:
+        source = API_KEYS_VARIABLE
+        api_keys = [ApiKey(token) for token in _COMMENT_PATTERN.sub("", text.replace(",", " ")).split()]
+    if not api_keys:
+        raise UsageError(f"{source} contains no key")
+    return api_keys
+
+
+def _parse_key_lines(text: str) -> list[ApiKey]:
+    api_keys = []
+    for line_number, line in enumerate(text.split("\n"), start=1):
+        if token := _COMMENT_PATTERN.sub("", line).strip():
+            try:
+                api_keys.append(ApiKey(_check_token(token, f"line {line_number}")))
+            except UsageError as error:
+                raise UsageError(f"{error}; write one key per line, or use a .toml file for named keys") from None
+    return api_keys
+
+
+def _parse_named_keys(text: str) -> list[ApiKey]:
+    try:
+        document = msgspec.convert(tomllib.loads(text), _KeyDocument)
+    except msgspec.ValidationError:
+        raise UsageError('expected only tables of the form [keys.NAME], each with key = "..."') from None
+    except (ValueError, RecursionError) as error:
+        raise UsageError(f"invalid TOML: {error}") from None
+    api_keys: dict[str, ApiKey] = {}
+    for name, fields in document.keys.items():
+        if not _NAME_PATTERN.fullmatch(name):
+            raise UsageError(f"the name {name!r:.80} must be 1 to 64 letters, digits or characters of _.@-")
+        try:
+            table = msgspec.convert(fields, _KeyTable)
+        except msgspec.ValidationError as error:
+            expected = ", ".join(sorted(_KeyTable.__struct_fields__))
+            raise UsageError(f"[keys.{name}]: {error} (the fields are {expected})") from None
+        policy = KeyPolicy(**{field_name: getattr(table, field_name) for field_name in KeyPolicy.__struct_fields__})
+        for token in [table.key] if isinstance(table.key, str) else table.key:
+            api_key = api_keys.setdefault(token, ApiKey(_check_token(token, f"keys.{name}.key"), name, policy))
+            if api_key.name != name:
+                raise UsageError(f"[keys.{api_key.name}] and [keys.{name}] have the same key")
+    return list(api_keys.values())
+
+
+def _check_token(token: str, location: str) -> str:
+    if not _KEY_PATTERN.fullmatch(token):
+        raise UsageError(f"{location} is not one key: a key is ASCII without spaces, commas, semicolons, quotes or #")
+    if len(token) < MIN_API_KEY_CHARACTERS:
+        raise UsageError(
+            f"{location} has {len(token)} characters, but a key needs {MIN_API_KEY_CHARACTERS}"
+            " (`stagewire keygen --api-key` generates one)"
+        )
+    return token
