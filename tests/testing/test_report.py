@@ -57,7 +57,7 @@ def test_throughput_and_cpu_cover_only_the_steady_window():
     history.starts[0].warmup_s = 100
     history.resource_samples = [ResourceSample(0, 0.0, 0, 0), ResourceSample(200, 0.0016, 0, 0)]
     report = build_report(history)
-    assert (report.tokens_per_s, report.rejected_share) == (3 / 100, 1 / 3)
+    assert (report.tokens_per_s, report.rejected_share) == (3 / 100, 1 / 2)
     assert report.cpu_us_per_hop == pytest.approx(100)  # 800 us for 4 positions on 2 stages.
 
 
