@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from stagewire import __version__
 from stagewire.config import Config, ModelConfig
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.transport.keys import generate_cluster_key
@@ -33,10 +34,12 @@ def test_drain_by_name_node_id_and_address(cluster):
     def run_status():
         return run_command("status", "--entries", entry.url, STAGEWIRE_API_KEY=cluster.api_key)
 
-    assert "1 of 1 pipelines ready. Nodes: 2 stage (0 spare), 1 entry." in run_status().stdout
+    output = run_status().stdout
+    assert output.startswith("Down: 1 of 1 pipelines ready.") and "Fewer than 2 entry nodes" in output
+    assert "Stage nodes: 2 serving, 0 spare. Entry nodes: 1." in output and f"Version {__version__}." in output
     drain_node("pipeline/0/stage/1", second_stage)
     output = cluster.wait_until(lambda: "#." in (text := run_status().stdout) and text, "a vacant name")
-    assert "not ready" in output and "vacant: stage 1" in output
+    assert "not ready" in output and "vacant: stage 1" in output and "Remedy: Start 1 stage node" in output
     drain_node(first_stage.node_id, first_stage)
     drain_node(entry.spec.address, entry)
     assert_error_line(run_status(), entry.spec.http_address, exit_code=1)

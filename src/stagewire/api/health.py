@@ -1,9 +1,10 @@
-"""The bodies of `GET /health`. A stage imports this module, so it must not import aiohttp."""
+"""What a node reports about itself. A stage imports this module, so it must not import aiohttp."""
 
 from collections.abc import Callable, Sequence
 
 from stagewire.pipeline.summary import PipelineSummary
 
+VERSION_TAG = "version"  # In the member record.
 MAX_LISTED_PIPELINES = 8
 
 _EXPLANATIONS = {

@@ -3,17 +3,16 @@
 import functools
 import mimetypes
 from importlib import resources
-from time import monotonic
 
 import msgspec
 from aiohttp import web
 
 from stagewire.api.authentication import Authenticator
-from stagewire.api.cluster_view import ClusterReporter
+from stagewire.api.cluster_view.reporter import ClusterReporter
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import RETRY_HEADERS, ApiError
 from stagewire.api.health import build_health_body
-from stagewire.api.latency import BUCKET_BOUNDS_S, LatencyMetrics
+from stagewire.api.latency import LatencyMetrics
 from stagewire.api.metrics import METRICS_CONTENT_TYPE, render_metrics
 from stagewire.api.parsing import check_model_id
 
@@ -28,8 +27,7 @@ class NodeRoutes:
     def __init__(self, context: ApiContext, authenticator: Authenticator, latency: LatencyMetrics) -> None:
         self._context = context
         self._authenticator = authenticator
-        self._latency = latency
-        self._reporter = ClusterReporter(context)
+        self.reporter = ClusterReporter(context, latency)
         self._started_at = int(context.membership.environment.clock.get_unix_time())
         asset_directory = resources.files("stagewire.api") / "dashboard"
         self._assets = {path.name: path.read_bytes() for path in asset_directory.iterdir()}
@@ -49,27 +47,21 @@ class NodeRoutes:
 
     async def _list_models(self, request: web.Request) -> web.Response:
         self._authenticator.identify_caller(request)
-        return _create_response({"object": "list", "data": [self._describe_model()]})
+        model_ids = dict.fromkeys([self._context.backend.model_id, *self._context.config.model.aliases])
+        return _create_response({"object": "list", "data": [self._describe_model(model_id) for model_id in model_ids]})
 
     async def _get_model(self, request: web.Request) -> web.Response:
         self._authenticator.identify_caller(request)
-        check_model_id(request.match_info["id"], self._context.backend)
-        return _create_response(self._describe_model())
+        check_model_id(request.match_info["id"], self._context.backend, self._context.config.model.aliases)
+        return _create_response(self._describe_model(request.match_info["id"]))
 
     async def _get_cluster(self, request: web.Request) -> web.Response:
         self._authenticator.identify_caller(request)
-        return _create_response(self._reporter.describe_cluster())
+        return _create_response(self.reporter.describe_cluster())
 
     async def _get_activity(self, request: web.Request) -> web.Response:
         self._authenticator.identify_caller(request)
-        activity = {
-            "monotonic_time": monotonic(),
-            "token_count": self._latency.token_count,
-            "bucket_bounds_s": BUCKET_BOUNDS_S,
-            "histograms": {histogram.name: histogram.bucket_counts for histogram in self._latency.histograms},
-            "events": self._reporter.list_recent_events(),
-        }
-        return _create_response(activity)
+        return _create_response({"history": list(self.reporter.history)})
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         caller = self._authenticator.identify_caller(request)
@@ -99,10 +91,10 @@ class NodeRoutes:
         body = self._assets[name]
         return web.Response(body=body, content_type=content_type, charset="utf-8", headers=_DASHBOARD_HEADERS)
 
-    def _describe_model(self) -> dict[str, object]:
+    def _describe_model(self, model_id: str) -> dict[str, object]:
         backend = self._context.backend
         return {
-            "id": backend.model_id,
+            "id": model_id,
             "object": "model",
             "created": self._started_at,
             "owned_by": "stagewire",

@@ -1,8 +1,7 @@
-"""`stagewire status`: one entry node's view of the cluster."""
+"""`stagewire status`: prints the body of `GET /v1/cluster`, in which the entry node has diagnosed the cluster."""
 
 import json
 import time
-from collections import Counter
 from typing import Annotated, Any
 
 import typer
@@ -13,12 +12,16 @@ from rich.text import Text
 
 from stagewire.client import Client, ClientError, StatusError
 from stagewire.errors import UsageError
-from stagewire.pipeline.names import ENTRY_ROLE, STAGE_ROLE
 from stagewire.transport.keys import read_secret
 
 WATCH_INTERVAL_S = 1.0
-_STAGE_SYMBOLS = {"alive": ("#", "green"), "suspect": ("?", "yellow")}
-_VACANT_SYMBOL = (".", "red")
+LISTED_EVENT_COUNT = 5
+_HEALTH_STYLES = {"healthy": "bold green", "degraded": "bold yellow", "down": "bold red"}
+_SEVERITY_STYLES = {"critical": "red", "warning": "yellow", "notice": "cyan"}
+_STAGE_SYMBOLS = {"unresponsive": ("?", "yellow"), "failed": ("!", "red"), "blocked": ("~", "magenta")}
+_ALIVE_SYMBOL, _VACANT_SYMBOL = ("#", "green"), (".", "red")
+_LEGEND = "Stages: # alive, ? no answer, ! cannot work, ~ blocked link, . vacant"
+_MEMBER_FIELDS = ("node_id", "address", "role", "name", "site", "version", "fingerprint", "description")
 
 Json = dict[str, Any]
 
@@ -31,7 +34,7 @@ def run_status(
     members: Annotated[bool, typer.Option("--members", help="List every member, not only unhealthy ones.")] = False,
     as_json: Annotated[bool, typer.Option("--json", help="Print each view as one line of JSON.")] = False,
 ) -> None:
-    """Show each pipeline, and why it is not ready. The API key is read from STAGEWIRE_API_KEY."""
+    """Show the cluster's state, and each problem with its remedy. The API key is read from STAGEWIRE_API_KEY."""
     console = Console(markup=False, emoji=False, highlight=False)
     if not console.is_terminal:
         console.width = 1000  # Keeps each row on one line.
@@ -67,30 +70,52 @@ def _fetch_view(client: Client, is_watching: bool) -> Json:
 def render_view(view: Json, lists_all_members: bool) -> RenderableType:
     if "error" in view:
         return Text(f"error: {view['error']}", "red")
-    sections: list[RenderableType] = [Text(_summarize_cluster(view), "bold")]
+    if "health" not in view:
+        raise UsageError("the entry node runs an older release: use that release's `stagewire status`, or --json")
+    sections: list[RenderableType] = [_render_summary(view), Text(_summarize_activity(view["activity"]))]
+    for problem in view["problems"]:
+        severity = (f"{problem['severity'].capitalize()}: ", _SEVERITY_STYLES[problem["severity"]])
+        sections += ["", Text.assemble(severity, problem["message"], f"\n  Remedy: {problem['remedy']}")]
     if view["pipelines"]:
-        sections += ["", _render_pipelines(view), Text("Stages: # alive, ? suspect, . vacant", "dim")]
-    else:
-        sections.append(f"No pipeline has formed: one needs {view['stage_count']} stage nodes with this [model] table.")
-    members = [member for member in view["members"] if lists_all_members or member["status"] in ("suspect", "dead")]
-    if members:
+        sections += ["", _render_pipelines(view), Text(_LEGEND, "dim")]
+    hidden_states = () if lists_all_members else ("serving", "spare", "left")
+    if members := [member for member in view["members"] if member["state"] not in hidden_states]:
         sections += ["", _render_members(members)]
+    if view["events"]:
+        sections += ["", _render_events(view["events"][:LISTED_EVENT_COUNT])]
     return Group(*sections)
 
 
-def _summarize_cluster(view: Json) -> str:
-    live_members = [member for member in view["members"] if member["status"] in ("alive", "suspect")]
-    role_counts = Counter(member["role"] for member in live_members)
-    spare_count = sum(member["role"] == STAGE_ROLE and member["name"] is None for member in live_members)
-    ready_count = sum(pipeline["ready"] for pipeline in view["pipelines"])
+def _render_summary(view: Json) -> Text:
+    totals = view["totals"]
+    stage_counts = ", ".join(
+        f"{count} {state.replace('_', ' ')}"
+        for state, count in totals["stage_nodes"].items()
+        if state in ("serving", "spare") or (count and state != "left")
+    )
+    versions = sorted({str(member["version"]) for member in view["members"] if member["status"] == "alive"})
+    return Text.assemble(
+        (view["health"].capitalize(), _HEALTH_STYLES[view["health"]]),
+        (f": {totals['ready_pipelines']} of {totals['expected_pipelines']} pipelines ready.\n", "bold"),
+        f"Model {view['model']}, fingerprint {view['fingerprint']}. Version {', '.join(versions)}.\n",
+        f"Stage nodes: {stage_counts}. Entry nodes: {totals['entry_nodes']}.",
+    )
+
+
+def _summarize_activity(activity: Json) -> str:
+    latencies = (
+        f" {label}: {quantiles['median'] * 1000:.0f} ms, p99 {quantiles['p99'] * 1000:.0f} ms."
+        for label, quantiles in [("First token", activity["first_token_s"]), ("Next token", activity["inter_token_s"])]
+        if quantiles["median"] is not None
+    )
     return (
-        f"Model {view['model']}: {ready_count} of {len(view['pipelines'])} pipelines ready. "
-        f"Nodes: {role_counts[STAGE_ROLE]} stage ({spare_count} spare), {role_counts[ENTRY_ROLE]} entry."
+        f"Requests: {activity['running_request_count']} running, {activity['waiting_request_count']} waiting. "
+        f"{activity['tokens_per_s']:.0f} tokens/s. Failovers: {activity['failover_count']}.{''.join(latencies)}"
     )
 
 
 def _render_pipelines(view: Json) -> Table:
-    symbols = {member["node_id"]: _STAGE_SYMBOLS.get(member["status"]) for member in view["members"]}
+    symbols = {member["node_id"]: _STAGE_SYMBOLS.get(member["state"], _ALIVE_SYMBOL) for member in view["members"]}
     table = _create_table("PIPELINE", "STATE", "STAGES", "STREAMS", "TOKEN TIME", "EPOCH", "REASON")
     # Pipelines that are not ready come first, so that they are visible in a terminal with fewer rows than pipelines.
     for pipeline in sorted(view["pipelines"], key=lambda pipeline: (pipeline["ready"], pipeline["pipeline"])):
@@ -107,9 +132,16 @@ def _render_pipelines(view: Json) -> Table:
 
 
 def _render_members(members: list[Json]) -> Table:
-    table = _create_table("NODE ID", "ADDRESS", "ROLE", "STATUS", "NAME", "SITE")
+    table = _create_table("NODE ID", "ADDRESS", "ROLE", "NAME", "SITE", "VERSION", "FINGERPRINT", "STATE")
     for member in sorted(members, key=lambda member: (member["role"], member["name"] or "", member["address"])):
-        table.add_row(*(member[key] or "-" for key in ("node_id", "address", "role", "status", "name", "site")))
+        table.add_row(*(member[key] or "-" for key in _MEMBER_FIELDS))
+    return table
+
+
+def _render_events(events: list[Json]) -> Table:
+    table = _create_table("TIME", "EVENT")
+    for event in events:
+        table.add_row(time.strftime("%H:%M:%S", time.localtime(event["time"])), event["message"])
     return table
 
 

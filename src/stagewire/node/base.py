@@ -3,8 +3,9 @@
 import abc
 from collections.abc import Sequence
 
+from stagewire import __version__
 from stagewire.actor import ActorSystem
-from stagewire.api.health import build_health_body
+from stagewire.api.health import VERSION_TAG, build_health_body
 from stagewire.config import Config
 from stagewire.membership import Membership, MembershipSettings
 from stagewire.model.backends import create_backend
@@ -29,7 +30,8 @@ class Node(abc.ABC):
         self.config = config
         self.backend = backend or create_backend(config.model)
         settings = membership_settings or MembershipSettings()
-        self.membership = Membership(environment, role=role, seeds=seeds, site=site, settings=settings)
+        tags = {VERSION_TAG: __version__}
+        self.membership = Membership(environment, role=role, seeds=seeds, site=site, tags=tags, settings=settings)
         self.system = ActorSystem(self.membership)
         self.registry = Registry(self.membership)
         self.control = ControlServer(self.membership, self.registry)
@@ -62,7 +64,8 @@ class Node(abc.ABC):
         return build_health_body(self.check_health())
 
     def get_statistics(self) -> dict[str, float]:
-        return self.membership.get_statistics() | self.system.get_statistics() | self.registry.get_statistics()
+        statistics = self.membership.get_statistics() | self.system.get_statistics() | self.registry.get_statistics()
+        return statistics | {"is_healthy": float(self.check_health() is None)}
 
     @abc.abstractmethod
     async def _hand_over_work(self) -> None: ...

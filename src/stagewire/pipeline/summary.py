@@ -1,8 +1,12 @@
 """What an entry node knows about one pipeline, for operators and the planner."""
 
+from typing import Literal
+
 import msgspec
 
 from stagewire.transport.interface import NodeId
+
+PipelineState = Literal["ready", "other_model", "vacant", "unresponsive", "failed", "blocked", "wiring"]
 
 
 class PipelineSummary(msgspec.Struct):
@@ -10,8 +14,11 @@ class PipelineSummary(msgspec.Struct):
     epoch: int
     ready: bool
     stages: list[NodeId | None]
-    reason: str | None = None  # Why it is not ready.
+    reason: str | None = None  # Why it is not ready. It has no address, because `/health` shows it without a key.
     sequence_count: int = 0
     token_time_s: float = 0.0
     ring_time_s: float = 0.0
-    blocked_link: tuple[NodeId, NodeId] | None = None  # The wiring handshake gets no further than this pair.
+    blocked_link: tuple[NodeId, NodeId] | None = None  # Both nodes are alive, but no data passes between them.
+    failures: dict[int, str] = {}  # Why each of these stages cannot work.
+    state: PipelineState = "wiring"
+    fingerprint: str | None = None  # Of the model in its latest wiring.

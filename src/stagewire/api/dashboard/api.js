@@ -2,7 +2,12 @@
 
 const STORAGE_KEY = "stagewire-api-key";
 
-export class AuthenticationError extends Error {}
+export class StatusError extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
 
 export function getApiKey() {
   return sessionStorage.getItem(STORAGE_KEY);
@@ -13,11 +18,11 @@ export function setApiKey(apiKey) {
 }
 
 export async function sendRequest(path, options = {}) {
-  const headers = getApiKey() ? { Authorization: `Bearer ${getApiKey()}` } : {};
-  const response = await fetch(path, { headers, ...options });
-  if (response.ok || path === "health") return response;
-  const { error } = await response.json();
-  throw response.status === 401 ? new AuthenticationError(error.message) : new Error(error.message);
+  const authorization = getApiKey() ? { Authorization: `Bearer ${getApiKey()}` } : {};
+  const response = await fetch(path, { ...options, headers: { ...authorization, ...options.headers } });
+  if (response.ok) return response;
+  const body = await response.json().catch(() => null); // A reverse proxy's error is not JSON.
+  throw new StatusError(response.status, body?.error?.message ?? `HTTP status ${response.status}`);
 }
 
 export async function fetchJson(path) {

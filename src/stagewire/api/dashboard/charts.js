@@ -1,23 +1,27 @@
-// Line charts of the rates and latency quantiles between consecutive polls.
+// Line charts of the samples that the entry node takes each second.
 
-import { createElement, createSvgElement, formatNumber, getElement } from "./elements.js";
+import { createElement, createSvgElement, formatNumber, getElement, updateChildren } from "./elements.js";
 
 const WINDOW_S = 120;
+const MAX_SAMPLE_GAP_S = 3; // Samples further apart are not joined by a line.
 const [LEFT, RIGHT, TOP, BOTTOM] = [46, 416, 8, 84];
 
 class Chart {
-  constructor(id, seriesNames) {
+  constructor(id, seriesNames, getValues) {
     this.seriesNames = seriesNames;
-    this.samples = [];
+    this.getValues = getValues;
     this.legend = createElement("div", { class: "chart-values" });
     this.svg = createSvgElement("svg", { viewBox: "0 0 420 102", "aria-hidden": "true" });
     getElement(id).append(this.legend, this.svg);
   }
 
-  addSample(time, values) {
-    this.samples = this.samples.filter((sample) => sample.time > time - WINDOW_S && sample.time < time);
-    this.samples.push({ time, values });
-    const maximum = roundUp(Math.max(1, ...this.samples.flatMap((sample) => sample.values)));
+  render(history, current) {
+    const { time } = current;
+    const values = this.getValues(current);
+    const samples = history
+      .filter((activity) => activity.time > time - WINDOW_S && activity.time <= time)
+      .map((activity) => ({ time: activity.time, values: this.getValues(activity) }));
+    const maximum = roundUp(Math.max(1, ...samples.flatMap((sample) => sample.values)));
     const getX = (sample) => RIGHT - ((time - sample.time) / WINDOW_S) * (RIGHT - LEFT);
     const getY = (value) => BOTTOM - (value / maximum) * (BOTTOM - TOP);
     const gridLines = [0, maximum / 2, maximum].flatMap((value) => [
@@ -25,9 +29,10 @@ class Chart {
       createSvgElement("text", { x: LEFT - 6, y: getY(value) + 4, "text-anchor": "end" }, formatNumber(value)),
     ]);
     const paths = this.seriesNames.map((_, series) => {
-      const commands = this.samples.map((sample, index) => {
+      const commands = samples.map((sample, index) => {
         if (sample.values[series] === null) return "";
-        const isConnected = index > 0 && this.samples[index - 1].values[series] !== null;
+        const previous = samples[index - 1];
+        const isConnected = previous && previous.values[series] !== null && sample.time - previous.time < MAX_SAMPLE_GAP_S;
         return `${isConnected ? "L" : "M"}${getX(sample)},${getY(sample.values[series])}h0`;
       });
       return createSvgElement("path", { class: `series-${series}`, d: commands.join("") });
@@ -38,8 +43,9 @@ class Chart {
       createSvgElement("text", { x: LEFT, y: 99 }, `${WINDOW_S} s ago`),
       createSvgElement("text", { x: RIGHT, y: 99, "text-anchor": "end" }, "now"),
     );
-    this.legend.replaceChildren(
-      ...this.seriesNames.map((name, series) =>
+    updateChildren(
+      this.legend,
+      this.seriesNames.map((name, series) =>
         createElement("span", { class: `series-${series}` }, `${name} ${formatNumber(values[series])}`),
       ),
     );
@@ -51,35 +57,16 @@ function roundUp(value) {
   return [1, 2, 4, 6, 8, 10].find((step) => step * magnitude >= value) * magnitude;
 }
 
-// Interpolates within a bucket, as Prometheus's histogram_quantile does. Returns null without observations.
-function computeQuantileMs(bounds, counts, quantile) {
-  let rank = quantile * counts.reduce((sum, count) => sum + count, 0);
-  for (const [index, count] of counts.entries()) {
-    if (count > 0 && rank <= count) {
-      const lower = bounds[index - 1] ?? 0;
-      return 1000 * (lower + (((bounds[index] ?? lower) - lower) * rank) / count);
-    }
-    rank -= count;
-  }
-  return null;
+function convertToMs({ median, p99 }) {
+  return [median, p99].map((seconds) => (seconds === null ? null : 1000 * seconds));
 }
 
-const throughputChart = new Chart("throughput-chart", ["current"]);
-const latencyCharts = {
-  inter_token_latency_seconds: new Chart("inter-token-chart", ["median", "p99"]),
-  time_to_first_token_seconds: new Chart("first-token-chart", ["median", "p99"]),
-};
-let previous = null;
+const charts = [
+  new Chart("throughput-chart", ["current"], (activity) => [activity.tokens_per_s]),
+  new Chart("inter-token-chart", ["median", "p99"], (activity) => convertToMs(activity.inter_token_s)),
+  new Chart("first-token-chart", ["median", "p99"], (activity) => convertToMs(activity.first_token_s)),
+];
 
-export function updateCharts(nodeId, activity) {
-  if (previous?.nodeId !== nodeId) previous = activity; // A restart resets the counters.
-  const time = activity.monotonic_time;
-  const elapsedS = time - previous.monotonic_time;
-  throughputChart.addSample(time, [elapsedS ? (activity.token_count - previous.token_count) / elapsedS : null]);
-  for (const [name, chart] of Object.entries(latencyCharts)) {
-    const counts = activity.histograms[name].map((count, index) => count - previous.histograms[name][index]);
-    const quantiles = [0.5, 0.99].map((quantile) => computeQuantileMs(activity.bucket_bounds_s, counts, quantile));
-    chart.addSample(time, quantiles);
-  }
-  previous = { nodeId, ...activity };
+export function renderCharts(history, current) {
+  for (const chart of charts) chart.render(history, current);
 }

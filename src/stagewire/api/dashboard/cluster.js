@@ -1,48 +1,54 @@
-// The totals, the grid of pipelines by stages, and the list of recent events.
+// The problems, the totals, the grid of pipelines by stages, and the list of recent events.
 
-import { createElement, formatEpoch, formatNumber, getElement } from "./elements.js";
+import { createElement, formatEpoch, formatNumber, getElement, updateChildren } from "./elements.js";
 
 const TABLE_COUNT = 3;
 const MIN_TABLE_ROWS = 4;
 const COLUMN_NAMES = ["Pipeline", "Stages", "Epoch", "Streams", "ms/token"];
+const STAGE_SYMBOLS = { unresponsive: "?", failed: "!", blocked: "~", vacant: "×" };
 
-function isLive(member) {
-  return member?.status === "alive" || member?.status === "suspect";
-}
-
-export function renderTotals({ members, pipelines }) {
-  const countMembers = (predicate) => formatNumber(members.filter(isLive).filter(predicate).length);
-  const readyPipelines = pipelines.filter((pipeline) => pipeline.ready);
-  const totals = {
-    "Ready pipelines": `${readyPipelines.length} / ${pipelines.length}`,
-    "Streams in the cluster": formatNumber(readyPipelines.reduce((sum, pipeline) => sum + pipeline.sequence_count, 0)),
-    Stages: countMembers((member) => member.role === "stage" && member.name),
-    Spares: countMembers((member) => member.role === "stage" && !member.name),
-    "Entry nodes": countMembers((member) => member.role === "entry"),
-    "Suspected nodes": countMembers((member) => member.status === "suspect"),
-  };
-  getElement("totals").replaceChildren(
-    ...Object.entries(totals).map(([name, value]) =>
-      createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)),
-    ),
+export function renderProblems(problems) {
+  const items = problems.map(({ severity, message, remedy }) =>
+    createElement("li", { class: `panel ${severity}`, "data-key": remedy }, createElement("strong", {}, message), remedy),
   );
+  updateChildren(getElement("problems"), items);
 }
 
-function createStageCell(pipeline, index, member) {
-  let status = isLive(member) ? member.status : "vacant";
-  if (status === "alive" && pipeline.blocked_link?.includes(member.node_id)) status = "blocked";
-  const lines = [`pipeline/${pipeline.pipeline}/stage/${index}: ${status}`, member?.address, member?.site, member?.node_id];
-  const symbol = { alive: "", suspect: "?", blocked: "!", vacant: "×" }[status];
-  return createElement("span", { class: `stage ${status}`, title: lines.filter(Boolean).join("\n") }, symbol);
+export function renderTotals({ totals, activity }) {
+  const nodes = totals.stage_nodes;
+  const values = {
+    "Ready pipelines": `${totals.ready_pipelines} / ${totals.expected_pipelines}`,
+    "Running requests": formatNumber(activity.running_request_count),
+    "Waiting requests": formatNumber(activity.waiting_request_count),
+    Failovers: formatNumber(activity.failover_count),
+    "Serving stages": formatNumber(nodes.serving),
+    Spares: formatNumber(nodes.spare),
+    Loading: formatNumber(nodes.loading),
+    "Unusable stages": formatNumber(nodes.failed + nodes.blocked + nodes.other_model + nodes.unresponsive),
+    "Entry nodes": formatNumber(totals.entry_nodes),
+  };
+  const tiles = Object.entries(values).map(([name, value]) =>
+    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)),
+  );
+  updateChildren(getElement("totals"), tiles);
+}
+
+function createStageCell(name, member) {
+  const state = member?.state ?? "vacant";
+  const label = member ? `${name} at ${member.address}: ${member.description}` : `${name}: vacant`;
+  const attributes = { class: `stage ${state}`, title: label, "aria-label": label, "data-name": name };
+  return createElement("button", attributes, STAGE_SYMBOLS[state] ?? "");
 }
 
 function createPipelineRow(pipeline, membersById) {
-  const stageCells = pipeline.stages.map((nodeId, index) => createStageCell(pipeline, index, membersById.get(nodeId)));
+  const stageCells = pipeline.stages.map((nodeId, index) =>
+    createStageCell(`pipeline/${pipeline.pipeline}/stage/${index}`, membersById.get(nodeId)),
+  );
   const isDecoding = pipeline.ready && pipeline.sequence_count > 0;
   return createElement(
     "tr",
-    { class: pipeline.ready ? "ready" : "not-ready" },
-    createElement("td", {}, pipeline.pipeline),
+    { class: pipeline.ready ? "ready" : "not-ready", "data-key": pipeline.pipeline },
+    createElement("td", { title: pipeline.reason ?? "ready" }, pipeline.pipeline),
     createElement("td", {}, createElement("div", { class: "stages" }, ...stageCells)),
     createElement("td", { title: `With its proposer's bits: ${pipeline.epoch}` }, formatEpoch(pipeline.epoch)),
     createElement("td", {}, formatNumber(pipeline.ready ? pipeline.sequence_count : null)),
@@ -59,30 +65,14 @@ export function renderPipelines({ members, pipelines }) {
     const header = createElement("tr", {}, ...COLUMN_NAMES.map((name) => createElement("th", {}, name)));
     tables.push(createElement("table", {}, header, ...rows.splice(0, rowsPerTable)));
   }
-  getElement("pipelines").replaceChildren(...(tables.length ? tables : ["No stage has claimed a name yet."]));
-  getElement("problems").replaceChildren(
-    ...pipelines
-      .filter((pipeline) => !pipeline.ready)
-      .map((pipeline) => createElement("li", {}, `Pipeline ${pipeline.pipeline}: ${pipeline.reason ?? "not ready"}`)),
-  );
-}
-
-function describeEvent(event) {
-  if (event.event === "rewiring") return `Pipeline ${event.pipeline} committed epoch ${formatEpoch(event.epoch)}`;
-  if (event.event === "failover") {
-    return `A stream moved from pipeline ${event.from_pipeline ?? "–"} to ${event.to_pipeline} (${event.reason})`;
-  }
-  const change = { alive: "is alive again", suspect: "is suspected", dead: "was declared dead", left: "left" };
-  return `${event.name ?? `The ${event.role} node`} at ${event.address} ${change[event.status]}`;
+  updateChildren(getElement("pipelines"), tables.length ? tables : ["No stage holds a name."]);
 }
 
 export function renderEvents(events) {
-  const items = events
-    .toSorted((first, second) => second.time - first.time)
-    .map((event) => {
-      const time = createElement("time", {}, new Date(1000 * event.time).toLocaleTimeString("en-GB"));
-      return createElement("li", {}, time, describeEvent(event));
-    });
+  const items = events.map(({ time, message }) => {
+    const timeElement = createElement("time", {}, new Date(1000 * time).toLocaleTimeString("en-GB"));
+    return createElement("li", { "data-key": time }, timeElement, message);
+  });
   if (!items.length) items.push(createElement("li", { class: "muted" }, "None since this entry node started."));
-  getElement("events").replaceChildren(...items);
+  updateChildren(getElement("events"), items);
 }

@@ -1,39 +1,47 @@
 // Polls the entry node and updates the page.
 
-import { AuthenticationError, fetchJson, getApiKey, setApiKey } from "./api.js";
-import { updateCharts } from "./charts.js";
-import { renderEvents, renderPipelines, renderTotals } from "./cluster.js";
-import { getElement } from "./elements.js";
+import { StatusError, fetchJson, getApiKey, setApiKey } from "./api.js";
+import { renderCharts } from "./charts.js";
+import { renderEvents, renderPipelines, renderProblems, renderTotals } from "./cluster.js";
+import { getElement, updateChildren } from "./elements.js";
+import { initializeNodeSearch, renderNodes } from "./nodes.js";
 import { initializePromptBox } from "./prompt.js";
 
 const POLL_INTERVAL_MS = 1000;
+const HEALTH_LABELS = { healthy: "Healthy", degraded: "Degraded", down: "Down" };
 
-function showHealth(text, isHealthy) {
-  getElement("health").textContent = text;
-  getElement("health").classList.toggle("healthy", isHealthy);
+function showHealth(text, health) {
+  updateChildren(getElement("health"), [text]);
+  getElement("health").className = `badge ${health}`;
+  document.title = `${text} - stagewire`;
 }
 
 async function refreshPage() {
   const content = getElement("content");
   try {
-    const [cluster, activity, health] = await Promise.all(["v1/cluster", "v1/cluster/activity", "health"].map(fetchJson));
-    getElement("identity").textContent = `Model ${cluster.model}, as seen by entry node ${cluster.node_id}`;
-    showHealth(health.reason ?? "Healthy", !health.reason);
+    const [cluster, { history }] = await Promise.all(["v1/cluster", "v1/cluster/activity"].map(fetchJson));
+    const identity = `Model ${cluster.model} (${cluster.fingerprint}), as seen by entry node ${cluster.node_id}`;
+    updateChildren(getElement("identity"), [identity]);
+    showHealth(HEALTH_LABELS[cluster.health], cluster.health);
+    renderProblems(cluster.problems);
     renderTotals(cluster);
     renderPipelines(cluster);
-    renderEvents(activity.events);
-    updateCharts(cluster.node_id, activity);
+    renderNodes(cluster.members);
+    renderEvents(cluster.events);
+    renderCharts(history, cluster.activity);
     content.hidden = false;
     content.classList.remove("stale");
   } catch (error) {
-    if (error instanceof AuthenticationError) {
-      showHealth(getApiKey() ? "Invalid API key" : "API key required", false);
+    if (error instanceof StatusError && error.status === 401) {
+      showHealth(getApiKey() ? "Invalid API key" : "API key required", "down");
       content.hidden = true;
       getElement("key-form").hidden = false;
       getElement("api-key").focus();
       return;
     }
-    showHealth(`No data from this entry node: ${error.message}`, false);
+    showHealth("No data from this entry node", "down");
+    const message = `This entry node does not answer (${error.message}), so the figures below are out of date.`;
+    renderProblems([{ severity: "critical", message, remedy: "Open the dashboard of another entry node." }]);
     content.classList.add("stale");
   }
   setTimeout(refreshPage, POLL_INTERVAL_MS);
@@ -46,5 +54,6 @@ getElement("key-form").addEventListener("submit", (event) => {
   event.target.hidden = true;
   refreshPage();
 });
+initializeNodeSearch();
 initializePromptBox();
 refreshPage();

@@ -1,38 +1,70 @@
-// The prompt box: streams one chat completion at a time.
+// The prompt box: streams one chat completion at a time, and resumes it after a lost connection.
 
-import { sendRequest } from "./api.js";
+import { StatusError, sendRequest } from "./api.js";
 import { getElement } from "./elements.js";
+
+const RETRY_INTERVAL_MS = 1000;
+const SCROLL_TOLERANCE_PX = 4;
 
 const [form, answer, statusLine] = ["prompt-form", "answer", "answer-status"].map(getElement);
 const [sendButton, cancelButton] = ["send", "cancel"].map(getElement);
-let requestId = null;
+let request = null;
 
-async function* readChunks(response) {
+class GenerationError extends Error {}
+
+// Yields each complete server-sent event as an object with its `id` and `data` fields.
+async function* readEvents(response) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let remainder = "";
   for (;;) {
     const { value, done } = await reader.read();
     if (done) throw new Error("The connection closed before the end of the stream.");
-    const lines = (remainder + value).split("\n");
-    remainder = lines.pop();
-    for (const line of lines) {
-      if (line === "data: [DONE]") return;
-      if (line.startsWith("data: ")) yield JSON.parse(line.slice("data: ".length));
+    const frames = (remainder + value).split("\n\n");
+    remainder = frames.pop();
+    for (const frame of frames) {
+      yield Object.fromEntries(frame.split("\n").map((line) => line.split(/: (.*)/s, 2)));
     }
   }
 }
 
+function appendText(text) {
+  const isAtBottom = answer.scrollHeight - answer.scrollTop - answer.clientHeight < SCROLL_TOLERANCE_PX;
+  answer.append(text);
+  if (isAtBottom) answer.scrollTop = answer.scrollHeight;
+}
+
+async function readAnswer(response) {
+  statusLine.textContent = `Accepted as ${request.id}`;
+  for await (const { id, data } of readEvents(response)) {
+    if (data === "[DONE]") return;
+    const chunk = JSON.parse(data);
+    if (chunk.error) throw new GenerationError(chunk.error.message);
+    appendText(chunk.choices[0]?.delta.content ?? "");
+    if (id !== undefined) request.headers["Last-Event-ID"] = id;
+    if (chunk.usage) statusLine.textContent = `Completed ${request.id}: ${chunk.usage.completion_tokens} tokens`;
+  }
+}
+
+function isRetryable(error) {
+  if (error instanceof StatusError) return error.status === 429 || error.status >= 500;
+  return !(error instanceof GenerationError);
+}
+
 async function streamAnswer(content) {
   const body = { messages: [{ role: "user", content }], stream: true, stream_options: { include_usage: true } };
-  const response = await sendRequest("v1/chat/completions", { method: "POST", body: JSON.stringify(body) });
-  requestId = response.headers.get("X-Request-Id");
-  statusLine.textContent = `Accepted as ${requestId}`;
+  let response = await sendRequest("v1/chat/completions", { method: "POST", body: JSON.stringify(body) });
+  request = { id: response.headers.get("X-Request-Id"), headers: {}, isCancelled: false };
   cancelButton.hidden = false;
-  for await (const chunk of readChunks(response)) {
-    if (chunk.error) throw new Error(chunk.error.message);
-    answer.append(chunk.choices[0]?.delta.content ?? "");
-    answer.scrollTop = answer.scrollHeight;
-    if (chunk.usage) statusLine.textContent = `Completed ${requestId}: ${chunk.usage.completion_tokens} tokens`;
+  for (;;) {
+    try {
+      response ??= await sendRequest(`v1/requests/${request.id}/stream`, { headers: request.headers });
+      return await readAnswer(response);
+    } catch (error) {
+      if (request.isCancelled || !isRetryable(error)) throw error;
+      response = null;
+      statusLine.textContent = `Reconnecting to resume ${request.id}: ${error.message}`;
+      await new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
+    }
   }
 }
 
@@ -55,6 +87,7 @@ export function initializePromptBox() {
     sendButton.click();
   });
   cancelButton.addEventListener("click", () => {
-    sendRequest(`v1/requests/${requestId}/cancel`, { method: "POST" }).catch(showError);
+    request.isCancelled = true;
+    sendRequest(`v1/requests/${request.id}/cancel`, { method: "POST" }).catch(showError);
   });
 }

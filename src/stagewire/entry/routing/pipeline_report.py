@@ -4,10 +4,10 @@ from collections.abc import Mapping, Sequence
 
 from stagewire.actor import ActorAddress
 from stagewire.entry.routing.pipeline_view import PipelineView
+from stagewire.membership.records import MemberStatus
 from stagewire.pipeline.names import StageName, parse_stage_name
-from stagewire.pipeline.summary import PipelineSummary
+from stagewire.pipeline.summary import PipelineState, PipelineSummary
 from stagewire.registry import Registry
-from stagewire.transport.interface import NodeId
 
 
 def summarize_pipelines(
@@ -26,24 +26,51 @@ def summarize_pipelines(
         summary.epoch = registry.get_highest_epoch(str(StageName(pipeline, 0)))
         if view is not None:
             summary.epoch = max(summary.epoch, view.status.epoch)
-            summary.sequence_count, summary.blocked_link = view.sequence_count, view.status.blocked_link
+            summary.fingerprint = view.wiring.fingerprint or None
+            summary.sequence_count, summary.failures = view.sequence_count, view.status.failures
             summary.token_time_s, summary.ring_time_s = view.token_time_s, view.status.ring_time_s
-        summary.reason = _find_reason(summary.stages, view, fingerprint)
-        summary.ready = summary.reason is None
+        summary.state, summary.reason = _find_state(registry, summary, view, fingerprint)
+        summary.ready = summary.state == "ready"
+        if view is not None and summary.state == "blocked":
+            summary.blocked_link = view.status.blocked_link
         summaries.append(summary)
     return summaries
 
 
-def _find_reason(stages: Sequence[NodeId | None], view: PipelineView | None, fingerprint: str) -> str | None:
-    if None in stages:
-        return "vacant: " + ", ".join(f"stage {index}" for index, node_id in enumerate(stages) if node_id is None)
+def _find_state(
+    registry: Registry, summary: PipelineSummary, view: PipelineView | None, fingerprint: str
+) -> tuple[PipelineState, str | None]:
+    """Membership is consulted before the status, in which a dead neighbor looks like a blocked link."""
+    stages = summary.stages
+    if vacant_stages := [stage for stage, node_id in enumerate(stages) if node_id is None]:
+        return "vacant", f"vacant: {_format_stages(vacant_stages)}"
+    if view is not None and view.is_ready:
+        if view.can_serve(fingerprint):
+            return "ready", None
+        return "other_model", f"its model fingerprint is {view.wiring.fingerprint}, expected {fingerprint}"
+    if suspect_stages := _list_suspect_stages(registry, summary):
+        return "unresponsive", f"no answer from {_format_stages(suspect_stages)}"
     if view is None:
-        return "stage 0 sends no status to this entry node"
-    if view.can_serve(fingerprint):
-        return None
-    if view.is_ready:
-        return f"its model fingerprint is {view.wiring.fingerprint}, expected {fingerprint}"
-    if link := view.status.blocked_link:
-        source, target = (f"stage {stages.index(node)}" if node in stages else f"node {node}" for node in link)
-        return f"the link from {source} to {target} is blocked"
-    return view.status.refusal or "its stages are being wired"
+        return "wiring", "stage 0 sends no status to this entry node"
+    if failures := sorted(summary.failures.items()):
+        return "failed", "; ".join(f"stage {stage} cannot work: {reason}" for stage, reason in failures)
+    if (link := view.status.blocked_link) and all(node_id in stages for node_id in link):
+        return "blocked", f"the link from stage {stages.index(link[0])} to stage {stages.index(link[1])} is blocked"
+    if view.status.refusal:
+        return "wiring", f"a stage refused the wiring: {view.status.refusal.replace('_', ' ')}"
+    if [member.node_id for member in view.wiring.members] == stages:
+        return "unresponsive", "its heartbeats stopped, and probes have not identified the stage yet"
+    return "wiring", "its stages are being wired"
+
+
+def _list_suspect_stages(registry: Registry, summary: PipelineSummary) -> list[int]:
+    return [
+        stage
+        for stage, node_id in enumerate(summary.stages)
+        for record in registry.get_claimant_records(str(StageName(summary.pipeline, stage)))
+        if record.node_id == node_id and record.status is MemberStatus.SUSPECT
+    ]
+
+
+def _format_stages(stages: Sequence[int]) -> str:
+    return ", ".join(f"stage {stage}" for stage in stages)

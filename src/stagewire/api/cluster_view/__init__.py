@@ -1,0 +1,1 @@
+"""The state of the cluster for operators. The dashboard and `stagewire status` only display it."""

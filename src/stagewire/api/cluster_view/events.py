@@ -1,0 +1,96 @@
+"""The recent events, in words. Events that concern many streams are summed into one line."""
+
+from collections import deque
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import msgspec
+
+from stagewire.api.cluster_view.phrases import format_count
+from stagewire.membership import Membership
+from stagewire.membership.records import MemberRecord, MemberStatus
+from stagewire.pipeline.names import parse_stage_name
+
+MAX_RECENT_EVENTS = 100
+MAX_REQUEST_EVENTS = 30  # For each entry node, which sends all of them in each report.
+GROUPING_WINDOW_S = 10.0
+
+_STATUS_CHANGES = {
+    MemberStatus.ALIVE: "answers again",
+    MemberStatus.SUSPECT: "does not answer",
+    MemberStatus.DEAD: "was declared dead",
+    MemberStatus.LEFT: "left the cluster",
+}
+_FAILOVER_CAUSES = {
+    "takeover": "after another entry node took over",
+    "drain": "because a stage is draining",
+    "rebalance": "to balance the load",
+    "preempted": "to free KV cache",
+    "attempt_failed": "after a failed attempt",
+    "expired": "after a failed attempt",
+}
+_DEFAULT_FAILOVER_CAUSE = "because the pipeline was interrupted"
+
+
+class Event(msgspec.Struct):
+    time: float
+    message: str
+
+
+class RequestEvent(msgspec.Struct, frozen=True, array_like=True):
+    """`count` requests or streams, as `noun` says, to which `predicate` applied from `time` on."""
+
+    time: float
+    count: int
+    noun: str
+    predicate: str
+
+    def describe_event(self) -> Event:
+        return Event(self.time, f"{format_count(self.count, self.noun)} {self.predicate}")
+
+
+def describe_failover(failover: Mapping[str, Any]) -> RequestEvent:
+    source = failover["from_pipeline"]
+    cause = _FAILOVER_CAUSES.get(failover["reason"], _DEFAULT_FAILOVER_CAUSE)
+    movement = "restarted on" if failover["to_pipeline"] == source else "moved from"
+    return RequestEvent(failover["time"], 1, "stream", f"{movement} pipeline {source} {cause}")
+
+
+def group_events(events: Iterable[RequestEvent]) -> list[RequestEvent]:
+    """Sum the events with one predicate that start within `GROUPING_WINDOW_S` of the first. Oldest first."""
+    groups: list[RequestEvent] = []
+    latest_indexes: dict[str, int] = {}
+    for event in sorted(events, key=lambda event: event.time):
+        index = latest_indexes.get(event.predicate)
+        if index is not None and event.time - groups[index].time < GROUPING_WINDOW_S:
+            groups[index] = msgspec.structs.replace(groups[index], count=groups[index].count + event.count)
+        else:
+            latest_indexes[event.predicate] = len(groups)
+            groups.append(event)
+    return groups
+
+
+class MemberEventLog:
+    """Records changes of member status, and rewirings."""
+
+    def __init__(self, membership: Membership) -> None:
+        self.events: deque[Event] = deque(maxlen=MAX_RECENT_EVENTS)
+        self._clock = membership.environment.clock
+        membership.subscribe(self._handle_member_change)
+
+    def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
+        if old is None or new is None:
+            return
+        if new.status != old.status:
+            subject = new.claims[0].name if new.claims else f"The {new.role} node"
+            self._record_event(f"{subject} at {new.address} {_STATUS_CHANGES[new.status]}")
+        if new.status != MemberStatus.ALIVE or new.claims == old.claims:
+            return
+        old_epochs = {claim.name: claim.epoch for claim in old.claims}
+        for claim in new.claims:
+            name = parse_stage_name(claim.name)
+            if name is not None and name.stage == 0 and claim.epoch > old_epochs.get(claim.name, claim.epoch):
+                self._record_event(f"Pipeline {name.pipeline} was wired")
+
+    def _record_event(self, message: str) -> None:
+        self.events.append(Event(self._clock.get_unix_time(), message))

@@ -1,0 +1,89 @@
+"""What each member is doing, from its record."""
+
+from collections.abc import Collection, Mapping
+from typing import Literal
+
+import msgspec
+
+from stagewire.api.health import VERSION_TAG, explain_health_reason
+from stagewire.membership.records import MemberRecord, MemberStatus
+from stagewire.pipeline.names import ENTRY_ROLE
+from stagewire.placement.advertisement import Advertisement, parse_advertisement
+from stagewire.transport.interface import Address, NodeId
+
+MemberState = Literal[
+    "serving", "spare", "loading", "draining", "failed", "blocked", "other_model", "unresponsive", "dead", "left"
+]
+Condition = tuple[MemberState, str]  # The state, and the same in words.
+
+_STATUS_CONDITIONS: dict[MemberStatus, Condition] = {
+    MemberStatus.SUSPECT: ("unresponsive", "does not answer"),
+    MemberStatus.DEAD: ("dead", "dead"),
+    MemberStatus.LEFT: ("left", "left the cluster"),
+}
+
+
+class MemberView(msgspec.Struct):
+    node_id: NodeId
+    address: Address
+    role: str
+    site: str
+    status: str
+    incarnation: int
+    name: str | None
+    version: str | None
+    fingerprint: str | None  # Shortened by `compute_model_digest`.
+    state: MemberState
+    description: str
+
+
+def describe_member(
+    record: MemberRecord, served_digests: Collection[str], conditions: Mapping[NodeId, Condition]
+) -> MemberView:
+    """`conditions` has what the pipelines and the entry nodes report about a member, and its record does not."""
+    advertisement = parse_advertisement(record.tags)
+    return MemberView(
+        record.node_id,
+        record.address,
+        record.role,
+        record.site,
+        record.status.name.lower(),
+        record.incarnation,
+        record.claims[0].name if record.claims else None,
+        record.tags.get(VERSION_TAG),
+        advertisement.model_digest if advertisement else None,
+        *(
+            _STATUS_CONDITIONS.get(record.status)
+            or conditions.get(record.node_id)
+            or _find_condition(record, advertisement, served_digests)
+        ),
+    )
+
+
+def find_entry_condition(health_reason: str | None) -> Condition | None:
+    """Return None unless the reason concerns this one entry node."""
+    if health_reason == "draining":
+        return "draining", "draining"
+    if health_reason == "entry_node_syncing":
+        return "loading", "copying requests from the other entry nodes"
+    if health_reason in (None, "no_pipeline_ready"):
+        return None
+    return "failed", explain_health_reason(str(health_reason)).removesuffix(".")
+
+
+def _find_condition(
+    record: MemberRecord, advertisement: Advertisement | None, served_digests: Collection[str]
+) -> Condition:
+    if advertisement is None or advertisement.model_digest not in served_digests:
+        return "other_model", "has another model fingerprint"
+    if advertisement.failure:
+        return "failed", advertisement.failure
+    if advertisement.unavailable_reason == "draining":
+        return "draining", "draining"
+    if record.role == ENTRY_ROLE or record.claims:
+        return "serving", "serving"
+    if advertisement.loading_stage is not None:
+        return "loading", f"loading the weights of stage {advertisement.loading_stage}"
+    if advertisement.required_stage is None:
+        return "spare", "spare"
+    return "spare", f"spare for {advertisement.pinned_name or f'stage {advertisement.required_stage}'}"

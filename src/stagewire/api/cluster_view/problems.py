@@ -1,0 +1,159 @@
+"""Names each problem of the cluster once, with its remedy."""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from typing import Literal
+
+import msgspec
+
+from stagewire.api.cluster_view.members import MemberState, MemberView
+from stagewire.api.cluster_view.phrases import format_count, format_list
+from stagewire.api.cluster_view.vacancies import Vacancy, list_unfillable_vacancies
+from stagewire.api.health import explain_health_reason
+from stagewire.config import Config
+from stagewire.pipeline.names import ENTRY_ROLE, StageName
+from stagewire.pipeline.summary import PipelineState, PipelineSummary
+from stagewire.placement.advertisement import Advertisement
+
+Severity = Literal["critical", "warning", "notice"]
+SEVERITIES: tuple[Severity, ...] = ("critical", "warning", "notice")
+
+_PIPELINE_REMEDIES: dict[PipelineState, tuple[Severity, str]] = {
+    "unresponsive": ("warning", "Wait: a node that stays silent is declared dead within 20 s, and then replaced."),
+    "failed": ("warning", "Read the log of the failed node. A spare takes its name."),
+    "blocked": ("warning", "Allow TCP between the `--listen` ports of the two nodes. A spare replaces one of them."),
+    "wiring": ("warning", "If this lasts, check TCP between the `--listen` ports of these stages and this entry node."),
+    "other_model": ("notice", "Use an entry node with that model, or restart these stages with this [model] table."),
+}
+_MEMBER_REMEDIES: dict[MemberState, tuple[Severity, str, str]] = {
+    "unresponsive": ("warning", "without an answer", "Check the process, its machine and its network."),
+    "failed": ("warning", "unable to work", "Read the node's log, correct the cause, and restart or replace it."),
+    "other_model": (
+        "notice",
+        "with another model fingerprint, unable to serve this model",
+        "Unless you are changing the model, restart each with this entry node's [model] table and model files.",
+    ),
+    "loading": ("notice", "still loading", "Wait. If this lasts, check the node's disk and its model download."),
+    "draining": ("notice", "draining", "Wait: a drain takes at most 25 s."),
+}
+_HEALTH_REMEDIES = {
+    "insufficient_entry_nodes": "Start entry nodes, or restore the network and the free disk space of those that run.",
+    "draining": "Use another entry node.",
+}
+
+
+class Problem(msgspec.Struct):
+    severity: Severity  # Critical: prompts are refused or not served. Warning: capacity or redundancy is reduced.
+    message: str
+    remedy: str
+
+
+@dataclass(frozen=True)
+class ClusterSnapshot:
+    config: Config
+    members: Sequence[MemberView]
+    pipelines: Sequence[PipelineSummary]
+    spares: Sequence[Advertisement]  # Of the nodes that can take a name, now or once they have loaded.
+    expected_pipeline_count: int
+    expected_entry_count: int
+    waiting_request_count: int
+    health_reason: str | None
+
+
+def list_problems(snapshot: ClusterSnapshot) -> list[Problem]:
+    """Return the problems, the most severe first."""
+    problems = [
+        *_find_outages(snapshot),
+        *_find_member_problems(snapshot.members),
+        *_find_vacancies(snapshot),
+        *_find_pipeline_problems(snapshot),
+        *_find_missing_entries(snapshot),
+        *_find_mixed_versions(snapshot.members),
+    ]
+    return sorted(problems, key=lambda problem: SEVERITIES.index(problem.severity))
+
+
+def _find_outages(snapshot: ClusterSnapshot) -> Iterator[Problem]:
+    if remedy := _HEALTH_REMEDIES.get(snapshot.health_reason or ""):
+        severity: Severity = "warning" if snapshot.health_reason == "draining" else "critical"
+        yield Problem(severity, explain_health_reason(str(snapshot.health_reason)), remedy)
+    if any(pipeline.ready for pipeline in snapshot.pipelines):
+        return
+    message = "No pipeline is ready."
+    if snapshot.waiting_request_count:
+        message += f" Waiting: {format_count(snapshot.waiting_request_count, 'request')}."
+    timeout_s = snapshot.config.entry.stall_timeout_s
+    yield Problem("critical", message, f"Restore one pipeline: a request fails once it has waited {timeout_s:g} s.")
+
+
+def _find_vacancies(snapshot: ClusterSnapshot) -> Iterator[Problem]:
+    stage_count = snapshot.config.model.stage_count
+    names = [
+        StageName(pipeline.pipeline, stage)
+        for pipeline in snapshot.pipelines
+        for stage, node_id in enumerate(pipeline.stages)
+        if node_id is None
+    ]
+    missing_count = max(snapshot.expected_pipeline_count, 1) - len(snapshot.pipelines)
+    vacancies = [Vacancy(*name) for name in names]
+    vacancies += [Vacancy(None, stage) for stage in range(stage_count)] * missing_count
+    if not vacancies:
+        return
+    sentences = []
+    if not snapshot.expected_pipeline_count:
+        sentences.append(f"No pipeline has formed: one needs {format_count(stage_count, 'stage node')}.")
+    elif missing_count:
+        sentences.append(f"Missing entirely: {missing_count} of {snapshot.expected_pipeline_count} pipelines.")
+    if names:
+        pipelines = format_count(len({name.pipeline for name in names}), "pipeline")
+        listed_names = format_list([str(name) for name in names])
+        sentences.append(f"{format_count(len(names), 'vacant stage')} in {pipelines}: {listed_names}.")
+    if unfillable := list_unfillable_vacancies(vacancies, snapshot.spares):
+        remedy = _recommend_nodes(unfillable, snapshot.members)
+    else:
+        remedy = "Wait: enough spares exist, and each takes a name once it has loaded its weights."
+    yield Problem("warning", " ".join(sentences), remedy)
+
+
+def _recommend_nodes(vacancies: Sequence[Vacancy], members: Sequence[MemberView]) -> str:
+    remedy = f"Start {format_count(len(vacancies), 'stage node')} with this entry node's [model] table."
+    if any(member.state == "other_model" and member.role != ENTRY_ROLE for member in members):
+        remedy += " Nodes with another model fingerprint cannot fill a vacancy."
+    return remedy
+
+
+def _find_pipeline_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
+    for state, (severity, remedy) in _PIPELINE_REMEDIES.items():
+        if pipelines := [pipeline for pipeline in snapshot.pipelines if pipeline.state == state]:
+            reasons = format_list([f"pipeline {item.pipeline}: {item.reason}" for item in pipelines], "; ")
+            if severity == "warning" and state != "wiring" and not snapshot.spares:
+                remedy += " No spare exists, so start a stage node."
+            yield Problem(severity, f"Not ready: {reasons}.", remedy)
+
+
+def _find_member_problems(members: Sequence[MemberView]) -> Iterator[Problem]:
+    for state, (severity, predicate, remedy) in _MEMBER_REMEDIES.items():
+        if labels := [_label_member(member) for member in members if member.state == state]:
+            yield Problem(severity, f"{format_count(len(labels), 'node')} {predicate}: {format_list(labels)}.", remedy)
+
+
+def _label_member(member: MemberView) -> str:
+    label = f"{member.name or f'{member.role} node'} at {member.address}"
+    return f"{label} ({member.description})" if member.state == "failed" else label
+
+
+def _find_missing_entries(snapshot: ClusterSnapshot) -> Iterator[Problem]:
+    live_count = sum(member.role == ENTRY_ROLE and member.state not in ("dead", "left") for member in snapshot.members)
+    if (missing_count := snapshot.expected_entry_count - live_count) > 0:
+        message = (
+            f"Missing: {missing_count} of {snapshot.expected_entry_count} entry nodes. Accepting a prompt takes 2."
+        )
+        yield Problem("warning", message, f"Start {format_count(missing_count, 'entry node')}.")
+
+
+def _find_mixed_versions(members: Sequence[MemberView]) -> Iterator[Problem]:
+    counts = Counter(member.version or "unknown" for member in members if member.state not in ("dead", "left"))
+    if len(counts) > 1:
+        versions = format_list([f"{version} on {format_count(count, 'node')}" for version, count in counts.items()])
+        yield Problem("notice", f"Versions differ: {versions}.", "Finish the upgrade.")

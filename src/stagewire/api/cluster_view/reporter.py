@@ -1,0 +1,200 @@
+"""Builds the body of `GET /v1/cluster` from this node's view and the reports of the other entry nodes."""
+
+from collections import Counter, deque
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal, get_args
+
+import msgspec
+from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from stagewire.api.cluster_view.activity import ActivitySampler, ClusterActivity, NodeActivity, sum_activities
+from stagewire.api.cluster_view.capacity import ExpectedCount, Peak
+from stagewire.api.cluster_view.events import MAX_RECENT_EVENTS, Event, MemberEventLog, group_events
+from stagewire.api.cluster_view.members import Condition, MemberState, MemberView, describe_member, find_entry_condition
+from stagewire.api.cluster_view.problems import SEVERITIES, ClusterSnapshot, Problem, list_problems
+from stagewire.api.context import ApiContext
+from stagewire.api.latency import LatencyMetrics
+from stagewire.api.metrics import METRIC_PREFIX
+from stagewire.api.peer_exchange import EXCHANGE_INTERVAL_S, REPORT_TIMEOUT_S
+from stagewire.membership.records import MemberRecord, MemberStatus
+from stagewire.pipeline.names import ENTRY_ROLE, STAGE_ROLE
+from stagewire.pipeline.summary import PipelineSummary
+from stagewire.placement.advertisement import compute_model_digest, parse_advertisement
+from stagewire.transport.interface import NodeId
+
+HISTORY_SAMPLE_COUNT = 120
+
+Health = Literal["healthy", "degraded", "down"]
+
+
+class EntryReport(msgspec.Struct, array_like=True):
+    activity: NodeActivity
+    health_reason: str | None
+    pipeline_peak: Peak
+    entry_peak: Peak
+
+
+class Totals(msgspec.Struct):
+    ready_pipelines: int
+    expected_pipelines: int
+    entry_nodes: int
+    stage_nodes: dict[MemberState, int]
+
+
+class ClusterView(msgspec.Struct):
+    node_id: NodeId
+    model: str
+    fingerprint: str
+    stage_count: int
+    health: Health
+    totals: Totals
+    problems: list[Problem]
+    activity: ClusterActivity
+    events: list[Event]  # Newest first.
+    members: list[MemberView]
+    pipelines: list[PipelineSummary]
+
+
+class ClusterReporter(Collector):
+    def __init__(self, context: ApiContext, latency: LatencyMetrics) -> None:
+        self.history: deque[ClusterActivity] = deque(maxlen=HISTORY_SAMPLE_COUNT)
+        self._context = context
+        self._membership = context.membership
+        self._environment = context.membership.environment
+        self._model_digest = compute_model_digest(context.backend.fingerprint)
+        self._sampler = ActivitySampler(context, latency)
+        self._member_events = MemberEventLog(context.membership)
+        self._expected_counts = {
+            STAGE_ROLE: ExpectedCount(context.config.model.stage_count),
+            ENTRY_ROLE: ExpectedCount(1),
+        }
+        # A killed entry node and its replacement both have a current report, for less than this many samples.
+        self._entry_counts: deque[int] = deque(maxlen=round(REPORT_TIMEOUT_S / EXCHANGE_INTERVAL_S) + 1)
+        self._has_adopted_peaks = False
+        self._topic = context.exchange.register_topic("activity", EntryReport, self._build_report)
+        context.membership.subscribe(self._handle_member_change)
+
+    def describe_cluster(self) -> ClusterView:
+        context, reports = self._context, self._topic.get_peer_reports()
+        health_reason, pipelines = context.service.check_health(), context.dispatcher.describe_pipelines()
+        self._record_pipeline_count(pipelines)
+        health_reasons = {node_id: report.health_reason for node_id, report in reports.items()}
+        conditions = _collect_conditions(pipelines, health_reasons | {self._environment.node_id: health_reason})
+        records, served_digests = self._membership.get_members(), [self._model_digest]
+        members = [describe_member(record, served_digests, conditions) for record in records]
+        spares = [
+            advertisement
+            for record, member in zip(records, members, strict=True)
+            if member.role == STAGE_ROLE and member.name is None and member.state in ("spare", "loading")
+            if (advertisement := parse_advertisement(record.tags))
+        ]
+        activities = self._list_activities()
+        activity = sum_activities(activities, self._environment.clock.get_unix_time())
+        expected_pipeline_count = max(self._expected_counts[STAGE_ROLE].count, len(pipelines))
+        snapshot = ClusterSnapshot(
+            context.config,
+            members,
+            pipelines,
+            spares,
+            expected_pipeline_count,
+            self._expected_counts[ENTRY_ROLE].count,
+            activity.waiting_request_count,
+            health_reason,
+        )
+        problems = list_problems(snapshot)
+        stage_states = Counter(member.state for member in members if member.role == STAGE_ROLE)
+        totals = Totals(
+            sum(pipeline.ready for pipeline in pipelines),
+            expected_pipeline_count,
+            self._count_live_nodes(ENTRY_ROLE),
+            {state: stage_states[state] for state in get_args(MemberState)},
+        )
+        return ClusterView(
+            self._environment.node_id,
+            context.backend.model_id,
+            self._model_digest,
+            context.config.model.stage_count,
+            _rate_health(problems),
+            totals,
+            problems,
+            activity,
+            self._list_events(activities),
+            members,
+            pipelines,
+        )
+
+    def collect(self) -> list[Metric]:
+        view = self.describe_cluster()
+        expected_count = view.totals.expected_pipelines
+        severities = Counter(problem.severity for problem in view.problems)
+        return [
+            GaugeMetricFamily(METRIC_PREFIX + "pipelines_expected", "Pipelines before any crash", expected_count),
+            _build_gauge("cluster_stage_nodes", "Stage nodes by state", "state", view.totals.stage_nodes),
+            _build_gauge("cluster_problems", "Problems", "severity", {name: severities[name] for name in SEVERITIES}),
+        ]
+
+    def _build_report(self) -> EntryReport:
+        clock, reports = self._environment.clock, self._topic.get_peer_reports()
+        pipelines, entries = self._expected_counts[STAGE_ROLE], self._expected_counts[ENTRY_ROLE]
+        now = clock.now()
+        if not self._has_adopted_peaks:  # Later, a report could predate a drain that this node has counted.
+            for report in reports.values():
+                pipelines.adopt_peak(report.pipeline_peak, now)
+                entries.adopt_peak(report.entry_peak, now)
+            self._has_adopted_peaks = bool(reports)
+        self._record_pipeline_count(self._context.dispatcher.describe_pipelines())
+        self._entry_counts.append(len(reports) + 1)
+        entries.record_count(min(self._entry_counts), min(self._count_live_nodes(ENTRY_ROLE), *self._entry_counts), now)
+        self._sampler.update_activity()
+        self.history.append(sum_activities(self._list_activities(), clock.get_unix_time()))
+        health_reason = self._context.service.check_health()
+        return EntryReport(self._sampler.activity, health_reason, pipelines.get_peak(now), entries.get_peak(now))
+
+    def _record_pipeline_count(self, pipelines: Sequence[PipelineSummary]) -> None:
+        count = sum(pipeline.state in ("ready", "other_model") for pipeline in pipelines)
+        expected = self._expected_counts[STAGE_ROLE]
+        expected.record_count(count, self._count_live_nodes(STAGE_ROLE), self._environment.clock.now())
+        expected.count = min(expected.count, self._context.config.cluster.pipeline_count or expected.count)
+
+    def _count_live_nodes(self, role: str) -> int:
+        return sum(record.role == role and record.is_live for record in self._membership.get_members())
+
+    def _list_activities(self) -> list[NodeActivity]:
+        return [self._sampler.activity, *(report.activity for report in self._topic.get_peer_reports().values())]
+
+    def _list_events(self, activities: Sequence[NodeActivity]) -> list[Event]:
+        request_events = group_events(event for activity in activities for event in activity.events)
+        events = [*self._member_events.events, *(event.describe_event() for event in request_events)]
+        return sorted(events, key=lambda event: event.time, reverse=True)[:MAX_RECENT_EVENTS]
+
+    def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
+        if old and new and old.is_live and new.status is MemberStatus.LEFT and new.role in self._expected_counts:
+            self._expected_counts[new.role].record_drain()
+
+
+def _collect_conditions(
+    pipelines: Sequence[PipelineSummary], health_reasons: Mapping[NodeId, str | None]
+) -> dict[NodeId, Condition]:
+    conditions = {
+        node_id: condition for node_id, reason in health_reasons.items() if (condition := find_entry_condition(reason))
+    }
+    for pipeline in pipelines:
+        for node_id in pipeline.blocked_link or ():
+            conditions[node_id] = "blocked", str(pipeline.reason)
+        for stage, reason in pipeline.failures.items():
+            if pipeline.state == "failed" and (holder_id := pipeline.stages[stage]):
+                conditions[holder_id] = "failed", reason
+    return conditions
+
+
+def _rate_health(problems: Sequence[Problem]) -> Health:
+    severities = {problem.severity for problem in problems}
+    return "down" if "critical" in severities else "degraded" if "warning" in severities else "healthy"
+
+
+def _build_gauge(name: str, description: str, label: str, values: Mapping[Any, int]) -> Metric:
+    gauge = GaugeMetricFamily(METRIC_PREFIX + name, description, labels=[label])
+    for label_value, value in values.items():
+        gauge.add_metric([label_value], value)
+    return gauge

@@ -1,0 +1,42 @@
+// The searchable table of all nodes. Activating a stage in the grid of pipelines searches for its name.
+
+import { createElement, getElement, updateChildren } from "./elements.js";
+
+const search = getElement("node-search");
+const collator = new Intl.Collator("en", { numeric: true });
+let currentMembers = [];
+
+function listCells(member) {
+  const { address, description, name, role, site, version, fingerprint, node_id } = member;
+  return [address, description, name ?? `${role} node`, site, version, fingerprint, node_id].map((cell) => cell || "–");
+}
+
+// Nodes with a problem come first, and then entry nodes and spares, which the grid of pipelines does not show.
+function getSortKey({ state, role, name, address }) {
+  const rank = { serving: name ? 3 : 1, spare: 2, dead: 4, left: 5 }[state] ?? 0;
+  return `${rank} ${role} ${name} ${address}`;
+}
+
+export function renderNodes(members) {
+  currentMembers = members;
+  const terms = search.value.toLowerCase().split(/\s+/);
+  const rows = members
+    .filter((member) => terms.every((term) => listCells(member).join(" ").toLowerCase().includes(term)))
+    .sort((first, second) => collator.compare(getSortKey(first), getSortKey(second)))
+    .map((member) => {
+      const cells = listCells(member).map((cell) => createElement("td", {}, cell));
+      return createElement("tr", { class: member.state, "data-key": member.node_id }, ...cells);
+    });
+  updateChildren(getElement("nodes"), rows);
+  updateChildren(getElement("node-count"), [`${rows.length} of ${members.length}`]);
+}
+
+export function initializeNodeSearch() {
+  search.addEventListener("input", () => renderNodes(currentMembers));
+  getElement("pipelines").addEventListener("click", ({ target }) => {
+    if (!target.dataset.name) return;
+    search.value = target.dataset.name;
+    renderNodes(currentMembers);
+    getElement("node-panel").scrollIntoView({ block: "nearest" });
+  });
+}
