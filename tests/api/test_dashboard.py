@@ -1,18 +1,17 @@
 """The dashboard in Chromium, against clusters of real processes."""
 
 import contextlib
-import dataclasses
+import os
 import re
 import shutil
-import sys
-import threading
+from pathlib import Path
 
-import msgspec
 import pytest
+from msgspec.structs import replace
 
 from stagewire import __version__
 from stagewire.client import Client
-from stagewire.config import EntryConfig, format_config
+from stagewire.config import ComputeConfig, EntryConfig, format_config
 from stagewire.launcher.local_cluster import LocalCluster
 from tests.support.commands import run_command
 from tests.support.http_api import API_KEY, CONFIG, OTHER_API_KEY, compute_reference_text, create_cluster
@@ -20,6 +19,7 @@ from tests.support.http_api import API_KEY, CONFIG, OTHER_API_KEY, compute_refer
 pytestmark = pytest.mark.extended
 
 MARKUP = '"><img src=x>'
+BACKEND_SEARCH_PATH = os.pathsep.join([str(Path(__file__).parent), os.environ.get("PYTHONPATH", "")])
 PHONE_VIEWPORT = {"width": 390, "height": 700}
 
 
@@ -65,12 +65,30 @@ def expect_problem(page, cluster, *texts):
     assert [text for text in texts if text not in output] == []
 
 
-def submit_requests(entry, count, **options):
-    """Submit `count` requests under the second API key. They continue after their clients disconnect."""
-    with Client(entry.url, OTHER_API_KEY) as client:
-        for index in range(count):
-            body = {"prompt": f"secret {index}", "ignore_eos": True, "stream": True, **options}
-            client.submit(body)
+def start_streams(entry, count):
+    """Start `count` streams under the second API key, and return a context that keeps their clients connected."""
+    clients = contextlib.ExitStack()
+    client = clients.enter_context(Client(entry.url, OTHER_API_KEY))
+    for index in range(count):
+        clients.enter_context(client.stream_completion(f"secret {index}", ignore_eos=True))
+    return clients
+
+
+def create_slow_cluster(pipeline_count=1, stall_timeout_s=60.0):
+    """Return a cluster in which an answer of 512 tokens takes at least 40 s."""
+    config = replace(CONFIG, compute=ComputeConfig(batch_delay_ms=40), entry=EntryConfig(stall_timeout_s))
+    return LocalCluster(config, pipeline_count=pipeline_count, api_keys=[API_KEY, OTHER_API_KEY])
+
+
+def start_other_stage(cluster, stage_index=None, **model_changes):
+    """Start a stage node whose [model] table differs from the cluster's."""
+    config_path = cluster.config_path
+    cluster.config_path = config_path.with_name(f"config-{len(cluster.nodes)}.toml")
+    cluster.config_path.write_text(format_config(replace(CONFIG, model=replace(CONFIG.model, **model_changes))))
+    try:
+        return cluster.start_node(cluster.create_stage_spec(stage_index))
+    finally:
+        cluster.config_path = config_path
 
 
 def test_api_key_markup_and_prompt(page):
@@ -90,3 +108,137 @@ def test_api_key_markup_and_prompt(page):
         assert page.text_content("#answer") == compute_reference_text(input=MARKUP)
         assert page.locator("img").count() == 0
         assert all(url.startswith(cluster.entries[0].url) for url in urls)
+
+
+def test_vacancies_and_a_lost_pipeline_at_phone_width(page):
+    page.set_viewport_size(PHONE_VIEWPORT)
+    with create_cluster(pipeline_count=4) as cluster:
+        open_dashboard(page, cluster)
+        pipelines = cluster.get_ready_pipelines()
+        stages = [pipelines[0][1], pipelines[1][1], *pipelines[3]]
+        for stage in stages:
+            stage.kill()
+        texts = "Missing entirely: 1 of 4 pipelines", "2 vacant stages in 2 pipelines", "Start 4 stage nodes"
+        expect_problem(page, cluster, *texts)
+        expect(page.locator("#health")).to_have_text("Degraded")
+        expect(get_total(page, "Ready pipelines")).to_have_text("1 / 4")
+        expect(page.locator("#problems")).to_be_in_viewport(ratio=1)
+        assert page.evaluate("document.documentElement.scrollWidth") <= PHONE_VIEWPORT["width"]
+        for stage in stages:
+            cluster.restart_node(stage)
+        expect(page.locator("#health")).to_have_text("Healthy")
+        expect(get_total(page, "Ready pipelines")).to_have_text("4 / 4")
+
+
+def test_traffic_of_other_entry_nodes_and_one_line_for_a_kill(page):
+    with create_slow_cluster(pipeline_count=2) as cluster:
+        open_dashboard(page, cluster)
+        with start_streams(cluster.entries[1], 4), start_streams(cluster.entries[2], 4):
+            expect(get_total(page, "Running requests")).to_have_text("8")
+            expect(page.locator("#throughput-chart .chart-values")).to_have_text(re.compile(r"current [1-9]\d"))
+            expect(page.locator("#inter-token-chart .chart-values")).to_have_text(re.compile(r"median [1-9]"))
+            busiest = max(cluster.fetch_json(cluster.entries[0], "/v1/cluster")["pipelines"], key=get_stream_count)
+            cluster.find_stage(busiest["pipeline"], 1).kill()
+            expected_line = f"{get_stream_count(busiest)} streams moved from pipeline {busiest['pipeline']} because"
+            expect(page.locator("#events li", has_text=expected_line)).to_have_count(1)
+            expect(page.locator("#events li", has_text="interrupted")).to_have_count(1)
+            expect(get_total(page, "Failovers")).not_to_have_text("0")
+        assert "_" not in page.text_content("#events")
+        assert "secret" not in str(cluster.fetch_json(cluster.entries[0], "/v1/cluster"))
+
+
+def get_stream_count(pipeline):
+    return pipeline["sequence_count"]
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_silent_stage_is_named(page, fault):
+    with create_cluster(pipeline_count=2) as cluster:
+        open_dashboard(page, cluster)
+        stage = cluster.find_stage(0, 1)
+        getattr(stage, fault)()
+        expect(page.locator("#problems")).to_contain_text(f"pipeline/0/stage/1 at {stage.spec.address}")
+        expect(page.locator("#pipelines .unresponsive")).to_have_attribute("data-name", "pipeline/0/stage/1")
+        assert not re.search("blocked|wired", page.text_content("#problems"))
+        expect_problem(page, cluster, "1 vacant stage in 1 pipeline: pipeline/0/stage/1", "Start 1 stage node")
+        expect(page.locator("#pipelines .serving")).to_have_count(3)
+        expect(page.locator("#events")).to_contain_text(f"pipeline/0/stage/1 at {stage.spec.address} was declared dead")
+
+
+def test_an_outage_shows_the_waiting_requests(page):
+    with create_slow_cluster(stall_timeout_s=15) as cluster:
+        open_dashboard(page, cluster)
+        with start_streams(cluster.entries[1], 16):
+            cluster.find_stage(0, 1).kill()
+            expect_problem(page, cluster, "No pipeline is ready. Waiting: 16 requests.", "once it has waited 15 s")
+            expect(page.locator("#health")).to_have_text("Down")
+            expect(get_total(page, "Waiting requests")).to_have_text("16")
+            expect(page.locator("#events")).to_contain_text("16 requests failed")
+
+
+def test_foreign_loading_and_failed_nodes_are_not_spares(page):
+    with create_cluster(pipeline_count=2, environment={"PYTHONPATH": BACKEND_SEARCH_PATH}) as cluster:
+        open_dashboard(page, cluster)
+        cluster.find_stage(0, 1).kill()
+        for _ in range(2):
+            start_other_stage(cluster, activation_bytes=2048)
+        start_other_stage(cluster, 0, backend="faulty_backends:UnloadableBackend")
+        texts = "2 nodes with another model fingerprint", "cannot fill a vacancy", "1 node unable to work"
+        expect_problem(page, cluster, *texts)
+        start_other_stage(cluster, 1, backend="faulty_backends:LoadingBackend")
+        expect_problem(page, cluster, "1 node still loading", "Wait: enough spares")
+        for name, count in [("Spares", "0"), ("Loading", "1"), ("Unusable stages", "3")]:
+            expect(get_total(page, name)).to_have_text(count)
+
+
+def test_nodes_by_keyboard_touch_and_search(page):
+    with create_cluster(spare_count=1) as cluster:
+        open_dashboard(page, cluster)
+        rows, stages = page.locator("#nodes tr"), cluster.get_ready_pipelines()[0]
+        expect(rows).to_have_count(6)
+        for query, count in [("spare", 1), ("entry", 3), (__version__, 6), (stages[0].node_id, 1)]:
+            page.fill("#node-search", query)
+            expect(rows).to_have_count(count)
+        page.locator("#pipelines .stage").nth(1).tap()
+        expect(rows).to_contain_text([stages[1].spec.address])
+        page.keyboard.press("Shift+Tab")
+        page.keyboard.press("Enter")
+        expect(rows).to_contain_text([stages[0].spec.address])
+
+        page.fill("#node-search", "")
+        page.locator("#nodes td", has_text=stages[0].spec.address).select_text()
+        cluster.start_node(cluster.create_stage_spec())  # Its row is inserted above the selection.
+        expect(rows).to_have_count(7)
+        assert page.evaluate("getSelection().toString()") == stages[0].spec.address
+
+
+def test_the_answer_resumes_after_a_restart_and_keeps_its_scroll_position(page):
+    page.set_viewport_size(PHONE_VIEWPORT)
+    config = replace(CONFIG, compute=ComputeConfig(delay_ms=20), model=replace(CONFIG.model, max_output_tokens=250))
+    prompt = next(text for text in map(str, range(1000)) if len(compute_reference_text(input=text).split()) > 250)
+    with LocalCluster(config, pipeline_count=1, api_keys=[API_KEY]) as cluster:
+        open_dashboard(page, cluster)
+        page.fill("#prompt", prompt)
+        page.press("#prompt", "Enter")
+        answer = page.locator("#answer")
+        expect(answer).not_to_have_js_property("scrollTop", 0)
+        answer.evaluate("element => element.scrollTop = 0")
+        entry = cluster.entries[0]
+        entry.kill()
+        expect(page.locator("#health")).to_have_text("No data from this entry node")
+        expect(page.locator("#answer-status")).to_contain_text("Reconnecting")
+        cluster.restart_node(entry)
+        expect(page.locator("#answer-status")).to_contain_text("Completed")
+        assert answer.text_content() == compute_reference_text(input=prompt, max_output_tokens=250)
+        expect(answer).to_have_js_property("scrollTop", 0)
+
+
+def test_charts_have_a_gap_for_an_outage(page):
+    with create_cluster() as cluster:
+        open_dashboard(page, cluster)
+        line = page.locator("#throughput-chart path")
+        expect(line).to_have_attribute("d", re.compile("L"))
+        cluster.entries[0].pause()
+        expect(page.locator("#problems")).to_contain_text("Open the dashboard of another entry node")
+        cluster.entries[0].resume()
+        expect(line).to_have_attribute("d", re.compile("L.*M.*L"))
