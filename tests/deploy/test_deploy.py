@@ -118,7 +118,9 @@ def test_the_installation_steps_and_unit_commands_start_an_https_cluster(tmp_pat
 
         check_cluster = check_cluster.replace(":8000", f":{http_port}")
         wait_until(lambda: all(has_event(log_path, "node_started") for log_path in processes))
-        wait_until(lambda: (result := run_script(check_cluster)).returncode == 0 and b"Healthy: 1 of 1" in result.stdout)
+        wait_until(
+            lambda: (result := run_script(check_cluster)).returncode == 0 and b"Healthy: 1 of 1" in result.stdout
+        )
         for process in processes.values():
             os.kill(process.pid, signal.SIGHUP)  # ExecReload.
         wait_until(lambda: all(has_event(log_path, "cluster_keys_reloaded") for log_path in processes))

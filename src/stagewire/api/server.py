@@ -43,12 +43,13 @@ async def serve_api(
     with contextlib.ExitStack() as cleanup:
         # With one thread, only one large body is expanded in memory at a time.
         parser_executor = cleanup.enter_context(ThreadPoolExecutor(max_workers=1, thread_name_prefix="request-parser"))
-        for collector in (latency, usage):
+        node_routes = NodeRoutes(context, authenticator, latency)
+        for collector in (latency, usage, node_routes.reporter):
             PROCESS_REGISTRY.register(collector)
             cleanup.callback(PROCESS_REGISTRY.unregister, collector)
         routes = [
             *GenerationRoutes(context, quotas, latency, parser_executor).list_routes(),
-            *NodeRoutes(context, authenticator, latency).list_routes(),
+            *node_routes.list_routes(),
         ]
         async with serve_routes(
             routes, http_address, translate_error, certificate=certificate, observe_response=usage.count_response

@@ -19,15 +19,18 @@ from stagewire.placement.advertisement import Advertisement
 Severity = Literal["critical", "warning", "notice"]
 SEVERITIES: tuple[Severity, ...] = ("critical", "warning", "notice")
 
-_PIPELINE_REMEDIES: dict[PipelineState, tuple[Severity, str]] = {
-    "unresponsive": ("warning", "Wait: a node that stays silent is declared dead within 20 s, and then replaced."),
-    "failed": ("warning", "Read the log of the failed node. A spare takes its name."),
-    "blocked": ("warning", "Allow TCP between the `--listen` ports of the two nodes. A spare replaces one of them."),
-    "wiring": ("warning", "If this lasts, check TCP between the `--listen` ports of these stages and this entry node."),
-    "other_model": ("notice", "Use an entry node with that model, or restart these stages with this [model] table."),
+# The other states are reported as a vacancy, or as the state of a member.
+_PIPELINE_REMEDIES: dict[PipelineState, str] = {
+    "unresponsive": "Wait: probes name a dead or frozen stage within seconds.",
+    "blocked": "Allow TCP between the `--listen` ports of the two nodes.",
+    "wiring": "If this lasts, check TCP between the `--listen` ports of these stages and this entry node.",
 }
 _MEMBER_REMEDIES: dict[MemberState, tuple[Severity, str, str]] = {
-    "unresponsive": ("warning", "without an answer", "Check the process, its machine and its network."),
+    "unresponsive": (
+        "warning",
+        "not answering",
+        "Check its process and network. A node that stays silent is declared dead within 20 s.",
+    ),
     "failed": ("warning", "unable to work", "Read the node's log, correct the cause, and restart or replace it."),
     "other_model": (
         "notice",
@@ -65,7 +68,7 @@ def list_problems(snapshot: ClusterSnapshot) -> list[Problem]:
     """Return the problems, the most severe first."""
     problems = [
         *_find_outages(snapshot),
-        *_find_member_problems(snapshot.members),
+        *_find_member_problems(snapshot),
         *_find_vacancies(snapshot),
         *_find_pipeline_problems(snapshot),
         *_find_missing_entries(snapshot),
@@ -124,18 +127,28 @@ def _recommend_nodes(vacancies: Sequence[Vacancy], members: Sequence[MemberView]
 
 
 def _find_pipeline_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
-    for state, (severity, remedy) in _PIPELINE_REMEDIES.items():
-        if pipelines := [pipeline for pipeline in snapshot.pipelines if pipeline.state == state]:
+    suspect_ids = {member.node_id for member in snapshot.members if member.state == "unresponsive"}
+    unexplained_pipelines = [pipeline for pipeline in snapshot.pipelines if suspect_ids.isdisjoint(pipeline.stages)]
+    for state, remedy in _PIPELINE_REMEDIES.items():
+        if pipelines := [pipeline for pipeline in unexplained_pipelines if pipeline.state == state]:
             reasons = format_list([f"pipeline {item.pipeline}: {item.reason}" for item in pipelines], "; ")
-            if severity == "warning" and state != "wiring" and not snapshot.spares:
-                remedy += " No spare exists, so start a stage node."
-            yield Problem(severity, f"Not ready: {reasons}.", remedy)
+            replacement = _describe_replacement(snapshot) if state == "blocked" else ""
+            yield Problem("warning", f"Not ready: {reasons}.", remedy + replacement)
 
 
-def _find_member_problems(members: Sequence[MemberView]) -> Iterator[Problem]:
+def _find_member_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
     for state, (severity, predicate, remedy) in _MEMBER_REMEDIES.items():
-        if labels := [_label_member(member) for member in members if member.state == state]:
-            yield Problem(severity, f"{format_count(len(labels), 'node')} {predicate}: {format_list(labels)}.", remedy)
+        if members := [member for member in snapshot.members if member.state == state]:
+            labels = format_list([_label_member(member) for member in members])
+            needs_spare = severity == "warning" and any(member.name for member in members)
+            replacement = _describe_replacement(snapshot) if needs_spare else ""
+            yield Problem(
+                severity, f"{format_count(len(members), 'node')} {predicate}: {labels}.", remedy + replacement
+            )
+
+
+def _describe_replacement(snapshot: ClusterSnapshot) -> str:
+    return " A spare can take the name." if snapshot.spares else " No spare exists, so start a stage node."
 
 
 def _label_member(member: MemberView) -> str:
