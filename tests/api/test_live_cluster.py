@@ -79,6 +79,36 @@ def test_only_the_owning_key_can_read_or_cancel(cluster):
     assert raised.value.code == "cancelled"
 
 
+def test_owner_deletes_a_running_response_through_the_proxy(cluster):
+    first, second, _ = map(create_sdk_client, cluster.entry_urls)
+    stream = first.responses.create(**RESPONSE_REQUEST, stream=True)
+    response_id = next(stream).response.id
+    with pytest.raises(openai.NotFoundError):
+        create_sdk_client(cluster.entry_urls[1], OTHER_API_KEY).responses.delete(response_id)
+    with run_proxy(cluster.entry_urls[1:]) as proxy_url:
+        create_sdk_client(proxy_url).responses.delete(response_id)
+    with pytest.raises(openai.APIError):
+        list(stream)
+    for call in (first.responses.retrieve, second.responses.retrieve, second.responses.delete):
+        with pytest.raises(openai.NotFoundError):
+            call(response_id)
+
+
+def test_cached_tokens_reveal_nothing_about_another_user(cluster):
+    def count_cached_tokens(user, **extra_body):
+        completion = create_sdk_client(cluster.entry_urls[0]).chat.completions.create(
+            model="synthetic",
+            messages=[{"role": "user", "content": "private " * 100}],
+            max_tokens=2,
+            user=user,
+            extra_body=extra_body,
+        )
+        return completion.usage.prompt_tokens_details.cached_tokens
+
+    assert [count_cached_tokens(user) > 0 for user in "aab"] == [False, True, False]
+    assert [count_cached_tokens(user, cache_salt="team") > 0 for user in "ab"] == [False, True]
+
+
 def test_proxy_hides_a_paused_and_a_killed_entry_node():
     with create_cluster() as cluster, run_proxy(cluster.entry_urls) as proxy_url:
         client = create_sdk_client(proxy_url)

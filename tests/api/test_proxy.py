@@ -1,12 +1,15 @@
 import asyncio
 import contextlib
+import socket
+from urllib.parse import urlsplit
 
 import pytest
 
 from stagewire.client import AsyncClient, proxy
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import Outcome
-from tests.support.http_api import create_session, serve_scripted_api
+from tests.support.http_api import create_session, run_proxy_process, serve_scripted_api
+from tests.support.transport import wait_until
 
 BODY = {"prompt": "Hello", "max_tokens": 3, "stream": True}
 
@@ -76,6 +79,29 @@ async def test_stream_ends_with_an_error_when_no_entry_node_resumes_it():
             response = await session.post("/v1/completions", json=BODY)
         assert (await response.read()).endswith(b'"code":"entry_unreachable"}}\n\ndata: [DONE]\n\n')
         assert (await session.post("/v1/completions", json=BODY)).status == 503
+
+
+def is_listening(url):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", urlsplit(url).port)) == 0
+
+
+async def test_sigterm_lets_running_requests_finish(api):
+    api.service.is_automatic = False
+    with run_proxy_process([api.url]) as (process, url):
+        async with create_session(url) as session:
+            stream = await session.post("/v1/completions", json=BODY)
+            posting = asyncio.ensure_future(session.post("/v1/completions", json={"prompt": "Hello"}))
+            states = [await api.service.submissions.get() for _ in range(2)]
+            await (await session.get("/live")).read()  # An idle connection must not delay the exit.
+            process.terminate()
+            await wait_until(lambda: not is_listening(url))
+            for state in states:
+                state.append_token(1)
+                state.set_outcome(Outcome("completed", "stop"))
+            assert (await stream.read()).endswith(b"data: [DONE]\n\n")
+            assert (await (await posting).json())["usage"]["completion_tokens"] == 1
+            await wait_until(lambda: process.poll() is not None)
 
 
 @pytest.mark.parametrize("headers", [{"Host": "other.example"}, {"Origin": "http://other.example"}])

@@ -15,6 +15,7 @@ from stagewire.errors import UsageError
 from stagewire.launcher.processes import PortAllocator
 from tests.support.certificates import write_certificate
 from tests.support.http_api import API_KEY, create_session, serve_scripted_api
+from tests.support.transport import wait_until
 
 BODY = {"prompt": "Hello", "max_tokens": 3, "stream": True}
 
@@ -164,8 +165,8 @@ async def test_error_after_a_disconnect_is_not_an_unhandled_exception(api):
     task = asyncio.ensure_future(api.session.get(f"/v1/requests/cmpl-{'0' * 32}"))
     await has_started.wait()
     task.cancel()
-    await asyncio.sleep(0.05)
+    await wait_until(lambda: len(asyncio.all_tasks()) == 2)  # This test, and the shielded call.
     may_fail.set()
-    await asyncio.sleep(0.01)
+    await wait_until(lambda: len(asyncio.all_tasks()) == 1)
     gc.collect()
     assert not contexts

@@ -3,6 +3,7 @@ import base64
 import pytest
 from typer.testing import CliRunner
 
+from stagewire.api.api_keys import load_api_keys
 from stagewire.cli.application import COMMAND_SUMMARIES, create_application
 from stagewire.cli.main import NODE_COMMANDS
 from tests.support.commands import assert_error_line, run_command
@@ -24,6 +25,12 @@ def test_stage_command_imports_no_heavy_library():
 
 def test_keygen_prints_a_key():
     assert len(base64.b64decode(run_command("keygen").stdout)) == 32
+
+
+def test_keygen_writes_an_api_key_file(tmp_path):
+    run_command("keygen", "--api-key", "--output", path := tmp_path / "api.keys")
+    [api_key] = load_api_keys({"STAGEWIRE_API_KEYS_FILE": str(path)})
+    assert api_key.token.startswith("sk-")
 
 
 def test_keygen_writes_a_private_file_and_never_overwrites(tmp_path):

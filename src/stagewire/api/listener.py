@@ -52,22 +52,24 @@ class Listener:
 
     async def drain(self) -> None:
         """Refuse new connections, and return once every request in progress has been answered."""
-        self.stop_accepting()
-        for connection in list(self._idle_connections):
-            connection.force_close()
-        while self._connections:
-            await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
+        self._close_socket()
+        while self._connections or self._handshakes:
+            await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)  # A connection that was just accepted may send its request.
+            for connection in list(self._idle_connections):
+                connection.force_close()
 
     def stop_accepting(self) -> None:
-        if not self.is_accepting:
-            return
-        self.is_accepting = False
-        self._loop.remove_reader(self._socket.fileno())
-        self._socket.close()
-        if self._retry_timer is not None:
-            self._retry_timer.cancel()
+        self._close_socket()
         for handshake in self._handshakes:
             handshake.cancel()
+
+    def _close_socket(self) -> None:
+        if self.is_accepting:
+            self.is_accepting = False
+            self._loop.remove_reader(self._socket.fileno())
+            self._socket.close()
+        if self._retry_timer is not None:
+            self._retry_timer.cancel()
 
     def _accept_connections(self) -> None:
         for _ in range(_ACCEPT_BATCH_SIZE):

@@ -1,0 +1,119 @@
+"""What one API key can do and see."""
+
+import asyncio
+import contextlib
+import json
+import socket
+import tracemalloc
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from stagewire.api import connection
+from stagewire.api.api_keys import ApiKey, KeyPolicy
+from stagewire.entry.records import Outcome
+from tests.support.http_api import API_KEY, OTHER_API_KEY, serve_scripted_api
+from tests.support.transport import wait_until
+
+BODY = {"prompt": "Hello", "max_tokens": 3, "ignore_eos": True, "stream": True}
+OTHER_HEADERS = {"Authorization": f"Bearer {OTHER_API_KEY}"}
+NAMED_KEYS = [ApiKey(API_KEY, "payments", KeyPolicy(weight=2.0, max_streams=1)), ApiKey(OTHER_API_KEY, "search")]
+
+
+async def test_cache_namespaces_differ_unless_key_and_scope_are_equal(api):
+    async def get_namespace(headers=None, **fields):
+        await (await api.session.post("/v1/completions", json=BODY | fields, headers=headers)).read()
+        return (await api.service.submissions.get()).record.cache_namespace
+
+    scopes = [{}, {"user": "a"}, {"user": "b"}, {"cache_salt": "a"}, {"cache_salt": "b"}]
+    namespaces = [await get_namespace(headers, **scope) for headers in (None, OTHER_HEADERS) for scope in scopes]
+    assert len(set(namespaces)) == len(namespaces)
+    assert await get_namespace(user="a") == namespaces[1]
+    assert await get_namespace(user="b", cache_salt="a") == namespaces[3]
+
+
+async def test_revoked_key_finishes_its_open_stream_and_can_do_nothing_else(api):
+    api.service.is_automatic = False
+    response = await api.session.post("/v1/completions", json=BODY)
+    state = await api.service.submissions.get()
+    api.context.authenticator.set_keys([])
+    for path in ("/v1/models", f"/v1/requests/{state.record.request_id}/stream"):
+        assert (await api.session.get(path)).status == 401
+    state.set_outcome(Outcome("completed", "stop"))
+    assert (await response.read()).endswith(b"data: [DONE]\n\n")
+
+
+async def test_stream_limit_refuses_a_new_request_and_not_a_retry():
+    async with serve_scripted_api(NAMED_KEYS) as api:
+        api.service.is_automatic = False
+        statuses = []
+        for idempotency_key in "aab":
+            headers = {"Idempotency-Key": idempotency_key}
+            async with api.session.post("/v1/completions", json=BODY, headers=headers) as response:
+                statuses.append((response.status, response.headers.get("Retry-After")))
+        assert statuses == [(200, None), (200, None), (429, "1")]
+        [state] = api.service.states.values()
+        assert (state.record.key_name, state.record.weight) == ("payments", 2.0)
+
+
+async def test_api_port_shows_a_key_only_its_own_usage():
+    async with serve_scripted_api(NAMED_KEYS) as api:
+        for body, headers in [(BODY, None), (BODY, None), ({}, None), (BODY, OTHER_HEADERS)]:
+            await (await api.session.post("/v1/completions", json=body, headers=headers)).read()
+        await api.session.get("/v1/models", headers={"Authorization": ""})
+        families = text_string_to_metric_families(await (await api.session.get("/metrics")).text())
+    samples = [sample for family in families for sample in family.samples if "key_name" in sample.labels]
+    assert {(sample.name, *sample.labels.values()): sample.value for sample in samples} == {
+        ("stagewire_http_responses_total", "payments", "200"): 2,
+        ("stagewire_http_responses_total", "payments", "400"): 1,
+        ("stagewire_http_responses_total", "", "401"): 1,
+        ("stagewire_prompt_tokens_total", "payments"): 2,
+        ("stagewire_generation_tokens_total", "payments"): 6,
+        ("stagewire_cached_tokens_total", "payments"): 0,
+    }
+
+
+async def create_long_answer(api):
+    api.service.is_automatic = False
+    (await api.session.post("/v1/completions", json=BODY)).close()
+    state = await api.service.submissions.get()
+    state.append_tokens([1] * 30_000)
+    return state
+
+
+def open_unread_stream(api, state):
+    client_socket = socket.socket()
+    client_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    client_socket.connect(("127.0.0.1", api.port))
+    target = f"/v1/requests/{state.record.request_id}/stream"
+    client_socket.sendall(f"GET {target} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {API_KEY}\r\n\r\n".encode())
+    return client_socket
+
+
+@pytest.mark.parametrize("outcome", [None, Outcome("completed", "length")])
+async def test_clients_that_do_not_read_a_long_answer_cost_little_memory(api, outcome):
+    state = await create_long_answer(api)
+    if outcome:
+        state.set_outcome(outcome)
+    with contextlib.ExitStack() as exit_stack:
+        tracemalloc.start()
+        exit_stack.callback(tracemalloc.stop)
+        for _ in range(3):
+            exit_stack.enter_context(open_unread_stream(api, state))
+        response = await api.session.get(f"/v1/requests/{state.record.request_id}/stream")
+        while await response.content.readline() != b"id: 29999\n":
+            pass
+        assert tracemalloc.get_traced_memory()[1] < 3 * 2**20  # The frames of one client have over 5 MiB.
+        assert json.loads((await response.content.readline()).removeprefix(b"data: "))["choices"]
+
+
+async def test_client_that_never_reads_is_disconnected(api, monkeypatch):
+    monkeypatch.setattr(connection, "WRITE_TIMEOUT_S", 0.05)
+    state = await create_long_answer(api)
+    state.append_tokens([1] * 30_000)
+    await wait_until(lambda: not state.subscribers)
+    with open_unread_stream(api, state):
+        async with asyncio.timeout(20):
+            while not state.subscribers:
+                await asyncio.sleep(0)
+        await wait_until(lambda: not state.subscribers)

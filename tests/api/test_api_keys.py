@@ -1,0 +1,80 @@
+import pytest
+
+from stagewire.api.api_keys import ApiKey, KeyPolicy, generate_api_key, load_api_keys
+from stagewire.errors import UsageError
+
+FIRST, SECOND = "first-0123456789", "second/+0123456789=="
+
+
+def load_key_file(directory, name, text):
+    (directory / name).write_bytes(text.encode())
+    return load_api_keys({"STAGEWIRE_API_KEYS_FILE": str(directory / name)})
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"{FIRST}\n{SECOND}",
+        f"\ufeff{FIRST}\r\n\r\n  {SECOND}\t\r\n",
+        f"# payments, and others\n{FIRST}  # the search team\n#{generate_api_key()}\n{SECOND}\n",
+    ],
+)
+def test_key_file_has_one_key_per_line(tmp_path, text):
+    assert load_key_file(tmp_path, "api.keys", text) == [ApiKey(FIRST), ApiKey(SECOND)]
+
+
+@pytest.mark.parametrize(
+    "line",
+    [f"team,{FIRST}", f"team {FIRST}", f"team;{FIRST}", f'"{FIRST}"', f"{FIRST}#x", f"{FIRST}\u200b", FIRST[:15]],
+)
+def test_ambiguous_or_short_line_is_refused_by_number_and_not_quoted(tmp_path, line):
+    with pytest.raises(UsageError, match="line 3") as raised:
+        load_key_file(tmp_path, "api.keys", f"\n{SECOND}\n{line}\n")
+    assert FIRST[:15] not in str(raised.value)
+
+
+@pytest.mark.parametrize("name", ["api.keys", "keys.toml"])
+def test_file_of_comments_does_not_turn_authentication_off(tmp_path, name):
+    with pytest.raises(UsageError, match="contains no key"):
+        load_key_file(tmp_path, name, f"# {FIRST}\n")
+
+
+def test_variable_is_a_list_in_which_comments_are_not_keys():
+    api_keys = load_api_keys({"STAGEWIRE_API_KEYS": "# payments, search\na, b#1\nc # old"})
+    assert [api_key.token for api_key in api_keys] == ["a", "b#1", "c"]
+    assert load_api_keys({}) == []
+
+
+def test_toml_file_names_keys_and_limits_them(tmp_path):
+    third = generate_api_key()
+    text = f"""\ufeff[keys.payments]\r
+        key = ["{FIRST}", "{SECOND}"]
+        weight = 2
+        max_streams = 5
+        max_tokens_per_minute = 60_000
+        [keys.search]
+        key = "{third}"
+    """
+    policy = KeyPolicy(weight=2.0, max_streams=5, max_tokens_per_minute=60_000)
+    expected = [ApiKey(FIRST, "payments", policy), ApiKey(SECOND, "payments", policy), ApiKey(third, "search")]
+    assert load_key_file(tmp_path, "keys.toml", text) == expected
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_message"),
+    [
+        (f'a = "{FIRST}"', r"\[keys.NAME\]"),
+        (f"[keys.a]\nkey = {FIRST}", "invalid TOML.*line 2"),
+        ("[keys.a]\nweight = 2", r"\[keys.a\].*`key`"),
+        ('[keys.a]\nkey = "short"', "keys.a.key has 5 characters"),
+        (f'[keys.a]\nkey = "{FIRST}"\nmax_stream = 1', "`max_stream`.*max_streams"),
+        (f'[keys.a]\nkey = "{FIRST}"\nweight = nan', "weight"),
+        (f'[keys.a]\nkey = "{FIRST}"\nmax_streams = 0', "max_streams"),
+        (f'[keys.a]\nkey = "{FIRST}"\n[keys.b]\nkey = "{FIRST}"', "the same key"),
+        (f'[keys.""]\nkey = "{FIRST}"', "the name ''"),
+    ],
+)
+def test_invalid_toml_file_names_the_cause_and_not_the_key(tmp_path, text, expected_message):
+    with pytest.raises(UsageError, match=expected_message) as raised:
+        load_key_file(tmp_path, "keys.toml", text)
+    assert FIRST not in str(raised.value)

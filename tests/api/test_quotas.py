@@ -1,0 +1,106 @@
+"""The limits of a key name on two entry nodes whose reports arrive at once. Time is virtual."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from stagewire.api.api_keys import KeyPolicy
+from stagewire.api.quotas import Quotas
+from stagewire.entry.errors import OverloadedError
+from stagewire.entry.records import Outcome, RequestRecord
+from stagewire.model.interface import SamplingParams
+from tests.support.http_api import ScriptedService
+
+
+class QuotaCluster:
+    def __init__(self, **limits):
+        self.now = 0.0
+        self._callbacks, self._reports, self._nodes = [], {}, []
+        clock = SimpleNamespace(now=lambda: self.now, call_soon=self._callbacks.append)
+        for index in range(2):
+            service = ScriptedService()
+            service.is_automatic = False
+            quotas = Quotas(service, self._create_exchange(index), lambda: {"team": KeyPolicy(**limits)}, clock)
+            self._nodes.append((service, quotas))
+        self._periodic_callbacks = list(self._callbacks)
+        self.advance_time(1)
+        self.advance_time(1)
+
+    def _create_exchange(self, index):
+        def register_topic(name, report_type, build_report):
+            def send_report():
+                self._reports[index] = build_report()
+
+            def get_peer_reports():
+                return {sender: report for sender, report in self._reports.items() if sender != index}
+
+            self._callbacks.append(send_report)
+            return SimpleNamespace(send_report=send_report, get_peer_reports=get_peer_reports)
+
+        return SimpleNamespace(register_topic=register_topic)
+
+    def advance_time(self, duration_s):
+        for send_report in self._periodic_callbacks:
+            send_report()
+        self.now += duration_s
+
+    async def submit_request(self, index, max_tokens=90, key_name="team"):
+        """The prompt has 10 tokens."""
+        service, quotas = self._nodes[index]
+        sampling = SamplingParams(max_tokens=max_tokens)
+        record = RequestRecord(str(len(service.states)), "", "", 0.0, "", [1] * 10, sampling, key_name=key_name)
+        self._callbacks.clear()
+        state = await service.submit_request(
+            record, is_idempotent=False, check_quota=lambda: quotas.admit_request(record)
+        )
+        for callback in self._callbacks:
+            callback()
+        return state
+
+
+async def test_stream_limit_counts_both_nodes_and_only_its_own_name():
+    cluster = QuotaCluster(max_streams=2)
+    state = await cluster.submit_request(0)
+    await cluster.submit_request(1)
+    for index in range(2):
+        with pytest.raises(OverloadedError, match="2 concurrent requests"):
+            await cluster.submit_request(index)
+        await cluster.submit_request(index, key_name="other")
+    state.set_outcome(Outcome("completed"))
+    await cluster.submit_request(1)
+
+
+async def test_token_rate_holds_when_all_of_a_burst_goes_to_either_node():
+    cluster, accepted_count = QuotaCluster(max_tokens_per_minute=600), 0
+    for second in range(600):
+        for _ in range(3):
+            try:
+                await cluster.submit_request(second // 30 % 2)
+                accepted_count += 1
+            except OverloadedError:
+                break
+        cluster.advance_time(1)
+    assert 100 * accepted_count == pytest.approx(600 + 10 * 600, abs=100)  # The initial bucket and ten minutes.
+
+
+async def test_retry_after_is_the_time_until_a_request_is_admitted():
+    cluster = QuotaCluster(max_tokens_per_minute=60)
+    await cluster.submit_request(0)  # Larger than the limit.
+    with pytest.raises(OverloadedError, match="60 tokens per minute") as raised:
+        await cluster.submit_request(1)
+    assert raised.value.retry_after_s == pytest.approx(41)
+    cluster.advance_time(40)
+    with pytest.raises(OverloadedError):
+        await cluster.submit_request(1)
+    cluster.advance_time(1)
+    await cluster.submit_request(1)
+
+
+async def test_unused_output_is_refunded_on_both_nodes():
+    cluster = QuotaCluster(max_tokens_per_minute=100)
+    for index in range(5):
+        state = await cluster.submit_request(index % 2, max_tokens=500)
+        state.append_tokens([1] * 10)
+        state.set_outcome(Outcome("completed"))
+    with pytest.raises(OverloadedError):
+        await cluster.submit_request(1)
