@@ -3,6 +3,7 @@ import asyncio
 import pytest
 
 from stagewire.client import AsyncClient, Client, ProtocolError, StatusError, StreamError, UnreachableError
+from stagewire.client.entry_monitor import compute_probe_deadline, compute_silence_timeout
 from stagewire.errors import UsageError
 from tests.support.scripted_entry import (
     ALL_FRAMES,
@@ -13,6 +14,7 @@ from tests.support.scripted_entry import (
     render_frame,
     serve_scripts,
 )
+from tests.support.transport import wait_until
 
 FULL_TEXT = "".join(TEXTS)
 
@@ -47,24 +49,61 @@ async def test_stream_leaves_a_silent_entry_node(failure):
     assert (resume.path, resume.headers["Last-Event-ID"]) == (f"/v1/requests/{REQUEST_ID}/stream", "1")
 
 
+async def test_stream_stays_on_a_stalled_entry_node_that_delivers_before_its_hedge():
+    async with serve_scripts([*ALL_FRAMES[:3], "freeze", *ALL_FRAMES[3:]], [b"", "hang"]) as entries:
+        reading = asyncio.create_task(read_completion(entries.urls))
+        await wait_until(lambda: len(entries.requests) == 2)
+        entries.is_released.set()
+        assert await reading == FULL_TEXT
+        await wait_until(lambda: entries.requests[1].transport is None)
+    assert len(entries.requests) == 2
+
+
+async def test_hedge_moves_on_from_a_second_silent_entry_node():
+    async with serve_scripts([*ALL_FRAMES[:3], "freeze"], [b"", "freeze"], entry_count=3) as entries:
+        assert await asyncio.wait_for(read_completion(entries.urls), 10) == FULL_TEXT
+    assert len({request.host for request in entries.requests}) == 3
+
+
+@pytest.mark.parametrize(
+    ("intervals_s", "expected_s"),
+    [([], 0.02), ([0.002] * 32, 0.02), ([0.08] * 32, 0.12), ([0.08] * 31 + [5], 0.12), ([2] * 32, 0.5)],
+)
+def test_silence_timeout_follows_the_token_time(intervals_s, expected_s):
+    assert compute_silence_timeout(intervals_s) == pytest.approx(expected_s)
+
+
+@pytest.mark.parametrize(
+    ("round_trips_s", "expected_s"),
+    [
+        ([0.001] * 32, 0.05),
+        ([0.2, 0.4] * 16, 0.5),  # A relay link.
+        ([0.001] * 28 + [0.1] * 4, 0.15),  # A busy node.
+        ([0.002] * 20 + [3] * 12, 0.203),  # A node that was paused repeatedly.
+    ],
+)
+def test_probe_deadline_follows_the_round_trip(round_trips_s, expected_s):
+    assert compute_probe_deadline(round_trips_s) == pytest.approx(expected_s)
+
+
 async def test_stream_that_only_unhealthy_nodes_hold_stays_on_one_and_attracts_no_new_request():
     async with (
-        serve_scripts(*[[ALL_FRAMES[0], 60.0]] * 100, entry_count=3) as entries,
+        serve_scripts(*[[ALL_FRAMES[0], "wait"]] * 100, entry_count=3) as entries,
         AsyncClient(entries.urls) as client,
     ):
         healthy_host, *entries.holder_hosts = (url.removeprefix("http://") for url in entries.urls)
         entries.host_states = dict.fromkeys(entries.holder_hosts, "unhealthy")
         async with client.stream_completion("prompt") as stream:
-            with pytest.raises(TimeoutError):
-                await asyncio.wait_for(stream.read_tokens(), 3)
-        urls = [connection.url for connection in stream.events.connections]
-        assert len(set(urls)) == 1
-        assert 2 <= len(urls) <= 3
-        assert any(request.host == healthy_host and request.method == "GET" for request in entries.requests)
+
+            def count_refused_hedges():
+                return sum(request.host == healthy_host and request.method == "GET" for request in entries.requests)
+
+            await wait_until(lambda: count_refused_hedges() >= 2)
+        [url] = [connection.url for connection in stream.events.connections]
         entries.holder_hosts = None
         for _ in entries.urls:
             async with client.stream_completion("prompt") as stream:
-                assert stream.events.connections[0].url != urls[0]
+                assert stream.events.connections[0].url != url
 
 
 @pytest.mark.parametrize("script", [["freeze"], ["reset"], 503])
@@ -77,13 +116,16 @@ async def test_retry_before_acceptance_keeps_the_idempotency_key(script):
 
 async def test_slow_streams_stay_on_a_healthy_entry_node_and_share_its_probe():
     stream_count = 100
-    script = [*ALL_FRAMES[:2], 0.6, *ALL_FRAMES[2:]]
+    script = [*ALL_FRAMES[:2], "wait", *ALL_FRAMES[2:]]
     async with serve_scripts(*[script] * stream_count) as entries, AsyncClient(entries.urls) as client:
-        texts = await asyncio.gather(*(client.stream_completion("prompt").read_text() for _ in range(stream_count)))
+        reading = asyncio.gather(*(client.stream_completion("prompt").read_text() for _ in range(stream_count)))
+        await wait_until(lambda: entries.probe_count >= 10)
+        entries.is_released.set()
+        texts = await reading
     assert texts == [FULL_TEXT] * stream_count
     assert len(entries.requests) == stream_count
     assert len({request.host for request in entries.requests}) == 2
-    assert 0 < entries.probe_count < stream_count
+    assert entries.probe_count < stream_count
 
 
 @pytest.mark.parametrize("status", [400, 401, 429])

@@ -3,8 +3,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from stagewire.client import ProtocolError
-from stagewire.client.events import MAX_EVENT_BYTES, EventParser
-from tests.support.scripted_entry import ALL_FRAMES
+from stagewire.client.events import MAX_EVENT_BYTES, EventOrder, EventParser
+from tests.support.scripted_entry import ALL_FRAMES, DONE_FRAME
 
 BODY = b"".join(ALL_FRAMES)
 
@@ -21,6 +21,24 @@ def test_events_do_not_depend_on_chunk_boundaries(offsets):
 def test_comments_are_not_data():
     (event,) = EventParser().parse_chunk(b": keep-alive\n\n: keep-alive\nevent: error\n: message\ndata: {}\n\n")
     assert (event.name, event.data, event.event_id) == (b"error", b"{}", None)
+
+
+@pytest.mark.parametrize("received_count", range(9))
+def test_response_items_between_tokens_are_passed_once_after_a_resume(received_count):
+    names = ["created", "output_item.added", 0, "output_item.done", "output_item.added", 1, "output_item.done"]
+    frames = [
+        f"{'id: ' if isinstance(name, int) else 'event: response.'}{name}\n".encode()
+        + b'data: {"sequence_number": %d}\n\n' % number
+        for number, name in enumerate(names)
+    ]
+    events = EventParser().parse_chunk(b"".join(frames) + DONE_FRAME)
+    order = EventOrder(None, is_first_index_known=True)
+    passed = order.accept_events(events[:received_count])
+    if not order.is_done:
+        order.discard_held_events()
+        resume_index = 0 if order.last_event_id is None else names.index(order.last_event_id) + 1
+        passed += order.accept_events(events[resume_index:])
+    assert passed == events
 
 
 def test_unterminated_event_is_bounded():

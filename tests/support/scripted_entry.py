@@ -25,7 +25,8 @@ ALL_FRAMES = [ROLE_FRAME, *TOKEN_FRAMES, FINISH_FRAME, DONE_FRAME]
 class ScriptedEntries:
     """Each request, on any port, consumes one script. Without a script, it receives the rest of the stream.
 
-    A script is a status code, or a list of bytes to send, seconds to sleep, "reset", "freeze" and "unhealthy".
+    A script is a status code, or a list of bytes to send, "reset", "hang", "wait", "freeze" and "unhealthy". The last
+    three end when `is_released` is set, and the last two also affect the host's other requests.
     """
 
     def __init__(self, scripts):
@@ -35,13 +36,14 @@ class ScriptedEntries:
         self.holder_hosts = None  # If set, the other hosts answer 503, as they would beyond a partition.
         self._scripts = list(scripts)
         self.host_states = {}
+        self.is_released = asyncio.Event()
 
     async def handle_request(self, request):
         if self.host_states.get(request.host) == "freeze":
-            await asyncio.Event().wait()
+            await self.is_released.wait()
         if request.path == "/health":
             self.probe_count += 1
-            return web.Response(status=503 if request.host in self.host_states else 200)
+            return web.Response(status=503 if self.host_states.get(request.host) == "unhealthy" else 200)
         self.requests.append(request)
         if self.holder_hosts is not None and request.host not in self.holder_hosts:
             return web.Response(status=503)
@@ -54,14 +56,14 @@ class ScriptedEntries:
             if isinstance(step, bytes):
                 await response.prepare(request)
                 await response.write(step)
-            elif isinstance(step, float):
-                await asyncio.sleep(step)
             elif step == "reset":
-                await asyncio.sleep(0.05)
-                request.transport.abort()
-            else:
-                self.host_states[request.host] = step
+                request.transport.close()  # Without the last chunk.
+            elif step == "hang":
                 await asyncio.Event().wait()
+            else:
+                if step != "wait":
+                    self.host_states[request.host] = step
+                await self.is_released.wait()
         return response
 
 

@@ -6,10 +6,10 @@ from collections.abc import Mapping, Sequence
 from typing import Any, Self, Unpack
 from urllib.parse import quote
 
-import aiohttp
 import msgspec
 
-from stagewire.client.entry_pool import Entry, EntryPool, HttpResponse, parse_entry_url
+from stagewire.client.entry_monitor import Entry
+from stagewire.client.entry_pool import EntryPool, HttpResponse, parse_entry_url
 from stagewire.client.errors import ProtocolError, StatusError
 from stagewire.client.event_stream import EventStream
 from stagewire.client.token_stream import GenerationOptions, TokenStream
@@ -145,8 +145,5 @@ class AsyncClient:
 
     def _get_pool(self) -> EntryPool:
         if self._pool is None:
-            connector = aiohttp.TCPConnector(limit=0, ssl=self._ssl_context or True)
-            timeout = aiohttp.ClientTimeout(total=None, sock_connect=5)
-            session = aiohttp.ClientSession(connector=connector, timeout=timeout, cookie_jar=aiohttp.DummyCookieJar())
-            self._pool = EntryPool(self.entry_urls, session)
+            self._pool = EntryPool(self.entry_urls, self._ssl_context)
         return self._pool

@@ -3,25 +3,20 @@
 import asyncio
 import time
 from collections.abc import AsyncIterator, Mapping
+from dataclasses import dataclass, field
 from typing import Self
 
 import aiohttp
 import msgspec
 
-from stagewire.client.entry_pool import CONNECTION_ERRORS, Entry, EntryPool, Health
-from stagewire.client.errors import ProtocolError, StatusError, UnreachableError
-from stagewire.client.events import DONE_DATA, EventParser, ServerEvent
+from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, Health
+from stagewire.client.entry_pool import EntryPool
+from stagewire.client.errors import ClientError, StatusError, UnreachableError
+from stagewire.client.events import EventOrder, EventParser, ServerEvent
 
 # An entry node sends a keep-alive every 5 s, so this timeout finds a single dead connection to a live node.
 _STREAM_TIMEOUT = aiohttp.ClientTimeout(total=None, sock_connect=5, sock_read=12)
 _MAX_BACKOFF_S = 0.5
-# These precede the first token of the Responses API and carry the id, which a caller needs while a request is paused.
-_OPENING_EVENT_NAMES = (
-    b"response.created",
-    b"response.in_progress",
-    b"response.output_item.added",
-    b"response.content_part.added",
-)
 
 
 class ConnectionRecord(msgspec.Struct, omit_defaults=True):
@@ -31,8 +26,21 @@ class ConnectionRecord(msgspec.Struct, omit_defaults=True):
     is_truncated: bool = False  # The body ended cleanly before the stream did, which a stock SDK takes for success.
 
 
+@dataclass
+class _Connection:
+    entry: Entry
+    response: aiohttp.ClientResponse
+    record: ConnectionRecord
+    parser: EventParser = field(default_factory=EventParser)
+    unread_chunk: bytes = b""
+    has_events: bool = False
+
+
 class EventStream:
-    """Use it with `async with`, which returns once the request is accepted, and then with `async for`."""
+    """Use it with `async with`, which returns once the request is accepted, and then with `async for`.
+
+    While its entry node is suspected, a hedge resumes the stream on another. The first of the two to deliver is kept.
+    """
 
     def __init__(
         self,
@@ -44,7 +52,6 @@ class EventStream:
         resume_timeout_s: float,
     ) -> None:
         self.request_id: str | None = None
-        self.last_event_id = last_event_id
         self.response_headers: Mapping[str, str] = {}
         self.connections: list[ConnectionRecord] = []
         self.not_found_times: dict[str, float] = {}  # By URL: Unix seconds of a 404 after the acceptance.
@@ -53,19 +60,21 @@ class EventStream:
         self._body = body
         self._headers = headers
         self._resume_timeout_s = resume_timeout_s
-        self._connection: tuple[Entry, aiohttp.ClientResponse] | None = None
+        self._connection: _Connection | None = None
+        self._hedge: asyncio.Task[_Connection | None] | None = None
         self._last_entry: Entry | None = None
-        self._parser = EventParser()
-        # Events without an id wait for the next token or the end, since a resumed connection sends them again.
-        self._held_events: list[ServerEvent] = []
-        self._delivered_names: set[bytes] = set()
-        self._protocol_error: ProtocolError | None = None
+        # The query of a GET may set the first index, as `starting_after` does.
+        self._order = EventOrder(last_event_id, is_first_index_known="?" not in path)
         self._is_finished = False
         self._backoff_s = 0.0
         self._resume_deadline: float | None = None
 
+    @property
+    def last_event_id(self) -> int | None:
+        return self._order.last_event_id
+
     async def __aenter__(self) -> Self:
-        await self._pool.try_entries(self._connect)
+        await self._connect()
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
@@ -79,62 +88,47 @@ class EventStream:
     def close(self) -> None:
         """Disconnect. The request is not cancelled."""
         self._is_finished = True
+        self._cancel_hedge()
         self._disconnect()
 
     async def read_events(self) -> list[ServerEvent]:
         """Return at least one event, or none at the end of the stream."""
         while not self._is_finished:
-            if self._protocol_error:
-                raise self._protocol_error
+            if self._order.error:
+                raise self._order.error
             if self._connection is None:
-                await (self._resume() if self.connections else self._pool.try_entries(self._connect))
-                continue
-            entry, response = self._connection
-            try:
-                chunk = await response.content.readany()
-            except CONNECTION_ERRORS:
-                self._handle_connection_loss(entry, response)
-                continue
-            if chunk:
-                entry.checked_at = time.monotonic()
-                if events := self._accept_events(self._parser.parse_chunk(chunk)):
-                    if entry.health == Health.UNREACHABLE:
-                        entry.health = Health.HEALTHY
-                    self._resume_deadline = None
-                    return events
-                if chunk.startswith(b":"):
-                    self._resume_deadline = None
-            else:
-                self.connections[-1].is_truncated = True
-                self._handle_connection_loss(entry, response)
+                await (self._resume() if self.connections else self._connect())
+            elif events := await self._read_chunk(self._connection):
+                return events
         return []
 
-    def _accept_events(self, events: list[ServerEvent]) -> list[ServerEvent]:
-        accepted: list[ServerEvent] = []
-        for event in events:
-            if event.event_id is not None:
-                expected_id = 0 if self.last_event_id is None else self.last_event_id + 1
-                # The query of a GET may set the first index, as `starting_after` does.
-                if event.event_id != expected_id and (self.last_event_id is not None or "?" not in self._path):
-                    self._protocol_error = ProtocolError(f"received token {event.event_id}, expected {expected_id}")
-                    break
-                self.last_event_id = event.event_id
-            elif event.data == DONE_DATA:
+    async def _read_chunk(self, connection: _Connection) -> list[ServerEvent]:
+        try:
+            chunk, connection.unread_chunk = connection.unread_chunk or await connection.response.content.readany(), b""
+            connection.record.is_truncated = not chunk
+        except CONNECTION_ERRORS:
+            chunk = b""
+        if not chunk:
+            self._handle_connection_loss(connection)
+            return []
+        entry = connection.entry
+        entry.record_chunk(is_first=not connection.has_events)
+        events = self._order.accept_events(connection.parser.parse_chunk(chunk))
+        if events or chunk.startswith(b":"):
+            self._resume_deadline = None
+        if events:
+            connection.has_events = True
+            self._cancel_hedge()  # It started before these events.
+            if entry.health == Health.UNREACHABLE:
+                entry.health = Health.HEALTHY
+            if self._order.is_done:
                 self.close()
-            elif event.name in _OPENING_EVENT_NAMES:
-                if event.name in self._delivered_names:
-                    continue
-                self._delivered_names.add(event.name)
-            else:
-                self._held_events.append(event)
-                continue
-            if self._held_events:
-                accepted += self._held_events
-                self._held_events = []
-            accepted.append(event)
-        return accepted
+        return events
 
-    async def _connect(self, entry: Entry) -> None:
+    async def _connect(self) -> None:
+        self._adopt_connection(await self._pool.try_entries(self._open_connection, self._last_entry))
+
+    async def _open_connection(self, entry: Entry) -> _Connection:
         path, body, headers = self._path, self._body, dict(self._headers)
         if self.request_id and body is not None:
             path, body = f"/v1/requests/{self.request_id}/stream", None
@@ -147,29 +141,67 @@ class EventStream:
             async with response:
                 if response.status == 404 and self.connections:
                     self.not_found_times[entry.url] = time.time()
-                    if len(self.not_found_times) < self._pool.entry_count:  # The holders may be beyond a partition.
+                    if len(self.not_found_times) < len(self._pool.entries):  # Its stores may be beyond a partition.
                         raise ConnectionError(f"it does not know request {self.request_id}")
                 raise StatusError(response.status, response.headers, await response.read())
-        self.request_id = self.request_id or response.headers.get("X-Request-Id")
-        self.response_headers = response.headers
-        self.connections.append(ConnectionRecord(entry.url, time.time()))
-        self._connection, self._last_entry = (entry, response), entry
-        self._parser = EventParser()
-        self._held_events = []
-        self._pool.watch_entry(entry, response.close)
+        return _Connection(entry, response, ConnectionRecord(entry.url, time.time()))
+
+    def _adopt_connection(self, connection: _Connection) -> None:
+        self.response_headers = connection.response.headers
+        self.request_id = self.request_id or self.response_headers.get("X-Request-Id")
+        self.connections.append(connection.record)
+        self._connection, self._last_entry = connection, connection.entry
+        self._order.discard_held_events()
+        self._pool.monitor.watch_entry(connection.entry, self._start_hedge)
 
     def _disconnect(self) -> None:
-        if self._connection:
-            entry, response = self._connection
+        if connection := self._connection:
             self._connection = None
-            entry.abort_callbacks.discard(response.close)
-            response.release()
+            connection.entry.suspicion_callbacks.discard(self._start_hedge)
+            connection.response.release()
 
-    def _handle_connection_loss(self, entry: Entry, response: aiohttp.ClientResponse) -> None:
-        if response.close in entry.abort_callbacks:  # Otherwise the pool closed it, and has set the health.
-            entry.health = Health.UNREACHABLE
-        self.connections[-1].lost_at = time.time()
+    def _handle_connection_loss(self, connection: _Connection) -> None:
+        connection.record.lost_at = time.time()
         self._disconnect()
+        if replacement := self._pop_hedge():
+            self._adopt_connection(replacement)
+        elif not self._is_finished:
+            connection.entry.health = Health.UNREACHABLE
+
+    def _start_hedge(self) -> None:
+        if self._connection and (self._hedge is None or (self._hedge.done() and not self._hedge.result())):
+            self._hedge = asyncio.create_task(self._run_hedge(self._connection))
+
+    async def _run_hedge(self, original: _Connection) -> _Connection | None:
+        """Return a connection on which a healthier node has delivered, and close `original` to wake the reader."""
+        entries = [entry for entry in self._pool.entries if entry.health > original.entry.health]
+        try:
+            replacement = await self._pool.try_entries(self._open_hedge, entries=entries) if entries else None
+        except ClientError:
+            return None
+        if replacement:
+            original.response.close()
+        return replacement
+
+    async def _open_hedge(self, entry: Entry) -> _Connection:
+        connection = await self._open_connection(entry)
+        try:
+            connection.unread_chunk = await connection.response.content.readany()
+        finally:
+            if not connection.unread_chunk:
+                connection.response.close()
+        if not connection.unread_chunk:
+            raise ConnectionError("its response was empty")
+        return connection
+
+    def _pop_hedge(self) -> _Connection | None:
+        """Return the hedge's connection if it has delivered, and otherwise cancel the hedge."""
+        hedge, self._hedge = self._hedge, None
+        return None if hedge is None or hedge.cancel() else hedge.result()
+
+    def _cancel_hedge(self) -> None:
+        if self._hedge and (connection := self._pop_hedge()):
+            connection.response.close()
 
     async def _resume(self) -> None:
         """Try every entry node once: immediately after a loss, and with backoff from then on."""
@@ -182,7 +214,7 @@ class EventStream:
             await asyncio.sleep(self._backoff_s)
             self._backoff_s = min(2 * self._backoff_s, _MAX_BACKOFF_S)
         try:
-            await self._pool.try_entries(self._connect, self._last_entry)
+            await self._connect()
         except UnreachableError:
             pass
         except StatusError as error:

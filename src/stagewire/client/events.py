@@ -1,4 +1,4 @@
-"""Split a response body into server-sent events."""
+"""Splits a response body into server-sent events, and orders the events of successive connections."""
 
 import msgspec
 
@@ -6,6 +6,13 @@ from stagewire.client.errors import ProtocolError
 
 MAX_EVENT_BYTES = 16 << 20
 DONE_DATA = b"[DONE]"
+# These open a response or an item of the Responses API. A caller needs the id in them while a request is paused.
+_OPENING_EVENT_NAMES = (
+    b"response.created",
+    b"response.in_progress",
+    b"response.output_item.added",
+    b"response.content_part.added",
+)
 
 
 class ServerEvent(msgspec.Struct, gc=False):
@@ -13,6 +20,10 @@ class ServerEvent(msgspec.Struct, gc=False):
     event_id: int | None  # The token's index. Other events have none.
     name: bytes
     data: bytes
+
+
+class _SequencedData(msgspec.Struct):
+    sequence_number: int
 
 
 class EventParser:
@@ -25,6 +36,53 @@ class EventParser:
         if len(self._remainder) > MAX_EVENT_BYTES:
             raise ProtocolError(f"an event is longer than {MAX_EVENT_BYTES} bytes")
         return [event for frame in frames if (event := _parse_frame(frame)).data]
+
+
+class EventOrder:
+    """Passes each event of a request once and in order, although a resumed connection repeats those without an id."""
+
+    def __init__(self, last_event_id: int | None, *, is_first_index_known: bool) -> None:
+        self.last_event_id = last_event_id
+        self.is_done = False
+        self.error: ProtocolError | None = None  # Set at the first token that is out of order.
+        self._is_first_index_known = is_first_index_known
+        self._held_events: list[ServerEvent] = []  # Without an id. They wait for a token, an opening event or the end.
+        self._passed_sequence_number = -1  # Of the last opening event.
+
+    def discard_held_events(self) -> None:
+        self._held_events = []
+
+    def accept_events(self, events: list[ServerEvent]) -> list[ServerEvent]:
+        accepted: list[ServerEvent] = []
+        for event in events:
+            if event.event_id is not None:
+                expected_id = 0 if self.last_event_id is None else self.last_event_id + 1
+                if event.event_id != expected_id and (self.last_event_id is not None or self._is_first_index_known):
+                    self.error = ProtocolError(f"received token {event.event_id}, expected {expected_id}")
+                    break
+                self.last_event_id = event.event_id
+            elif event.data == DONE_DATA:
+                self.is_done = True
+            elif event.name in _OPENING_EVENT_NAMES:
+                if (sequence_number := _read_sequence_number(event)) <= self._passed_sequence_number:
+                    self._held_events = []  # They were passed with this event.
+                    continue
+                self._passed_sequence_number = sequence_number
+            else:
+                self._held_events.append(event)
+                continue
+            if self._held_events:
+                accepted += self._held_events
+                self._held_events = []
+            accepted.append(event)
+        return accepted
+
+
+def _read_sequence_number(event: ServerEvent) -> int:
+    try:
+        return msgspec.json.decode(event.data, type=_SequencedData).sequence_number
+    except msgspec.DecodeError as error:
+        raise ProtocolError(f"malformed {event.name.decode()} event: {error}") from error
 
 
 def _parse_frame(frame: bytes) -> ServerEvent:

@@ -1,0 +1,160 @@
+"""Detects an entry node that stopped serving without closing its connections.
+
+A node is probed when all its streams have been silent for longer than their recent intervals. It is suspected when that
+probe is later than its recent round trips or reports it unhealthy, and a later probe of another node does better. The
+last condition rules out a stalled client and a failure of the client's own network.
+"""
+
+import asyncio
+import enum
+import math
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from time import monotonic
+
+import aiohttp
+
+MONITOR_INTERVAL_S = 0.02  # Also the shortest silence that causes a probe.
+MAX_SILENCE_S = 0.5  # The longest time between two probes of a silent node with open requests.
+MIN_PROBE_DEADLINE_S = 0.05
+MAX_TOLERATED_STALL_S = 0.2  # A resume takes about this long, so waiting out a longer stall gains nothing.
+PROBE_TIMEOUT_S = 3.0
+RECOVERY_PROBE_INTERVAL_S = 1.0
+IDLE_PROBE_INTERVAL_S = 5.0  # Keeps a connection open to each node, and its round trip measured.
+CONNECTION_ERRORS = (aiohttp.ClientError, OSError)
+
+_SAMPLE_COUNT = 32
+_LATE_FACTOR = 1.5
+
+
+class Health(enum.IntEnum):
+    UNREACHABLE = 0
+    UNHEALTHY = 1  # It answers, but cannot serve: it may be partitioned from the cluster.
+    HEALTHY = 2
+
+
+def compute_silence_timeout(intervals_s: Sequence[float]) -> float:
+    """Return how long a node may send nothing before it is probed, given the recent intervals between its chunks."""
+    late_s = _LATE_FACTOR * _compute_percentile(intervals_s, 0.9) if intervals_s else 0.0
+    return min(max(late_s, MONITOR_INTERVAL_S), MAX_SILENCE_S)
+
+
+def compute_probe_deadline(round_trips_s: Sequence[float]) -> float:
+    """Return when a probe is late. Frequent stalls raise it by at most `MAX_TOLERATED_STALL_S`."""
+    if not round_trips_s:
+        return MAX_SILENCE_S
+    late_s = max(_LATE_FACTOR * _compute_percentile(round_trips_s, 0.9), MIN_PROBE_DEADLINE_S)
+    return min(late_s, _LATE_FACTOR * _compute_percentile(round_trips_s, 0.5) + MAX_TOLERATED_STALL_S)
+
+
+def _compute_percentile(samples: Sequence[float], fraction: float) -> float:
+    return sorted(samples)[math.ceil(fraction * len(samples)) - 1]
+
+
+@dataclass(eq=False)
+class Entry:
+    """One entry node as this client sees it. Times are `time.monotonic()` values."""
+
+    url: str
+    health: Health = Health.HEALTHY
+    heard_at: float = 0.0  # Of its last chunk, or of its first open request if that is later.
+    probed_at: float = -math.inf  # When its last probe ended.
+    checked_at: float = 0.0  # When the last check of its silence ended.
+    fallback_ends_at: float = 0.0  # Until then it is not suspected for being unhealthy.
+    intervals_s: deque[float] = field(default_factory=lambda: deque(maxlen=_SAMPLE_COUNT))
+    round_trips_s: deque[float] = field(default_factory=lambda: deque(maxlen=_SAMPLE_COUNT))
+    suspicion_callbacks: set[Callable[[], object]] = field(default_factory=set)  # One for each open request.
+    probe_task: asyncio.Task[None] | None = None
+    check_task: asyncio.Task[None] | None = None
+
+    def record_chunk(self, *, is_first: bool) -> None:
+        """The wait for a stream's first chunk is a prefill, which says nothing about the interval between tokens."""
+        now = monotonic()
+        if not is_first:
+            self.intervals_s.append(now - self.heard_at)
+        self.heard_at = now
+
+    def is_check_due(self, now: float) -> bool:
+        """While a silence lasts, the time between checks doubles."""
+        if not self.suspicion_callbacks or (self.check_task and not self.check_task.done()):
+            return False
+        if self.checked_at > self.heard_at:
+            return now - self.checked_at > min(self.checked_at - self.heard_at, MAX_SILENCE_S)
+        return now - self.heard_at > compute_silence_timeout(self.intervals_s)
+
+
+class EntryMonitor:
+    """All requests to one entry node share its probe, so the probe rate does not grow with the stream count.
+
+    Probes have their own `session`, so that no stream takes their connection and none includes a handshake.
+    """
+
+    def __init__(self, entries: Sequence[Entry], session: aiohttp.ClientSession) -> None:
+        self._entries = entries
+        self._session = session
+        self._task: asyncio.Task[None] | None = None
+
+    async def close(self) -> None:
+        tasks = [task for entry in self._entries for task in (self._task, entry.probe_task, entry.check_task) if task]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        await self._session.close()
+
+    def watch_entry(self, entry: Entry, handle_suspicion: Callable[[], object]) -> None:
+        """Call `handle_suspicion` whenever `entry` is suspected, until it is discarded from `suspicion_callbacks`."""
+        if not entry.suspicion_callbacks:
+            entry.heard_at = monotonic()
+        entry.suspicion_callbacks.add(handle_suspicion)
+        if len(self._entries) > 1 and (self._task is None or self._task.done()):
+            self._task = asyncio.create_task(self._monitor_entries())
+
+    def start_probe(self, entry: Entry) -> asyncio.Task[None]:
+        if entry.probe_task is None or entry.probe_task.done():
+            entry.probe_task = asyncio.create_task(self._probe_entry(entry))
+        return entry.probe_task
+
+    async def _monitor_entries(self) -> None:
+        while any(entry.suspicion_callbacks for entry in self._entries):
+            now = monotonic()
+            for entry in self._entries:
+                interval_s = IDLE_PROBE_INTERVAL_S if entry.health == Health.HEALTHY else RECOVERY_PROBE_INTERVAL_S
+                if entry.is_check_due(now):
+                    entry.check_task = asyncio.create_task(self._check_silent_entry(entry))
+                elif now - entry.probed_at > interval_s:
+                    self.start_probe(entry)
+            await asyncio.sleep(MONITOR_INTERVAL_S)
+
+    async def _check_silent_entry(self, entry: Entry) -> None:
+        started_at, probe = monotonic(), self.start_probe(entry)
+
+        def get_health() -> Health:
+            if entry.heard_at > started_at:
+                return Health.HEALTHY
+            return entry.health if probe.done() else Health.UNREACHABLE
+
+        await asyncio.wait([probe], timeout=compute_probe_deadline(entry.round_trips_s))
+        required_health = Health.UNHEALTHY if monotonic() < entry.fallback_ends_at else Health.HEALTHY
+        if get_health() < required_health:
+            pending = {self.start_probe(other): other for other in self._entries if other is not entry}
+            while pending and get_health() < required_health:
+                done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                if max(pending.pop(task).health for task in done) > (health := get_health()):
+                    entry.health = health
+                    for handle_suspicion in list(entry.suspicion_callbacks):
+                        handle_suspicion()
+                    break
+        if entry.heard_at < started_at:
+            entry.checked_at = monotonic()
+
+    async def _probe_entry(self, entry: Entry) -> None:
+        started_at = monotonic()
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S), self._session.get(f"{entry.url}/health") as response:
+                await response.read()
+            entry.health = Health.HEALTHY if response.status == 200 else Health.UNHEALTHY
+            entry.round_trips_s.append(monotonic() - started_at)
+        except CONNECTION_ERRORS:
+            entry.health = Health.UNREACHABLE
+        entry.probed_at = monotonic()
