@@ -4,7 +4,7 @@ import itertools
 import random
 import time
 
-from trial import DEFAULT_CONFIG, WARMUP_S, round_percent, round_percentiles
+from trial import DEFAULT_CONFIG, round_percent, round_percentiles
 
 from stagewire.config import ClusterConfig, Config
 from stagewire.testing.delay_relay import LinkConditions
@@ -89,7 +89,7 @@ def measure_only_pipeline(trial, kind):
             cluster.wait_until_ready()
             fault.record.ended_at = time.time()
             cluster.start_node(cluster.create_stage_spec())
-            time.sleep(WARMUP_S)
+            time.sleep(RECOVERY_S)
     return summarize_gaps(trial)
 
 

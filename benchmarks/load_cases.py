@@ -103,7 +103,7 @@ def measure_overload(trial, pipeline_count=3):
 
 
 def measure_multi_turn(trial):
-    measure_load(trial, 4, 50, name="multi-turn")
+    measure_load(trial, 3, 50, name="multi-turn")
     return {"cache_hit_percent": round_percent(trial.report.cache_hit_share)}
 
 

@@ -43,7 +43,7 @@ LOAD_CASES = {
         partial(load.measure_excess, pipeline_count=2, duration_s=25, warmup_s=12, prompt_tokens=8000), 10, 45
     ),
     "overload": Case(load.measure_overload, 6, 45),
-    "multi-turn": Case(load.measure_multi_turn, 4, 65),
+    "multi-turn": Case(load.measure_multi_turn, 6, 65),
     "fast-stages": Case(partial(load.measure_stage_speed, delay_factor=0.1, pipeline_count=1, duration_s=10), 10, 20),
     # A token takes 8 s here, so the lengths are a tenth of those of `chat`.
     "slow-stages": Case(
@@ -59,7 +59,7 @@ LOAD_CASES = {
         1,
         105,
     ),
-    "one-slow-stage": Case(partial(load.measure_one_slow_stage, pipeline_count=2), 3, 50),
+    "one-slow-stage": Case(partial(load.measure_one_slow_stage, pipeline_count=2), 4, 50),
     "slow-links": Case(load.measure_slow_links, 2, 100),
     "no-delay-15": Case(partial(load.measure_no_delay, stream_count=15), 12, 30),
     "no-delay-120": Case(partial(load.measure_no_delay, stream_count=120), 12, 30),
@@ -69,11 +69,11 @@ LARGE_KV_MODEL = ModelConfig(activation_bytes=16384, kv_bytes_per_token=32768)
 SPARSE_TIMING = FaultTiming(interval_s=6.0, replacement_delay_s=1.0)
 measure_partition = partial(faults.measure_mass_fault, pipeline_count=6, duration_s=60, entry_count=6)
 FAULT_CASES = {
-    "clean-faults": Case(partial(faults.measure_faults, kinds=["kill", "drain", "rolling", "entry-kill"]), 12, 85),
+    "clean-faults": Case(partial(faults.measure_faults, kinds=["kill", "drain", "rolling", "entry-kill"]), 14, 85),
     "silent-faults": Case(
-        partial(faults.measure_faults, kinds=["silent-loss", "pause", "one-way-cut", "entry-silent-loss"]), 12, 85
+        partial(faults.measure_faults, kinds=["silent-loss", "pause", "one-way-cut", "entry-silent-loss"]), 14, 85
     ),
-    "model-faults": Case(partial(faults.measure_faults, kinds=["forward-error", "forward-hang"]), 12, 65),
+    "model-faults": Case(partial(faults.measure_faults, kinds=["forward-error", "forward-hang"]), 14, 65),
     # A spare takes each name before the pinned replacement joins.
     "late-join": Case(
         partial(
@@ -103,11 +103,11 @@ FAULT_CASES = {
         60,
     ),
     "mass-loss": Case(
-        partial(faults.measure_mass_fault, kind="mass-loss", pipeline_count=8, duration_s=15, placement="free"), 12, 45
+        partial(faults.measure_mass_fault, kind="mass-loss", pipeline_count=8, duration_s=15, placement="free"), 14, 45
     ),
-    "site-cut": Case(partial(measure_partition, kind="pipeline-partition", sites=("a", "b", "c")), 8, 85),
-    "third-cut": Case(partial(measure_partition, kind="pipeline-partition"), 8, 85),
-    "random-cut": Case(partial(measure_partition, kind="random-partition", placement="free"), 8, 85),
+    "site-cut": Case(partial(measure_partition, kind="pipeline-partition", sites=("a", "b", "c")), 9, 85),
+    "third-cut": Case(partial(measure_partition, kind="pipeline-partition"), 9, 85),
+    "random-cut": Case(partial(measure_partition, kind="random-partition", placement="free"), 9, 85),
     "only-kill": Case(partial(faults.measure_only_pipeline, kind="kill"), 2, 110),
     "only-silent": Case(partial(faults.measure_only_pipeline, kind="silent-loss"), 2, 130),
 }
@@ -124,7 +124,7 @@ OTHER_CASES = {
     "hedge-relay": Case(partial(faults.measure_hedge_cost, condition="relay"), 6, 60),
     "hedge-cpu": Case(partial(faults.measure_hedge_cost, condition="cpu"), 8, 60),
     **{
-        kind: Case(partial(faults.measure_faults, kinds=[kind]), 12, 45)
+        kind: Case(partial(faults.measure_faults, kinds=[kind]), 14, 45)
         for kind in (
             *("kill", "drain", "rolling", "silent-loss", "pause", "one-way-cut", "large-packet-loss"),
             *("forward-error", "forward-hang", "entry-kill", "entry-silent-loss"),

@@ -14,7 +14,7 @@ from stagewire.testing.report import build_report, get_steady_window, summarize_
 from stagewire.testing.scenario import load_results, open_scenario
 from stagewire.testing.workloads import WorkloadSpec
 
-WARMUP_S = 6.0  # A closed loop starts in its steady state, so this covers only the first prompts.
+WARMUP_S = 8.0  # A closed loop starts in its steady state, so this covers only the first prompts.
 DEFAULT_CONFIG = Config()
 
 
@@ -66,7 +66,7 @@ class Trial:
         """The block starts after the warm-up. Afterwards each open stream is cancelled at its next token."""
         workload = WorkloadSpec(seed=self.seed, **workload_options)
         with scenario.run_load(workload, warmup_s=warmup_s, hardware=hardware, should_cancel_at_stop=True) as load:
-            time.sleep(warmup_s)
+            load.wait_for_warmup()
             yield load
 
     def measure_for(self, duration_s):

@@ -7,8 +7,8 @@ from urllib.parse import urlsplit
 
 import typer
 
+from stagewire.api.api_keys import load_api_keys
 from stagewire.cli import load_options as options
-from stagewire.cli.node_options import load_api_keys
 from stagewire.cli.options import ConfigOption
 from stagewire.cli.report_output import RunResult, print_result, show_load_progress, verify_with_progress
 from stagewire.client.async_client import parse_entry_urls
@@ -81,7 +81,7 @@ def run_bench(
         workload,
         output_directory / HISTORY_FILE_NAME,
         config=config,
-        api_key=read_secret("STAGEWIRE_API_KEY") or next(iter(load_api_keys()), None),
+        api_key=read_secret("STAGEWIRE_API_KEY") or next((key.token for key in load_api_keys()), None),
         warmup_s=warmup_s,
         worker_count=worker_count,
         hardware=_describe_hardware(config, entry_urls, core_count, link_mbit),

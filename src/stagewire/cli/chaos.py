@@ -145,10 +145,11 @@ def run_chaos(
             progress_console.print(f"{record.time - load.started_at:7.1f} s  {record.kind} ({record.description})")
 
         _apply_standing_faults(scenario.injector, relay_share, saturated_share, seed)
-        time.sleep(warmup_s)
+        load.wait_for_warmup()
+        measured_until = time.time() + duration_s
         try:
             ScheduleRunner(scenario.injector, plan, timing, print_fault).run()
-            time.sleep(max(0.0, load.started_at + warmup_s + duration_s - time.time()))
+            time.sleep(max(0.0, measured_until - time.time()))
             scenario.cluster.wait_until_ready(timeout_s=RESUME_DEADLINE_S)
         except ClusterError as error:
             errors.append(str(error))

@@ -48,12 +48,6 @@ def parse_seeds(text: str) -> list[Address]:
     return seeds
 
 
-def load_api_keys() -> list[str]:
-    from stagewire.api import api_keys
-
-    return [api_key.token for api_key in api_keys.load_api_keys()]
-
-
 def _check_address(option: str, address: str) -> Address:
     try:
         parse_address(address)

@@ -1,6 +1,5 @@
 """The `simulate` command."""
 
-import os
 import re
 from concurrent.futures import ProcessPoolExecutor
 from typing import Annotated
@@ -10,6 +9,7 @@ from rich.console import Console
 from rich.progress import track
 
 from stagewire.errors import UsageError
+from stagewire.launcher.processes import get_core_count
 from stagewire.testing.simulation.run import RunResult, SeededRun, run_seed
 from stagewire.testing.simulation.timeline import format_timeline
 
@@ -29,7 +29,7 @@ def run_simulate(
     seed_range = parse_seed_range(seeds)
     if events and len(seed_range) > 1:
         raise UsageError(f"--events needs a single seed, such as --seeds {seed_range[0]}")
-    results = [_print_timeline(seed_range[0])] if events else _run_seeds(seed_range, jobs or os.cpu_count() or 1)
+    results = [_print_timeline(seed_range[0])] if events else _run_seeds(seed_range, jobs or get_core_count())
     failed_seeds = [result.seed for result in results if result.violations]
     print(
         f"{len(results) - len(failed_seeds)} of {len(results)} seeds passed: "

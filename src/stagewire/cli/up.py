@@ -1,6 +1,7 @@
 """`stagewire up`."""
 
 import contextlib
+import os
 import shlex
 import time
 from pathlib import Path
@@ -8,8 +9,8 @@ from typing import Annotated
 
 import typer
 
+from stagewire.api.api_keys import API_KEYS_VARIABLE, load_api_keys
 from stagewire.cli import load_options as options
-from stagewire.cli.node_options import load_api_keys
 from stagewire.cli.options import ConfigOption
 from stagewire.config import load_config
 from stagewire.launcher.local_cluster import LocalCluster
@@ -40,7 +41,8 @@ def run_up(
         spare_count=spare_count,
         http_port=http_port,
         directory=data_directory,
-        api_keys=load_api_keys(),
+        api_keys=[key.token for key in load_api_keys()],
+        api_keys_path=Path(path) if (path := os.environ.get(f"{API_KEYS_VARIABLE}_FILE")) else None,
     )
     typer.echo(f"Starting {cluster.describe_shape()}")
     with contextlib.suppress(KeyboardInterrupt), cluster:

@@ -54,6 +54,7 @@ class LocalCluster:
     directory: Path | None = None  # For logs and data. Default: a temporary directory, removed by `stop`.
     http_port: int | None = None  # Of the first entry node; the others count up. Default: free ports.
     api_keys: Sequence[str] = ()
+    api_keys_path: Path | None = None  # The file that holds `api_keys`, with their names and limits.
     has_metrics: bool = False
     seed: int | None = None  # Of the start order.
     node_command: Sequence[str] = DEFAULT_NODE_COMMAND
@@ -159,7 +160,9 @@ class LocalCluster:
         seeds = seeds or [node.spec.address for node in (self.entries + self.stages)[:SEED_COUNT]] or [spec.address]
         environment = {name: value for name, value in os.environ.items() if not name.startswith("STAGEWIRE_")}
         environment |= {"OPENBLAS_NUM_THREADS": "1", "STAGEWIRE_CLUSTER_KEY": self.cluster_key}
-        if self.api_keys:
+        if self.api_keys_path:
+            environment["STAGEWIRE_API_KEYS_FILE"] = str(self.api_keys_path.absolute())
+        elif self.api_keys:
             environment["STAGEWIRE_API_KEYS"] = ",".join(self.api_keys)
         log_path = self.log_directory / f"{spec.role}-{self._earlier_log_count + len(self.nodes)}.log"
         with log_path.open("wb") as log_file:

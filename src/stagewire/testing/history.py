@@ -90,6 +90,7 @@ class RunEnd(msgspec.Struct, tag="run_end"):
     time: float  # No request was sent after this time.
     request_count: int
     max_worker_utilization: float = 0.0  # The busiest load generator's share of one core.
+    warmed_up_at: float = 0.0  # If the warm-up lasted longer than `RunStart.warmup_s`.
 
 
 class PipelineView(msgspec.Struct):

@@ -38,6 +38,7 @@ STREAMS_PER_WORKER = 150
 REQUESTS_PER_S_PER_WORKER = 20
 SAMPLE_INTERVAL_S = 0.5
 QUERY_TIMEOUT_S = 5.0
+MAX_WARMUP_EXTENSION_S = 60.0
 _WORKER_OUTPUT_DECODER = msgspec.json.Decoder(WorkerProgress | StreamRecord)
 
 
@@ -104,6 +105,7 @@ class LoadRun:
             stream_count = STREAMS_PER_PIPELINE * max(1, ready_count)
             self.workload = msgspec.structs.replace(self.workload, stream_count=stream_count)
         self._stopped_at: float | None = None
+        self._warmed_up_at = 0.0
         self._extra_request_count = 0
         self._closed = threading.Event()
         with contextlib.ExitStack() as stack:
@@ -143,7 +145,17 @@ class LoadRun:
                 self._closed.set()
                 self._sampler.result()
                 progress = self.get_progress()
-                self.writer.write_record(RunEnd(stopped_at, progress.request_count, progress.utilization))
+                self.writer.write_record(
+                    RunEnd(stopped_at, progress.request_count, progress.utilization, self._warmed_up_at)
+                )
+
+    def wait_for_warmup(self) -> None:
+        """Wait for `warmup_s`, and longer while the first prompts of a closed loop are still queued."""
+        time.sleep(max(0.0, self.started_at + self.warmup_s - time.time()))
+        deadline = time.monotonic() + MAX_WARMUP_EXTENSION_S
+        while self.warmup_s and self.get_progress().starting_count and time.monotonic() < deadline:
+            time.sleep(0.1)
+            self._warmed_up_at = time.time()
 
     def send_requests(self, bodies: Sequence[dict[str, Any]]) -> list[StreamRecord]:
         """Send `bodies` at once beside the workload, wait for their ends, and add them to the history."""
@@ -171,6 +183,7 @@ class LoadRun:
             sum(report.token_count for report in reports),
             sum(report.open_stream_count for report in reports),
             max(report.utilization for report in reports),
+            sum(report.starting_count for report in reports),
         )
 
     def _create_plans(self) -> list[WorkerPlan]:

@@ -12,7 +12,6 @@ import random
 import sys
 import time
 from collections import deque
-from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -51,18 +50,21 @@ class WorkerProgress(msgspec.Struct, tag="progress"):
     token_count: int = 0
     open_stream_count: int = 0
     utilization: float = 0.0
+    starting_count: int = 0  # Closed loops whose first request has neither a token nor an end.
 
 
 class LoadWorker:
     def __init__(self, plan: WorkerPlan) -> None:
         self._plan = plan
         self._workload = Workload(plan.workload, plan.config.model, plan.worker_index, plan.worker_count)
+        self._loop_count = len(range(plan.worker_index, plan.workload.stream_count or 0, plan.worker_count))
         self._client = AsyncClient(plan.entry_urls, plan.api_key)
         self._stop_requested = asyncio.Event()
         self._stopped_at = math.inf
         self._tasks = asyncio.TaskGroup()
         self._open_streams: dict[asyncio.Timeout, StreamRecord] = {}
         self._unaudited: deque[StreamRecord] = deque()
+        self._first_records: list[StreamRecord] = []
         self._ended_token_count = 0
         self._progress = WorkerProgress()
 
@@ -75,7 +77,7 @@ class LoadWorker:
                 if plan.workload.requests_per_s:
                     self._tasks.create_task(self._run_open_loop(started_at))
                 else:
-                    for _ in range(plan.worker_index, plan.workload.stream_count or 0, plan.worker_count):
+                    for _ in range(self._loop_count):
                         self._tasks.create_task(self._run_closed_loop())
                 await asyncio.to_thread(sys.stdin.buffer.read)
                 self._stop_requested.set()
@@ -89,17 +91,18 @@ class LoadWorker:
         self._progress.open_stream_count = len(self._open_streams)
         open_token_count = sum(len(record.texts) for record in self._open_streams.values())
         self._progress.token_count = self._ended_token_count + open_token_count
+        started_count = sum(bool(record.texts or record.ended_at) for record in self._first_records)
+        self._progress.starting_count = self._loop_count - started_count
         _write_line(self._progress)
 
     async def _run_closed_loop(self) -> None:
         await self._sleep_unless_stopped(random.uniform(0, self._plan.ramp_s))
-        create_request: Callable[[], dict[str, Any]] = self._workload.create_first_request
+        self._first_records.append(record := self._create_record(self._workload.create_first_request()))
         while not self._stop_requested.is_set():
-            record = await self._send_request(create_request())
-            if record.accepted_at is not None:
-                create_request = self._workload.create_request
+            await self._send_request(record)
             if record.outcome != "completed":
                 await self._sleep_unless_stopped(REJECTION_BACKOFF_S * random.uniform(0.5, 1.5))
+            record = self._create_record(self._workload.create_request())
 
     async def _run_open_loop(self, started_at: float) -> None:
         slots = asyncio.Semaphore(MAX_OPEN_STREAMS)
@@ -108,17 +111,20 @@ class LoadWorker:
             await slots.acquire()
             if self._stop_requested.is_set():
                 return
-            task = self._tasks.create_task(self._send_request(self._workload.create_request(burst_user)))
-            task.add_done_callback(lambda _: slots.release())
+            record = self._create_record(self._workload.create_request(burst_user))
+            self._tasks.create_task(self._send_request(record)).add_done_callback(lambda _: slots.release())
 
     async def _sleep_unless_stopped(self, duration_s: float) -> None:
         if duration_s > 0:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._stop_requested.wait(), duration_s)
 
-    async def _send_request(self, body: dict[str, Any]) -> StreamRecord:
+    def _create_record(self, body: dict[str, Any]) -> StreamRecord:
         prompt_tokens = count_message_tokens(body["messages"])
-        record = StreamRecord({"model": self._plan.model_id, **body}, time.time(), prompt_tokens=prompt_tokens)
+        return StreamRecord({"model": self._plan.model_id, **body}, 0.0, prompt_tokens=prompt_tokens)
+
+    async def _send_request(self, record: StreamRecord) -> None:
+        record.sent_at = time.time()
         self._progress.request_count += 1
         answered = asyncio.Event()
         self._tasks.create_task(self._observe_request(record, answered))
@@ -135,7 +141,6 @@ class LoadWorker:
             del record.body["messages"]  # Nothing is compared with a refused prompt.
         self._unaudited.append(record)
         await self._audit_streams(MAX_UNAUDITED_STREAMS)
-        return record
 
     async def _observe_request(self, record: StreamRecord, answered: asyncio.Event) -> None:
         await answered.wait()

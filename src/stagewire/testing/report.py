@@ -86,7 +86,7 @@ def summarize_durations(durations_s: Iterable[float]) -> Distribution | None:
 
 def get_steady_window(history: History) -> tuple[float, float]:
     """Return the interval in which every load generator was warm and sending, or else the whole run."""
-    start = max(run.time + run.warmup_s for run in history.starts)
+    start = max([*(run.time + run.warmup_s for run in history.starts), *(run.warmed_up_at for run in history.ends)])
     last_time = max((stream.ended_at for stream in history.streams), default=start + 1)
     end = min((run.time for run in history.ends), default=last_time)
     return (start, end) if start < end else (history.starts[0].time, last_time)

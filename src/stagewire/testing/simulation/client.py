@@ -7,10 +7,12 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from stagewire.config import MAX_STAGE_COUNT
 from stagewire.entry.errors import EntryError, RequestNotFoundError
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.requests.request_state import RequestState, StreamCursor
 from stagewire.testing.history import StreamRecord
+from stagewire.testing.simulation.backend import FIRST_FAILING_TOKEN_ID
 from stagewire.testing.simulation.machine import EntryMachine
 from stagewire.testing.simulation.world import World
 
@@ -54,6 +56,12 @@ class SimulatedClient:
     @property
     def is_finished(self) -> bool:
         return self.stream.outcome != "unfinished"
+
+    @property
+    def expected_error_code(self) -> str | None:
+        """The request's error in a cluster with no fault."""
+        offset = self.record.prompt_ids[0] - FIRST_FAILING_TOKEN_ID
+        return "generation_failed" if 0 <= offset < MAX_STAGE_COUNT else None
 
     def connect(self, entry: EntryMachine | None = None) -> None:
         """Submit or resume the request at `entry`, by default at another entry node than the last one."""

@@ -4,7 +4,9 @@ import itertools
 from collections.abc import Callable, Sequence
 from typing import Literal, Self, TypeVar
 
-from stagewire.config import Config, ModelConfig
+from msgspec.structs import replace
+
+from stagewire.config import ComputeConfig, Config, ModelConfig
 from stagewire.entry.records import RequestRecord
 from stagewire.membership import MembershipSettings
 from stagewire.model.interface import ModelBackend, SamplingParams
@@ -13,8 +15,10 @@ from stagewire.node.entry_node import EntryNode
 from stagewire.node.stage_node import StageNode
 from stagewire.pipeline.names import StageName
 from stagewire.testing import checks
+from stagewire.testing.simulation.backend import FIRST_FAILING_TOKEN_ID, SimulatedBackend
 from stagewire.testing.simulation.client import SimulatedClient
 from stagewire.testing.simulation.disk import SimulatedDisk
+from stagewire.testing.simulation.links import Hosts, LinkConditions, LinkRule
 from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMachine
 from stagewire.testing.simulation.world import SimulatedProcess, World
 
@@ -36,7 +40,8 @@ class SimulatedCluster:
         self.machines: list[Machine] = []  # Including those whose process has ended.
         self.clients: list[SimulatedClient] = []
         self.reference = ReferenceModel(config.model)
-        self.create_backend: Callable[[SimulatedProcess], ModelBackend] = lambda process: self.reference.backend
+        self.create_backend: Callable[[SimulatedProcess], ModelBackend] = lambda _: SimulatedBackend(config.model)
+        self.get_compute: Callable[[str], ComputeConfig] = lambda host: self.config.compute
         self.start_callbacks: list[Callable[[Machine], None]] = []  # Each runs inside a new process, before it starts.
         self._host_numbers = {"stage": itertools.count(), "entry": itertools.count()}
 
@@ -72,13 +77,20 @@ class SimulatedCluster:
         return self
 
     def start_stage(
-        self, stage_index: int | None = None, pipeline: int | None = None, *, host: str | None = None, site: str = ""
+        self,
+        stage_index: int | None = None,
+        pipeline: int | None = None,
+        *,
+        host: str | None = None,
+        site: str = "",
+        compute: ComputeConfig | None = None,
     ) -> StageMachine:
+        """Start a stage node whose delays are `compute`, by default those that `get_compute` gives for its host."""
         process = self.world.start_process(host or self.allocate_host("stage"))
         node = process.run(
             StageNode,
             process.environment,
-            self.config,
+            replace(self.config, compute=compute or self.get_compute(process.host)),
             seeds=self.seeds,
             membership_settings=self.membership_settings,
             site=site,
@@ -99,7 +111,7 @@ class SimulatedCluster:
         node = process.run(
             EntryNode,
             process.environment,
-            self.config,
+            replace(self.config, compute=self.get_compute(process.host)),
             disk.open(process),
             seeds=self.seeds,
             membership_settings=self.membership_settings,
@@ -107,6 +119,15 @@ class SimulatedCluster:
             backend=backend,
         )
         return self._start_machine(EntryMachine(process=process, node=node, site=site, disk=disk))
+
+    def limit_link_rate(self, activations_per_s: float, hosts: Hosts | None = None) -> LinkRule:
+        """Limit the activations and KV blocks that each of `hosts` (default: every host) sends, in total."""
+        conditions = LinkConditions(payload_bytes_per_s=activations_per_s * self.config.model.activation_bytes)
+        return self.network.add_conditions(conditions, hosts, one_way=True)
+
+    def block_payloads(self, host: str) -> LinkRule:
+        """`host` receives no activation and no KV block, while small messages pass."""
+        return self.network.add_conditions(LinkConditions(blocks_payloads=True), None, host, one_way=True)
 
     def allocate_host(self, role: str) -> str:
         return f"{role}-{next(self._host_numbers[role])}"
@@ -152,15 +173,25 @@ class SimulatedCluster:
         client.connect(entry)
         return client
 
+    def submit_failing_request(self, stage_index: int = 0) -> SimulatedClient:
+        """Start a client whose request makes `forward` raise at `stage_index` of every pipeline."""
+        return self.submit_request([FIRST_FAILING_TOKEN_ID + stage_index, *range(len(self.clients) % 40)])
+
     def wait_until(self, predicate: Callable[[], object], timeout_s: float = 60.0) -> None:
         if not self.world.run_until(predicate, timeout_s):
             raise AssertionError(f"the condition did not hold within {timeout_s} s: {self.find_actor_failures()}")
 
     def verify_completion(self, timeout_s: float = 60.0) -> None:
-        """Run until every client has finished. Raise unless each received the whole reference output."""
+        """Run until every client has finished. Raise unless each received the whole reference output.
+
+        A failing request must instead end with `generation_failed`.
+        """
         self.wait_until(lambda: all(client.is_finished for client in self.clients), timeout_s)
-        streams = [client.stream for client in self.clients]
-        failures = [f"{stream.request_id} failed: {stream.error_code}" for stream in streams if stream.error_code]
+        failures = [
+            f"{client.record.request_id} failed: {client.stream.error_code}"
+            for client in self.clients
+            if client.stream.error_code != client.expected_error_code
+        ]
         if violations := failures + self.find_stream_violations() + self.find_actor_failures():
             raise AssertionError("\n".join(violations))
 

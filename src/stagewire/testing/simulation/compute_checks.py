@@ -1,41 +1,16 @@
 """Observes every forward pass from inside the model, so that I4 to I6 do not rely on what a stage reports."""
 
-from collections.abc import Callable, Sequence
 from functools import partial
 
 from msgspec.structs import replace
 
-from stagewire.config import ModelConfig
 from stagewire.launcher.event_logs import Event
-from stagewire.model.interface import KvCache
-from stagewire.model.synthetic import SyntheticBackend, SyntheticCache, SyntheticStage
+from stagewire.model.synthetic import SyntheticCache, SyntheticStage
 from stagewire.testing.simulation.client import SimulatedClient
 from stagewire.testing.simulation.cluster import SimulatedCluster
+from stagewire.testing.simulation.machine import Machine, StageMachine
 from stagewire.testing.simulation.world import SimulatedProcess
 from stagewire.transport.interface import NodeId
-
-_PassCallback = Callable[[int, SyntheticCache], None]
-
-
-class _ObservedStage(SyntheticStage):
-    def __init__(self, config: ModelConfig, stage_index: int, handle_pass: _PassCallback) -> None:
-        super().__init__(config, stage_index)
-        self._handle_pass = partial(handle_pass, stage_index)
-
-    def forward(self, caches: Sequence[KvCache], position_counts: Sequence[int], activations: memoryview) -> None:
-        super().forward(caches, position_counts, activations)
-        for cache in caches:
-            assert isinstance(cache, SyntheticCache)
-            self._handle_pass(cache)
-
-
-class _ObservedBackend(SyntheticBackend):
-    def __init__(self, config: ModelConfig, handle_pass: _PassCallback) -> None:
-        super().__init__(config)
-        self._create_stage = partial(_ObservedStage, config, handle_pass=handle_pass)
-
-    def load_stage(self, stage_index: int) -> SyntheticStage:
-        return self._create_stage(stage_index)
 
 
 class ComputeChecker:
@@ -51,7 +26,7 @@ class ComputeChecker:
         self._started_epochs: dict[tuple[int, int], Event] = {}
         self._superseded_epochs: set[tuple[int, int]] = set()
         cluster.world.event_callbacks.append(self._handle_event)
-        cluster.create_backend = lambda process: _ObservedBackend(model, partial(self._check_pass, process))
+        cluster.start_callbacks.append(self._observe_passes)
 
     def add_reference_states(self, client: SimulatedClient) -> None:
         prompt_ids = client.record.prompt_ids
@@ -64,7 +39,14 @@ class ComputeChecker:
                 self._stages[stage_index].forward([cache], [1], activation)
                 self._reference_states.add((stage_index, cache.digest.intdigest()))
 
-    def _check_pass(self, process: SimulatedProcess, stage_index: int, cache: SyntheticCache) -> None:
+    def _observe_passes(self, machine: Machine) -> None:
+        if isinstance(machine, StageMachine):
+            machine.backend.handle_pass = partial(self._check_pass, machine)
+
+    def _check_pass(self, machine: StageMachine, stage_index: int, cache: SyntheticCache) -> None:
+        if getattr(machine.node.stage.worker, "is_probing", False):  # A probe belongs to no request and no epoch.
+            return
+        process = machine.process
         start = self._current_epochs.get(process.node_id)
         if start is None:
             self._add_violation("I4", process, "computed outside any epoch")

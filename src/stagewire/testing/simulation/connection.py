@@ -1,13 +1,21 @@
 """One end of a simulated TCP connection, including the authentication handshake."""
 
-from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
+import math
+from collections.abc import Callable, Mapping
+from typing import Any
 
+from stagewire.testing.simulation.fabric import Fabric
 from stagewire.testing.simulation.links import LinkConditions
-from stagewire.transport.interface import MAX_FRAME_BYTES, Address, Buffer, CloseReason, ConnectionHandler, NodeId
-
-if TYPE_CHECKING:
-    from stagewire.testing.simulation.network import Endpoint
+from stagewire.testing.simulation.scheduler import VirtualEventLoop
+from stagewire.transport.interface import (
+    MAX_FRAME_BYTES,
+    Address,
+    Buffer,
+    CloseReason,
+    ConnectionAcceptor,
+    ConnectionHandler,
+    NodeId,
+)
 
 HANDSHAKE_ROUND_TRIPS = 3  # TCP, TLS 1.3, and the exchange of node ids.
 HANDSHAKE_TIMEOUT_S = 6.0
@@ -21,10 +29,36 @@ _MIN_RETRANSMISSION_S = 0.2
 _Segment = tuple[int, Callable[..., None], tuple[Any, ...]]  # Size in bytes, the peer's method, its arguments.
 
 
+class TcpEndpoint:
+    """The state that the connections of one process share."""
+
+    def __init__(
+        self,
+        network: Fabric,
+        listeners: Mapping[Address, "TcpEndpoint"],
+        loop: VirtualEventLoop,
+        node_id: NodeId,
+        host: str,
+        port: int,
+    ) -> None:
+        self.network = network
+        self.listeners = listeners
+        self.loop = loop
+        self.node_id = node_id
+        self.host = host
+        self.address = f"{host}:{port}"
+        self.is_open = True
+        self.is_powered_off = False
+        self.acceptors: dict[str, ConnectionAcceptor] = {}
+        self.connections: dict[SimulatedConnection, None] = {}
+        self.sent_stream_bytes = 0
+        self.uplink_idle_at = 0.0
+
+
 class SimulatedConnection:
     """Retransmissions and resets belong to the kernel, so they continue while the process is paused."""
 
-    def __init__(self, endpoint: "Endpoint", peer_address: Address, peer_id: NodeId | None, service: str) -> None:
+    def __init__(self, endpoint: TcpEndpoint, peer_address: Address, peer_id: NodeId | None, service: str) -> None:
         self.peer_id = peer_id
         self.peer_address = peer_address
         self.service = service
@@ -70,7 +104,7 @@ class SimulatedConnection:
             if end is not None:
                 self._scheduler.schedule(self._scheduler.now, end._endpoint.loop, end._fail, (CloseReason.RESET,))
 
-    def check_keepalive(self, is_link_down: Callable[["Endpoint", "Endpoint"], bool]) -> None:
+    def check_keepalive(self, is_link_down: Callable[[TcpEndpoint, TcpEndpoint], bool]) -> None:
         """End an idle connection whose keepalive probes all went unanswered, or whose other end is gone."""
         peer, endpoint = self._peer, self._endpoint
         if peer is None:
@@ -101,7 +135,7 @@ class SimulatedConnection:
             self._scheduler.schedule(now + backoff_s, None, self._send_syn, (2 * backoff_s, deadline))
             return
         round_trip_s = network.sample_delay(forward) + network.sample_delay(backward)
-        listener = network.endpoints.get(address)
+        listener = endpoint.listeners.get(address)
         if listener is None:
             self._scheduler.schedule(now + round_trip_s, endpoint.loop, self._fail, (CloseReason.REFUSED,))
             return
@@ -148,8 +182,9 @@ class SimulatedConnection:
             self._unsent_segments.append(segment)
             return
         forward = network.get_conditions(self._endpoint.host, peer._endpoint.host)
+        is_blocked = _is_blocked(segment, forward)
         if self._unacknowledged_since is None:
-            if not forward.blocks_tcp and self._can_acknowledge(peer):
+            if not is_blocked and self._can_acknowledge(peer):
                 self._transmit_segment(peer, forward, segment)
                 return
             self._unacknowledged_since = now
@@ -157,7 +192,7 @@ class SimulatedConnection:
             self._scheduler.schedule(now + backoff_s, None, self._retransmit_segments, (peer, now, backoff_s))
         # If only the acknowledgements are lost, data still arrives until the first retransmission timeout.
         is_retransmitting = now > self._unacknowledged_since + _MIN_RETRANSMISSION_S
-        if forward.blocks_tcp or peer._endpoint.is_powered_off or self._unsent_segments or is_retransmitting:
+        if is_blocked or peer._endpoint.is_powered_off or self._unsent_segments or is_retransmitting:
             self._unsent_segments.append(segment)
         else:
             self._transmit_segment(peer, forward, segment)
@@ -172,9 +207,10 @@ class SimulatedConnection:
     def _retransmit_segments(self, peer: "SimulatedConnection", first_sent_at: float, backoff_s: float) -> None:
         now, deadline = self._scheduler.now, first_sent_at + ACKNOWLEDGEMENT_TIMEOUT_S
         forward = self._network.get_conditions(self._endpoint.host, peer._endpoint.host)
+        is_blocked = forward.blocks_tcp or any(_is_blocked(segment, forward) for segment in self._unsent_segments[:1])
         if now >= deadline:
             self._scheduler.schedule(now, self._endpoint.loop, self._fail, (CloseReason.TIMEOUT,))
-        elif not forward.blocks_tcp and self._can_acknowledge(peer):
+        elif not is_blocked and self._can_acknowledge(peer):
             self._unacknowledged_since = None
             self._flush_segments()
         else:
@@ -183,9 +219,13 @@ class SimulatedConnection:
 
     def _transmit_segment(self, peer: "SimulatedConnection", link: LinkConditions, segment: _Segment) -> None:
         size, method, arguments = segment
-        network, scheduler = self._network, self._scheduler
-        self._endpoint.sent_stream_bytes += size + FRAME_OVERHEAD_BYTES
+        network, scheduler, endpoint = self._network, self._scheduler, self._endpoint
+        endpoint.sent_stream_bytes += size + FRAME_OVERHEAD_BYTES
         self._link_idle_at = max(self._link_idle_at, scheduler.now) + size / link.bytes_per_s
+        if link.payload_bytes_per_s < math.inf and (payload_bytes := _count_payload_bytes(segment)):
+            started_at = max(endpoint.uplink_idle_at, scheduler.now)
+            endpoint.uplink_idle_at = started_at + payload_bytes / link.payload_bytes_per_s
+            self._link_idle_at = max(self._link_idle_at, endpoint.uplink_idle_at)
         arrival_at = self._link_idle_at + network.sample_delay(link)
         if link.loss_rate and network.random.random() < link.loss_rate:
             arrival_at += _MIN_RETRANSMISSION_S + 2 * link.delay_s
@@ -213,3 +253,12 @@ class SimulatedConnection:
     def _mark_closed(self) -> None:
         self._is_closed = True
         self._endpoint.connections.pop(self, None)
+
+
+def _count_payload_bytes(segment: _Segment) -> int:
+    size, method, arguments = segment
+    return size - len(arguments[0]) if method is SimulatedConnection._receive_frame else 0
+
+
+def _is_blocked(segment: _Segment, link: LinkConditions) -> bool:
+    return link.blocks_tcp or (link.blocks_payloads and _count_payload_bytes(segment) > 0)

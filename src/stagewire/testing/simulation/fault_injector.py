@@ -1,6 +1,7 @@
 """Injects a run's faults at random, and undoes each after a random time or when the run heals."""
 
 import itertools
+import math
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -17,7 +18,8 @@ from stagewire.transport.interface import NodeId
 
 Undo = Callable[[], object]
 
-_SINGLE_PROCESS_KINDS = ("kill", "silent_loss", "pause", "drain", "cpu_saturation")
+_STAGE_KINDS = ("forward_error", "forward_hang", "load_hang", "payload_cut")
+_SINGLE_PROCESS_KINDS = ("kill", "silent_loss", "pause", "drain", "cpu_saturation", *_STAGE_KINDS)
 _TRIGGER_EVENTS = (
     "name_claimed",
     "epoch_aborted",
@@ -96,7 +98,11 @@ class FaultInjector:
         for entry in self._cluster.entries:
             self._snapshots.setdefault(entry.disk, []).append(entry.disk.create_snapshot())
         kind = random.choices(list(shape.fault_weights), list(shape.fault_weights.values()))[0]
-        machines: Sequence[Machine] = self._cluster.entries if kind.endswith("_disk") else self._cluster.live_machines
+        machines: Sequence[Machine] = self._cluster.live_machines
+        if kind.endswith("_disk") or kind == "clock_step":
+            machines = self._cluster.entries
+        elif kind in _STAGE_KINDS:
+            machines = self._cluster.stages
         targets = [machine for machine in machines if machine.is_started and not machine.is_draining]
         if not targets:
             return
@@ -158,6 +164,36 @@ class FaultInjector:
         timer = self._world.call_later(0, toggle_pause, True)
         return undo
 
+    def _inject_forward_error(self, target: StageMachine) -> Undo:
+        target.set_failing(True)
+        return partial(target.set_failing, False)
+
+    def _inject_forward_hang(self, target: StageMachine) -> Undo:
+        target.set_hung(True)
+        return partial(target.set_hung, False)
+
+    def _inject_load_hang(self, target: StageMachine) -> Undo:
+        target.process.kill()
+        stage = self._cluster.start_stage(target.stage_index, target.pipeline, host=target.host, site=target.site)
+        return self._inject_forward_hang(stage)
+
+    def _inject_payload_cut(self, target: StageMachine) -> Undo:
+        return partial(self._network.remove_rule, self._cluster.block_payloads(target.host))
+
+    def _inject_mass_loss(self, target: Machine) -> Undo:
+        """A tenth of the stages, at least two, and one entry node vanish at once."""
+        stages = self._cluster.stages
+        victims = [*self._sample_machines(stages, max(2, len(stages) // 10))]
+        victims += self._sample_machines(self._cluster.entries, 1)
+        undo_functions = [self._inject_silent_loss(victim) for victim in victims]
+        return lambda: [undo() for undo in undo_functions]
+
+    def _inject_clock_step(self, target: EntryMachine) -> Undo:
+        """The wall clock jumps, by up to twice the retention period, and later jumps back."""
+        clock, step_s = target.process.clock, self._random.choice((-1, 1)) * self._random.choice((90, 7200))
+        clock.unix_offset_s += step_s
+        return lambda: setattr(clock, "unix_offset_s", clock.unix_offset_s - step_s)
+
     def _inject_address_reuse(self, target: Machine) -> Undo | None:
         """A new process takes the stage's address, while the old one keeps its lease and its buffered input."""
         if not isinstance(target, StageMachine):
@@ -215,6 +251,26 @@ class FaultInjector:
 
     def _inject_partition(self, target: Machine) -> Undo:
         return self._cut_links(*self._split_hosts(target))
+
+    def _inject_pipeline_partition(self, target: Machine) -> Undo | None:
+        """One whole pipeline and a third of the entry nodes are cut off."""
+        if not (starts := self._world.get_events("epoch_started")):
+            return None
+        member_ids = self._random.choice(list({start["pipeline"]: start for start in starts}.values()))["members"]
+        return self._cut_off_with_entries([stage for stage in self._cluster.stages if stage.node_id in member_ids])
+
+    def _inject_random_partition(self, target: Machine) -> Undo:
+        stages = self._cluster.stages
+        return self._cut_off_with_entries(self._sample_machines(stages, math.ceil(len(stages) / 3)))
+
+    def _cut_off_with_entries(self, stages: Sequence[Machine]) -> Undo:
+        entries = self._sample_machines(self._cluster.entries, math.ceil(len(self._cluster.entries) / 3))
+        side = [machine.host for machine in (*stages, *entries)]
+        return self._cut_links(side, [machine.host for machine in self._cluster.machines if machine.host not in side])
+
+    def _sample_machines(self, machines: Sequence[Machine], count: int) -> list[Machine]:
+        candidates = [machine for machine in machines if machine.is_started and not machine.is_draining]
+        return self._random.sample(candidates, min(count, len(candidates)))
 
     def _inject_one_way_cut(self, target: Machine) -> Undo:
         sources, destinations = self._random.sample(self._split_hosts(target), 2)

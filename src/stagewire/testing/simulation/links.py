@@ -17,6 +17,13 @@ class LinkConditions:
     bytes_per_s: float = float("inf")  # For each connection.
     blocks_tcp: bool = False
     blocks_udp: bool = False
+    # The next two concern frames with an attached buffer: activations and KV blocks, which are large in production.
+    payload_bytes_per_s: float = float("inf")  # Shared by all of the sender's connections.
+    blocks_payloads: bool = False  # As in a path MTU black hole. Later frames of that connection wait too.
+
+    @property
+    def is_cut(self) -> bool:
+        return self.blocks_tcp or self.blocks_udp or self.blocks_payloads
 
     def combine_with(self, other: "LinkConditions") -> "LinkConditions":
         return LinkConditions(
@@ -27,6 +34,8 @@ class LinkConditions:
             min(self.bytes_per_s, other.bytes_per_s),
             self.blocks_tcp or other.blocks_tcp,
             self.blocks_udp or other.blocks_udp,
+            min(self.payload_bytes_per_s, other.payload_bytes_per_s),
+            self.blocks_payloads or other.blocks_payloads,
         )
 
 
@@ -109,9 +118,7 @@ class LinkTable:
 
     def heal(self) -> None:
         """Remove every cut. Delay, jitter and loss remain."""
-        self._set_rules(
-            [rule for rule in self._rules if not (rule.conditions.blocks_tcp or rule.conditions.blocks_udp)]
-        )
+        self._set_rules([rule for rule in self._rules if not rule.conditions.is_cut])
 
     def _add_rule(self, rule: LinkRule) -> None:
         self._set_rules([*self._rules, rule])

@@ -6,6 +6,7 @@ from typing import Generic, TypeVar
 from stagewire.node.base import Node
 from stagewire.node.entry_node import EntryNode
 from stagewire.node.stage_node import StageNode
+from stagewire.testing.simulation.backend import SimulatedBackend
 from stagewire.testing.simulation.disk import SimulatedDisk
 from stagewire.testing.simulation.world import SimulatedProcess
 from stagewire.transport.interface import NodeId
@@ -50,6 +51,19 @@ class _Machine(Generic[N]):
 class StageMachine(_Machine[StageNode]):
     stage_index: int | None
     pipeline: int | None
+
+    @property
+    def backend(self) -> SimulatedBackend:
+        assert isinstance(self.node.backend, SimulatedBackend), "the cluster's create_backend was replaced"
+        return self.node.backend
+
+    def set_failing(self, is_failing: bool) -> None:
+        """While true, every forward pass raises."""
+        self.backend.is_failing = is_failing
+
+    def set_hung(self, is_hung: bool) -> None:
+        """While true, no forward pass ends. Set directly after `start_stage`, it keeps the load from finishing."""
+        self.process.run(setattr, self.node.stage.worker.device, "is_suspended", is_hung)  # type: ignore[attr-defined,unused-ignore]
 
 
 @dataclass(eq=False, kw_only=True)

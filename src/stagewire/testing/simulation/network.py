@@ -3,8 +3,9 @@
 from collections.abc import Callable
 from random import Random
 
-from stagewire.testing.simulation.connection import ACKNOWLEDGEMENT_TIMEOUT_S, SimulatedConnection
-from stagewire.testing.simulation.links import LinkConditions, LinkRule, LinkTable
+from stagewire.testing.simulation.connection import ACKNOWLEDGEMENT_TIMEOUT_S, SimulatedConnection, TcpEndpoint
+from stagewire.testing.simulation.fabric import Fabric
+from stagewire.testing.simulation.links import LinkRule
 from stagewire.testing.simulation.scheduler import Scheduler, VirtualEventLoop
 from stagewire.transport.interface import (
     MAX_DATAGRAM_PAYLOAD_BYTES,
@@ -21,19 +22,12 @@ DATAGRAM_OVERHEAD_BYTES = 90  # IP and UDP headers, sender, nonce and authentica
 _RECEIVE_BUFFER_DATAGRAMS = 256
 
 
-class SimulatedNetwork(LinkTable):
+class SimulatedNetwork(Fabric):
     def __init__(self, scheduler: Scheduler, random: Random) -> None:
-        super().__init__()
-        self.scheduler = scheduler
-        self.random = random
+        super().__init__(scheduler, random)
         self.endpoints: dict[Address, Endpoint] = {}
-        self.silent_addresses: set[Address] = set()  # Machines that are switched off, and so send no reset.
-        self.dns_records: dict[Address, Address] = {}
 
-    def resolve_address(self, address: Address) -> Address:
-        return self.dns_records.get(address, address)
-
-    def schedule_keepalive_check(self, is_link_down: Callable[["Endpoint", "Endpoint"], bool]) -> None:
+    def schedule_keepalive_check(self, is_link_down: Callable[[TcpEndpoint, TcpEndpoint], bool]) -> None:
         """Probes are not simulated one by one: each fault causes one check, after the acknowledgement timeout."""
 
         def check_connections() -> None:
@@ -53,28 +47,18 @@ class SimulatedNetwork(LinkTable):
                 )
             )
 
-    def sample_delay(self, link: LinkConditions) -> float:
-        return link.delay_s + link.jitter_s * self.random.random()
 
-
-class Endpoint:
+class Endpoint(TcpEndpoint):
     """One process's `Network`. The byte counters include the headers that a real network adds."""
 
+    network: SimulatedNetwork
+
     def __init__(self, network: SimulatedNetwork, loop: VirtualEventLoop, node_id: NodeId, host: str, port: int):
-        self.address = f"{host}:{port}"
+        super().__init__(network, network.endpoints, loop, node_id, host, port)
         if self.address in network.endpoints:
             raise ValueError(f"a process already listens at {self.address}")
-        self.network = network
-        self.loop = loop
-        self.node_id = node_id
-        self.host = host
-        self.is_open = True
-        self.is_powered_off = False
-        self.acceptors: dict[str, ConnectionAcceptor] = {}
-        self.connections: dict[SimulatedConnection, None] = {}
         self.sent_datagram_count = 0
         self.sent_datagram_bytes = 0
-        self.sent_stream_bytes = 0
         self._datagram_handler: DatagramHandler | None = None
         self._buffered_datagram_count = 0
         network.endpoints[self.address] = self

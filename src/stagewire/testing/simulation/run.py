@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from stagewire.config import ComputeConfig
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.testing import checks
 from stagewire.testing.history import StreamRecord
@@ -15,8 +16,8 @@ from stagewire.testing.simulation.compute_checks import ComputeChecker
 from stagewire.testing.simulation.fault_injector import FaultInjector
 from stagewire.testing.simulation.lane_probe import LaneProbe
 from stagewire.testing.simulation.leak_checks import find_leaks
-from stagewire.testing.simulation.machine import EntryMachine, Machine
-from stagewire.testing.simulation.shape import SHORT_SUSPICION_SETTINGS, RunShape, choose_shape
+from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMachine
+from stagewire.testing.simulation.shape import SHORT_SUSPICION_SETTINGS, RunShape, choose_shape, scale_delays
 from stagewire.testing.simulation.sites import SiteTable
 from stagewire.testing.simulation.storage_checks import count_durable_copies, find_lookup_violations
 from stagewire.testing.simulation.view_checks import ViewChecker
@@ -57,6 +58,9 @@ class SeededRun:
         self._workload.acceptance_callbacks.append(self._check_acceptance)
         LaneProbe(cluster, self._violations)
         cluster.start_callbacks.append(self._skew_clock)
+        if shape.entry_compute:
+            cluster.get_compute = self._choose_compute
+            cluster.start_callbacks.append(self._limit_link_rate)
 
     def execute(self) -> RunResult:
         """Run until the first violation, or to the end."""
@@ -92,6 +96,17 @@ class SeededRun:
         host = self._sites.add_host(role, site)
         delay_s = self._random.uniform(0, self.shape.start_spread_s)
         self._world.call_later(delay_s, lambda: start_machine(*arguments, host=host, site=site))
+
+    def _choose_compute(self, host: str) -> ComputeConfig:
+        if host.startswith("entry"):
+            assert self.shape.entry_compute
+            return self.shape.entry_compute
+        return scale_delays(self.shape.config.compute, self.shape.stage_speed_range ** -self._random.random())
+
+    def _limit_link_rate(self, machine: Machine) -> None:
+        if isinstance(machine, StageMachine) and self.shape.min_activations_per_s:
+            factor = self.shape.link_rate_range ** self._random.random()
+            self.cluster.limit_link_rate(self.shape.min_activations_per_s * factor, machine.host)
 
     def _skew_clock(self, machine: Machine) -> None:
         machine.process.clock.unix_offset_s = self._random.randint(-2, 2)
@@ -193,7 +208,8 @@ class SeededRun:
         ]
         for client in self.cluster.clients:
             stream = client.stream
-            expected_codes = (None, "stage_unavailable", "cancelled" if client.is_cancel_requested else None)
+            expected_codes = [client.expected_error_code, "stage_unavailable"]
+            expected_codes += ["cancelled"] * client.is_cancel_requested
             if not client.is_accepted:
                 self._violations.append(f"resume: {stream.request_id} was never accepted: {client.error_codes[-3:]}")
             elif stream.error_code not in expected_codes:

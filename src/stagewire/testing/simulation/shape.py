@@ -1,5 +1,6 @@
 """The cluster, the workload and the fault rates that one seed selects."""
 
+import dataclasses
 from dataclasses import dataclass
 from random import Random
 
@@ -34,6 +35,17 @@ FAULT_KINDS = (
     "connection_reset",
     "relay_link",
 )
+_FURTHER_FAULT_KINDS = (
+    "forward_error",
+    "forward_hang",
+    "load_hang",
+    "payload_cut",
+    "mass_loss",
+    "pipeline_partition",
+    "random_partition",
+    "clock_step",
+)
+HAS_FURTHER_FAULTS = False
 
 # Declares a member dead well within its lease. Safety must not depend on the accuracy of failure detection.
 SHORT_SUSPICION_SETTINGS = replace(
@@ -64,6 +76,21 @@ class RunShape:
     fault_weights: dict[str, int]
     trigger_probability: float  # That a step of a recovery, such as a new claim, causes another fault.
     has_short_suspicions: bool
+    entry_compute: ComputeConfig | None = None  # Unrelated to the stages' delays, which entry nodes must measure.
+    stage_speed_range: float = 1.0  # Each stage is up to this many times faster than `config.compute`.
+    min_activations_per_s: float | None = None  # Of a stage's uplink. None is unlimited.
+    link_rate_range: float = 1.0  # Each uplink is up to this many times faster than the minimum.
+    failing_request_probability: float = 0.0
+
+
+def scale_delays(compute: ComputeConfig, factor: float) -> ComputeConfig:
+    return ComputeConfig(compute.delay_ms * factor, compute.prefill_delay_ms * factor, compute.batch_delay_ms * factor)
+
+
+def _choose_compute(random: Random) -> ComputeConfig:
+    """A token takes 0.1 to 100 ms. Long delays are likelier, since they keep streams open across faults."""
+    slowest = ComputeConfig(100.0, random.choice((0.0, 1.0, 2.0)), random.choice((0.0, 0.0, 20.0)))
+    return scale_delays(slowest, 0.0 if random.random() < 0.1 else 1000 ** -(random.random() ** 3))
 
 
 def choose_shape(seed: int) -> RunShape:
@@ -96,7 +123,7 @@ def choose_shape(seed: int) -> RunShape:
     placements: tuple[Placement, ...] = ("pinned", "stage", "free")
     is_long = random.random() < 0.15  # Long enough for the 60 s refusal.
     site_delay_s = random.choice((None, None, None, 0.005, 0.15))
-    return RunShape(
+    shape = RunShape(
         config=config,
         pipeline_count=pipeline_count,
         placement=random.choice(placements),
@@ -112,4 +139,26 @@ def choose_shape(seed: int) -> RunShape:
         fault_weights={kind: random.randint(1, 4) for kind in random.sample(FAULT_KINDS, random.randint(1, 8))},
         trigger_probability=random.choice((0.0, 0.05, 0.2)),
         has_short_suspicions=site_delay_s is None and random.random() < 0.3,
+    )
+    if not HAS_FURTHER_FAULTS:
+        return shape
+    kinds = random.sample(FAULT_KINDS + _FURTHER_FAULT_KINDS, random.randint(1, 8))
+    row_bytes = random.choice((4, activation_bytes, 2 * activation_bytes + activation_bytes // 2))
+    budget_mib = config.stage.kv_budget_mib
+    if budget_mib:
+        budget_mib *= (BLOCK_POSITIONS * row_bytes + BLOCK_OVERHEAD_BYTES) / block_bytes
+    return dataclasses.replace(
+        shape,
+        config=replace(
+            config,
+            compute=_choose_compute(random),
+            model=replace(config.model, kv_bytes_per_token=row_bytes),
+            stage=StageConfig(budget_mib),
+        ),
+        fault_weights={kind: random.randint(1, 4) for kind in kinds},
+        entry_compute=_choose_compute(random),
+        stage_speed_range=random.choice((1.0, 1.0, 10.0, 1000.0)),
+        min_activations_per_s=random.choice((None, 300 * 1000 ** (random.random() ** 2))),
+        link_rate_range=random.choice((1.0, 10.0, 1000.0)),
+        failing_request_probability=random.choice((0.0, 0.0, 0.0, 0.15)),
     )

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from stagewire.model.interface import SamplingParams
+from stagewire.testing.simulation.backend import FIRST_FAILING_TOKEN_ID
 from stagewire.testing.simulation.client import SimulatedClient
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.machine import EntryMachine
@@ -35,8 +36,12 @@ class Workload:
             ignore_eos=random.random() < 0.5,
             stop=("波波", "ba de") if random.random() < 0.2 else (),
         )
+        prompt_ids = self._choose_prompt()
+        if self._shape.failing_request_probability and random.random() < self._shape.failing_request_probability:
+            stage_index = random.randrange(self._shape.config.model.stage_count)
+            prompt_ids = [FIRST_FAILING_TOKEN_ID + stage_index, *prompt_ids]
         client = self._cluster.submit_request(
-            self._choose_prompt()[: MAX_CONTEXT_TOKENS - sampling.max_tokens],
+            prompt_ids[: MAX_CONTEXT_TOKENS - sampling.max_tokens],
             sampling,
             principal=random.choice(("first", "first", "second")),
             user=f"user-{random.randrange(3)}",
