@@ -1,8 +1,11 @@
 """The cases of `targets.py` without faults. Each returns the figures that its target names."""
 
 import json
+import os
+import shlex
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
 
@@ -17,6 +20,7 @@ from stagewire.testing.workloads import BURST_USERS, Workload, WorkloadSpec
 
 MODEL = DEFAULT_CONFIG.model
 RING_DURATION_S = 3.0
+SCRIPT_DIRECTORY = Path(__file__).parent
 
 
 def scale_delays(factor):
@@ -37,18 +41,22 @@ def create_prompts(prompt_tokens, output_tokens, count):
 def run_ring(command, sequence_count):
     """Return the tokens/s of `floor_ring.py` or `peer_ring.py`."""
     command = [*command, "--sequences", str(sequence_count), "--seconds", str(RING_DURATION_S)]
-    output = subprocess.run(command, check=True, stdout=subprocess.PIPE, cwd=Path(__file__).parent).stdout
-    return json.loads(output.splitlines()[-1])["tokens_per_second"]
+    with tempfile.TemporaryDirectory() as home_directory:  # Ray stores a token there.
+        environment = os.environ | {"HOME": home_directory}
+        result = subprocess.run(command, capture_output=True, text=True, env=environment)
+    if result.returncode:
+        raise SystemExit(f"{shlex.join(map(str, command))} failed: {result.stderr[-500:]}")
+    return json.loads(result.stdout.splitlines()[-1])["tokens_per_second"]
 
 
 def run_floor_ring(sequence_count):
-    return run_ring([sys.executable, "floor_ring.py", "--protection", "aes-gcm"], sequence_count)
+    return run_ring([sys.executable, SCRIPT_DIRECTORY / "floor_ring.py", "--protection", "aes-gcm"], sequence_count)
 
 
 def run_ray_ring(python, sequence_count):
     """Ray contacts cloud metadata addresses by default, so it gets only a loopback interface."""
     isolation = ["unshare", "-n", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
-    return run_ring([*isolation, python, "peer_ring.py", "--peer", "ray-compiled"], sequence_count)
+    return run_ring([*isolation, python, SCRIPT_DIRECTORY / "peer_ring.py", "--peer", "ray-compiled"], sequence_count)
 
 
 def measure_load(trial, pipeline_count, duration_s, **workload_options):
@@ -66,7 +74,8 @@ def measure_mixed(trial, pipeline_count=4):
         for stream in trial.history.streams
         if stream.token_times and start <= stream.token_times[0] < end
     )
-    compute, hop_ms = DEFAULT_CONFIG.compute, 1000 * trial.history.starts[0].hardware.floor_cpu_s_per_hop
+    # A prompt position occupies a stage for its delay or its measured CPU time. The roofline uses the floor instead.
+    compute, hop_ms = DEFAULT_CONFIG.compute, (trial.report.cpu_us_per_hop or 0) / 1000
     busy_ms_per_s = trial.report.tokens_per_s * compute.delay_ms
     busy_ms_per_s += prefill_count / (end - start) * max(compute.prefill_delay_ms, hop_ms)
     return {
@@ -102,8 +111,8 @@ def measure_overload(trial, pipeline_count=3):
     return measure_excess(trial, pipeline_count, 25, warmup_s=10, requests_per_s=rate, heavy_user_share=0.5)
 
 
-def measure_multi_turn(trial):
-    measure_load(trial, 3, 50, name="multi-turn")
+def measure_multi_turn(trial, pipeline_count=3):
+    measure_load(trial, pipeline_count, 50, name="multi-turn")
     return {"cache_hit_percent": round_percent(trial.report.cache_hit_share)}
 
 

@@ -7,6 +7,7 @@ Each case prints one JSON line, and a table follows. Cases with network faults o
 """
 
 import argparse
+import inspect
 import json
 import os
 import random
@@ -37,7 +38,7 @@ class Case(NamedTuple):
 
 LOAD_CASES = {
     "chat": Case(partial(load.measure_load, pipeline_count=8, duration_s=40), 20, 55),
-    "mixed": Case(load.measure_mixed, 16, 55),
+    "mixed": Case(load.measure_mixed, 22, 55),
     "max-prompts": Case(load.measure_maximum_prompts, 10, 25),
     "long-prompts": Case(
         partial(load.measure_excess, pipeline_count=2, duration_s=25, warmup_s=12, prompt_tokens=8000), 10, 45
@@ -152,6 +153,7 @@ def parse_options():
     parser.add_argument("--seed", type=int, default=random.getrandbits(31), help="of the first repetition")
     parser.add_argument("--side-by-side", action="store_true", help="run cases at once, each on cores of its own")
     parser.add_argument("--duration-scale", type=float, default=1.0, help="multiplies each fault-free measurement")
+    parser.add_argument("--pipelines", type=int, help="replaces the pipeline count, in cases that have several")
     parser.add_argument("--fault-count", type=int, default=7, help="of each kind")
     parser.add_argument("--peer-python", help="an interpreter with ray[cgraph] and psutil, to measure Ray")
     parser.add_argument("--output-directory", type=Path, help="keeps the histories, logs and results.jsonl")
@@ -172,7 +174,10 @@ def run_job(options, case, source, seed, directory, cores):
     trial = Trial(
         Path(directory), cluster_options, seed, options.duration_scale, options.fault_count, options.peer_python
     )
-    target = CASES[case].measure(trial)
+    measure = CASES[case].measure
+    if options.pipelines and "pipeline_count" in inspect.signature(measure).parameters:
+        measure = partial(measure, pipeline_count=options.pipelines)
+    target = measure(trial)
     Path(directory, "figures.json").write_text(json.dumps({"target": target, **trial.figures}))
 
 
