@@ -30,7 +30,7 @@ def test_a_node_that_joins_during_a_suspicion_learns_the_death_with_its_peers(wo
 def test_a_node_that_joins_just_before_a_suspicion_learns_the_death_with_its_peers(world, cluster, join_delay_s):
     *peers, crashed_node = cluster.preload_nodes(27)
     crashed_node.process.kill()
-    for peer in peers[1:4]:  # All confirmations arrive with the first accusation.
+    for peer in peers[1:4]:  # All confirmations arrive with the first report.
         peer.process.run(peer.membership.report_connection_failure, crashed_node.node_id, CloseReason.RESET)
     world.run_for(join_delay_s)  # The probe fails after 2 s.
     world.network.add_conditions(LinkConditions(delay_s=0.02), get_host(27))
@@ -39,9 +39,9 @@ def test_a_node_that_joins_just_before_a_suspicion_learns_the_death_with_its_pee
     cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node], [joiner]), 1)
 
 
-def test_a_node_that_missed_every_accusation_applies_the_minimum_timeout_to_a_reported_death(world, cluster):
+def test_a_node_that_missed_every_status_change_applies_the_minimum_timeout_to_a_reported_death(world, cluster):
     *peers, observer, crashed_node = cluster.start_nodes(8)
-    observer.membership._merger.merge_accusation = lambda accusation: None
+    observer.membership._merger.merge_status_change = lambda change: None
     crashed_node.process.kill()
     cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node], peers), 10)
     observer.process.run(observer.membership.merge_records, [peers[0].membership.get_member(crashed_node.node_id)])
@@ -99,7 +99,7 @@ def test_pauses_of_3_s_cause_no_death(world, cluster, node_count):
     assert not deaths
 
 
-def test_a_node_refutes_its_death_after_a_long_pause_and_accuses_no_other(world, cluster):
+def test_a_node_refutes_its_death_after_a_long_pause_and_suspects_no_other(world, cluster):
     paused, *others = cluster.preload_nodes(12)
     claims = paused.membership.local_record.claims
     paused.process.pause()

@@ -55,7 +55,7 @@ def test_48_simultaneous_claims_reach_every_node(world, cluster, relayed_count, 
     cluster.wait_until_converged(timeout_s)
 
 
-def test_anti_entropy_repairs_lost_rumours(world, cluster):
+def test_anti_entropy_repairs_lost_updates(world, cluster):
     *owners, node = cluster.preload_nodes(32)
     world.network.cut_links(node.process.host)
     for owner in owners:

@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stagewire.membership import Claim, MemberRecord, MemberStatus
-from stagewire.membership.messages import Accusation, Announcement, Datagram, Gossip, Verdict
+from stagewire.membership.messages import StatusChange, Announcement, Datagram, Gossip, Cause
 from stagewire.membership.records import is_newer_record
 from stagewire.testing.simulation.world import World
 from tests.support.membership import MembershipCluster
@@ -19,7 +19,7 @@ def create_record(node_id, incarnation, status):
 NODE_IDS = st.sampled_from("abc")
 INCARNATIONS = st.integers(0, 3)
 RECORDS = st.builds(create_record, NODE_IDS, INCARNATIONS, st.sampled_from(MemberStatus))
-ACCUSATIONS = st.builds(Accusation, NODE_IDS, INCARNATIONS, st.sampled_from(Verdict), st.just(()))
+STATUS_CHANGES = st.builds(StatusChange, NODE_IDS, INCARNATIONS, st.sampled_from(Cause), st.just(()))
 
 
 def get_newest_records(records):
@@ -59,16 +59,16 @@ def test_nodes_that_merge_in_different_orders_agree_once_their_suspicions_expire
 
 
 @settings(deadline=None)
-@given(st.lists(st.builds(Announcement, RECORDS) | ACCUSATIONS, max_size=20))
-def test_rumours_only_raise_precedence_and_never_mix_the_content_of_two_incarnations(rumours):
+@given(st.lists(st.builds(Announcement, RECORDS) | STATUS_CHANGES, max_size=20))
+def test_updates_only_raise_precedence_and_never_mix_the_content_of_two_incarnations(updates):
     with World() as world:
         node = MembershipCluster(world).start_node(0)
         changes = []
         node.membership.subscribe(lambda old, new: changes.append((old, new)))
-        payload = msgspec.msgpack.encode(Datagram(node.node_id, Gossip(rumours)))
+        payload = msgspec.msgpack.encode(Datagram(node.node_id, Gossip(updates)))
         world.start_process("sender").endpoint.send_datagram(node.process.address, payload)
         world.run_for(0.01)
-        assert get_peer_records(node).keys() == {r.record.node_id for r in rumours if isinstance(r, Announcement)}
+        assert get_peer_records(node).keys() == {r.record.node_id for r in updates if isinstance(r, Announcement)}
         for old, new in changes:
             assert is_newer_record(new, old)
             assert new == create_record(new.node_id, new.incarnation, new.status)

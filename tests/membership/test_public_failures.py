@@ -124,16 +124,16 @@ def test_datagrams_do_not_grow_with_the_member_count(world, cluster):
     assert joiner.get_status(second) is MemberStatus.ALIVE
 
 
-def test_the_rumour_queue_stays_bounded_at_a_mass_start(world):
-    cluster = MembershipCluster(world, seed_count=2, settings=MembershipSettings(max_queued_rumour_count=16))
+def test_the_update_queue_stays_bounded_at_a_mass_start(world):
+    cluster = MembershipCluster(world, seed_count=2, settings=MembershipSettings(max_queued_update_count=16))
     for index in reversed(range(64)):
         node = cluster.start_node(index)
         for epoch in range(3):
             world.call_later(world.random.uniform(0, 1), node.publish_claim, epoch)
-    assert not world.run_until(lambda: any(node.get_statistic("queued_rumours") > 16 + 1 for node in cluster.nodes), 1)
+    assert not world.run_until(lambda: any(node.get_statistic("queued_updates") > 16 + 1 for node in cluster.nodes), 1)
     cluster.wait_until_converged(4)
-    assert cluster.sum_statistic("dropped_rumours_total") > 0
-    cluster.wait_until(lambda: cluster.sum_statistic("queued_rumours") == 0, 1)
+    assert cluster.sum_statistic("dropped_updates_total") > 0
+    cluster.wait_until(lambda: cluster.sum_statistic("queued_updates") == 0, 1)
 
 
 @pytest.mark.parametrize("fault", ["cannot_receive", "cannot_send", "reaches_half", "reaches_one", "no_udp"])

@@ -20,7 +20,7 @@ from stagewire.transport.interface import Address, Buffer, CloseReason, Connecti
 SYNC_SERVICE = "membership"
 SYNC_TIMEOUT_S = 10.0
 MAX_OUTBOUND_SYNC_COUNT = 3
-# One mismatch is normal while a rumour spreads.
+# One mismatch is normal while an update spreads.
 MISMATCH_THRESHOLD = 2
 # After a bulk repair, other peers probably lack the same records.
 FOLLOW_UP_DELAY_S = 0.25

@@ -1,4 +1,4 @@
-"""Rumour dissemination: a node forwards each rumour that is new to it once, to its recent contacts."""
+"""Update dissemination: a node forwards each update that is new to it once, to its recent contacts."""
 
 from collections import Counter
 
@@ -6,19 +6,19 @@ import msgspec
 
 from stagewire.membership.channel import Channel
 from stagewire.membership.contacts import RecentContacts
-from stagewire.membership.messages import Gossip, Rumour
+from stagewire.membership.messages import Gossip, Update
 from stagewire.membership.settings import MembershipSettings
 from stagewire.transport.interface import MAX_DATAGRAM_PAYLOAD_BYTES, Environment, NodeId, Timer
 
 MAX_BATCH_BYTES = MAX_DATAGRAM_PAYLOAD_BYTES - 32  # The remainder holds the recipient id and the array headers.
 
 
-def measure_rumour_bytes(rumour: Rumour) -> int:
-    return len(msgspec.msgpack.encode(rumour))
+def measure_update_bytes(update: Update) -> int:
+    return len(msgspec.msgpack.encode(update))
 
 
 class BroadcastQueue:
-    """Holds the newest rumour per member. Size and send rate are bounded, and anti-entropy repairs what is dropped."""
+    """Holds the newest update per member. Size and send rate are bounded, and anti-entropy repairs what is dropped."""
 
     def __init__(
         self,
@@ -33,21 +33,21 @@ class BroadcastQueue:
         self._channel = channel
         self._contacts = contacts
         self._counters = counters
-        self._rumours: dict[NodeId, Rumour] = {}  # In send order.
+        self._updates: dict[NodeId, Update] = {}  # In send order.
         self._timer: Timer | None = None
         self._next_send_time = environment.clock.now()
 
     def __len__(self) -> int:
-        return len(self._rumours)
+        return len(self._updates)
 
-    def add_rumour(self, member_id: NodeId, rumour: Rumour) -> None:
-        if member_id == self._environment.node_id:  # No other node can originate this rumour, so it goes first.
-            self._rumours.pop(member_id, None)
-            self._rumours = {member_id: rumour, **self._rumours}
-        elif member_id in self._rumours or len(self._rumours) < self._settings.max_queued_rumour_count:
-            self._rumours[member_id] = rumour
+    def add_update(self, member_id: NodeId, update: Update) -> None:
+        if member_id == self._environment.node_id:  # No other node can originate this update, so it goes first.
+            self._updates.pop(member_id, None)
+            self._updates = {member_id: update, **self._updates}
+        elif member_id in self._updates or len(self._updates) < self._settings.max_queued_update_count:
+            self._updates[member_id] = update
         else:
-            self._counters["dropped_rumours"] += 1
+            self._counters["dropped_updates"] += 1
         self._schedule_send()
 
     def stop(self) -> None:
@@ -55,7 +55,7 @@ class BroadcastQueue:
             self._timer.cancel()
 
     def _schedule_send(self) -> None:
-        if self._rumours and self._timer is None:
+        if self._updates and self._timer is None:
             clock = self._environment.clock
             self._timer = clock.call_later(max(0.0, self._next_send_time - clock.now()), self._send_batches)
 
@@ -69,12 +69,12 @@ class BroadcastQueue:
                     self._channel.send_message(peer.address, peer.node_id, Gossip(batch))
         self._schedule_send()
 
-    def _take_batch(self) -> list[Rumour]:
+    def _take_batch(self) -> list[Update]:
         member_ids: list[NodeId] = []
         batch_bytes = 0
-        for member_id, rumour in self._rumours.items():
-            batch_bytes += measure_rumour_bytes(rumour)
+        for member_id, update in self._updates.items():
+            batch_bytes += measure_update_bytes(update)
             if batch_bytes > MAX_BATCH_BYTES and member_ids:
                 break
             member_ids.append(member_id)
-        return [self._rumours.pop(member_id) for member_id in member_ids]
+        return [self._updates.pop(member_id) for member_id in member_ids]

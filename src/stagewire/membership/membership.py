@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from stagewire.membership import messages
 from stagewire.membership.anti_entropy import SYNC_TIMEOUT_S, AntiEntropy
 from stagewire.membership.awareness import Awareness
-from stagewire.membership.broadcast import BroadcastQueue, measure_rumour_bytes
+from stagewire.membership.broadcast import BroadcastQueue, measure_update_bytes
 from stagewire.membership.channel import Channel
 from stagewire.membership.contacts import RecentContacts
 from stagewire.membership.discovery import Discovery
@@ -31,7 +31,7 @@ _COUNTER_NAMES = (
     "sent_datagrams",
     "sent_bytes",
     "invalid_messages",
-    "dropped_rumours",
+    "dropped_updates",
     "syncs",
     "suspicions",
     "refutations",
@@ -40,7 +40,7 @@ _COUNTER_NAMES = (
 
 
 def _check_record_size(record: MemberRecord) -> MemberRecord:
-    size_bytes = measure_rumour_bytes(messages.Announcement(record))
+    size_bytes = measure_update_bytes(messages.Announcement(record))
     if size_bytes > MAX_RECORD_BYTES:
         raise ValueError(
             f"the member record (site, tags and claims) takes {size_bytes} bytes; the limit is {MAX_RECORD_BYTES}"
@@ -212,7 +212,7 @@ class Membership:
             "membership_live_members": len(self._table.live_ids),
             "membership_suspect_members": len(self._merger.suspicions),
             "membership_tombstones": len(self._table.records) - len(self._table.live_ids),
-            "membership_queued_rumours": len(self._broadcasts),
+            "membership_queued_updates": len(self._broadcasts),
             "membership_local_health_multiplier": self._awareness.local_health_multiplier,
             **{f"membership_{name}_total": count for name, count in self._counters.items()},
         }
@@ -228,7 +228,7 @@ class Membership:
         self._join_timer = self.environment.clock.call_later(JOIN_RETRY_INTERVAL_S, self._retry_join, start_time)
 
     def _handle_first_sync(self) -> None:
-        self._broadcasts.add_rumour(self.environment.node_id, messages.Announcement(self.local_record))
+        self._broadcasts.add_update(self.environment.node_id, messages.Announcement(self.local_record))
         self._synced_event.set()
 
     def _schedule_period(self, delay_s: float) -> None:
@@ -270,11 +270,11 @@ class Membership:
         self._prober.complete_probe(sender_id)
         match body:
             case messages.Gossip():
-                for rumour in body.rumours:
-                    if isinstance(rumour, messages.Announcement):
-                        self._merger.merge_record(rumour.record)
+                for update in body.updates:
+                    if isinstance(update, messages.Announcement):
+                        self._merger.merge_record(update.record)
                     else:
-                        self._merger.merge_accusation(rumour)
+                        self._merger.merge_status_change(update)
             case messages.Ping():
                 if recipient_id is not None:
                     self._contacts.add_contact(sender_id)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from stagewire.membership.awareness import Awareness
 from stagewire.membership.broadcast import BroadcastQueue
 from stagewire.membership.channel import Channel
-from stagewire.membership.messages import Accusation, Announcement, Verdict
+from stagewire.membership.messages import StatusChange, Announcement, Cause
 from stagewire.membership.records import MemberRecord, MemberStatus, is_newer_record
 from stagewire.membership.settings import MembershipSettings
 from stagewire.membership.suspicion import SuspicionTimers
@@ -39,7 +39,7 @@ class RecordMerger:
         self.suspicions = SuspicionTimers(settings, table, channel, awareness, self._declare_death)
 
     def publish_local_record(self, record: MemberRecord) -> None:
-        self._broadcasts.add_rumour(record.node_id, Announcement(record))
+        self._broadcasts.add_update(record.node_id, Announcement(record))
         self._table.store_record(record)
 
     def refute_status(self, incarnation: int, status: MemberStatus) -> None:
@@ -58,7 +58,7 @@ class RecordMerger:
         if node_id == self._environment.node_id:
             self.refute_status(*record.precedence)
         elif current is None and record.is_live and record.address == self._table.local_record.address:
-            self._store_death(record, Verdict.REPLACED)
+            self._store_death(record, Cause.REPLACED)
         elif record.status is MemberStatus.DEAD and was_seen_alive:
             # The death may have been declared across a partition, so the member gets the time to refute it.
             if is_newer_record(record.replace_status(MemberStatus.SUSPECT), current):
@@ -66,7 +66,7 @@ class RecordMerger:
             self.suspicions.mark_confirmed(node_id)
         else:
             if should_gossip:
-                self._broadcasts.add_rumour(node_id, Announcement(record))
+                self._broadcasts.add_update(node_id, Announcement(record))
             self._table.store_record(record, age_s=age_s)
 
     def merge_state(self, live_records: Iterable[MemberRecord], tombstones: Iterable[Tombstone]) -> int:
@@ -83,22 +83,22 @@ class RecordMerger:
             self.merge_record(record, should_gossip=len(new_records) < BULK_RECORD_COUNT)
         return len(new_records) + sum(self._merge_tombstone(tombstone) for tombstone in tombstones)
 
-    def merge_accusation(self, accusation: Accusation) -> None:
-        if accusation.node_id == self._environment.node_id:
-            self.refute_status(accusation.incarnation, MemberStatus.SUSPECT)
+    def merge_status_change(self, change: StatusChange) -> None:
+        if change.node_id == self._environment.node_id:
+            self.refute_status(change.incarnation, MemberStatus.SUSPECT)
             return
-        record = self._table.get_live_peer(accusation.node_id)
-        if record is None or record.incarnation != accusation.incarnation:
+        record = self._table.get_live_peer(change.node_id)
+        if record is None or record.incarnation != change.incarnation:
             return
         is_corroborated = self.suspicions.get_age_s(record.node_id) >= self._settings.min_corroboration_s
         is_corroborated |= self.suspicions.is_inherited(record.node_id)  # This node has no evidence to the contrary.
-        if accusation.verdict is Verdict.REPLACED or (accusation.verdict is Verdict.TIMED_OUT and is_corroborated):
-            self._store_death(record, accusation.verdict)
+        if change.cause is Cause.REPLACED or (change.cause is Cause.TIMED_OUT and is_corroborated):
+            self._store_death(record, change.cause)
         elif record.status is MemberStatus.ALIVE:
-            self._store_suspicion(record, accusation.accuser_ids)
-        elif self.suspicions.add_accusers(record.node_id, accusation.accuser_ids):
-            self._gossip_verdict(record, Verdict.SUSPECTED, self.suspicions.get_accuser_ids(record.node_id))
-        if accusation.verdict is Verdict.TIMED_OUT:
+            self._store_suspicion(record, change.reporter_ids)
+        elif self.suspicions.add_reporters(record.node_id, change.reporter_ids):
+            self._gossip_status_change(record, Cause.PROBE_FAILED, self.suspicions.get_reporter_ids(record.node_id))
+        if change.cause is Cause.TIMED_OUT:
             self.suspicions.mark_confirmed(record.node_id)
 
     def suspect_member(self, record: MemberRecord) -> None:
@@ -106,17 +106,17 @@ class RecordMerger:
         if self._table.records.get(record.node_id) == record and record.status is MemberStatus.ALIVE:
             self._counters["suspicions"] += 1
             self._environment.log.write_event("member_suspected", member_id=record.node_id)
-        accuser_ids = (self._environment.node_id,)
-        self.merge_accusation(Accusation(record.node_id, record.incarnation, Verdict.SUSPECTED, accuser_ids))
+        reporter_ids = (self._environment.node_id,)
+        self.merge_status_change(StatusChange(record.node_id, record.incarnation, Cause.PROBE_FAILED, reporter_ids))
 
     def repeat_suspicions(self, start_time: float) -> None:
         """Gossip again the suspicions that began at or after `start_time`."""
         for record in self.suspicions.list_suspects(start_time):
-            self._gossip_verdict(record, Verdict.SUSPECTED, self.suspicions.get_accuser_ids(record.node_id))
+            self._gossip_status_change(record, Cause.PROBE_FAILED, self.suspicions.get_reporter_ids(record.node_id))
 
     def mark_replaced(self, node_id: NodeId) -> None:
         if record := self._table.get_live_peer(node_id):
-            self._store_death(record, Verdict.REPLACED)
+            self._store_death(record, Cause.REPLACED)
 
     def discard_peers(self) -> None:
         """Drop a view so old that other nodes may have collected the tombstones that would correct it."""
@@ -141,19 +141,19 @@ class RecordMerger:
     def _declare_death(self, record: MemberRecord) -> None:
         self._counters["declared_deaths"] += 1
         self._environment.log.write_event("member_dead", member_id=record.node_id)
-        self._store_death(record, Verdict.TIMED_OUT)
+        self._store_death(record, Cause.TIMED_OUT)
 
-    def _store_suspicion(self, record: MemberRecord, accuser_ids: tuple[NodeId, ...]) -> None:
-        self._gossip_verdict(record, Verdict.SUSPECTED, accuser_ids)
+    def _store_suspicion(self, record: MemberRecord, reporter_ids: tuple[NodeId, ...]) -> None:
+        self._gossip_status_change(record, Cause.PROBE_FAILED, reporter_ids)
         self._table.store_record(record.replace_status(MemberStatus.SUSPECT))
-        self.suspicions.add_accusers(record.node_id, accuser_ids)
+        self.suspicions.add_reporters(record.node_id, reporter_ids)
 
-    def _store_death(self, record: MemberRecord, verdict: Verdict) -> None:
-        self._gossip_verdict(record, verdict, ())
-        is_provisional = verdict is Verdict.TIMED_OUT and self._awareness.is_isolated
+    def _store_death(self, record: MemberRecord, cause: Cause) -> None:
+        self._gossip_status_change(record, cause, ())
+        is_provisional = cause is Cause.TIMED_OUT and self._awareness.is_isolated
         self._table.store_record(record.replace_status(MemberStatus.DEAD), is_provisional=is_provisional)
 
-    def _gossip_verdict(self, record: MemberRecord, verdict: Verdict, accuser_ids: tuple[NodeId, ...]) -> None:
+    def _gossip_status_change(self, record: MemberRecord, cause: Cause, reporter_ids: tuple[NodeId, ...]) -> None:
         if not self._awareness.is_isolated:
-            accusation = Accusation(record.node_id, record.incarnation, verdict, accuser_ids)
-            self._broadcasts.add_rumour(record.node_id, accusation)
+            change = StatusChange(record.node_id, record.incarnation, cause, reporter_ids)
+            self._broadcasts.add_update(record.node_id, change)

@@ -12,26 +12,26 @@ class _Tagged(msgspec.Struct, frozen=True, array_like=True):
     pass
 
 
-class Verdict(enum.IntEnum):
-    SUSPECTED = 0
+class Cause(enum.IntEnum):
+    PROBE_FAILED = 0
     TIMED_OUT = 1  # A suspicion timeout expired.
     REPLACED = 2  # Another process answered at the member's address, which proves the death.
 
 
-class Accusation(_Tagged, frozen=True, tag=0):
+class StatusChange(_Tagged, frozen=True, tag=0):
     """A change of status. It applies only to the record of the same incarnation, whose content it never alters."""
 
     node_id: NodeId
     incarnation: int
-    verdict: Verdict
-    accuser_ids: tuple[NodeId, ...] = ()  # The nodes whose own probes failed.
+    cause: Cause
+    reporter_ids: tuple[NodeId, ...] = ()  # The nodes whose own probes failed.
 
 
 class Announcement(_Tagged, frozen=True, tag=1):
     record: MemberRecord
 
 
-Rumour = Accusation | Announcement
+Update = StatusChange | Announcement
 
 # The precedence of the sender's record of the recipient, or None if it has none. The recipient corrects it.
 RecipientView = tuple[int, MemberStatus] | None
@@ -72,7 +72,7 @@ class WrongRecipient(_Tagged, frozen=True, tag=7):
 
 
 class Gossip(_Tagged, frozen=True, tag=8):
-    rumours: list[Rumour]
+    updates: list[Update]
 
 
 Body = Ping | Ack | PingRequest | IndirectAck | Nack | WrongRecipient | Gossip

@@ -22,7 +22,7 @@ class _Suspicion:
     start_time: float
     timer: Timer
     is_inherited: bool
-    accuser_ids: tuple[NodeId, ...] = ()
+    reporter_ids: tuple[NodeId, ...] = ()
     sent_ping_count: int = 0
     is_confirmed: bool = False
 
@@ -59,22 +59,22 @@ class SuspicionTimers:
         suspicion = self._suspicions.get(node_id)
         return suspicion is not None and suspicion.is_inherited
 
-    def get_accuser_ids(self, node_id: NodeId) -> tuple[NodeId, ...]:
+    def get_reporter_ids(self, node_id: NodeId) -> tuple[NodeId, ...]:
         suspicion = self._suspicions.get(node_id)
-        return suspicion.accuser_ids if suspicion else ()
+        return suspicion.reporter_ids if suspicion else ()
 
-    def add_accusers(self, node_id: NodeId, accuser_ids: Iterable[NodeId]) -> bool:
-        """Return whether an accuser was added. Those beyond the expected confirmations are ignored."""
+    def add_reporters(self, node_id: NodeId, reporter_ids: Iterable[NodeId]) -> bool:
+        """Return whether a reporter was added. Those beyond the expected confirmations are ignored."""
         suspicion = self._suspicions.get(node_id)
         if suspicion is None:
             return False
-        known_ids = suspicion.accuser_ids
-        merged_ids = tuple(dict.fromkeys((*known_ids, *accuser_ids)))
-        suspicion.accuser_ids = merged_ids[: self._settings.expected_confirmation_count + 1]
-        return suspicion.accuser_ids != known_ids
+        known_ids = suspicion.reporter_ids
+        merged_ids = tuple(dict.fromkeys((*known_ids, *reporter_ids)))
+        suspicion.reporter_ids = merged_ids[: self._settings.expected_confirmation_count + 1]
+        return suspicion.reporter_ids != known_ids
 
     def mark_confirmed(self, node_id: NodeId) -> None:
-        """Use the minimum timeout. A peer has declared the member dead, so no further accusation will arrive."""
+        """Use the minimum timeout. A peer has declared the member dead, so no further report will arrive."""
         if suspicion := self._suspicions.get(node_id):
             suspicion.is_confirmed = True
 
@@ -102,7 +102,7 @@ class SuspicionTimers:
         peer_count = len(self._table.live_ids) - 1
         health_multiplier = self._awareness.local_health_multiplier
         multiplier = compute_doubt_multiplier(self._settings, health_multiplier, len(self), peer_count)
-        confirmation_count = max(0, len(suspicion.accuser_ids) - 1)
+        confirmation_count = max(0, len(suspicion.reporter_ids) - 1)
         if suspicion.is_confirmed:
             confirmation_count = self._settings.expected_confirmation_count
         timeout_s = compute_suspicion_timeout(self._settings, confirmation_count, peer_count - len(self), multiplier)
@@ -114,7 +114,7 @@ class SuspicionTimers:
             self._verify_suspicion(suspicion)
 
     def _verify_suspicion(self, suspicion: _Suspicion) -> None:
-        """A live suspect answers a ping with its refutation, so a lost rumour cannot cause a false death."""
+        """A live suspect answers a ping with its refutation, so a lost update cannot cause a false death."""
         if suspicion.sent_ping_count >= self._settings.verification_ping_count:
             self._on_timeout(suspicion.record)
             return
