@@ -1,12 +1,12 @@
 import pytest
 
 from stagewire.membership import MembershipSettings
-from stagewire.membership.probe import compute_target_index
+from stagewire.membership.probe_order import compute_target_index
 from stagewire.membership.settings import PLAIN_SWIM_SETTINGS
 from stagewire.membership.timeouts import (
     RoundTripEstimate,
     compute_doubt_multiplier,
-    compute_indirect_timeout,
+    compute_indirect_timeouts,
     compute_probe_timeout,
     compute_suspicion_timeout,
     update_round_trip,
@@ -30,18 +30,21 @@ def test_round_trip_estimate(estimate, sample_s, expected):
 
 @pytest.mark.parametrize(
     ("round_trip_s", "multiplier", "expected_s"),
-    [(None, 1, 0.5), (0.001, 1, 0.5), (0.3, 1, 0.9), (0.001, 3, 1.5), (0.3, 5, 2.0), (4.0, 1, 2.0)],
+    [(0, 1, 0.5), (0.001, 1, 0.5), (0.3, 1, 0.9), (0.001, 3, 1.5), (0.3, 5, 2.0), (4.0, 1, 2.0)],
 )
 def test_probe_timeout(round_trip_s, multiplier, expected_s):
-    estimate = round_trip_s and update_round_trip(None, round_trip_s)
-    assert compute_probe_timeout(SETTINGS, estimate, multiplier) == pytest.approx(expected_s)
-    assert compute_probe_timeout(PLAIN_SWIM_SETTINGS, estimate, multiplier) == 0.5
+    bound_s = update_round_trip(None, round_trip_s).upper_bound_s
+    assert compute_probe_timeout(SETTINGS, bound_s, multiplier) == pytest.approx(expected_s)
+    assert compute_probe_timeout(PLAIN_SWIM_SETTINGS, bound_s, multiplier) == 0.5
 
 
-@pytest.mark.parametrize(("target_s", "relay_s", "expected_s"), [(0.5, 0, 1.5), (0.9, 0.7, 2.3), (2, 2, 4)])
-def test_indirect_timeout(target_s, relay_s, expected_s):
-    assert compute_indirect_timeout(SETTINGS, target_s, relay_s) == pytest.approx(expected_s)
-    assert compute_indirect_timeout(PLAIN_SWIM_SETTINGS, target_s, relay_s) == 0.5
+@pytest.mark.parametrize(
+    ("target_s", "relay_s", "multiplier", "expected"),
+    [(0, 0, 1, (0.5, 1.5)), (0.3, 0.2, 1, (0.7, 1.5)), (0.9, 0.7, 1, (2.3, 2.3)), (0, 0, 2, (1, 3)), (2, 2, 1, (4, 4))],
+)
+def test_indirect_timeouts(target_s, relay_s, multiplier, expected):
+    assert compute_indirect_timeouts(SETTINGS, target_s, relay_s, multiplier) == pytest.approx(expected)
+    assert compute_indirect_timeouts(PLAIN_SWIM_SETTINGS, target_s, relay_s, multiplier) == (0.5, 0.5)
 
 
 @pytest.mark.parametrize(
@@ -66,7 +69,7 @@ def test_suspicion_timeout(confirmation_count, alive_peer_count, multiplier, exp
 
 @pytest.mark.parametrize(
     ("local_health_multiplier", "suspect_count", "peer_count", "expected"),
-    [(1, 50, 495, 1), (1, 165, 495, 3), (1, 2, 3, 1), (2, 0, 495, 2), (5, 495, 495, 5)],
+    [(1, 50, 495, 1), (1, 165, 495, 1), (1, 330, 495, 3), (1, 2, 3, 1), (2, 0, 495, 2), (5, 495, 495, 5)],
 )
 def test_doubt_multiplier(local_health_multiplier, suspect_count, peer_count, expected):
     assert compute_doubt_multiplier(SETTINGS, local_health_multiplier, suspect_count, peer_count) == expected

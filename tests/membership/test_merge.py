@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stagewire.membership import Claim, MemberRecord, MemberStatus
-from stagewire.membership.messages import StatusChange, Announcement, Datagram, Gossip, Cause
+from stagewire.membership.messages import Announcement, Cause, Datagram, Gossip, StatusChange
 from stagewire.membership.records import is_newer_record
 from stagewire.testing.simulation.world import World
 from tests.support.membership import MembershipCluster

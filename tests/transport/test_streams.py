@@ -5,6 +5,7 @@ import ssl
 import subprocess
 import sys
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -16,7 +17,7 @@ from stagewire.transport.environment import log_unhandled_exceptions, open_envir
 from stagewire.transport.frames import FRAME_KEY_BYTES, FrameEncoder
 from stagewire.transport.interface import MAX_FRAME_BYTES, CloseReason
 from stagewire.transport.keys import ClusterKeys
-from stagewire.transport.protocol import PROTOCOL_VERSION
+from stagewire.transport.protocol import PROTOCOL_VERSION, VERSION_RANGE
 from tests.support.transport import RecordingNode, open_proxy, wait_until
 
 
@@ -229,9 +230,11 @@ async def test_failure_reasons(start_node, bound_socket, bound_address, monkeypa
 @pytest.mark.parametrize(
     ("hello", "expected_reason"),
     [
-        (bytes([PROTOCOL_VERSION + 1]), "wrong_protocol_version"),
-        (bytes([PROTOCOL_VERSION]) + bytes(FRAME_KEY_BYTES - 1), "malformed"),
-        (bytes([PROTOCOL_VERSION]) + bytes(FRAME_KEY_BYTES) + b"\xc1", "malformed"),
+        (bytes([PROTOCOL_VERSION + 1] * 2), "wrong_protocol_version"),
+        (bytes([4]) + bytes(FRAME_KEY_BYTES), "wrong_protocol_version"),  # Release 0.2.0.
+        (VERSION_RANGE[:1], "malformed"),
+        (VERSION_RANGE + bytes(FRAME_KEY_BYTES - 1), "malformed"),
+        (VERSION_RANGE + bytes(FRAME_KEY_BYTES) + b"\xc1", "malformed"),
     ],
 )
 async def test_invalid_hello_is_logged_and_answered(start_node, cluster_keys, events, hello, expected_reason):
@@ -243,6 +246,18 @@ async def test_invalid_hello_is_logged_and_answered(start_node, cluster_keys, ev
     writer.close()
     assert events.find_events("connection_rejected", reason=expected_reason)
     assert server.accepted_connections == []
+
+
+async def test_hello_of_a_later_release_is_accepted(start_node, cluster_keys):
+    server = await start_node()
+    context = create_tls_context(cluster_keys, is_server=False)
+    _, writer = await asyncio.open_connection(*parse_address(server.address), ssl=context)
+    hello = {"sender_id": "a", "sender_address": "a:1", "recipient_id": None, "service": "test", "new_field": 1}
+    version_range = bytes((PROTOCOL_VERSION + 1, PROTOCOL_VERSION))
+    writer.write(version_range + bytes(FRAME_KEY_BYTES) + msgspec.msgpack.encode(hello))
+    await wait_until(lambda: server.accepted_connections)
+    assert server.accepted_connections[0].peer_id == "a"
+    writer.transport.abort()
 
 
 @pytest.mark.parametrize("uses_tls", [False, True])

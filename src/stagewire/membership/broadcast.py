@@ -6,15 +6,11 @@ import msgspec
 
 from stagewire.membership.channel import Channel
 from stagewire.membership.contacts import RecentContacts
-from stagewire.membership.messages import Gossip, Update
+from stagewire.membership.messages import Gossip, Update, encode_update
 from stagewire.membership.settings import MembershipSettings
 from stagewire.transport.interface import MAX_DATAGRAM_PAYLOAD_BYTES, Environment, NodeId, Timer
 
 MAX_BATCH_BYTES = MAX_DATAGRAM_PAYLOAD_BYTES - 32  # The remainder holds the recipient id and the array headers.
-
-
-def measure_update_bytes(update: Update) -> int:
-    return len(msgspec.msgpack.encode(update))
 
 
 class BroadcastQueue:
@@ -33,7 +29,7 @@ class BroadcastQueue:
         self._channel = channel
         self._contacts = contacts
         self._counters = counters
-        self._updates: dict[NodeId, Update] = {}  # In send order.
+        self._updates: dict[NodeId, msgspec.Raw] = {}  # In send order.
         self._timer: Timer | None = None
         self._next_send_time = environment.clock.now()
 
@@ -43,9 +39,9 @@ class BroadcastQueue:
     def add_update(self, member_id: NodeId, update: Update) -> None:
         if member_id == self._environment.node_id:  # No other node can originate this update, so it goes first.
             self._updates.pop(member_id, None)
-            self._updates = {member_id: update, **self._updates}
+            self._updates = {member_id: encode_update(update), **self._updates}
         elif member_id in self._updates or len(self._updates) < self._settings.max_queued_update_count:
-            self._updates[member_id] = update
+            self._updates[member_id] = encode_update(update)
         else:
             self._counters["dropped_updates"] += 1
         self._schedule_send()
@@ -69,11 +65,11 @@ class BroadcastQueue:
                     self._channel.send_message(peer.address, peer.node_id, Gossip(batch))
         self._schedule_send()
 
-    def _take_batch(self) -> list[Update]:
+    def _take_batch(self) -> list[msgspec.Raw]:
         member_ids: list[NodeId] = []
         batch_bytes = 0
         for member_id, update in self._updates.items():
-            batch_bytes += measure_update_bytes(update)
+            batch_bytes += len(update)
             if batch_bytes > MAX_BATCH_BYTES and member_ids:
                 break
             member_ids.append(member_id)

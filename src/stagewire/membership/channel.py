@@ -3,11 +3,11 @@
 import math
 from collections import Counter
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from stagewire.membership.messages import Ack, Body, Datagram, Ping, RecipientView
+from stagewire.membership.messages import Ack, Body, Datagram, Gossip, Ping, RecipientView, Update
 from stagewire.membership.records import MemberRecord
 from stagewire.membership.table import MemberTable
 from stagewire.membership.timeouts import RoundTripEstimate, update_round_trip
@@ -19,13 +19,17 @@ MAX_ROUND_TRIP_S = 5.0  # A longer sample measures a pause.
 
 AckCallback = Callable[[NodeId, Ack], None]
 
-_DECODER = msgspec.msgpack.Decoder(Datagram)
+T = TypeVar("T")
+
+_DATAGRAM_DECODER = msgspec.msgpack.Decoder(Datagram)
+_UPDATE_DECODER: msgspec.msgpack.Decoder[Update] = msgspec.msgpack.Decoder(Update)
 
 
 class _PendingPing(NamedTuple):
     send_time: float
     period_index: int
     callback: AckCallback | None
+    is_periodic: bool
 
 
 class Channel:
@@ -37,6 +41,7 @@ class Channel:
         self._period_index = 0
         self._pending_pings: dict[int, _PendingPing] = {}
         self.round_trips: dict[NodeId, RoundTripEstimate] = {}
+        self._cluster_round_trip: RoundTripEstimate | None = None  # Of periodic probes, whose targets are random.
         self._close_time = -math.inf
         table.subscribe(self._handle_change)
 
@@ -51,12 +56,16 @@ class Channel:
     def close(self) -> None:
         self._close_time = -math.inf
 
+    def get_round_trip_bound_s(self, node_id: NodeId) -> float:
+        """A large cluster has few samples for each peer, so the estimate for the whole cluster applies too."""
+        estimates = self.round_trips.get(node_id), self._cluster_round_trip
+        return max((estimate.upper_bound_s for estimate in estimates if estimate), default=0.0)
+
     def decode_datagram(self, payload: bytes) -> Datagram | None:
-        try:
-            return _DECODER.decode(payload)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
-            self._counters["invalid_messages"] += 1
-            return None
+        return self._decode_message(_DATAGRAM_DECODER, payload)
+
+    def decode_updates(self, gossip: Gossip) -> list[Update]:
+        return [update for raw in gossip.updates if (update := self._decode_message(_UPDATE_DECODER, raw))]
 
     def send_message(self, address: Address, recipient_id: NodeId | None, body: Body) -> None:
         if not self.is_open:
@@ -66,11 +75,19 @@ class Channel:
         self._counters["sent_bytes"] += len(payload)
         self._environment.network.send_datagram(address, payload)
 
-    def send_ping(self, address: Address, recipient_id: NodeId | None, callback: AckCallback | None = None) -> int:
+    def send_ping(
+        self,
+        address: Address,
+        recipient_id: NodeId | None,
+        callback: AckCallback | None = None,
+        *,
+        is_periodic: bool = False,
+    ) -> int:
         """Return the ping's sequence number. `callback` runs if the ack arrives before the ping expires."""
         self._sequence += 1
-        self._pending_pings[self._sequence] = _PendingPing(self._environment.clock.now(), self._period_index, callback)
-        self.send_message(address, recipient_id, Ping(self._sequence, self._get_view(recipient_id)))
+        now = self._environment.clock.now()
+        self._pending_pings[self._sequence] = _PendingPing(now, self._period_index, callback, is_periodic)
+        self.send_message(address, recipient_id, Ping(self._sequence, self._get_view(recipient_id), is_periodic))
         return self._sequence
 
     def send_ack(self, address: Address, recipient_id: NodeId, ping: Ping) -> None:
@@ -83,6 +100,8 @@ class Channel:
         sample_s = self._environment.clock.now() - ping.send_time
         if sample_s <= MAX_ROUND_TRIP_S and self._table.get_live_peer(sender_id):
             self.round_trips[sender_id] = update_round_trip(self.round_trips.get(sender_id), sample_s)
+            if ping.is_periodic:
+                self._cluster_round_trip = update_round_trip(self._cluster_round_trip, sample_s)
         if ping.callback:
             ping.callback(sender_id, ack)
 
@@ -92,6 +111,13 @@ class Channel:
         self._pending_pings = {
             sequence: ping for sequence, ping in self._pending_pings.items() if ping.period_index >= oldest_index
         }
+
+    def _decode_message(self, decoder: "msgspec.msgpack.Decoder[T]", data: bytes | msgspec.Raw) -> T | None:
+        try:
+            return decoder.decode(data)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            self._counters["invalid_messages"] += 1
+            return None
 
     def _get_view(self, node_id: NodeId | None) -> RecipientView:
         record = self._table.records.get(node_id) if node_id else None

@@ -1,4 +1,4 @@
-"""The peers that most recently exchanged a probe with this node.
+"""The peers that most recently exchanged a periodic probe with this node.
 
 They form a symmetric random graph that the probes renew continuously. Its edges are known to work, and need no path
 setup (ARP, NAT or tunnel state), so gossip, indirect probes and anti-entropy prefer them to random members.

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from stagewire.membership import messages
 from stagewire.membership.anti_entropy import SYNC_TIMEOUT_S, AntiEntropy
 from stagewire.membership.awareness import Awareness
-from stagewire.membership.broadcast import BroadcastQueue, measure_update_bytes
+from stagewire.membership.broadcast import BroadcastQueue
 from stagewire.membership.channel import Channel
+from stagewire.membership.confirmation import PredecessorMonitor
 from stagewire.membership.contacts import RecentContacts
 from stagewire.membership.discovery import Discovery
 from stagewire.membership.merge import RecordMerger
@@ -20,7 +21,7 @@ from stagewire.membership.settings import MembershipSettings
 from stagewire.membership.table import ChangeCallback, MemberTable
 from stagewire.transport.event_log import RateLimitedLog
 from stagewire.transport.interface import Address, CloseReason, Environment, NodeId, Timer
-from stagewire.transport.protocol import RejectionReason
+from stagewire.transport.protocol import PROTOCOL_VERSION, RejectionReason
 
 MAX_RECORD_BYTES = 1100  # A record fits in one datagram at any incarnation.
 JOIN_RETRY_INTERVAL_S = 0.25
@@ -40,7 +41,7 @@ _COUNTER_NAMES = (
 
 
 def _check_record_size(record: MemberRecord) -> MemberRecord:
-    size_bytes = measure_update_bytes(messages.Announcement(record))
+    size_bytes = len(messages.encode_update(messages.Announcement(record)))
     if size_bytes > MAX_RECORD_BYTES:
         raise ValueError(
             f"the member record (site, tags and claims) takes {size_bytes} bytes; the limit is {MAX_RECORD_BYTES}"
@@ -62,7 +63,8 @@ class Membership:
         self.environment = environment
         self._settings = settings
         self._log = RateLimitedLog(environment)
-        record = MemberRecord(environment.node_id, environment.network.address, role, site, tags=dict(tags))
+        node_id, address = environment.node_id, environment.network.address
+        record = MemberRecord(node_id, address, role, site, tags=dict(tags), protocol_version=PROTOCOL_VERSION)
         counters = self._counters = Counter(dict.fromkeys(_COUNTER_NAMES, 0))
         table = self._table = MemberTable(environment, settings, _check_record_size(record))
         awareness = self._awareness = Awareness(environment.clock, settings)
@@ -84,6 +86,7 @@ class Membership:
             on_ack=self._handle_probe_ack,
             on_failure=self._merger.suspect_member,
         )
+        self._monitor = PredecessorMonitor(environment, settings, table, self._merger.suspicions, self._prober)
         self._synced_event = asyncio.Event()
         self._period_timer: Timer | None = None
         self._join_timer: Timer | None = None
@@ -133,7 +136,7 @@ class Membership:
         for timer in (self._period_timer, self._join_timer):
             if timer:
                 timer.cancel()
-        for component in (self._prober, self._merger.suspicions, self._broadcasts, self._anti_entropy):
+        for component in (self._prober, self._monitor, self._merger.suspicions, self._broadcasts, self._anti_entropy):
             component.stop()
 
     def get_member(self, node_id: NodeId) -> MemberRecord | None:
@@ -198,6 +201,14 @@ class Membership:
             if node_id != self.environment.node_id and (recipient := self.get_member(node_id)):
                 self._send_record(record, recipient.address, node_id)
 
+    def probe_member(self, node_id: NodeId, on_success: Callable[[], None] | None = None) -> None:
+        """Probe a live peer now, for example because its messages are overdue. A failure makes it a suspect.
+
+        `on_success` runs if the peer answers in time, directly or through a relay.
+        """
+        if (record := self._table.get_live_peer(node_id)) and self._channel.is_open:
+            self._prober.probe_member(record, on_success)
+
     def report_connection_failure(self, node_id: NodeId, reason: CloseReason) -> None:
         record = self._table.get_live_peer(node_id)
         if record is None or not self._channel.is_open:
@@ -205,7 +216,7 @@ class Membership:
         if reason is CloseReason.WRONG_RECIPIENT:
             self._handle_wrong_recipient(node_id, record.address)
         else:
-            self._prober.probe_member(record)
+            self._prober.probe_after_close(record, is_refused=reason is CloseReason.REFUSED)
 
     def get_statistics(self) -> dict[str, float]:
         return {
@@ -270,14 +281,15 @@ class Membership:
         self._prober.complete_probe(sender_id)
         match body:
             case messages.Gossip():
-                for update in body.updates:
+                for update in self._channel.decode_updates(body):
                     if isinstance(update, messages.Announcement):
                         self._merger.merge_record(update.record)
                     else:
                         self._merger.merge_status_change(update)
             case messages.Ping():
-                if recipient_id is not None:
+                if body.is_periodic:
                     self._contacts.add_contact(sender_id)
+                if recipient_id is not None:
                     self._correct_view(sender_id, sender_address, body.recipient_view)
                 self._channel.send_ack(sender_address, sender_id, body)
             case messages.Ack():
@@ -307,4 +319,5 @@ class Membership:
             self._send_record(self.local_record, peer_address, peer_id)
 
     def _send_record(self, record: MemberRecord, address: Address, node_id: NodeId) -> None:
-        self._channel.send_message(address, node_id, messages.Gossip([messages.Announcement(record)]))
+        update = messages.encode_update(messages.Announcement(record))
+        self._channel.send_message(address, node_id, messages.Gossip([update]))

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from stagewire.membership.awareness import Awareness
 from stagewire.membership.broadcast import BroadcastQueue
 from stagewire.membership.channel import Channel
-from stagewire.membership.messages import StatusChange, Announcement, Cause
+from stagewire.membership.messages import Announcement, Cause, StatusChange
 from stagewire.membership.records import MemberRecord, MemberStatus, is_newer_record
 from stagewire.membership.settings import MembershipSettings
 from stagewire.membership.suspicion import SuspicionTimers
@@ -36,7 +36,7 @@ class RecordMerger:
         self._broadcasts = broadcasts
         self._awareness = awareness
         self._counters = counters
-        self.suspicions = SuspicionTimers(settings, table, channel, awareness, self._declare_death)
+        self.suspicions = SuspicionTimers(environment, settings, table, channel, awareness, self._declare_death)
 
     def publish_local_record(self, record: MemberRecord) -> None:
         self._broadcasts.add_update(record.node_id, Announcement(record))
@@ -62,7 +62,7 @@ class RecordMerger:
         elif record.status is MemberStatus.DEAD and was_seen_alive:
             # The death may have been declared across a partition, so the member gets the time to refute it.
             if is_newer_record(record.replace_status(MemberStatus.SUSPECT), current):
-                self._store_suspicion(record, ())
+                self._store_suspicion(record)
             self.suspicions.mark_confirmed(node_id)
         else:
             if should_gossip:
@@ -95,24 +95,28 @@ class RecordMerger:
         if change.cause is Cause.REPLACED or (change.cause is Cause.TIMED_OUT and is_corroborated):
             self._store_death(record, change.cause)
         elif record.status is MemberStatus.ALIVE:
-            self._store_suspicion(record, change.reporter_ids)
-        elif self.suspicions.add_reporters(record.node_id, change.reporter_ids):
-            self._gossip_status_change(record, Cause.PROBE_FAILED, self.suspicions.get_reporter_ids(record.node_id))
+            self._store_suspicion(record, change.reporter_ids, change.is_unreachable)
+        elif self.suspicions.add_reporters(record.node_id, change.reporter_ids, change.is_unreachable):
+            self._gossip_status_change(record, Cause.PROBE_FAILED)
         if change.cause is Cause.TIMED_OUT:
             self.suspicions.mark_confirmed(record.node_id)
 
-    def suspect_member(self, record: MemberRecord) -> None:
+    def suspect_member(self, record: MemberRecord, is_unreachable: bool) -> None:
         """Handle the failure of this node's own probe, which started when `record` was current."""
         if self._table.records.get(record.node_id) == record and record.status is MemberStatus.ALIVE:
             self._counters["suspicions"] += 1
-            self._environment.log.write_event("member_suspected", member_id=record.node_id)
+            self._environment.log.write_event(
+                "member_suspected", member_id=record.node_id, is_unreachable=is_unreachable
+            )
         reporter_ids = (self._environment.node_id,)
-        self.merge_status_change(StatusChange(record.node_id, record.incarnation, Cause.PROBE_FAILED, reporter_ids))
+        self.merge_status_change(
+            StatusChange(record.node_id, record.incarnation, Cause.PROBE_FAILED, reporter_ids, is_unreachable)
+        )
 
     def repeat_suspicions(self, start_time: float) -> None:
         """Gossip again the suspicions that began at or after `start_time`."""
         for record in self.suspicions.list_suspects(start_time):
-            self._gossip_status_change(record, Cause.PROBE_FAILED, self.suspicions.get_reporter_ids(record.node_id))
+            self._gossip_status_change(record, Cause.PROBE_FAILED)
 
     def mark_replaced(self, node_id: NodeId) -> None:
         if record := self._table.get_live_peer(node_id):
@@ -143,17 +147,22 @@ class RecordMerger:
         self._environment.log.write_event("member_dead", member_id=record.node_id)
         self._store_death(record, Cause.TIMED_OUT)
 
-    def _store_suspicion(self, record: MemberRecord, reporter_ids: tuple[NodeId, ...]) -> None:
-        self._gossip_status_change(record, Cause.PROBE_FAILED, reporter_ids)
+    def _store_suspicion(
+        self, record: MemberRecord, reporter_ids: tuple[NodeId, ...] = (), is_unreachable: bool = False
+    ) -> None:
         self._table.store_record(record.replace_status(MemberStatus.SUSPECT))
-        self.suspicions.add_reporters(record.node_id, reporter_ids)
+        self.suspicions.add_reporters(record.node_id, reporter_ids, is_unreachable)
+        self._gossip_status_change(record, Cause.PROBE_FAILED)
 
     def _store_death(self, record: MemberRecord, cause: Cause) -> None:
-        self._gossip_status_change(record, cause, ())
+        self._gossip_status_change(record, cause)
         is_provisional = cause is Cause.TIMED_OUT and self._awareness.is_isolated
         self._table.store_record(record.replace_status(MemberStatus.DEAD), is_provisional=is_provisional)
 
-    def _gossip_status_change(self, record: MemberRecord, cause: Cause, reporter_ids: tuple[NodeId, ...]) -> None:
+    def _gossip_status_change(self, record: MemberRecord, cause: Cause) -> None:
         if not self._awareness.is_isolated:
-            change = StatusChange(record.node_id, record.incarnation, cause, reporter_ids)
-            self._broadcasts.add_update(record.node_id, change)
+            node_id = record.node_id
+            reporter_ids = self.suspicions.get_reporter_ids(node_id) if cause is Cause.PROBE_FAILED else ()
+            is_unreachable = self.suspicions.is_unreachable(node_id)
+            change = StatusChange(node_id, record.incarnation, cause, reporter_ids, is_unreachable)
+            self._broadcasts.add_update(node_id, change)

@@ -25,6 +25,7 @@ class StatusChange(_Tagged, frozen=True, tag=0):
     incarnation: int
     cause: Cause
     reporter_ids: tuple[NodeId, ...] = ()  # The nodes whose own probes failed.
+    is_unreachable: bool = False  # No node is known to have found the member's TCP port open.
 
 
 class Announcement(_Tagged, frozen=True, tag=1):
@@ -33,6 +34,11 @@ class Announcement(_Tagged, frozen=True, tag=1):
 
 Update = StatusChange | Announcement
 
+
+def encode_update(update: Update) -> msgspec.Raw:
+    return msgspec.Raw(msgspec.msgpack.encode(update))
+
+
 # The precedence of the sender's record of the recipient, or None if it has none. The recipient corrects it.
 RecipientView = tuple[int, MemberStatus] | None
 
@@ -40,6 +46,7 @@ RecipientView = tuple[int, MemberStatus] | None
 class Ping(_Tagged, frozen=True, tag=2):
     sequence: int
     recipient_view: RecipientView
+    is_periodic: bool = False  # Only periodic probes have random targets, so only they create gossip contacts.
 
 
 class Ack(_Tagged, frozen=True, tag=3):
@@ -72,7 +79,7 @@ class WrongRecipient(_Tagged, frozen=True, tag=7):
 
 
 class Gossip(_Tagged, frozen=True, tag=8):
-    updates: list[Update]
+    updates: list[msgspec.Raw]  # Each is decoded by itself, so that an unknown type does not discard the others.
 
 
 Body = Ping | Ack | PingRequest | IndirectAck | Nack | WrongRecipient | Gossip

@@ -1,10 +1,12 @@
 """Member records and their precedence."""
 
 import enum
+from typing import Any
 
 import msgspec
 
 from stagewire.transport.interface import Address, NodeId
+from stagewire.transport.protocol import MIN_PROTOCOL_VERSION
 
 
 class MemberStatus(enum.IntEnum):
@@ -36,6 +38,8 @@ class MemberRecord(msgspec.Struct, frozen=True, array_like=True):
     status: MemberStatus = MemberStatus.ALIVE
     tags: dict[str, str] = {}
     claims: tuple[Claim, ...] = ()
+    protocol_version: int = MIN_PROTOCOL_VERSION  # The newest that the member speaks.
+    extensions: dict[str, Any] = {}  # The fields of later releases, which every node relays unchanged.
 
     @property
     def is_live(self) -> bool:

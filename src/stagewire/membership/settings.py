@@ -8,10 +8,14 @@ class MembershipSettings(msgspec.Struct, frozen=True, kw_only=True):
     # Bounds of the direct probe's timeout, which follows the target's measured round trip.
     min_probe_timeout_s: float = 0.5
     max_probe_timeout_s: float = 2.0
-    # Bounds of the indirect probe's timeout, which follows the round trips to the target and to the relays.
+    # Bounds of the indirect probe's timeout for an open port. It follows the round trips to the target and the relays.
     min_indirect_timeout_s: float = 1.5
     max_indirect_timeout_s: float = 4.0
     indirect_probe_count: int = 3
+    # A TCP port that is closed or unreachable rules out a slow process, so the timeouts then follow the network alone.
+    checks_ports: bool = True
+    # After a suspicion, each node probes among this many members that precede it in id order.
+    monitored_member_count: int = 8
 
     # The suspicion timeout falls from the maximum to the minimum as independent confirmations arrive.
     min_suspicion_timeout_s: float = 5.0
@@ -54,6 +58,8 @@ PLAIN_SWIM_SETTINGS = MembershipSettings(
     max_indirect_timeout_s=0.5,
     min_suspicion_timeout_s=5.0,
     max_suspicion_timeout_s=5.0,
+    checks_ports=False,
+    monitored_member_count=0,
     expected_confirmation_count=0,
     verification_ping_count=0,
     min_corroboration_s=0.0,

@@ -12,6 +12,10 @@ class RoundTripEstimate(NamedTuple):
     # Follows a lower sample at once and a higher one slowly, so it excludes queueing and path setup.
     baseline_s: float
 
+    @property
+    def upper_bound_s(self) -> float:
+        return self.smoothed_s + 4 * self.deviation_s
+
 
 def update_round_trip(estimate: RoundTripEstimate | None, sample_s: float) -> RoundTripEstimate:
     """Apply TCP's estimator (RFC 6298) to `sample_s`."""
@@ -25,15 +29,24 @@ def update_round_trip(estimate: RoundTripEstimate | None, sample_s: float) -> Ro
     )
 
 
-def compute_probe_timeout(settings: MembershipSettings, estimate: RoundTripEstimate | None, multiplier: int) -> float:
-    expected_s = estimate.smoothed_s + 4 * estimate.deviation_s if estimate else 0.0
-    return min(max(expected_s, settings.min_probe_timeout_s) * multiplier, settings.max_probe_timeout_s)
+def compute_probe_timeout(settings: MembershipSettings, bound_s: float, multiplier: int) -> float:
+    """`bound_s` is the `upper_bound_s` of the round trip to the target."""
+    return min(max(bound_s, settings.min_probe_timeout_s) * multiplier, settings.max_probe_timeout_s)
 
 
-def compute_indirect_timeout(settings: MembershipSettings, target_timeout_s: float, relay_timeout_s: float) -> float:
-    """Allow one round trip to the relay, and one from there to the target that is as long as both direct ones."""
-    expected_s = 2 * relay_timeout_s + target_timeout_s
-    return min(max(expected_s, settings.min_indirect_timeout_s), settings.max_indirect_timeout_s)
+def compute_indirect_timeouts(
+    settings: MembershipSettings, target_bound_s: float, relay_bound_s: float, multiplier: int
+) -> tuple[float, float]:
+    """Return the indirect phase's timeout for a target whose port is not open, and for one whose port is.
+
+    Both allow one round trip to the relay, and one from there to the target that is as long as both direct ones.
+    """
+    network_s = max(2 * relay_bound_s + target_bound_s, settings.min_probe_timeout_s) * multiplier
+    process_s = sum(
+        compute_probe_timeout(settings, s, multiplier) for s in (relay_bound_s, relay_bound_s, target_bound_s)
+    )
+    process_s = min(max(process_s, settings.min_indirect_timeout_s), settings.max_indirect_timeout_s)
+    return min(network_s, process_s), process_s
 
 
 def compute_suspicion_timeout(
@@ -50,6 +63,6 @@ def compute_suspicion_timeout(
 def compute_doubt_multiplier(
     settings: MembershipSettings, local_health_multiplier: int, suspect_count: int, peer_count: int
 ) -> int:
-    """Suspecting over a quarter of the peers, and at least 3, indicates a partition and not independent crashes."""
-    is_mass_suspicion = suspect_count >= 3 and suspect_count * 4 > peer_count
+    """A node that suspects over half of its peers, and at least 3, is probably on the smaller side of a partition."""
+    is_mass_suspicion = suspect_count >= 3 and suspect_count * 2 > peer_count
     return min(local_health_multiplier + (2 if is_mass_suspicion else 0), settings.max_local_health_multiplier)

@@ -110,6 +110,12 @@ class Network(Protocol):
     def send_datagram(self, address: Address, payload: bytes) -> None:
         """Send at most `MAX_DATAGRAM_PAYLOAD_BYTES`, best effort, to whichever process listens at `address`."""
 
+    def check_port(self, address: Address, callback: Callable[[bool], None]) -> Timer:
+        """Open and close a bare TCP connection, which the peer's kernel answers even if its process is frozen.
+
+        `callback` gets True if the port is open and False if it refuses. It is not called if no answer arrives.
+        """
+
     def register_service(self, service: str, acceptor: ConnectionAcceptor) -> None: ...
 
     def connect(

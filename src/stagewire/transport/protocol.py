@@ -31,19 +31,14 @@ class ProtocolError(Exception):
         self.detail = detail
 
 
-class VersionError(ProtocolError):
-    def __init__(self, peer_version: int) -> None:
-        super().__init__(
-            RejectionReason.WRONG_PROTOCOL_VERSION,
-            f"the peer uses protocol version {peer_version}, and this node supports versions"
-            f" {MIN_PROTOCOL_VERSION} to {PROTOCOL_VERSION}",
-        )
-
-
 def check_version_range(version_range: bytes) -> None:
     """Raise `ProtocolError` unless the peer's `VERSION_RANGE` shares a version with that of this node."""
     if len(version_range) != len(VERSION_RANGE):
         raise ProtocolError(RejectionReason.MALFORMED, "the protocol version is missing")
     newest_version, oldest_version = version_range
     if newest_version < MIN_PROTOCOL_VERSION or oldest_version > PROTOCOL_VERSION:
-        raise VersionError(newest_version)
+        raise ProtocolError(
+            RejectionReason.WRONG_PROTOCOL_VERSION,
+            f"the peer uses protocol version {newest_version}, and this node supports versions"
+            f" {MIN_PROTOCOL_VERSION} to {PROTOCOL_VERSION}",
+        )

@@ -1,16 +1,17 @@
 """The mutual TLS session that opens a connection, without I/O.
 
-Each side sends one record: the protocol version, the key of its frames and its hello. All later bytes are frames.
+Each side sends one record: its version range, the key of its frames and its hello. All later bytes are frames.
 """
 
 import ssl
 from collections.abc import Callable
 
 from stagewire.transport.frames import FRAME_KEY_BYTES
-from stagewire.transport.protocol import PROTOCOL_VERSION, ProtocolError, RejectionReason, VersionError
+from stagewire.transport.protocol import VERSION_RANGE, ProtocolError, RejectionReason, check_version_range
 
 _MAX_RECORD_BYTES = 16 * 2**10
-_HELLO_OFFSET = 1 + FRAME_KEY_BYTES
+_KEY_OFFSET = len(VERSION_RANGE)
+_HELLO_OFFSET = _KEY_OFFSET + FRAME_KEY_BYTES
 
 
 class TlsSession:
@@ -37,7 +38,7 @@ class TlsSession:
             self._write_ciphertext(self._outgoing.read())  # After a failure, the alert that tells the peer the cause.
 
     def write_hello(self, frame_key: bytes, encoded_hello: bytes) -> None:
-        self._session.write(bytes([PROTOCOL_VERSION]) + frame_key + encoded_hello)
+        self._session.write(VERSION_RANGE + frame_key + encoded_hello)
         self._write_ciphertext(self._outgoing.read())
 
     def read_hello(self) -> tuple[bytes, bytes] | None:
@@ -49,11 +50,10 @@ class TlsSession:
         except ssl.SSLError as error:
             self.is_established = False  # OpenSSL refuses writes after a fatal error.
             raise _convert_error(error) from None
-        if record and record[0] != PROTOCOL_VERSION:
-            raise VersionError(record[0])
+        check_version_range(record[:_KEY_OFFSET])
         if len(record) < _HELLO_OFFSET:
             raise ProtocolError(RejectionReason.MALFORMED, "the hello has no frame key")
-        return record[1:_HELLO_OFFSET], record[_HELLO_OFFSET:]
+        return record[_KEY_OFFSET:_HELLO_OFFSET], record[_HELLO_OFFSET:]
 
     def take_unread_bytes(self) -> bytes:
         """Return the bytes that followed the peer's hello. OpenSSL reads no further than the record that it needs."""
