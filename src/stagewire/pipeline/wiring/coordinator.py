@@ -7,36 +7,57 @@ from stagewire.actor import ActorAddress
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.messages import EpochMessage, RingReport
 from stagewire.pipeline.names import StageName
+from stagewire.pipeline.wiring.blocked_links import BlockedLinkDetector, Link
 from stagewire.pipeline.wiring.endorsements import compute_lease_wait
 from stagewire.pipeline.wiring.epochs import choose_epoch
-from stagewire.pipeline.wiring.fence import LEASE_DURATION_S, Wiring
-from stagewire.pipeline.wiring.messages import Commit, Endorsement, EpochLeft, Heartbeat, Prepare, Prepared, Refused
+from stagewire.pipeline.wiring.fence import Wiring
+from stagewire.pipeline.wiring.messages import (
+    Commit,
+    Endorsement,
+    EpochLeft,
+    Heartbeat,
+    Prepare,
+    Prepared,
+    Refused,
+    Stamp,
+)
 from stagewire.pipeline.wiring.participant import WiringParticipant
-from stagewire.transport.interface import NodeId, Timer
+from stagewire.transport.interface import Timer
 
 MIN_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 2.0
+# Longer than a short lease, because a new epoch discards the sequences that a lapse only pauses.
+MIN_PROGRESS_TIMEOUT_S = 5.0
 
 
 @dataclass(slots=True)
 class Proposal:
     epoch: int
     holders: list[ActorAddress]
+    proposed_at: float
     progress_at: float
     members: dict[int, ActorAddress] = field(default_factory=dict)
     endorsements: list[Endorsement] = field(default_factory=list)
     is_committed: bool = False
+    has_completed_heartbeat: bool = False
 
     @property
     def is_waiting_for_leases(self) -> bool:
         return len(self.members) == len(self.holders) and not self.is_committed
+
+    def find_stalled_link(self) -> Link | None:
+        """Return the link on which `Prepare` or `Prepared` is missing."""
+        stage = next((stage for stage in range(1, len(self.holders)) if stage not in self.members), None)
+        if stage is None:
+            return None
+        sender_stage = 0 if stage + 1 in self.members else stage - 1
+        return self.holders[sender_stage].node_id, self.holders[stage].node_id
 
 
 class WiringCoordinator:
     def __init__(
         self, context: StageContext, participant: WiringParticipant, pipeline: int, handle_commit: Callable[[], None]
     ) -> None:
-        self.blocked_link: tuple[NodeId, NodeId] | None = None
         self.refusal: str | None = None
         self._context = context
         self._clock = context.environment.clock
@@ -45,7 +66,8 @@ class WiringCoordinator:
         self._handle_commit = handle_commit
         self._proposal: Proposal | None = None
         self._highest_epoch = 0
-        self._stamps: list[float | None] = []
+        self._links = BlockedLinkDetector(context.membership)
+        self._stamps: list[Stamp | None] = []
         self._backoff_s = MIN_BACKOFF_S
         self._timer: Timer = context.actor.call_later(0, self._propose_epoch)
 
@@ -58,50 +80,65 @@ class WiringCoordinator:
         if None not in holders and (self._proposal is None or holders != self._proposal.holders):
             self.clear_failures()
             self._abort_epoch("holder_changed")
+            self._set_timer(0, self._propose_epoch)
 
     def clear_failures(self) -> None:
-        self._backoff_s, self.blocked_link, self.refusal = MIN_BACKOFF_S, None, None
+        self._backoff_s, self.refusal = MIN_BACKOFF_S, None
+        self._links.clear_failures()
+
+    @property
+    def blocked_link(self) -> Link | None:
+        """The link on which the wiring fails although both of its ends answer probes."""
+        return self._links.get_blocked_link()
 
     @property
     def has_completed_heartbeat(self) -> bool:
         """Whether a heartbeat of the committed epoch has returned."""
-        return self._stamps[0] is not None
+        return self._proposal is not None and self._proposal.has_completed_heartbeat
 
     def send_heartbeat(self, wiring: Wiring, interval_s: float, report: RingReport) -> None:
-        heartbeat = Heartbeat(wiring.pipeline, wiring.epoch, list(self._stamps), interval_s, report)
-        self._participant.forward_heartbeat(wiring, heartbeat)
+        """Each stamp is sent once. Repeating that of a silent member would prolong the wait for its lease."""
+        stamps, self._stamps = self._stamps, [None] * len(wiring.members)
+        self._participant.forward_heartbeat(
+            wiring, Heartbeat(wiring.pipeline, wiring.epoch, stamps, interval_s, report)
+        )
 
     def complete_heartbeat(self, heartbeat: Heartbeat) -> float:
         """Keep the stamps of a returned heartbeat for the next one, and return its round trip in seconds."""
-        self._stamps = heartbeat.stamps
-        return self._clock.now() - (heartbeat.stamps[0] or 0.0)
+        now, own_stamp = self._clock.now(), heartbeat.stamps[0]
+        assert own_stamp is not None
+        self._stamps = list(heartbeat.stamps)
+        if proposal := self._proposal:
+            proposal.has_completed_heartbeat, proposal.progress_at = True, now
+        return now - own_stamp.time
 
     def check_progress(self) -> None:
-        """Start again after a lease period with no lease and no handshake progress."""
-        proposal = self._proposal
+        """Start again if there is no lease, and neither a heartbeat nor a step of the handshake completes in time."""
+        proposal, now = self._proposal, self._clock.now()
         if proposal is None or proposal.is_waiting_for_leases or self._context.fence.check_lease():
             return
-        if self._clock.now() - proposal.progress_at < LEASE_DURATION_S:
-            return
-        missing = [stage for stage in range(1, len(proposal.holders)) if stage not in proposal.members]
-        if missing:
-            stage = missing[0]
-            sender_stage = 0 if stage + 1 in proposal.members else stage - 1
-            self.blocked_link = proposal.holders[sender_stage].node_id, proposal.holders[stage].node_id
-        self._abort_epoch("lease_timeout")
+        timeout_s = max(MIN_PROGRESS_TIMEOUT_S, self._participant.lease_policy.get_duration_s(proposal.progress_at))
+        if now - proposal.progress_at >= timeout_s:
+            self._abort_failed_epoch(proposal, "lease_timeout", proposal.find_stalled_link())
 
     def handle_prepared(self, sender: ActorAddress, prepared: Prepared) -> None:
+        """A stage repeats `Prepared` when it learns of a release."""
         self._context.membership.merge_records(prepared.records)
-        if proposal := self._match_proposal(prepared):
+        proposal = self._match_proposal(prepared)
+        if proposal is None:
+            return
+        if sender != proposal.holders[prepared.stage]:
+            self._abort_epoch("holder_changed")
+            return
+        for node_id, epoch in prepared.releases.items():
+            self._participant.endorsements.record_release(node_id, epoch)
+        if prepared.stage not in proposal.members:
             proposal.members[prepared.stage] = sender
             proposal.endorsements += prepared.endorsements
             proposal.progress_at = self._clock.now()
-            for node_id, epoch in prepared.releases.items():
-                self._participant.endorsements.record_release(node_id, epoch)
-            if sender == proposal.holders[prepared.stage]:
-                self._commit_when_safe()
-            else:
-                self._abort_epoch("holder_changed")
+            if proposal.is_waiting_for_leases:
+                self._notify_replaced_members(proposal)
+        self._commit_when_safe()
 
     def handle_refused(self, sender: ActorAddress, refused: Refused) -> None:
         self._highest_epoch = max(self._highest_epoch, refused.highest_epoch)
@@ -111,17 +148,28 @@ class WiringCoordinator:
             self._abort_epoch("refused")
 
     def handle_epoch_left(self, sender: ActorAddress, message: EpochLeft) -> None:
-        if not self._match_proposal(message):
+        proposal = self._match_proposal(message)
+        if proposal is None:
             self._commit_when_safe()
         elif message.unreachable is None:
             self._abort_epoch("member_left")
         else:
-            self.blocked_link = sender.node_id, message.unreachable
-            self._abort_epoch("link_lost")
+            self._abort_failed_epoch(proposal, "link_lost", (sender.node_id, message.unreachable))
 
     def _match_proposal(self, message: EpochMessage) -> Proposal | None:
         proposal = self._proposal
         return proposal if proposal and (message.pipeline, message.epoch) == (self._pipeline, proposal.epoch) else None
+
+    def _notify_replaced_members(self, proposal: Proposal) -> None:
+        """A live member releases its lease once it learns that its name has another holder."""
+        membership, member_ids = self._context.membership, [holder.node_id for holder in proposal.holders]
+        absent_ids = dict.fromkeys(each.node_id for each in proposal.endorsements if each.node_id not in member_ids)
+        for record in filter(None, map(membership.get_member, member_ids)):
+            membership.push_record(record, absent_ids)
+
+    def _abort_failed_epoch(self, proposal: Proposal, reason: str, link: Link | None) -> None:
+        self._links.record_failure((holder.node_id for holder in proposal.holders), link)
+        self._abort_epoch(reason)
 
     def _abort_epoch(self, reason: str) -> None:
         environment = self._context.environment
@@ -147,7 +195,7 @@ class WiringCoordinator:
         claimed = (context.registry.get_highest_epoch(str(StageName(pipeline, stage))) for stage in range(len(holders)))
         highest_epoch = max(self._highest_epoch, self._participant.highest_epoch, *claimed)
         epoch = self._highest_epoch = choose_epoch(highest_epoch, context.environment.node_id)
-        self._proposal = Proposal(epoch, holders, self._clock.now())
+        self._proposal = Proposal(epoch, holders, self._clock.now(), self._clock.now())
         prepare = Prepare(pipeline, epoch, context.backend.fingerprint, [], [])
         self._participant.handle_prepare(context.actor.address, prepare)
 
@@ -161,8 +209,8 @@ class WiringCoordinator:
         if remaining_s > 0:
             self._set_timer(max(remaining_s, MIN_BACKOFF_S), self._commit_when_safe)
             return
+        commit = Commit(self._pipeline, proposal.epoch, proposal.holders, proposal.progress_at - proposal.proposed_at)
         proposal.is_committed, proposal.progress_at = True, self._clock.now()
-        commit = Commit(self._pipeline, proposal.epoch, proposal.holders)
         self._participant.handle_commit(actor.address, commit)
         self._stamps = [None] * len(proposal.holders)
         self._handle_commit()

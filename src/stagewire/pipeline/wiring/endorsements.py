@@ -1,37 +1,43 @@
 """What a stage remembers, across epochs, about the leases that other nodes may hold."""
 
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 
-from stagewire.pipeline.wiring.fence import LEASE_DURATION_S, Wiring
-from stagewire.pipeline.wiring.messages import Endorsement
+from stagewire.pipeline.wiring.fence import Wiring
+from stagewire.pipeline.wiring.messages import Endorsement, Stamp
 from stagewire.transport.interface import NodeId
 
 DRIFT_FACTOR = 1.05  # Clocks may differ in rate by this factor.
-ENDORSEMENT_DURATION_S = LEASE_DURATION_S * DRIFT_FACTOR
 MAX_RELEASE_COUNT = 32
 
 
 class EndorsementLog:
-    def __init__(self) -> None:
+    def __init__(self, handle_release: Callable[[], None]) -> None:
         self.releases: dict[NodeId, int] = {}
-        self._endorsed: dict[int, tuple[Wiring, float]] = {}
+        self._handle_release = handle_release
+        self._expiries: dict[tuple[int, int, NodeId], float] = {}  # By pipeline, epoch and member.
 
-    def record_endorsement(self, wiring: Wiring, now: float) -> None:
-        self._endorsed[wiring.epoch] = wiring, now + ENDORSEMENT_DURATION_S
+    def record_endorsements(self, wiring: Wiring, stamps: Iterable[Stamp | None], now: float) -> None:
+        """Remember the latest expiry for each member. Its stamp was made before `now`, on a clock that may drift."""
+        for member, stamp in zip(wiring.members, stamps, strict=True):
+            if stamp is not None:
+                key = wiring.pipeline, wiring.epoch, member.node_id
+                self._expiries[key] = max(self._expiries.get(key, now), now + stamp.duration_s * DRIFT_FACTOR)
 
     def record_release(self, node_id: NodeId, epoch: int) -> None:
-        self.releases[node_id] = max(epoch, self.releases.pop(node_id, 0))
+        previous_epoch = self.releases.pop(node_id, 0)
+        self.releases[node_id] = max(epoch, previous_epoch)
         if len(self.releases) > MAX_RELEASE_COUNT:
             del self.releases[next(iter(self.releases))]
+        if epoch > previous_epoch:
+            self._handle_release()
 
     def collect_endorsements(self, pipeline: int, now: float) -> list[Endorsement]:
         """Forget the expired endorsements, and return the others of `pipeline`."""
-        self._endorsed = {epoch: entry for epoch, entry in self._endorsed.items() if entry[1] > now}
+        self._expiries = {key: expires_at for key, expires_at in self._expiries.items() if expires_at > now}
         return [
-            Endorsement(member.node_id, wiring.epoch, expires_at - now)
-            for wiring, expires_at in self._endorsed.values()
-            if wiring.pipeline == pipeline
-            for member in wiring.members
+            Endorsement(node_id, epoch, expires_at - now)
+            for (endorsed_pipeline, epoch, node_id), expires_at in self._expiries.items()
+            if endorsed_pipeline == pipeline
         ]
 
 

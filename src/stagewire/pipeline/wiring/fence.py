@@ -7,7 +7,7 @@ from stagewire.actor import ActorAddress
 from stagewire.pipeline.messages import EpochMessage
 from stagewire.transport.interface import Environment
 
-LEASE_DURATION_S = 5.0
+LEASE_DURATION_S = 5.0  # Only for entry/routing/pipeline_view.py. leases.py chooses the duration of a lease.
 PROGRESS_LOG_INTERVAL_S = 1.0
 
 
@@ -62,9 +62,8 @@ class Fence:
     def commit_wiring(self, pipeline: int, stage: int, epoch: int, members: list[ActorAddress]) -> None:
         self.wiring = Wiring(pipeline, stage, epoch, members, members[stage - 1], members[(stage + 1) % len(members)])
 
-    def renew_lease(self, wiring: Wiring, stamp: float) -> None:
-        """Extend the lease from `stamp`, a reading of the local clock that every other member has forwarded."""
-        expires_at = stamp + LEASE_DURATION_S
+    def renew_lease(self, wiring: Wiring, expires_at: float) -> None:
+        """Extend the lease to the expiry of a local stamp that every other member has forwarded."""
         if expires_at <= max(self._clock.now(), wiring.lease_expires_at):
             return
         if not wiring.has_started:

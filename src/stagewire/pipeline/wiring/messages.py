@@ -1,5 +1,7 @@
 """The messages that start, renew and end a wiring epoch."""
 
+from typing import Any
+
 import msgspec
 
 from stagewire.actor import ActorAddress
@@ -41,16 +43,30 @@ class Refused(EpochMessage, tag="refused"):
 
 class Commit(EpochMessage, tag="commit"):
     members: list[ActorAddress]
+    handshake_s: float = 0.0  # How long `Prepare` took, as a first estimate of the ring's round trip.
+
+
+class Stamp(msgspec.Struct, array_like=True, frozen=True):
+    """A request for a lease of `duration_s` from `time`, which is a reading of the requester's own clock."""
+
+    time: float
+    duration_s: float
+
+    @property
+    def expires_at(self) -> float:
+        return self.time + self.duration_s
 
 
 class Heartbeat(EpochMessage, tag="heartbeat"):
-    """Travels round the ring. `stamps[i]` is from the clock of stage i, which replaces it on each lap."""
+    """Travels round the ring. `stamps[i]` is from stage i, which replaces it when it forwards the heartbeat."""
 
-    stamps: list[float | None]
+    stamps: list[Stamp | None]
     interval_s: float  # Until the first stage sends the next heartbeat.
     report: RingReport
-    lease_count: int = 0
+    lease_count: int = 0  # The stages that have had a lease in this epoch. Returning heartbeats end a lapse.
     is_draining: bool = False
+    # The fields of later releases, which every stage relays unchanged.
+    extensions: dict[str, Any] = msgspec.field(default_factory=dict)
 
 
 class EpochLeft(EpochMessage, tag="epoch_left"):

@@ -3,13 +3,17 @@
 from collections.abc import Callable
 
 from stagewire.actor import CONTROL_LANE, ActorAddress
+from stagewire.membership import MemberRecord
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.messages import DECODE_LANE, PREFILL_LANES
 from stagewire.pipeline.names import StageName
 from stagewire.pipeline.wiring.endorsements import EndorsementLog
 from stagewire.pipeline.wiring.fence import Wiring
-from stagewire.pipeline.wiring.messages import Commit, EpochLeft, Heartbeat, Prepare, Prepared, Refused
-from stagewire.transport.interface import NodeId
+from stagewire.pipeline.wiring.leases import LeasePolicy
+from stagewire.pipeline.wiring.messages import Commit, EpochLeft, Heartbeat, Prepare, Prepared, Refused, Stamp
+from stagewire.transport.interface import NodeId, Timer
+
+OVERDUE_INTERVAL_COUNT = 2  # After this many intervals without a heartbeat, a stage probes its predecessor.
 
 
 class WiringParticipant:
@@ -17,7 +21,8 @@ class WiringParticipant:
         self.name: StageName | None = None
         self.highest_epoch = 0
         self.is_draining = False
-        self.endorsements = EndorsementLog()
+        self.endorsements = EndorsementLog(self._forward_releases)
+        self.lease_policy = LeasePolicy()
         self._context = context
         self._actor = context.actor
         self._fence = context.fence
@@ -25,11 +30,13 @@ class WiringParticipant:
         self._handle_epoch_end = handle_epoch_end
         self._prepared: Prepare | None = None
         self._peers: list[ActorAddress] = []  # The first stage, then the others that this stage sends to.
+        self._lease_stamp: Stamp | None = None  # The last one that returned in the committed epoch.
+        self._overdue_timer: Timer | None = None
 
     def handle_prepare(self, sender: ActorAddress, prepare: Prepare) -> None:
         context = self._context
         context.membership.merge_records(prepare.records)
-        pipeline, epoch, stage = prepare.pipeline, prepare.epoch, len(prepare.path)
+        pipeline, epoch = prepare.pipeline, prepare.epoch
         path = [*prepare.path, self._actor.address]
         holders = context.resolve_holders(pipeline)
         records = context.collect_records(pipeline)
@@ -39,14 +46,23 @@ class WiringParticipant:
         self.stop_epoch()
         self.highest_epoch, self._prepared = epoch, prepare
         self._add_peer(path[0])
-        endorsements = self.endorsements.collect_endorsements(pipeline, self._clock.now())
-        releases = dict(self.endorsements.releases)
-        self._actor.send(path[0], Prepared(pipeline, epoch, stage, endorsements, releases, records))
+        self._send_prepared(prepare, records)
         if len(path) < len(holders) and (successor := holders[len(path)]):
             self._add_peer(successor)
             self._actor.send(successor, Prepare(pipeline, epoch, prepare.fingerprint, path, records))
             for lane in (DECODE_LANE, *PREFILL_LANES):
                 self._actor.open_lane(successor.node_id, lane)
+
+    def _send_prepared(self, prepare: Prepare, records: list[MemberRecord]) -> None:
+        endorsements = self.endorsements.collect_endorsements(prepare.pipeline, self._clock.now())
+        releases = dict(self.endorsements.releases)
+        prepared = Prepared(prepare.pipeline, prepare.epoch, len(prepare.path), endorsements, releases, records)
+        self._actor.send(self._peers[0], prepared)
+
+    def _forward_releases(self) -> None:
+        """A departing member does not know a new first stage, which may be waiting for its lease."""
+        if self._prepared is not None and self._prepared.path and self._fence.wiring is None:
+            self._send_prepared(self._prepared, [])
 
     def _find_refusal(
         self, prepare: Prepare, path: list[ActorAddress], holders: list[ActorAddress | None]
@@ -69,6 +85,7 @@ class WiringParticipant:
             return
         stage = len(prepared.path)
         self._fence.commit_wiring(commit.pipeline, stage, commit.epoch, members)
+        self.lease_policy.record_round_trip(commit.handshake_s, self._clock.now())
         if stage + 1 < len(members):
             self._actor.send(members[stage + 1], commit)
         if stage == 0:
@@ -80,15 +97,31 @@ class WiringParticipant:
     def accept_heartbeat(self, wiring: Wiring, heartbeat: Heartbeat) -> None:
         """Renew the lease from this stage's returned stamp, and add this stage's state to `heartbeat`."""
         if (stamp := heartbeat.stamps[wiring.stage]) is not None:
-            self._fence.renew_lease(wiring, stamp)
-        heartbeat.lease_count += self._fence.check_lease() is not None
+            self._renew_lease(wiring, stamp)
+        heartbeat.lease_count += wiring.has_started
         heartbeat.is_draining |= self.is_draining
+        self._cancel_overdue_timer()
+        self._overdue_timer = self._actor.call_later(
+            OVERDUE_INTERVAL_COUNT * heartbeat.interval_s,
+            self._context.membership.probe_member,
+            wiring.predecessor.node_id,
+        )
+
+    def _renew_lease(self, wiring: Wiring, stamp: Stamp) -> None:
+        now = self._clock.now()
+        for lease_stamp in (self._lease_stamp, stamp):
+            if lease_stamp is not None and lease_stamp.expires_at <= now:
+                self.lease_policy.record_lapse(lease_stamp, now)
+        if stamp.expires_at > now:
+            self.lease_policy.record_round_trip(now - stamp.time, now)
+        self._lease_stamp = stamp
+        self._fence.renew_lease(wiring, stamp.expires_at)
 
     def forward_heartbeat(self, wiring: Wiring, heartbeat: Heartbeat) -> None:
         """Stamp `heartbeat` and pass it on, which endorses the other members' stamps."""
         now = self._clock.now()
-        self.endorsements.record_endorsement(wiring, now)
-        heartbeat.stamps[wiring.stage] = now
+        heartbeat.stamps[wiring.stage] = self.lease_policy.create_stamp(now)
+        self.endorsements.record_endorsements(wiring, heartbeat.stamps, now)
         self._actor.send(wiring.successor, heartbeat)
 
     def handle_loss(self, address: ActorAddress) -> None:
@@ -105,10 +138,15 @@ class WiringParticipant:
 
     def stop_epoch(self) -> None:
         """Stop processing and endorsing in the current epoch, permanently."""
-        self._prepared, self._peers = None, []
+        self._prepared, self._peers, self._lease_stamp = None, [], None
+        self._cancel_overdue_timer()
         if self._fence.wiring is not None:
             self._fence.end_epoch()
             self._handle_epoch_end()
+
+    def _cancel_overdue_timer(self) -> None:
+        if self._overdue_timer is not None:
+            self._overdue_timer.cancel()
 
     def _add_peer(self, address: ActorAddress) -> None:
         if address not in self._peers:
