@@ -17,7 +17,7 @@ from benchmarks.membership_claims import measure_neighbour_delays
 from stagewire.membership.settings import PLAIN_SWIM_SETTINGS
 from stagewire.registry import Registry
 from stagewire.testing.simulation.world import World
-from tests.support.membership import RELAY_LINK, MembershipCluster, get_hosts
+from tests.support.membership import RELAY_LINK, MembershipCluster, get_hosts, starve_process
 
 SEED_COUNT = 8
 REGISTRY_SAMPLE_COUNT = 100  # A registry sends no messages, and one on every node needs memory in N squared.
@@ -129,8 +129,14 @@ def run_partition(cluster, node_count, divisor=3, duration_s=90):
     boundary = node_count - node_count // divisor
     sides = nodes[:boundary], nodes[boundary:]
     deaths = [cluster.record_deaths(side) for side in sides]
+    cut_time = cluster.world.now
     cluster.world.network.partition(*map(get_hosts, sides))
-    result = measure_phase(cluster, "cut", lambda: cluster.world.run_for(duration_s))
+    result = {}
+    for name, side, other_side, side_deaths in zip(("first", "second"), sides, sides[::-1], deaths, strict=True):
+        expected_count = len(side) * len(other_side)
+        cluster.wait_until(lambda d=side_deaths, count=expected_count: d.total() >= count, TIMEOUT_S)
+        result[f"declared_by_{name}_side_s"] = cluster.world.now - cut_time
+    result |= measure_phase(cluster, "cut", lambda: cluster.world.run_for(cut_time + duration_s - cluster.world.now))
     cluster.world.network.heal()
     result |= measure_phase(cluster, "heal", lambda: cluster.wait_until_converged(TIMEOUT_S))
     result["false_deaths"] = sum(
@@ -165,7 +171,7 @@ def run_flapping(cluster, node_count, mean_stall_s=0.3, max_stall_s=2.0):
     nodes = cluster.preload_nodes(node_count)
     add_relay_links(cluster)
     for node in cluster.world.random.sample(nodes, node_count // 4):
-        cluster.starve_node(node, mean_stall_s, max_stall_s)
+        starve_process(cluster.world, node.process, mean_stall_s, max_stall_s)
     return measure_false_alarms(cluster, 600)
 
 

@@ -2,8 +2,9 @@ import pytest
 
 from stagewire.membership.settings import PLAIN_SWIM_SETTINGS
 from stagewire.testing.simulation.links import LinkConditions
+from stagewire.testing.simulation.world import World
 from stagewire.transport.interface import CloseReason
-from tests.support.membership import RELAY_LINK, MembershipCluster, get_host, get_hosts
+from tests.support.membership import RELAY_LINK, MembershipCluster, get_host, get_hosts, starve_process
 
 
 @pytest.mark.parametrize("node_count", [2, 3, 4, 11, 32])
@@ -15,10 +16,58 @@ def test_a_crash_is_declared_within_10_s(world, cluster, node_count):
         assert {record["member_id"] for record in world.get_events(event)} == {crashed_node.node_id}
 
 
+@pytest.mark.parametrize(("silent", "timeout_s"), [(False, 3.5), (True, 4)])
+def test_a_member_whose_port_is_not_open_is_declared_within_seconds(cluster, silent, timeout_s):
+    crashed_node = cluster.start_nodes(11)[-1]
+    crashed_node.process.kill(silent=silent)
+    cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node]), timeout_s)
+
+
+def test_a_refused_connection_hastens_a_death(cluster):
+    observer, *_, crashed_node = cluster.start_nodes(11)
+    crashed_node.process.kill()
+    observer.process.run(observer.membership.report_connection_failure, crashed_node.node_id, CloseReason.RESET)
+    cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node]), 1.7)
+
+
+def test_a_member_that_refuses_connections_but_answers_pings_is_not_suspected(world, cluster):
+    *observers, node = cluster.start_nodes(6)
+    for _ in range(100):
+        for observer in observers:
+            observer.process.run(observer.membership.report_connection_failure, node.node_id, CloseReason.REFUSED)
+        world.run_for(0.05)
+    assert not world.get_events("member_suspected")
+
+
+def test_a_frozen_member_that_the_reporters_cannot_reach_keeps_the_long_timeout_elsewhere(world, cluster):
+    frozen, observer, *reporters = cluster.start_nodes(12)
+    world.network.cut_links(frozen.process.host, get_hosts(reporters))
+    world.run_for(5)
+    deaths = cluster.record_deaths([observer])
+    frozen.process.pause()
+    world.run_for(3)
+    frozen.process.resume()
+    world.run_for(5)
+    assert not deaths
+
+
+@pytest.mark.parametrize("node_count", [60, pytest.param(480, marks=pytest.mark.extended)])
+@pytest.mark.parametrize("lost_share", [0.1, 1 / 3])
+def test_the_survivors_of_a_mass_loss_declare_it_within_5_s(node_count, lost_share):
+    with World(1) as world:
+        cluster = MembershipCluster(world)
+        nodes = cluster.preload_nodes(node_count)
+        lost, survivors = nodes[-round(node_count * lost_share) :], nodes[: -round(node_count * lost_share)]
+        deaths = cluster.record_deaths(survivors)
+        world.network.partition(get_hosts(lost), get_hosts(survivors))
+        cluster.wait_until(lambda: cluster.is_declared_dead(lost, survivors), 5)
+        assert len(deaths) == len(lost)
+
+
 @pytest.mark.parametrize("suspicion_age_s", [0.5, 2.5, 3.5, 4.5])
 def test_a_node_that_joins_during_a_suspicion_learns_the_death_with_its_peers(world, cluster, suspicion_age_s):
     *peers, crashed_node = cluster.start_nodes(11)
-    crashed_node.process.kill(silent=True)
+    crashed_node.process.pause()  # The suspicion of a frozen member lasts 5 s.
     cluster.wait_until(lambda: world.get_events("member_suspected"), 5)
     world.run_for(suspicion_age_s)
     joiner = cluster.start_node(11)
@@ -26,10 +75,21 @@ def test_a_node_that_joins_during_a_suspicion_learns_the_death_with_its_peers(wo
     cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node], [joiner]), 1)
 
 
+@pytest.mark.parametrize("silent", [False, True])
+@pytest.mark.parametrize("join_delay_s", [0.3, 0.9, 1.2, 1.7, 2.3])
+def test_a_node_that_joins_during_a_fast_detection_learns_the_death_soon(world, cluster, silent, join_delay_s):
+    observer, *_, crashed_node = cluster.start_nodes(11)
+    crashed_node.process.kill(silent=silent)
+    observer.process.run(observer.membership.probe_member, crashed_node.node_id)
+    world.run_for(join_delay_s)
+    cluster.start_node(11)
+    cluster.wait_until(lambda: cluster.is_declared_dead([crashed_node]), 4 - join_delay_s)
+
+
 @pytest.mark.parametrize("join_delay_s", [1.3, 1.5, 1.7, 1.8, 1.85, 1.9, 1.95])
 def test_a_node_that_joins_just_before_a_suspicion_learns_the_death_with_its_peers(world, cluster, join_delay_s):
     *peers, crashed_node = cluster.preload_nodes(27)
-    crashed_node.process.kill()
+    crashed_node.process.pause()
     for peer in peers[1:4]:  # All confirmations arrive with the first report.
         peer.process.run(peer.membership.report_connection_failure, crashed_node.node_id, CloseReason.RESET)
     world.run_for(join_delay_s)  # The probe fails after 2 s.
@@ -139,7 +199,7 @@ def test_relay_links_and_cpu_starvation_cause_false_deaths_only_in_plain_swim(wo
     deaths = cluster.record_deaths(nodes)
     world.network.add_conditions(RELAY_LINK, get_hosts(nodes[:8]))
     for node in nodes[4:12]:
-        cluster.starve_node(node, mean_stall_s=1.0, max_stall_s=4.0)
+        starve_process(world, node.process, mean_stall_s=1.0, max_stall_s=4.0)
     assert world.run_until(lambda: deaths, 600, interval_s=1) == expects_deaths
 
 

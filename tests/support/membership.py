@@ -43,6 +43,21 @@ def get_hosts(nodes):
     return [node.process.host for node in nodes]
 
 
+def starve_process(world, process, mean_stall_s=0.3, max_stall_s=2.0):
+    """Alternate 20 ms of execution with stalls of exponentially distributed length."""
+
+    def begin_stall():
+        process.pause()
+        world.call_later(min(world.random.expovariate(1 / mean_stall_s), max_stall_s), end_stall)
+
+    def end_stall():
+        if process.is_alive:
+            process.resume()
+            world.call_later(0.02, begin_stall)
+
+    begin_stall()
+
+
 class MembershipCluster:
     def __init__(self, world, seed_count=1, settings=None):
         self.world = world
@@ -120,20 +135,6 @@ class MembershipCluster:
         for node in observers:
             node.membership.subscribe(handle_change)
         return deaths
-
-    def starve_node(self, node, mean_stall_s=0.3, max_stall_s=2.0):
-        """Alternate 20 ms of execution with stalls of exponentially distributed length."""
-
-        def begin_stall():
-            node.process.pause()
-            self.world.call_later(min(self.world.random.expovariate(1 / mean_stall_s), max_stall_s), end_stall)
-
-        def end_stall():
-            if node.process.is_alive:
-                node.process.resume()
-                self.world.call_later(0.02, begin_stall)
-
-        begin_stall()
 
     def delay_idle_paths(self, mean_delay_s, max_delay_s=3.0):
         """Hold the datagrams between two nodes that exchanged none for 30 s, for an exponentially distributed time."""

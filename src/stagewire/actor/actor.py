@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine
-from typing import TYPE_CHECKING, Any, ClassVar, TypeVar
+from typing import Any, ClassVar, TypeVar
 
 from stagewire.actor.messages import (
     CONTROL_LANE,
@@ -14,10 +14,8 @@ from stagewire.actor.messages import (
     encode_envelope,
 )
 from stagewire.actor.supervisor import PeriodicTimer
+from stagewire.actor.system import ActorSystem
 from stagewire.transport.interface import Buffer, NodeId, Timer
-
-if TYPE_CHECKING:
-    from stagewire.actor.system import ActorSystem
 
 T = TypeVar("T")
 R = TypeVar("R", bound=Message)
@@ -31,7 +29,7 @@ class Actor:
 
     message_types: ClassVar[tuple[type[Message], ...]] = ()
 
-    def __init__(self, system: "ActorSystem", actor_id: str) -> None:
+    def __init__(self, system: ActorSystem, actor_id: str) -> None:
         self.system = system
         self.address = ActorAddress(system.environment.node_id, actor_id)
         self.__cell = system.register_actor(self)

@@ -1,9 +1,12 @@
 """The runtime's state for one actor: ordered dispatch, calls in progress and monitors."""
 
+import asyncio
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
+from typing import Any, ClassVar, Protocol
 
-from stagewire.actor.calls import MAX_CONCURRENT_CALLS
+import msgspec
+
+from stagewire.actor.calls import MAX_CONCURRENT_CALLS, FrameSender
 from stagewire.actor.messages import (
     MAILBOX_CAPACITY_BYTES,
     ActorAddress,
@@ -11,13 +14,28 @@ from stagewire.actor.messages import (
     Message,
     encode_body,
     encode_envelope,
+    find_unknown_tag,
     get_decoder,
 )
 from stagewire.actor.supervisor import Supervisor
-from stagewire.transport.interface import Buffer, NodeId
+from stagewire.transport.interface import Buffer, Environment, NodeId
 
-if TYPE_CHECKING:
-    from stagewire.actor.actor import Actor
+
+class ActorHandlers(Protocol):
+    """What the runtime needs from an `Actor`."""
+
+    message_types: ClassVar[tuple[type[Message], ...]]
+    address: ActorAddress
+
+    def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None: ...
+
+    async def handle_call(self, sender: ActorAddress, message: Any) -> Message: ...
+
+    def handle_loss(self, address: ActorAddress, reason: str) -> None: ...
+
+    def handle_failure(self, error: Exception) -> None: ...
+
+    def stop(self) -> None: ...
 
 
 class ActorCell:
@@ -26,16 +44,16 @@ class ActorCell:
     Until then the actor is busy, and later frames pass through the event loop's queue so that they cannot overtake it.
     """
 
-    def __init__(self, actor: "Actor") -> None:
+    def __init__(
+        self, actor: ActorHandlers, environment: Environment, send_frame: FrameSender, failure: "asyncio.Future[None]"
+    ) -> None:
         self.actor = actor
         self.actor_id = actor.address.actor_id
         self.decode_message = get_decoder(actor.message_types).decode
         self.queued_count = 0
-        self._system = actor.system
-        self.supervisor = Supervisor(
-            self._system.environment, self.actor_id, actor.handle_failure, self._system.failure
-        )
-        self._loop = self._system.failure.get_loop()
+        self.supervisor = Supervisor(environment, self.actor_id, actor.handle_failure, failure)
+        self._send_frame = send_frame
+        self._loop = failure.get_loop()
         self._monitors: dict[NodeId, dict[str, ActorAddress]] = {}
         self._call_count = 0
         self._call_bytes = 0
@@ -52,7 +70,13 @@ class ActorCell:
         if self._call_count >= MAX_CONCURRENT_CALLS or self._call_bytes + len(body) > MAILBOX_CAPACITY_BYTES:
             self._send_reply(FrameKind.CALL_FAILURE, sender, call_id, lane, "overflow")
             return
-        message = self.decode_message(body)
+        try:
+            message = self.decode_message(body)
+        except msgspec.ValidationError:
+            if find_unknown_tag(body) is None:
+                raise
+            self._send_reply(FrameKind.CALL_FAILURE, sender, call_id, lane, "unknown_message")
+            return
         self._call_count += 1
         self._call_bytes += len(body)
         self.supervisor.spawn_task(self._answer_call(sender, call_id, lane, message, len(body)))
@@ -92,4 +116,4 @@ class ActorCell:
 
     def _send_reply(self, kind: FrameKind, to: ActorAddress, call_id: int, lane: int, body: Message | str) -> None:
         header = encode_envelope(kind, self.actor_id, to.actor_id, call_id) + encode_body(body)
-        self._system.send_frame(to.node_id, lane, header, None)
+        self._send_frame(to.node_id, lane, header, None)

@@ -26,7 +26,7 @@ class ActorAddress(msgspec.Struct, frozen=True, array_like=True, cache_hash=True
 
 
 class Message(msgspec.Struct, tag=True, array_like=True):
-    """The base class of all messages. The class name is the type tag on the wire."""
+    """The base class of all messages. The type tag on the wire is the `tag` argument, or else the class name."""
 
 
 class CallError(Exception):
@@ -66,6 +66,23 @@ def encode_envelope(kind: FrameKind, sender_id: str, recipient_id: str, call_id:
 
 def decode_envelope(prefix: Buffer) -> Envelope:
     return _envelope_decoder.decode(prefix[1:])
+
+
+class _AnyMessage(msgspec.Struct, array_like=True):
+    tag: str
+
+
+def find_unknown_tag(body: Buffer) -> str | None:
+    """Return the tag of `body` if no message class of this process has it, which means that a later release sent it."""
+    try:
+        tag = msgspec.msgpack.decode(body, type=_AnyMessage).tag
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        return None
+    return None if any(each.__struct_config__.tag == tag for each in list_message_types()) else tag
+
+
+def list_message_types(base: type[Message] = Message) -> list[type[Message]]:
+    return [each for subclass in base.__subclasses__() for each in (subclass, *list_message_types(subclass))]
 
 
 @functools.cache

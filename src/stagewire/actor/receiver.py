@@ -1,24 +1,41 @@
 """Decodes the frames of one lane and dispatches them to actors."""
 
 from collections.abc import Callable
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 import msgspec
 
-from stagewire.actor.messages import MAX_CACHED_ENVELOPES, ActorAddress, Envelope, FrameKind, decode_envelope
+from stagewire.actor.calls import CallTable
+from stagewire.actor.cell import ActorCell
+from stagewire.actor.messages import (
+    MAX_CACHED_ENVELOPES,
+    ActorAddress,
+    Envelope,
+    FrameKind,
+    decode_envelope,
+    find_unknown_tag,
+)
 from stagewire.transport.interface import Buffer, NodeId
 
-if TYPE_CHECKING:
-    from stagewire.actor.system import ActorSystem
-
 _DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+
+
+class ReceiverOwner(Protocol):
+    cells: dict[str, ActorCell]
+    calls: CallTable
+
+    def report_loss(self, node_id: NodeId, actor_id: str | None, reason: str) -> None: ...
+
+    def record_undecodable_message(self, peer_id: NodeId, actor_id: str | None, error: Exception) -> None: ...
+
+    def record_unknown_message(self, peer_id: NodeId, actor_id: str, tag: str) -> None: ...
 
 
 class FrameReceiver:
     """`notify_sender` takes the id of the actor that missed a frame (None if it is unknown) and the reason."""
 
     def __init__(
-        self, system: "ActorSystem", node_id: NodeId, lane: int, notify_sender: Callable[[str | None, str], None]
+        self, system: ReceiverOwner, node_id: NodeId, lane: int, notify_sender: Callable[[str | None, str], None]
     ) -> None:
         self._system = system
         self._cells = system.cells
@@ -41,7 +58,10 @@ class FrameReceiver:
         try:
             message = cell.decode_message(header[body_offset:])
         except _DECODE_ERRORS as error:
-            self._reject_frame(sender.actor_id, recipient_id, error)
+            if (tag := find_unknown_tag(header[body_offset:])) is None:
+                self._reject_frame(sender.actor_id, recipient_id, error)
+            else:
+                self._system.record_unknown_message(self._node_id, recipient_id, tag)
             return
         if cell.queued_count:
             cell.enqueue_callback(cell.actor.receive, sender, message, payload)

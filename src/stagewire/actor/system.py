@@ -2,10 +2,9 @@
 
 import asyncio
 from functools import partial
-from typing import TYPE_CHECKING
 
 from stagewire.actor.calls import CallTable
-from stagewire.actor.cell import ActorCell
+from stagewire.actor.cell import ActorCell, ActorHandlers
 from stagewire.actor.lanes import FrameHandler, InboundLane
 from stagewire.actor.mailbox import LocalLane
 from stagewire.actor.messages import CONTROL_LANE, check_actor_id
@@ -14,9 +13,6 @@ from stagewire.actor.receiver import FrameReceiver
 from stagewire.membership import Membership
 from stagewire.transport.event_log import RateLimitedLog
 from stagewire.transport.interface import Buffer, NodeId
-
-if TYPE_CHECKING:
-    from stagewire.actor.actor import Actor
 
 
 class ActorSystem:
@@ -41,12 +37,12 @@ class ActorSystem:
             partial(schedule_local_loss, None, "overflow"),
         )
 
-    def register_actor(self, actor: "Actor") -> ActorCell:
+    def register_actor(self, actor: ActorHandlers) -> ActorCell:
         actor_id = actor.address.actor_id
         check_actor_id(actor_id)
         if actor_id in self.cells:
             raise ValueError(f"actor_id {actor_id!r} is already registered on this node")
-        self.cells[actor_id] = ActorCell(actor)
+        self.cells[actor_id] = ActorCell(actor, self.environment, self.send_frame, self.failure)
         return self.cells[actor_id]
 
     def unregister_actor(self, cell: ActorCell) -> None:
@@ -87,6 +83,9 @@ class ActorSystem:
         self._log.count_event(
             "message_undecodable", peer_id=peer_id, actor_id=actor_id, error_type=type(error).__name__
         )
+
+    def record_unknown_message(self, peer_id: NodeId, actor_id: str, tag: str) -> None:
+        self._log.count_event("message_ignored", peer_id=peer_id, actor_id=actor_id, tag=tag)
 
     def get_statistics(self) -> dict[str, float]:
         return {

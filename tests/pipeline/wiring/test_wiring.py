@@ -2,10 +2,19 @@
 
 import pytest
 
-from stagewire.membership import MembershipSettings
-from stagewire.pipeline.wiring.endorsements import compute_lease_wait
+from stagewire.actor import ActorAddress
+from stagewire.membership import Claim, MembershipSettings
+from stagewire.membership.settings import PLAIN_SWIM_SETTINGS
+from stagewire.pipeline.names import STAGE_ACTOR_ID, StageName
+from stagewire.pipeline.wiring.endorsements import EndorsementLog, compute_lease_wait
 from stagewire.pipeline.wiring.epochs import choose_epoch
-from stagewire.pipeline.wiring.messages import Endorsement
+from stagewire.pipeline.wiring.fence import Wiring
+from stagewire.pipeline.wiring.leases import MAX_LEASE_DURATION_S, MIN_LEASE_DURATION_S, LeasePolicy
+from stagewire.pipeline.wiring.messages import Endorsement, Stamp
+from stagewire.testing.simulation.cluster import SimulatedCluster
+from stagewire.testing.simulation.links import LinkConditions
+from stagewire.transport.interface import CloseReason
+from tests.support.membership import RELAY_LINK, starve_process
 from tests.support.pipelines import find_longest_gap, start_streams
 
 
@@ -57,6 +66,102 @@ def test_stage_that_resumes_after_its_replacement_processes_nothing(cluster):
     cluster.verify_completion()
     assert paused.node.stage.worker.processed_count == processed_count
     assert cluster.world.get_events("activation_rejected", node_id=paused.node_id, reason="stale_epoch")
+
+
+@pytest.mark.parametrize("stage_index", range(3))
+@pytest.mark.parametrize(("silent", "max_gap_s"), [(False, 2.5), (True, 4)])
+def test_a_spare_repairs_the_only_pipeline_within_seconds(cluster, stage_index, silent, max_gap_s):
+    cluster.start(spare_count=1).world.run_for(3)
+    clients = start_streams(cluster, 5)
+    cluster.find_holder(0, stage_index).process.kill(silent=silent)
+    cluster.verify_completion()
+    assert MIN_LEASE_DURATION_S < find_longest_gap(clients) < max_gap_s
+
+
+def test_a_lease_doubles_once_for_each_lapse_and_then_decays():
+    policy = LeasePolicy()
+    stamps = [policy.create_stamp(now) for now in (100.0, 100.1)]
+    assert stamps[0].duration_s == MIN_LEASE_DURATION_S
+    for stamp in stamps:
+        policy.record_lapse(stamp, 103.0)
+    assert policy.get_duration_s(103.0) == 2 * MIN_LEASE_DURATION_S
+    policy.record_round_trip(60, 103.0)
+    assert policy.get_duration_s(103.0) == MAX_LEASE_DURATION_S
+    assert policy.get_duration_s(200.0) == MIN_LEASE_DURATION_S
+
+
+def test_an_endorser_remembers_the_latest_expiry_of_each_member():
+    log, members = EndorsementLog(lambda: None), [ActorAddress(node_id, "stage") for node_id in "abc"]
+    wiring = Wiring(0, 0, 7, members, members[2], members[1])
+    log.record_endorsements(wiring, [Stamp(0, 1.5), Stamp(0, 10), None], now=100)
+    log.record_endorsements(wiring, [Stamp(0, 1.5), Stamp(0, 2), None], now=101)
+    (endorsement,) = log.collect_endorsements(0, now=104)
+    assert endorsement.node_id == "b"
+    assert 6 < endorsement.remaining_s < 7
+
+
+def test_a_ring_that_turns_slower_than_its_lease_keeps_its_epoch(cluster):
+    clients = start_streams(cluster.start(), 1, max_tokens=40)
+    hosts = [stage.host for stage in cluster.stages]
+    cluster.network.add_conditions(LinkConditions(delay_s=0.6), hosts, hosts)
+    cluster.verify_completion()
+    assert len(cluster.world.get_events("epoch_started")) == 3
+    assert find_longest_gap(clients) < 8
+
+
+def test_a_member_that_is_declared_dead_too_early_keeps_its_whole_lease(cluster):
+    cluster.start(spare_count=1).world.run_for(3)
+    start_streams(cluster, 3)
+    head, member = cluster.find_holder(0, 0), cluster.find_holder(0, 1)
+    member.process.run(member.node.stage.participant.lease_policy.record_round_trip, 3, member.process.clock.now())
+    cluster.world.run_for(0.5)
+    cluster.network.cut_links(member.host)
+    head.process.run(head.node.membership.report_connection_failure, member.node_id, CloseReason.WRONG_RECIPIENT)
+    cluster.wait_until(lambda: len(cluster.world.get_events("epoch_started", stage=0)) == 2)
+    assert member.node.stage.fence.check_lease() is None
+    cluster.verify_completion()
+
+
+@pytest.mark.parametrize("stage_indexes", [[0], [1], [2], [0, 1], [0, 2]], ids=str)
+def test_a_planned_replacement_takes_one_handshake(cluster, stage_indexes):
+    cluster.start(spare_count=2).world.run_for(3)
+    replacements = list(zip(cluster.stages[-2:], stage_indexes, strict=False))
+    for spare, index in replacements:
+        spare.process.run_until_complete(spare.node.stage.load_model(index))
+    for spare, index in replacements:
+        claim = Claim(str(StageName(0, index)), STAGE_ACTOR_ID, 9)
+        spare.process.run(spare.node.membership.update_local_record, claims=[claim])
+    cluster.wait_until(lambda: len(cluster.world.get_events("epoch_started")) == 6, timeout_s=0.2)
+    assert cluster.find_stream_violations() == []
+
+
+@pytest.mark.parametrize("fault", ["kill", "silent_loss", "pause"])
+def test_a_dead_or_frozen_member_is_no_blocked_link(cluster, fault):
+    start_streams(cluster.start(), 3)
+    coordinator, process = cluster.find_holder(0, 0).node.stage.head.coordinator, cluster.find_holder(0, 2).process
+    if fault == "pause":
+        process.pause()
+    else:
+        process.kill(silent=fault == "silent_loss")
+    assert not cluster.world.run_until(lambda: coordinator.blocked_link, 20)
+
+
+def test_relay_links_and_starved_stages_change_no_holder_unless_swim_is_plain():
+    def run_cluster(settings):
+        with SimulatedCluster() as cluster:
+            cluster.membership_settings = settings
+            stages = cluster.start(pipeline_count=3, spare_count=1).stages
+            cluster.world.run_for(3)
+            names = dict(cluster.entries[0].node.registry.get_names())
+            cluster.network.add_conditions(RELAY_LINK, [stage.host for stage in stages[::3]])
+            for stage in stages[2:7]:
+                starve_process(cluster.world, stage.process, mean_stall_s=1.0, max_stall_s=5.0)
+            has_death = cluster.world.run_until(lambda: cluster.world.get_events("member_dead"), 180, interval_s=5)
+            assert cluster.find_stream_violations() == []
+            return has_death, names == cluster.entries[0].node.registry.get_names()
+
+    assert run_cluster(MembershipSettings()) == (False, True)
+    assert run_cluster(PLAIN_SWIM_SETTINGS)[0]
 
 
 def test_short_pause_causes_no_rewiring(cluster):

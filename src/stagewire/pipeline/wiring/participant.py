@@ -29,6 +29,7 @@ class WiringParticipant:
         self._clock = context.environment.clock
         self._handle_epoch_end = handle_epoch_end
         self._prepared: Prepare | None = None
+        self._unreleased_commit: Commit | None = None
         self._peers: list[ActorAddress] = []  # The first stage, then the others that this stage sends to.
         self._lease_stamp: Stamp | None = None  # The last one that returned in the committed epoch.
         self._overdue_timer: Timer | None = None
@@ -85,6 +86,7 @@ class WiringParticipant:
             return
         stage = len(prepared.path)
         self._fence.commit_wiring(commit.pipeline, stage, commit.epoch, members)
+        self._unreleased_commit = commit
         self.lease_policy.record_round_trip(commit.handshake_s, self._clock.now())
         if stage + 1 < len(members):
             self._actor.send(members[stage + 1], commit)
@@ -129,12 +131,21 @@ class WiringParticipant:
             self.leave_epoch(unreachable=address.node_id)
 
     def leave_epoch(self, unreachable: NodeId | None = None) -> None:
-        """Stop, then release the lease so that the next epoch need not wait for it."""
-        prepared, peers = self._prepared, self._peers
+        """Stop, then release the lease so that the next epoch need not wait for it.
+
+        Without a lost link, this stage gives up its name. Its neighbors may do so too, so it tells every member.
+        """
+        commit, recipients = self._unreleased_commit, self._peers
+        latest = self._prepared or commit
         self.stop_epoch()
-        if prepared is not None:
-            for peer in peers:
-                self._actor.send(peer, EpochLeft(prepared.pipeline, prepared.epoch, unreachable))
+        if commit is not None and unreachable is None:
+            self._unreleased_commit = None
+            recipients = recipients + [
+                each for each in commit.members if each not in (*recipients, self._actor.address)
+            ]
+        if latest is not None:
+            for recipient in recipients:
+                self._actor.send(recipient, EpochLeft(latest.pipeline, latest.epoch, unreachable))
 
     def stop_epoch(self) -> None:
         """Stop processing and endorsing in the current epoch, permanently."""
