@@ -3,6 +3,7 @@
 import json
 import os
 import pty
+import re
 import shutil
 import signal
 import socket
@@ -10,11 +11,14 @@ import subprocess
 import sys
 from pathlib import Path
 from urllib.parse import urlsplit
+from urllib.request import urlopen
 
 import openai
 import pytest
 
-from tests.support.http_api import API_KEY, OTHER_API_KEY, compute_reference_text, create_cluster, run_proxy
+from stagewire.api.api_keys import generate_api_key
+from stagewire.launcher.local_cluster import LocalCluster
+from tests.support.http_api import API_KEY, CONFIG, OTHER_API_KEY, compute_reference_text, create_cluster, run_proxy
 
 MESSAGES = [{"role": "user", "content": "Hello wörld"}]
 CHAT_REQUEST = {"model": "synthetic", "messages": MESSAGES, "extra_body": {"ignore_eos": True}}
@@ -107,6 +111,27 @@ def test_cached_tokens_reveal_nothing_about_another_user(cluster):
 
     assert [count_cached_tokens(user) > 0 for user in "aab"] == [False, True, False]
     assert [count_cached_tokens(user, cache_salt="team") > 0 for user in "ab"] == [False, True]
+
+
+def test_stream_limit_and_token_counters_span_the_entry_nodes(tmp_path):
+    api_key = generate_api_key()
+    (path := tmp_path / "keys.toml").write_text(f'[keys.payments]\nkey = "{api_key}"\nmax_streams = 1\n')
+    with LocalCluster(CONFIG, pipeline_count=1, api_keys=[api_key], api_keys_path=path, has_metrics=True) as cluster:
+        clients = [create_sdk_client(url, api_key) for url in cluster.entry_urls]
+        stream = clients[0].chat.completions.create(**CHAT_REQUEST, max_tokens=100, stream=True)
+        for client in clients:
+            next(stream)
+            with pytest.raises(openai.RateLimitError, match="'payments' is at its limit"):
+                client.chat.completions.create(**CHAT_REQUEST, max_tokens=1)
+        list(stream)
+        retrying_client = clients[1].with_options(max_retries=2)  # The first node's report races with this request.
+        retrying_client.chat.completions.create(**CHAT_REQUEST, max_tokens=5)
+        metrics = "".join(
+            urlopen(f"http://{entry.spec.metrics_address}/metrics").read().decode() for entry in cluster.entries
+        )
+    counts = re.findall(r'^stagewire_generation_tokens_total{key_name="payments"} (.*)', metrics, re.MULTILINE)
+    assert sorted(map(float, counts)) == [5, 100]
+    assert metrics.count('stagewire_http_responses_total{key_name="payments",status="429"}') == 3
 
 
 def test_proxy_hides_a_paused_and_a_killed_entry_node():
