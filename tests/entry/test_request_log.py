@@ -4,50 +4,32 @@ import asyncio
 import shutil
 import sqlite3
 import stat
-from contextlib import asynccontextmanager, closing
+from contextlib import closing
 from pathlib import Path
-from random import Random
 from types import SimpleNamespace
 
 import pytest
 
 from stagewire.entry.records import Outcome
-from stagewire.entry.request_log.copies import RequestCopy, decode_record
+from stagewire.entry.request_log.copies import decode_record
 from stagewire.entry.request_log.disk import DATABASE_NAME, DiskError, open_disk
 from stagewire.entry.request_log.disk_space import MAX_CHECKPOINT_BYTES
 from stagewire.entry.request_log.log_messages import ChangeCursor
-from stagewire.entry.request_log.request_log import PAGE_ROW_COUNT, RequestLog
+from stagewire.entry.request_log.request_log import PAGE_ROW_COUNT
 from stagewire.entry.requests.replicas import StoredProgress
 from stagewire.errors import UsageError
-from tests.support.entry import create_copy, create_record
+from tests.support.entry import UNIX_TIME, create_copy, create_record, open_log
 from tests.support.filesystems import mount_tmpfs, requires_mount
 
-UNIX_TIME = 1_800_000_000.0
 COMPLETED = Outcome("completed", "length", finished_at=UNIX_TIME, cached_token_count=16)
+EXPIRED = {"outcome": COMPLETED, "age_s": 61.0}
 
 
-@asynccontextmanager
-async def open_log(data_directory, run_id="run"):
-    environment = SimpleNamespace(
-        node_id=run_id,
-        random=Random(),
-        clock=SimpleNamespace(get_unix_time=lambda: UNIX_TIME),
-        log=SimpleNamespace(write_event=lambda event, **fields: None),
-    )
-    disk = open_disk(data_directory)
-    try:
-        log = RequestLog(disk, environment, retention_s=60)
-        await log.open()
-        yield log
-    finally:
-        await disk.close()
-
-
-async def test_version_1_log_is_readable(tmp_path):
+async def test_version_1_log_is_migrated(tmp_path):
     with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection:
         connection.executescript((Path(__file__).parent / "request_log_v1.sql").read_text())
     async with open_log(tmp_path) as log:
-        (finished, unfinished), _ = await log.read_copies(["finished", "unfinished"], 2**20)
+        (finished, unfinished), _, _ = await log.read_copies(["finished", "unfinished"], 2**20)
         assert log.store_id == "aaaaaaaaaaaaaaaa"
         assert decode_record(finished.record) == create_record("finished", user="ada", seed=5, stop=("end",))
         assert (finished.token_ids, finished.outcome) == ([1, 300, 70000], COMPLETED)
@@ -55,13 +37,19 @@ async def test_version_1_log_is_readable(tmp_path):
         assert log.pop_metadata("roster", dict[str, int]) == dict.fromkeys(unfinished.holders, 0)
         assert log.pop_metadata("cursors", dict[str, ChangeCursor]) == {"b" * 16: ChangeCursor("peer", 9)}
         assert log.pop_metadata("checkpoints", dict[str, StoredProgress])["unfinished"].token_ids == [4, 5]
+        await log.verify_rows(0)
+    with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection:
+        assert connection.execute("PRAGMA user_version").fetchone() == (2,)
+        assert connection.execute("SELECT count(checksum) FROM requests").fetchone() == (2,)
+    async with open_log(tmp_path) as log:
+        assert await log.read_copies(["finished", "unfinished"], 2**20) == ([finished, unfinished], [], [])
 
 
 async def test_newer_format_is_refused_and_left_unchanged(tmp_path):
     with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection:
-        connection.executescript("PRAGMA journal_mode = WAL; PRAGMA user_version = 2")
+        connection.executescript("PRAGMA journal_mode = WAL; PRAGMA user_version = 3")
     content = (tmp_path / DATABASE_NAME).read_bytes()
-    with pytest.raises(UsageError, match="format version 2"):
+    with pytest.raises(UsageError, match="format version 3"):
         async with open_log(tmp_path):
             pass
     assert (tmp_path / DATABASE_NAME).read_bytes() == content
@@ -118,12 +106,11 @@ async def test_full_disk_stays_readable_and_recovers_when_requests_expire(tmp_pa
         return SimpleNamespace(total=2**30, free=2 * MAX_CHECKPOINT_BYTES + 120 * 4096 - used_bytes)
 
     monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
-    expired = Outcome("completed", "length", finished_at=UNIX_TIME - 61)
     async with open_log(tmp_path) as log:
         await log.write_copies([create_copy("retained")])
         with pytest.raises(DiskError, match="full"):
             for index in range(100):
-                await log.write_copies([create_copy(str(index), token_ids=[1] * 30_000, outcome=expired)])
+                await log.write_copies([create_copy(str(index), token_ids=[1] * 30_000, **EXPIRED)])
         await log.probe_disk()
         assert not log.is_writable
         assert [copy.request_id for copy in (await log.read_copies(["0", "retained"], 2**20))[0]] == ["retained"]
@@ -136,21 +123,19 @@ async def test_full_disk_stays_readable_and_recovers_when_requests_expire(tmp_pa
 @requires_mount
 @pytest.mark.parametrize("size_mib", [8, 200])
 async def test_log_that_filled_its_filesystem_recovers_when_requests_expire(tmp_path, size_mib):
-    expired = Outcome("completed", "length", finished_at=UNIX_TIME - 61)
     with mount_tmpfs(tmp_path / "data", size_mib):
         async with open_log(tmp_path / "data") as log:
             with pytest.raises(DiskError, match="full"):
                 for index in range(10_000):
-                    await log.write_copies([create_copy(str(index), token_ids=[1] * 30_000, outcome=expired)])
+                    await log.write_copies([create_copy(str(index), token_ids=[1] * 30_000, **EXPIRED)])
             await log.delete_expired_requests()
             await log.probe_disk()
             assert log.is_writable
 
 
 async def test_expired_request_leaves_no_bytes_in_the_file(tmp_path):
-    expired = Outcome("completed", "length", finished_at=UNIX_TIME - 61)
     async with open_log(tmp_path) as log:
-        await log.write_copies([create_copy("request", token_ids=[*b"secret"] * 5000, outcome=expired)])
+        await log.write_copies([create_copy("request", token_ids=[*b"secret"] * 5000, **EXPIRED)])
     assert b"secret" in (tmp_path / DATABASE_NAME).read_bytes()
     async with open_log(tmp_path) as log:
         await log.delete_expired_requests()
@@ -158,11 +143,11 @@ async def test_expired_request_leaves_no_bytes_in_the_file(tmp_path):
 
 
 async def test_file_size_levels_off_as_requests_expire(tmp_path):
-    expired, sizes = Outcome("completed", "length", finished_at=UNIX_TIME - 61), []
+    sizes = []
     for round_index in range(5):
         async with open_log(tmp_path) as log:
             request_ids = [f"{round_index}-{index}" for index in range(2 * PAGE_ROW_COUNT + 10)]
-            await log.write_copies([create_copy(key, token_ids=[1] * 900, outcome=expired) for key in request_ids])
+            await log.write_copies([create_copy(key, token_ids=[1] * 900, **EXPIRED) for key in request_ids])
             await log.delete_expired_requests()
         sizes.append((tmp_path / DATABASE_NAME).stat().st_size)
     assert sizes[-1] == sizes[1]
@@ -179,7 +164,7 @@ async def test_change_feed_and_fetch_are_paged(tmp_path):
             summaries, cursor, has_more = await source.list_changes("c", source.resolve_cursor(cursor))
             missing_ids = await target.find_outdated_requests(summaries)
             while missing_ids:
-                copies, missing_ids = await source.read_copies(missing_ids, 10_000)
+                copies, missing_ids, _ = await source.read_copies(missing_ids, 10_000)
                 assert len(await target.write_copies(copies)) < 100
             assert await target.find_outdated_requests(summaries) == []
         assert dict(await target.list_unfinished_requests()) == dict.fromkeys(request_ids, ("a", "b", "c"))
@@ -214,7 +199,7 @@ async def test_statement_cache_does_not_keep_the_rows_of_every_batch_size(tmp_pa
     async with open_log(tmp_path) as log:
         for batch_size in range(64, 0, -1):
             await log.write_copies(
-                [RequestCopy(f"{batch_size}-{index}", bytes(4096), ("a",)) for index in range(batch_size)]
+                [create_copy(f"{batch_size}-{index}", token_ids=[1] * 4096) for index in range(batch_size)]
             )
         try:
             statement_bytes = await log._disk.run_transaction(read_statement_bytes, durable=False)

@@ -28,8 +28,29 @@ def disk(world):
     return disk
 
 
+def crash_before_fsync(world, disk, statement):
+    process = world.start_process("host")
+    process.spawn(disk.open(process).run_transaction(lambda connection: connection.execute(statement), durable=True))
+    world.run_until(lambda: disk.image != disk.durable_image, 1, interval_s=0)
+    process.kill()
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_failed_fsync_loses_later_commits_until_the_log_is_truncated(world, disk, is_truncated):
+    crash_before_fsync(world, disk, "INSERT INTO numbers VALUES (2)")
+    disk.failing_fsync_count = 1
+    with pytest.raises(DiskError, match="I/O"):
+        execute_and_crash(world, disk, "INSERT INTO numbers VALUES (3)")
+    if is_truncated:
+        process = world.start_process("other")
+        process.run_until_complete(disk.open(process).truncate_wal())
+    execute_and_crash(world, disk, "INSERT INTO numbers VALUES (4)")
+    disk.lose_power()
+    assert execute_and_crash(world, disk, "SELECT * FROM numbers") == ([(1,), (2,), (4,)] if is_truncated else [(1,)])
+
+
 def test_commit_without_fsync_survives_a_crash_but_not_a_power_loss(world, disk):
-    execute_and_crash(world, disk, "INSERT INTO numbers VALUES (2)", durable=False)
+    crash_before_fsync(world, disk, "INSERT INTO numbers VALUES (2)")
     assert execute_and_crash(world, disk, "SELECT * FROM numbers", durable=False) == [(1,), (2,)]
     disk.lose_power()
     assert execute_and_crash(world, disk, "SELECT * FROM numbers") == [(1,)]

@@ -1,25 +1,52 @@
-"""Calls to the entry service of simulated nodes."""
+"""Calls to the entry service of simulated nodes, and request logs on real disks."""
+
+from contextlib import asynccontextmanager
+from random import Random
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.copies import RequestCopy, encode_record
+from stagewire.entry.request_log.disk import open_disk
+from stagewire.entry.request_log.request_log import RequestLog
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.storage_checks import count_durable_copies
 
 PRINCIPAL = "principal"
+UNIX_TIME = 1_800_000_000.0
 MEMBER_DEATH_S = 20  # A store is lost only after membership has declared its process dead.
 
 
-def create_record(request_id, *, principal=PRINCIPAL, user="", fingerprint="model", prompt_length=20, **sampling):
+def create_record(
+    request_id, *, principal=PRINCIPAL, user="", fingerprint="model", prompt_length=20, is_stored=True, **sampling
+):
     sampling = SamplingParams(**{"max_tokens": 30, "ignore_eos": True} | sampling)
     prompt_ids = [*request_id.encode(), *[7] * prompt_length]
-    return RequestRecord(request_id, principal, user, 0.0, fingerprint, prompt_ids, sampling)
+    return RequestRecord(request_id, principal, user, 0.0, fingerprint, prompt_ids, sampling, is_stored=is_stored)
 
 
-def create_copy(request_id, holders=("a", "b"), **fields):
-    return RequestCopy(request_id, encode_record(create_record(request_id)), holders, **fields)
+def create_copy(request_id, holders=("a", "b"), *, is_stored=True, **fields):
+    return RequestCopy(request_id, encode_record(create_record(request_id, is_stored=is_stored)), holders, **fields)
+
+
+@asynccontextmanager
+async def open_log(data_directory, run_id="run", unix_time=UNIX_TIME):
+    """The log's clock stands still."""
+    environment = SimpleNamespace(
+        node_id=run_id,
+        random=Random(),
+        clock=SimpleNamespace(get_unix_time=lambda: unix_time, now=lambda: 0.0),
+        log=SimpleNamespace(write_event=lambda event, **fields: None),
+    )
+    disk = open_disk(data_directory)
+    try:
+        log = RequestLog(disk, environment, retention_s=60)
+        await log.open()
+        yield log
+    finally:
+        await disk.close()
 
 
 class EntryCluster(SimulatedCluster):
@@ -52,6 +79,9 @@ class EntryCluster(SimulatedCluster):
 
     def cancel_request(self, entry, request_id, principal=PRINCIPAL):
         return entry.process.run_until_complete(entry.node.service.cancel_request(request_id, principal))
+
+    def delete_request(self, entry, request_id, principal=PRINCIPAL):
+        entry.process.run_until_complete(entry.node.service.delete_request(request_id, principal))
 
     def restart_entry(self, entry, disk=None):
         entry.process.kill()

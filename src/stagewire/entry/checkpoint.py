@@ -10,3 +10,4 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     cached_token_count: int | None = None
     waited_s: float = 0.0  # For the next token, with a usable pipeline.
     former_pipelines: tuple[int, ...] = ()  # Their stages may still store some of the request's KV blocks.
+    is_stalled: bool = False  # `stalled_s` is increasing.

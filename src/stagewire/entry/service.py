@@ -118,6 +118,7 @@ class EntryService:
             _check_principal(driver.state.record, principal)
             if result.copy is not None:
                 driver.handle_copy(result.copy)
+                _check_not_erased(result.copy)
             await self._wait_for_quorum(driver)
             if driver.outcome is not None:
                 return self._create_snapshot(driver.state.record, driver.build_copy(driver.outcome))
@@ -166,6 +167,8 @@ class EntryService:
             "request_replicas": len(self.actor.replica_table.replicas),
             "request_copies_repaired_total": self.actor.repairer.repaired_copy_count,
             "request_copies_fetched_total": self.actor.synchronizer.fetched_copy_count,
+            "request_log_rows_damaged": len(self.actor.log.damaged_ids),
+            "request_log_rows_restored_total": self.actor.maintenance.restored_row_count,
             "stores_in_roster": len(self._stores.roster.active_stores),
             "stores_writable": len(self._stores.list_writable_stores()),
         }

@@ -1,23 +1,40 @@
 """Measures how long a request has had no usable pipeline since its last new token (I9)."""
 
-STALL_MARGIN_S = 0.5  # The timer can start before the fault, at a late heartbeat, and a takeover rounds it up.
+from stagewire.entry.checkpoint import Checkpoint
+from stagewire.transport.interface import Clock
+
+STALL_MARGIN_S = 0.5  # The timer can start before the fault, at a late heartbeat.
+MAX_OPEN_INTERVAL_S = 0.5  # A longer time without `record_interval` means that the node was suspended.
 
 
 class StallTimer:
-    def __init__(self, timeout_s: float, stalled_s: float) -> None:
+    """Its owner calls `record_interval` periodically. A reading includes the time since the last call."""
+
+    def __init__(self, clock: Clock, timeout_s: float, checkpoint: Checkpoint) -> None:
         self.timeout_s = timeout_s
-        self.stalled_s = stalled_s
-        self._was_stalled = False
+        self._clock = clock
+        self.restore(checkpoint)
+
+    @property
+    def stalled_s(self) -> float:
+        if not self.is_running:
+            return self.recorded_s
+        return self.recorded_s + min(self._clock.now() - self._recorded_at, MAX_OPEN_INTERVAL_S)
 
     @property
     def has_expired(self) -> bool:
-        return self.stalled_s >= self.timeout_s + STALL_MARGIN_S
+        return self.recorded_s >= self.timeout_s + STALL_MARGIN_S
+
+    def restore(self, checkpoint: Checkpoint) -> None:
+        self.recorded_s, self.is_running = checkpoint.stalled_s, checkpoint.is_stalled
+        self._recorded_at = self._clock.now()
 
     def record_interval(self, elapsed_s: float, is_stalled: bool) -> None:
-        """Count `elapsed_s` if the request had no usable pipeline at both ends of the interval."""
-        if is_stalled and self._was_stalled:
-            self.stalled_s += elapsed_s
-        self._was_stalled = is_stalled
+        """Count the last `elapsed_s` if the request had no usable pipeline at both ends of that interval."""
+        now = self._clock.now()
+        if is_stalled and self.is_running:
+            self.recorded_s += min(elapsed_s, now - self._recorded_at)  # The timer may be younger than the interval.
+        self.is_running, self._recorded_at = is_stalled, now
 
     def reset(self) -> None:
-        self.stalled_s, self._was_stalled = 0.0, False
+        self.recorded_s, self.is_running = 0.0, False

@@ -28,7 +28,7 @@ class Batcher(Generic[Item, Reply]):
     """An item waits for others only while an earlier batch is in flight. The peer None is the local store."""
 
     def __init__(
-        self, actor: Actor, send_items: Callable[[Peer | None, list[Item]], Awaitable[Sequence[Reply]]]
+        self, actor: Actor, send_items: Callable[[Peer | None, list[Item]], Awaitable[Sequence[Reply | None]]]
     ) -> None:
         self._actor = actor
         self._clock = actor.system.environment.clock

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 
 import msgspec
+import xxhash
 
 from stagewire.entry.records import ErasureReason, Outcome, RequestRecord
 
@@ -22,6 +23,17 @@ encode_record = msgspec.msgpack.Encoder().encode
 decode_record = msgspec.msgpack.Decoder(RequestRecord).decode
 
 
+class _RecordContent(msgspec.Struct):
+    """The fields of a `RequestRecord` that determine its output."""
+
+    fingerprint: msgspec.Raw
+    prompt_ids: msgspec.Raw
+    sampling: msgspec.Raw
+
+
+_decode_content = msgspec.msgpack.Decoder(_RecordContent).decode
+
+
 class RequestCopy(msgspec.Struct, frozen=True, array_like=True, gc=False):
     request_id: str
     record: bytes  # An encoded `RequestRecord`. Only a node that serves the request decodes it.
@@ -30,6 +42,7 @@ class RequestCopy(msgspec.Struct, frozen=True, array_like=True, gc=False):
     token_ids: list[int] = []
     outcome: Outcome | None = None
     logprobs: list[bytes] = []  # See `compact_logprobs`.
+    age_s: float = 0.0  # Of the outcome when the copy was read. Unlike a time, it means the same on every node.
 
     @property
     def is_tombstone(self) -> bool:
@@ -82,6 +95,15 @@ def has_token_mismatch(token_ids: list[int], other_ids: list[int], start_index: 
     return overlap != other_ids[: len(overlap)]
 
 
+def compute_content_hash(record: bytes) -> int:
+    """Two nodes may accept one idempotent id with different content, such as a date that the chat template prints."""
+    return xxhash.xxh3_64_intdigest(encode_record(_decode_content(record)))
+
+
+def has_same_content(record: bytes, other: bytes) -> bool:
+    return record == other or compute_content_hash(record) == compute_content_hash(other)
+
+
 def compact_logprobs(logprobs: list[bytes]) -> list[bytes]:
     """Return one element for each token, or none if the request did not ask for logprobs."""
     return list(logprobs) if any(logprobs) else []
@@ -103,7 +125,14 @@ def create_tombstone(copy: RequestCopy, reason: ErasureReason, unix_time: float)
 
 
 def create_mismatch_outcome(unix_time: float) -> Outcome:
-    return Outcome("failed", None, TOKEN_MISMATCH, "two copies of the request have different tokens", unix_time)
+    return Outcome(
+        "failed", None, TOKEN_MISMATCH, "two copies of the request have different prompts or tokens", unix_time
+    )
+
+
+def create_mismatch_copy(copy: RequestCopy, unix_time: float) -> RequestCopy:
+    failed = RequestCopy(copy.request_id, copy.record, copy.holders, outcome=create_mismatch_outcome(unix_time))
+    return merge_copies(copy, failed, unix_time)
 
 
 def _get_merge_rank(copy: RequestCopy) -> tuple[float, ...]:
@@ -119,16 +148,20 @@ def _get_merge_rank(copy: RequestCopy) -> tuple[float, ...]:
 
 
 def merge_copies(copy: RequestCopy, other: RequestCopy, unix_time: float) -> RequestCopy:
-    """Return the longer token list with the higher outcome, or a failure if the token lists conflict."""
+    """Return the longer token list with the higher outcome, or a failure if the records or the tokens conflict."""
     winner = max(copy, other, key=_get_merge_rank)
     shorter, longer = sorted((copy, other), key=lambda candidate: len(candidate.token_ids))
     is_shorter_complete = shorter.outcome is not None and shorter.outcome.status == "completed"
-    token_ids, outcome = longer.token_ids, winner.outcome
+    token_ids, outcome, age_s = longer.token_ids, winner.outcome, winner.age_s
     if get_outcome_rank(outcome) >= _MISMATCH_RANK:
         token_ids = []
-    elif has_token_mismatch(token_ids, shorter.token_ids) or (is_shorter_complete and token_ids != shorter.token_ids):
-        token_ids, outcome = [], create_mismatch_outcome(unix_time)
+    elif (
+        has_token_mismatch(token_ids, shorter.token_ids)
+        or (is_shorter_complete and token_ids != shorter.token_ids)
+        or not has_same_content(copy.record, other.record)
+    ):
+        token_ids, outcome, age_s = [], create_mismatch_outcome(unix_time), 0.0
     holders = merge_store_sets(copy.holders, other.holders)
     recorded_on = merge_store_sets(copy.recorded_on, other.recorded_on)
     logprobs = longer.logprobs if token_ids else []
-    return RequestCopy(copy.request_id, winner.record, holders, recorded_on, token_ids, outcome, logprobs)
+    return RequestCopy(copy.request_id, winner.record, holders, recorded_on, token_ids, outcome, logprobs, age_s)

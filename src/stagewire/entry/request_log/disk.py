@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import itertools
 import os
 import queue
 import sqlite3
@@ -12,6 +13,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 from stagewire.entry.request_log.disk_space import SizeLimiter
+from stagewire.entry.request_log.wal import WriteAheadLog
 from stagewire.errors import UsageError
 
 DATABASE_NAME = "requests.sqlite3"
@@ -29,12 +31,22 @@ class DiskError(Exception):
     """The transaction failed because the disk is full, or the database cannot be read or written."""
 
 
+class CorruptionError(DiskError):
+    """SQLite found its file inconsistent."""
+
+
 class Disk(Protocol):
     async def run_transaction(self, function: Callable[[sqlite3.Connection], T], *, durable: bool) -> T:
-        """Run `function` atomically, after all earlier transactions. If `durable`, return only after an fsync.
+        """Run `function` atomically, after all earlier transactions. Return after an fsync if it changed anything.
+
+        `durable` demands the fsync in any case. No change goes without one, because Linux drops the pages of a failed
+        fsync, and recovery ignores every commit that follows a dropped one.
 
         `function` may run on another thread and more than once, so it must change nothing but the database.
         """
+
+    async def truncate_wal(self) -> None:
+        """Move all earlier transactions into the database file, and empty the write-ahead log."""
 
     async def close(self) -> None: ...
 
@@ -48,8 +60,11 @@ class Transaction(NamedTuple):
 class SqliteDisk:
     """Transactions that arrive during one commit share the next commit and its fsync."""
 
-    def __init__(self, connection: sqlite3.Connection, size_limiter: SizeLimiter, resources: ExitStack) -> None:
+    def __init__(
+        self, connection: sqlite3.Connection, wal: WriteAheadLog, size_limiter: SizeLimiter, resources: ExitStack
+    ) -> None:
         self._connection = connection
+        self._wal = wal
         self._size_limiter = size_limiter
         self._resources = resources
         self._queue: queue.SimpleQueue[Transaction | None] = queue.SimpleQueue()
@@ -66,6 +81,9 @@ class SqliteDisk:
         self._queue.put(Transaction(function, durable, future))
         return await future
 
+    async def truncate_wal(self) -> None:
+        await self.run_transaction(mark_truncation, durable=False)
+
     async def close(self) -> None:
         if not self._is_closed:
             self._is_closed = True
@@ -78,11 +96,16 @@ class SqliteDisk:
                 items = [self._queue.get()]
                 while len(items) < MAX_GROUP_SIZE and not self._queue.empty():
                     items.append(self._queue.get())
-                if group := [item for item in items if item is not None]:
+                for _, transactions in itertools.groupby(filter(None, items), _is_truncation):
+                    group = list(transactions)
                     results = self._run_group(group)
                     with suppress(RuntimeError):  # The event loop is closed.
                         group[0].future.get_loop().call_soon_threadsafe(resolve_futures, group, results)
-                if items[-1] is None:
+                is_closing = items[-1] is None
+                with suppress(sqlite3.Error, OSError):  # The log stays valid. `truncate_wal` reports the error.
+                    if is_closing or self._wal.get_size_bytes() >= self._size_limiter.checkpoint_bytes:
+                        self._wal.truncate()
+                if is_closing:
                     return
 
     def _run_group(self, group: list[Transaction]) -> list[Any]:
@@ -94,24 +117,40 @@ class SqliteDisk:
                 self._connection.rollback()
             if len(group) > 1:
                 return [self._run_group([transaction])[0] for transaction in group]
-            is_disk_error = isinstance(error, OSError) or type(error) in (
-                sqlite3.OperationalError,
-                sqlite3.DatabaseError,
-            )
-            return [DiskError(str(error)) if is_disk_error else error]
+            return [convert_error(error)]
 
     def _commit_group(self, group: list[Transaction]) -> list[Any]:
         self._size_limiter.update_limits()
+        if _is_truncation(group[0]):
+            self._wal.truncate()
+            return [None] * len(group)
         is_durable = any(transaction.is_durable for transaction in group)
         # SQLite skips the fsync of a commit that changed no page. Setting application_id always changes one.
-        self._connection.executescript(
-            f"PRAGMA synchronous = FULL; BEGIN; PRAGMA application_id = {APPLICATION_ID}"
-            if is_durable
-            else "PRAGMA synchronous = NORMAL; BEGIN"
-        )
+        self._connection.executescript(f"BEGIN; PRAGMA application_id = {APPLICATION_ID}" if is_durable else "BEGIN")
         results = [transaction.function(self._connection) for transaction in group]
         self._connection.commit()
         return results
+
+
+def mark_truncation(connection: sqlite3.Connection) -> None:
+    """Stands for `Disk.truncate_wal` in a queue of transactions."""
+
+
+def _is_truncation(transaction: Transaction) -> bool:
+    """A checkpoint cannot run inside a transaction."""
+    return transaction.function is mark_truncation
+
+
+def convert_error(error: Exception) -> Exception:
+    """Return a `DiskError` if the disk caused `error`."""
+    if type(error) is sqlite3.DatabaseError:
+        return CorruptionError(str(error))
+    return DiskError(str(error)) if isinstance(error, OSError | sqlite3.OperationalError) else error
+
+
+def decode_text(value: bytes) -> str:
+    """A damaged text value must reach the checksum, and not fail its whole query."""
+    return value.decode(errors="replace")
 
 
 def resolve_futures(group: list[Transaction], results: list[Any]) -> None:
@@ -138,22 +177,27 @@ def open_disk(data_directory: Path) -> Disk:
             resources.callback(os.close, descriptor)
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
             database_path = data_directory / DATABASE_NAME
-            database_path.touch(0o600)
+            # It is closed last, because closing any descriptor of the file releases SQLite's lock.
+            database_descriptor = os.open(database_path, os.O_RDWR | os.O_CREAT, 0o600)
+            resources.callback(os.close, database_descriptor)
             os.fsync(descriptor)
             connection = sqlite3.connect(
                 database_path, isolation_level=None, check_same_thread=False, cached_statements=CACHED_STATEMENT_COUNT
             )
             resources.callback(connection.close)
+            connection.text_factory = decode_text
             connection.executescript(
-                "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA fullfsync = ON;"
+                "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;"
+                "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
                 "PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16384; PRAGMA secure_delete = ON"
             )
+            wal = WriteAheadLog(connection, database_descriptor, data_directory / f"{DATABASE_NAME}-wal")
             size_limiter = SizeLimiter(connection, database_path)
         except BlockingIOError:
             raise UsageError(f"data directory {data_directory} is in use by another process") from None
         except (OSError, sqlite3.Error) as error:
             raise UsageError(f"cannot open data directory {data_directory}: {error}") from error
-        return SqliteDisk(connection, size_limiter, resources.pop_all())
+        return SqliteDisk(connection, wal, size_limiter, resources.pop_all())
 
 
 def _create_directory(directory: Path) -> None:

@@ -39,6 +39,7 @@ class Progress(msgspec.Struct, array_like=True, gc=False):
     checkpoint: Checkpoint
     driver: DriverStatus | None = None  # In heartbeats only.
     logprobs: list[bytes] = []  # See `compact_logprobs`.
+    content_hash: int = 0  # Of the record that the tokens belong to.
 
 
 class ProgressBatch(Message, tag="progress_batch"):
@@ -68,7 +69,7 @@ class LookupReply(msgspec.Struct, array_like=True, gc=False):
 
 
 class LookupReplies(Message, tag="lookup_replies"):
-    replies: list[LookupReply]  # For a prefix of the ids.
+    replies: list[LookupReply | None]  # For a prefix of the ids. None stands for a damaged row.
 
 
 class ChangeCursor(msgspec.Struct, frozen=True, array_like=True):
@@ -99,6 +100,7 @@ class SyncReply(Message, tag="sync_reply"):
     summaries: str  # A JSON array that only `RequestLog` reads.
     cursor: ChangeCursor
     has_more: bool
+    addresses: dict[StoreId, str]  # Where each store last ran. Only in the first reply to a peer.
 
 
 class SyncNotice(Message, tag="sync_notice"):

@@ -39,14 +39,14 @@ class LookupResult:
     driver: DriverStatus | None
     is_conclusive: bool  # The replies include everything that was ever fsynced on two stores of the roster.
     is_complete: bool  # Every store answered. Only then is a missing request absent.
+    is_unsynced: bool  # The only copy is on a store that has not synced with another holder since its restart.
 
     def discard_stale_failure(self, client_token_count: int) -> "LookupResult":
         """Remove a `stage_unavailable` outcome if the client received a later token from another driver."""
         if self.copy is None or not is_stale_failure(self.copy, client_token_count):
             return self
-        return dataclasses.replace(
-            self, copy=replace(self.copy, outcome=None), checkpoint=replace(self.checkpoint, stalled_s=0.0)
-        )
+        checkpoint = replace(self.checkpoint, stalled_s=0.0)
+        return dataclasses.replace(self, copy=replace(self.copy, outcome=None), checkpoint=checkpoint)
 
 
 def is_conclusive(roster: StoreSet, replies: Collection[LookupReply], max_silent_count: int = QUORUM_SIZE - 1) -> bool:
@@ -65,6 +65,8 @@ class Lookup:
         self._context = context
         self._roster = context.stores.roster.active_stores
         self._replies: dict[StoreId, LookupReply] = {}
+        self._started_at = context.clock.now()
+        self._reply_times: dict[StoreId, float] = {}  # When each store created its reply.
         self._pending_stores: list[StoreId] = []
         self._has_changed = asyncio.Event()
         for peer in (None, *context.stores.peers.values()):
@@ -87,7 +89,24 @@ class Lookup:
                 is_urgent = has_tokens and mode is not LookupMode.INSPECT
                 straggler_timeout_s = STRAGGLER_TIMEOUT_S + (0 if is_urgent else network_time_s)
                 deadline = min(deadline, clock.now() + straggler_timeout_s)
+                if mode is LookupMode.RESUME and self._can_take_over():
+                    deadline = min(deadline, self._get_reply_deadline())
         return self._merge_replies()
+
+    def _can_take_over(self) -> bool:
+        """Return whether the last store could add only the tokens of one progress interval, which are recomputed."""
+        replies = self._replies.values()
+        return (
+            is_conclusive(self._roster, replies)
+            and any(reply.checkpoint for reply in replies)
+            and not any(reply.copy and is_recoverable_failure(reply.copy.outcome) for reply in replies)
+        )
+
+    def _get_reply_deadline(self) -> float:
+        """Allow the pending stores their own round trip, plus as long again as the other stores took."""
+        round_trip_s = self._context.stores.get_max_round_trip_s(self._pending_stores)
+        elapsed_s = self._context.clock.now() - self._started_at
+        return self._started_at + max(round_trip_s, elapsed_s) + elapsed_s
 
     def _has_enough_replies(self, mode: LookupMode, is_found: bool) -> bool:
         responsive_stores = {self._context.log.store_id, *self._context.stores.responsive_peers}
@@ -121,6 +140,8 @@ class Lookup:
     def _handle_reply(self, store_id: StoreId, reply: LookupReply | None) -> None:
         if reply is not None:
             self._replies[store_id] = reply
+            latency_s = self._context.stores.get_max_round_trip_s([store_id]) / 2
+            self._reply_times[store_id] = max(self._context.clock.now() - latency_s, self._started_at)
         self._pending_stores.remove(store_id)
         self._has_changed.set()
 
@@ -129,20 +150,31 @@ class Lookup:
         copies = [reply.copy for reply in replies if reply.copy]
         merge = partial(merge_copies, unix_time=self._context.clock.get_unix_time())
         copy = reduce(merge, copies) if copies else None
-        checkpoint = _choose_checkpoint(replies, len(copy.token_ids) if copy else 0)
+        checkpoint = self._choose_checkpoint(replies, len(copy.token_ids) if copy else 0)
         driver = replies[0].driver if replies else None
         if copy and is_recoverable_failure(copy.outcome) and driver:
             copy = replace(copy, outcome=None)
-        return LookupResult(copy, checkpoint, driver, is_conclusive(self._roster, replies), self._is_complete())
+        is_unsynced = len(copies) == 1 and any(map(_is_unsynced, replies))
+        return LookupResult(
+            copy, checkpoint, driver, is_conclusive(self._roster, replies), self._is_complete(), is_unsynced
+        )
+
+    def _choose_checkpoint(self, replies: list[LookupReply], token_count: int) -> Checkpoint:
+        """Return the first checkpoint, with a stall timer only if it started after the last of `token_count` tokens."""
+        first = next((reply.checkpoint for reply in replies if reply.checkpoint), Checkpoint())
+        for reply in replies:
+            if (checkpoint := reply.checkpoint) and reply.copy and len(reply.copy.token_ids) == token_count:
+                age_s = self._context.clock.now() - self._reply_times[reply.store_id] if checkpoint.is_stalled else 0.0
+                stalled_s = checkpoint.stalled_s + min(age_s, LOOKUP_TIMEOUT_S)  # A longer time is a suspension.
+                return replace(first, stalled_s=stalled_s, is_stalled=checkpoint.is_stalled)
+        return replace(first, stalled_s=0.0, is_stalled=False)
 
 
-def _choose_checkpoint(replies: list[LookupReply], token_count: int) -> Checkpoint:
-    """Return the first checkpoint, with a stall timer only if it started after the last of `token_count` tokens."""
-    checkpoints = [
-        (reply.checkpoint, len(reply.copy.token_ids)) for reply in replies if reply.checkpoint and reply.copy
-    ]
-    stalled_s = next((checkpoint.stalled_s for checkpoint, count in checkpoints if count == token_count), 0.0)
-    return replace(checkpoints[0][0], stalled_s=stalled_s) if checkpoints else Checkpoint()
+def _is_unsynced(reply: LookupReply) -> bool:
+    if reply.copy is None or reply.copy.is_tombstone or reply.driver is not None:
+        return False
+    other_holders = set(reply.copy.holders).intersection(reply.roster) - {reply.store_id}
+    return bool(other_holders) and other_holders.issubset(reply.unsynced_stores)
 
 
 def _get_progress(reply: LookupReply) -> tuple[int, int, float]:

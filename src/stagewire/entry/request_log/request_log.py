@@ -1,22 +1,26 @@
 """One data directory's store of requests, and its change feed."""
 
 import sqlite3
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from typing import Any, TypeVar
 
 import msgspec
 
-from stagewire.entry.request_log import log_schema
+from stagewire.entry.request_log import log_schema, queries
 from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet, merge_store_sets
-from stagewire.entry.request_log.disk import Disk, DiskError
+from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError
 from stagewire.entry.request_log.log_messages import ChangeCursor
+from stagewire.entry.request_log.retention import RetentionPolicy
+from stagewire.entry.request_log.store_clock import ClockState, StoreClock
 from stagewire.errors import UsageError
 from stagewire.transport.interface import Environment
 
 PAGE_ROW_COUNT = 256
 MAX_RUN_COUNT = 64
 MAX_DELETE_BYTES = 256 * 1024  # Deleted bytes are overwritten, so they need room in the write-ahead log.
+MAX_VERIFY_BYTES = 2**20
+STORE_ID_KEYS = ("store_id", "store_id_copy")  # Nothing else can restore it.
 WRITE_PROBE_BYTES = 256 * 1024  # A disk counts as writable again once it has room for a long prompt.
 
 T = TypeVar("T")
@@ -33,54 +37,99 @@ class RequestLog:
         self.store_id: StoreId = ""
         self.is_new = False  # This process created the store, so the store has lost nothing.
         self.is_writable = False
+        self.has_erased_content = False  # The write-ahead log may still contain it.
+        self.damaged_ids: dict[str, None] = {}
         self.last_change_number = 0
         self.pending_write_count = 0
         self.holder_sets: dict[StoreSet, int] = {}  # The holders of every row, with a bound on their change numbers.
         self._disk = disk
         self._environment = environment
-        self._retention_s = retention_s
-        self._initial_metadata: dict[str, bytes] = {}
+        self._clock = StoreClock(environment.clock, ClockState())
+        self._policy = RetentionPolicy(retention_s, self._clock.now())
+        self._has_corrupt_index = False
+        self._initial_metadata: dict[str, bytes | None] = {}
         self._runs: list[ChangeCursor] = []
 
     async def open(self) -> None:
         try:
-            self.is_new = not await self._read(log_schema.check_schema)
-            if self.is_new:
-                await self._write(log_schema.create_schema, f"{self._environment.random.getrandbits(64):016x}")
+            version = await self._read(log_schema.read_version)
+            self.is_new = version == 0
+            if version < log_schema.FORMAT_VERSION:
+                new_id = msgspec.msgpack.encode(f"{self._environment.random.getrandbits(64):016x}")
+                await self._write(log_schema.migrate_schema, version, {"store_id": new_id} if self.is_new else {})
             self._initial_metadata = await self._read(log_schema.read_metadata)
-            last_change_number = await self._read(log_schema.read_last_change_number)
-            self.holder_sets = dict.fromkeys(await self._read(log_schema.list_holder_sets), last_change_number)
+            last_change_number = await self._read(queries.read_last_change_number)
+            self.holder_sets = dict.fromkeys(await self._read(queries.list_holder_sets), last_change_number)
         except DiskError as error:
             raise UsageError(f"cannot open the request log: {error}") from error
+        store_id = next(filter(None, [self.pop_metadata(key, str) for key in STORE_ID_KEYS]), None)
+        if store_id is None:
+            raise UsageError(
+                "the request log's store id is damaged; use an empty --data-dir, which the other entry nodes then fill"
+            )
+        self._clock = StoreClock(self._environment.clock, self.pop_metadata("clock", ClockState))
+        self._policy = RetentionPolicy(self._policy.retention_s, self._clock.now())
         runs = self.pop_metadata("runs", list[ChangeCursor])[-MAX_RUN_COUNT:]
         self.last_change_number = max([last_change_number, *(run.change_number for run in runs)])
         self._runs = [*runs, self.get_cursor()]
+        self.store_id = store_id
         await self.probe_disk()
-        self.store_id = self.pop_metadata("store_id", str)
 
     async def probe_disk(self) -> None:
-        """Record this run, which also fsyncs whatever a crashed run left unsynced. Success enables writes."""
+        """Record this run, and enable writes if that succeeds.
+
+        A crashed run may have left a commit without its fsync. If the next fsync fails, Linux drops those pages, and
+        recovery would stop at them and ignore every later commit. The write-ahead log is therefore emptied first.
+        """
         with suppress(DiskError):
-            values = {"runs": msgspec.msgpack.encode(self._runs), "probe": bytes(WRITE_PROBE_BYTES)}
-            await self._write(log_schema.write_metadata, values)
-            await self._write(log_schema.write_metadata, {"probe": b""}, durable=False)
+            await self.truncate_wal()
+            if self._has_corrupt_index:
+                await self._write(log_schema.rebuild_indexes)
+                self._has_corrupt_index = False
+            await self._write(queries.delete_abandoned_rows, self._policy, durable=False)
+            values: dict[str, object] = {"runs": self._runs, "probe": bytes(WRITE_PROBE_BYTES)}
+            await self._write_metadata(values | dict.fromkeys(STORE_ID_KEYS, self.store_id))
+            await self._write_metadata({"probe": b""})
             self.is_writable = True
 
+    async def truncate_wal(self) -> None:
+        self.has_erased_content = False
+        with self._track_write():
+            await self._disk.truncate_wal()
+
+    async def save_clock(self) -> None:
+        if state := self._clock.get_unsaved_state():
+            await self.write_metadata("clock", state)
+            self._clock.saved_state = state
+
     def pop_metadata(self, key: str, value_type: type[T]) -> T:
-        """Return the value that `key` had at start-up, or an empty `value_type`."""
-        value = self._initial_metadata.pop(key, None)
-        return value_type() if value is None else msgspec.msgpack.decode(value, type=value_type)
+        """Return the value that `key` had at start-up, or an empty `value_type` if it was missing or damaged."""
+        if key in self._initial_metadata:
+            try:
+                return msgspec.msgpack.decode(self._initial_metadata.pop(key) or b"", type=value_type)
+            except ValueError:
+                self._environment.log.write_event("request_log_metadata_damaged", key=key)
+        return value_type()
 
     async def write_metadata(self, key: str, value: object) -> None:
         self._check_writable()
-        await self._write(log_schema.write_metadata, {key: msgspec.msgpack.encode(value)})
+        await self._write_metadata({key: value})
 
     async def list_unfinished_requests(self) -> list[tuple[str, StoreSet]]:
-        return await self._read(log_schema.list_unfinished_requests)
+        return await self._read(queries.list_unfinished_requests)
 
-    async def read_copies(self, request_ids: Sequence[str], max_bytes: int) -> tuple[list[RequestCopy], list[str]]:
-        """Return about `max_bytes` of retained copies, and the ids that remain to be read."""
-        return await self._read(log_schema.read_copies, request_ids, self._get_expiry_time(), max_bytes)
+    async def read_copies(self, request_ids: Sequence[str], max_bytes: int) -> queries.ReadResult:
+        """Read about `max_bytes` of retained copies."""
+        result = await self._read(queries.read_copies, request_ids, self._policy, self._clock.now(), max_bytes)
+        self.damaged_ids |= dict.fromkeys(result.damaged_ids)
+        return result
+
+    async def verify_rows(self, after_change_number: int) -> int | None:
+        """Check one page of rows. Return its last change number, or None at the end of the log."""
+        arguments = after_change_number, PAGE_ROW_COUNT, MAX_VERIFY_BYTES
+        damaged_ids, change_number = await self._read(queries.verify_rows, *arguments)
+        self.damaged_ids |= dict.fromkeys(damaged_ids)
+        return change_number
 
     async def write_copies(self, copies: Sequence[RequestCopy]) -> list[RequestCopy]:
         """Merge `copies` into the log, and return the merged copies after an fsync."""
@@ -90,12 +139,11 @@ class RequestLog:
             for copy in copies
         ]
         base_change_number = self._allocate_change_numbers(len(copies))
-        unix_time = self._environment.clock.get_unix_time()
-        merged = await self._write(
-            log_schema.write_copies, copies, base_change_number, unix_time, self._get_expiry_time()
-        )
+        merged = await self._write(queries.write_copies, copies, base_change_number, self._policy, self._clock.now())
         for copy in merged:
             self.holder_sets[copy.holders] = base_change_number + len(copies)
+            self.damaged_ids.pop(copy.request_id, None)
+            self.has_erased_content |= copy.is_tombstone
         return merged
 
     def get_cursor(self) -> ChangeCursor:
@@ -113,9 +161,7 @@ class RequestLog:
         end = self.get_cursor()
         if after_change_number == end.change_number:
             return "[]", end, False
-        summaries, change_number = await self._read(
-            log_schema.list_changes, holder, after_change_number, PAGE_ROW_COUNT
-        )
+        summaries, change_number = await self._read(queries.list_changes, holder, after_change_number, PAGE_ROW_COUNT)
         if change_number is None:
             return summaries, end, False
         return summaries, ChangeCursor(end.run_id, change_number), True
@@ -127,7 +173,7 @@ class RequestLog:
         self._check_writable()
         base_change_number = self._allocate_change_numbers(PAGE_ROW_COUNT)
         request_ids, holder_sets = await self._write(
-            log_schema.find_outdated_requests, summaries, base_change_number, durable=False
+            queries.find_outdated_requests, summaries, base_change_number, durable=False
         )
         self.holder_sets |= dict.fromkeys(holder_sets, base_change_number + PAGE_ROW_COUNT)
         return request_ids
@@ -137,9 +183,7 @@ class RequestLog:
         self._check_writable()
         new_holders = merge_store_sets(holders, store_ids)
         base_change_number = self._allocate_change_numbers(PAGE_ROW_COUNT)
-        row_count = await self._write(
-            log_schema.replace_holders, holders, new_holders, base_change_number, PAGE_ROW_COUNT
-        )
+        row_count = await self._write(queries.replace_holders, holders, new_holders, base_change_number, PAGE_ROW_COUNT)
         if row_count:
             self.holder_sets[new_holders] = base_change_number + row_count
         if row_count < PAGE_ROW_COUNT:
@@ -148,12 +192,18 @@ class RequestLog:
 
     async def delete_expired_requests(self) -> None:
         """Runs also while the disk is full, because deleted rows make room for new ones."""
-        arguments = self._get_expiry_time(), PAGE_ROW_COUNT, MAX_DELETE_BYTES
-        while await self._write(log_schema.delete_expired_requests, *arguments, durable=False):
+        arguments = self._policy, self._clock.now(), PAGE_ROW_COUNT, MAX_DELETE_BYTES
+        while await self._write(queries.delete_expired_rows, *arguments, durable=False):
             pass
+        while await self._read(queries.has_erasable_rows, *arguments[:2]):
+            base_change_number = self._allocate_change_numbers(PAGE_ROW_COUNT)
+            await self._write(queries.erase_not_stored_rows, base_change_number, *arguments)
+            self.has_erased_content = True
 
-    def _get_expiry_time(self) -> float:
-        return self._environment.clock.get_unix_time() - self._retention_s
+    async def _write_metadata(self, values: dict[str, object]) -> None:
+        await self._write(
+            log_schema.write_metadata, {key: msgspec.msgpack.encode(value) for key, value in values.items()}
+        )
 
     def _allocate_change_numbers(self, count: int) -> int:
         """Return the number before the allocated ones. The caller must start its transaction without yielding."""
@@ -168,13 +218,19 @@ class RequestLog:
         return await self._disk.run_transaction(_bind_arguments(function, arguments), durable=False)
 
     async def _write(self, function: Callable[..., T], *arguments: Any, durable: bool = True) -> T:
+        with self._track_write():
+            return await self._disk.run_transaction(_bind_arguments(function, arguments), durable=durable)
+
+    @contextmanager
+    def _track_write(self) -> Iterator[None]:
         self.pending_write_count += 1
         try:
-            return await self._disk.run_transaction(_bind_arguments(function, arguments), durable=durable)
+            yield
         except DiskError as error:
             if self.is_writable:
                 self._environment.log.write_event("request_log_write_failed", error=str(error))
             self.is_writable = False
+            self._has_corrupt_index |= isinstance(error, CorruptionError)
             raise
         finally:
             self.pending_write_count -= 1

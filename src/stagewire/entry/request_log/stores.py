@@ -27,7 +27,7 @@ class Peer:
     status: StoreStatus = field(default_factory=StoreStatus)
     round_trip_s: float = MAX_ROUND_TRIP_S
     acknowledged_change_number: int = 0  # Of this node's feed.
-    is_settled: bool = False  # The last sync failed, or left nothing to fetch.
+    is_synced: bool = False  # The last sync left nothing to fetch, or failed, so there is nothing to wait for.
     sync_requested: asyncio.Event = field(default_factory=asyncio.Event)
 
     @property
@@ -45,6 +45,7 @@ class StoreDirectory:
         self.peers: dict[NodeId, Peer] = {}
         self.responsive_peers: dict[StoreId, Peer] = {}  # Those that answered their last `SyncRequest`.
         self.entry_records: dict[NodeId, MemberRecord] = {}  # Including this node and the tombstones.
+        self.addresses: dict[StoreId, str] = {}  # Where each store last ran.
         self.last_reply_times: dict[StoreId, float] = {}
         self.synced_stores: dict[StoreId, None] = {}  # This run has read their feeds to the end.
         self.is_draining = False
@@ -72,7 +73,7 @@ class StoreDirectory:
         return tuple(
             store_id
             for store_id in self.roster.active_stores
-            if store_id != self._log.store_id and store_id not in self.synced_stores
+            if store_id != self._log.store_id and store_id not in self.synced_stores and not self._is_replaced(store_id)
         )
 
     def is_roster_complete(self) -> bool:
@@ -91,10 +92,22 @@ class StoreDirectory:
 
     def has_store_stopped(self, store_id: StoreId) -> bool:
         """Return whether every known process of the store has exited. A timeout is no evidence of that."""
-        records = [
-            record for record in self.entry_records.values() if record.tags.get(STORE_TAG, "").startswith(store_id)
-        ]
-        return bool(records) and all(map(self._has_process_exited, records))
+        records = self._list_records(store_id)
+        return all(map(self._has_process_exited, records)) if records else self._is_replaced(store_id)
+
+    def _list_records(self, store_id: StoreId) -> list[MemberRecord]:
+        return [record for record in self.entry_records.values() if record.tags.get(STORE_TAG, "").startswith(store_id)]
+
+    def _is_replaced(self, store_id: StoreId) -> bool:
+        """Return whether the store has no live process, and another store answers at its last address."""
+        address = self.addresses.get(store_id)
+        responsive_stores = {self._log.store_id, *self.responsive_peers}
+        return (
+            address is not None
+            and store_id not in responsive_stores
+            and address in map(self.addresses.get, responsive_stores)
+            and not any(record.is_live for record in self._list_records(store_id))
+        )
 
     def _has_process_exited(self, record: MemberRecord) -> bool:
         """Return whether the process announced its exit, or another entry node answers at its address."""

@@ -45,6 +45,8 @@ class Synchronizer:
     def start(self) -> None:
         self._started_at = self._context.clock.now()
         self._cursors = self._log.pop_metadata("cursors", dict[StoreId, ChangeCursor])
+        self._stores.addresses = self._log.pop_metadata("addresses", dict[StoreId, str])
+        self._stores.addresses[self._log.store_id] = self._membership.local_record.address
         self._stores.roster.merge_versions(self._log.pop_metadata("roster", dict[StoreId, int]))
         self._stores.roster.set_state(self._log.store_id, StoreState.ACTIVE)
         self.publish_store()
@@ -70,28 +72,34 @@ class Synchronizer:
                 peer.sync_requested.set()
         is_first_sync = request.cursor.run_id != self._context.environment.node_id
         roster = self._stores.roster.get_versions(self._stores.roster.versions if is_first_sync else request.roster)
-        return SyncReply(status, roster, *await self._log.list_changes(request.store_id, change_number))
+        changes = await self._log.list_changes(request.store_id, change_number)
+        return SyncReply(status, roster, *changes, self._stores.addresses if is_first_sync else {})
 
     async def save_metadata(self) -> None:
-        """Persist the roster and the cursors if they changed, and forget the stores that were retired."""
+        """Persist the roster, cursors and addresses if they changed, and forget the stores that were retired."""
         stores = self._stores
         retained_stores = stores.roster.get_versions()
-        for table in (self._cursors, stores.synced_stores, stores.last_reply_times):
+        for table in (self._cursors, stores.synced_stores, stores.last_reply_times, stores.addresses):
             for store_id in [store_id for store_id in table if store_id not in retained_stores]:
                 del table[store_id]
-        for key, value in (("roster", dict(stores.roster.versions)), ("cursors", dict(self._cursors))):
+        values = {
+            "roster": dict(stores.roster.versions),
+            "cursors": dict(self._cursors),
+            "addresses": dict(stores.addresses),
+        }
+        for key, value in values.items():
             if value != self._saved_metadata.get(key):
                 await self._log.write_metadata(key, value)
                 self._saved_metadata[key] = value
 
-    def _mark_peer_settled(self, peer: Peer) -> None:
+    def _mark_peer_synced(self, peer: Peer) -> None:
         """A new store also waits for silent peers to time out, because it may have to replace one of them."""
-        stores, peer.is_settled = self._stores, True
+        stores, peer.is_synced = self._stores, True
         if self.has_caught_up or self._is_replacing_store():
             return
         peers = stores.peers.values() if self._log.is_new else stores.responsive_peers.values()
         self.has_caught_up = bool(stores.responsive_peers) and all(
-            other.is_settled for other in peers if other.store_id in stores.roster.active_stores
+            other.is_synced for other in peers if other.store_id in stores.roster.active_stores
         )
 
     def _is_replacing_store(self) -> bool:
@@ -118,6 +126,7 @@ class Synchronizer:
         store_id, version = new.tags[STORE_TAG].split(":")
         self._merge_roster({store_id: int(version)})
         if new.is_live and store_id != self._log.store_id and new.node_id not in self._stores.peers:
+            self._stores.addresses.setdefault(store_id, new.address)
             peer = self._stores.peers[new.node_id] = Peer(ActorAddress(new.node_id, LOG_ACTOR_ID), store_id, new.site)
             self._actor.spawn_task(self._follow_peer(peer))
 
@@ -135,7 +144,7 @@ class Synchronizer:
                     is_urgent = peer.status.is_draining or peer.status.is_repairing
                 except CallError:
                     self._stores.mark_unresponsive(peer)
-                    self._mark_peer_settled(peer)
+                    self._mark_peer_synced(peer)
                     record, is_urgent = self._membership.get_member(node_id), False
                     if record is None or not record.is_live:
                         return
@@ -152,13 +161,17 @@ class Synchronizer:
         cursor = self._cursors.get(peer.store_id, ChangeCursor())
         request, sent_at = SyncRequest(self._log.store_id, cursor, stores.roster.get_versions()), clock.now()
         reply = await self._actor.call(peer.address, request, SyncReply, peer.timeout_s)
-        peer.status, peer.is_settled = reply.status, False
+        peer.status, peer.is_synced = reply.status, False
         peer.record_round_trip(clock.now() - sent_at)
         if stores.responsive_peers.get(peer.store_id) is not peer:
             stores.responsive_peers[peer.store_id] = peer
+            if record := stores.entry_records.get(peer.address.node_id):
+                stores.addresses[peer.store_id] = record.address
             self._actor.send(peer.address, SyncNotice())
         stores.last_reply_times[peer.store_id] = clock.now()
         self._merge_roster(reply.roster)
+        if reply.addresses:
+            stores.addresses = reply.addresses | stores.addresses
         if stores.is_draining:
             return False
         request_ids = await self._log.find_outdated_requests(reply.summaries)
@@ -169,7 +182,7 @@ class Synchronizer:
             stores.synced_stores[peer.store_id] = None
             is_repaired = self._log.store_id in reply.status.writable_stores and not reply.status.is_repairing
             if is_repaired or not self._log.is_new:
-                self._mark_peer_settled(peer)
+                self._mark_peer_synced(peer)
         return reply.has_more
 
     async def _fetch_copies(self, peer: Peer, request_ids: list[str]) -> list[str]:

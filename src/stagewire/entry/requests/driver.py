@@ -14,9 +14,11 @@ from stagewire.entry.request_log.copies import (
     StoreId,
     StoreSet,
     compact_logprobs,
+    compute_content_hash,
     create_mismatch_outcome,
     create_tombstone,
     get_outcome_rank,
+    has_same_content,
     has_token_mismatch,
     is_client_ahead,
     is_recoverable_failure,
@@ -58,6 +60,7 @@ class Driver:
     def __init__(self, table: DriverOwner, state: RequestState, copy: RequestCopy, checkpoint: Checkpoint) -> None:
         self.state = state
         self.request_id = copy.request_id
+        self.content_hash = compute_content_hash(copy.record)
         self.holders = copy.holders
         self.recorded_on = copy.recorded_on
         self.outcome: Outcome | None = None  # Clients see it only after it was written.
@@ -66,6 +69,7 @@ class Driver:
         self._encoded_record = copy.record
         self._sent_token_count = 0
         self._is_heartbeat_due = True
+        self._stall_timer = StallTimer(table.context.clock, table.dispatcher.stall_timeout_s, checkpoint)
         self._stalled_s_at_heartbeat = checkpoint.stalled_s
         self._is_stall_timer_running = False
         self._is_new_request = not copy.recorded_on
@@ -94,7 +98,8 @@ class Driver:
     def handle_finish(self, finish_reason: FinishReason) -> None:
         self.update_state()
         unix_time = self._context.clock.get_unix_time()
-        self.end_request(Outcome("completed", finish_reason, None, None, unix_time, self.state.cached_token_count))
+        outcome = Outcome("completed", finish_reason, None, None, unix_time, self.state.cached_token_count)
+        self.end_request(self.state.check_completion(outcome))
 
     def handle_error(self, code: str, message: str) -> None:
         unix_time = self._context.clock.get_unix_time()
@@ -127,7 +132,8 @@ class Driver:
                 state.status = self._stream.status
             state.pipeline = checkpoint.pipeline
             state.cached_token_count = checkpoint.cached_token_count or 0
-        return checkpoint
+        timer = self._stall_timer
+        return replace(checkpoint, stalled_s=timer.stalled_s, is_stalled=True) if timer.is_running else checkpoint
 
     def build_copy(self, outcome: Outcome | None = None) -> RequestCopy:
         token_ids, logprobs = list(self.state.token_ids), compact_logprobs(self.state.logprobs)
@@ -158,12 +164,12 @@ class Driver:
         state = self.state
         known_count = max(len(state.token_ids), self._client_token_count)
         if self._is_new_request and len(self.recorded_on) < QUORUM_SIZE:
-            self._reset_stall_timer()  # It starts at the acceptance, which a retry may reach much later.
+            self._stall_timer.reset()  # It starts at the acceptance, which a retry may reach much later.
         elif is_client_ahead(state.client_token_count, known_count, state.record):
             # The client has newer tokens from another driver. Each count resets once, so a reconnect defers nothing.
             self._client_token_count = state.client_token_count
-            self._reset_stall_timer()
-        stalled_s = self._stream.get_checkpoint().stalled_s
+            self._stall_timer.reset()
+        stalled_s = self._stall_timer.recorded_s
         self._is_stall_timer_running = stalled_s > self._stalled_s_at_heartbeat
         self._stalled_s_at_heartbeat = stalled_s
 
@@ -172,6 +178,7 @@ class Driver:
         start_index, token_ids = self._sent_token_count, self.state.token_ids
         progress = Progress(self.request_id, start_index, token_ids[start_index:], self.update_state())
         progress.logprobs = compact_logprobs(self.state.logprobs[start_index:])
+        progress.content_hash = self.content_hash
         self._sent_token_count = len(token_ids)
         if self._is_heartbeat_due:
             progress.driver, self._is_heartbeat_due = self.get_status(), False
@@ -179,8 +186,11 @@ class Driver:
 
     def handle_copy(self, copy: RequestCopy) -> None:
         self._merge_stores(copy.holders, copy.recorded_on)
-        if get_outcome_rank(copy.outcome) <= get_outcome_rank(self.outcome):
+        is_outranked = get_outcome_rank(copy.outcome) > get_outcome_rank(self.outcome)
+        if not is_outranked and (copy.is_tombstone or has_same_content(copy.record, self._encoded_record)):
             return
+        if copy.outcome and copy.outcome.erasure_reason == "not_stored" and self.has_client:
+            return  # Another store's outcome has expired, but this node's client has not received its answer.
         merged = merge_copies(self.build_copy(), copy, self._context.clock.get_unix_time())
         if merged.outcome is not None and not is_recoverable_failure(merged.outcome):
             self.end_request(merged.outcome, is_adopted=merged.outcome == copy.outcome)
@@ -190,7 +200,9 @@ class Driver:
     def handle_progress(self, node_id: NodeId, progress: Progress) -> bool:
         """Process another driver's progress. Return False if that driver should resend its tokens."""
         token_count = len(self.state.token_ids)
-        if has_token_mismatch(self.state.token_ids, progress.token_ids, progress.start_index):
+        if progress.content_hash != self.content_hash or has_token_mismatch(
+            self.state.token_ids, progress.token_ids, progress.start_index
+        ):
             self.end_request(create_mismatch_outcome(self._context.clock.get_unix_time()))
         if self.outcome is not None:
             return True
@@ -217,24 +229,22 @@ class Driver:
         self.state.append_tokens(token_ids, logprobs)
         if self.state.output_text.is_stopped:
             self.handle_finish("stop")
-        else:  # The tokens are new to a client, however long the other driver has been stalled.
-            self._stream = self._start_stream(
-                replace(checkpoint, stalled_s=0.0) if self.state.subscribers else checkpoint
-            )
-
-    def _reset_stall_timer(self) -> None:
-        checkpoint = self._stream.get_checkpoint()
-        if checkpoint.stalled_s > 0 and self.outcome is None:
-            self._stream.stop(is_finished=False)
-            self._stream = self._start_stream(replace(checkpoint, stalled_s=0.0))
+            return
+        if self.state.subscribers:  # The tokens are new to a client, however long the other driver has been stalled.
+            self._stall_timer.reset()
+        else:
+            self._stall_timer.restore(checkpoint)
+        self._stream = self._start_stream(checkpoint)
 
     def _is_stalled(self) -> bool:
         return self.outcome is None and (self._is_stall_timer_running or self._stream.status == "paused")
 
     def _start_stream(self, checkpoint: Checkpoint) -> Stream:
-        dispatcher = self._table.dispatcher
-        timer = StallTimer(dispatcher.stall_timeout_s, checkpoint.stalled_s)
-        return dispatcher.start_stream(self.state.record, self.state.token_ids, checkpoint, timer, self)
+        state, timer = self.state, self._stall_timer
+        stream = self._table.dispatcher.start_stream(state.record, state.token_ids, checkpoint, timer, self)
+        if stream.status == "paused":  # It may be taken over again before the dispatcher's next check.
+            timer.record_interval(0.0, True)
+        return stream
 
     def _merge_stores(self, holders: StoreSet, recorded_on: StoreSet) -> None:
         was_accepted = len(self.recorded_on) >= QUORUM_SIZE
@@ -259,7 +269,8 @@ class Driver:
             assert self.outcome is not None
             if is_stale:  # A client with newer tokens has attached since the last heartbeat.
                 self.outcome, self._client_token_count = None, self.state.client_token_count
-                self._stream = self._start_stream(replace(self._stream.get_checkpoint(), stalled_s=0.0))
+                self._stall_timer.reset()
+                self._stream = self._start_stream(self._stream.get_checkpoint())
             else:
                 self._table.remove_driver(self, is_finished=is_replicated)
                 self.state.set_outcome(self.outcome)

@@ -1,8 +1,6 @@
 """The actor through which an entry node holds, repairs and takes over requests together with its peers."""
 
-import asyncio
 import dataclasses
-from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
@@ -15,7 +13,8 @@ from stagewire.entry.request_log.batching import Batcher
 from stagewire.entry.request_log.copies import (
     RequestCopy,
     compact_logprobs,
-    create_mismatch_outcome,
+    compute_content_hash,
+    create_mismatch_copy,
     decode_record,
     is_stall_failure,
     merge_copies,
@@ -38,6 +37,7 @@ from stagewire.entry.request_log.log_messages import (
     SyncRequest,
 )
 from stagewire.entry.request_log.lookup import Lookup, LookupMode, LookupResult
+from stagewire.entry.request_log.maintenance import Maintenance
 from stagewire.entry.request_log.repair import Repairer
 from stagewire.entry.request_log.replication import Replicator
 from stagewire.entry.request_log.request_log import RequestLog
@@ -52,8 +52,7 @@ from stagewire.entry.routing.dispatcher import Dispatcher
 MAX_FETCH_BYTES = 256 * 1024
 MAX_LOOKUP_BYTES = 8 * 2**20
 TICK_INTERVAL_S = 0.25
-MAINTENANCE_INTERVAL_S = 1.0
-STARTUP_SYNC_TIMEOUT_S = 10.0  # Then a restarted node serves its unfinished requests even if no peer answers.
+STARTUP_SYNC_TIMEOUT_S = 10.0  # Then a restarted node serves unfinished requests once any other holder has answered.
 
 
 class LogActor(Actor):
@@ -87,6 +86,7 @@ class LogActor(Actor):
         self.replicator = Replicator(self.context)
         self.synchronizer = Synchronizer(self.context)
         self.repairer = Repairer(self.context, config.retention_s + config.stall_timeout_s)
+        self.maintenance = Maintenance(self.context, self._ask_stores)
         self.replica_table = ReplicaTable(self.context)
         self.driver_table = DriverTable(
             self.context, dispatcher, self.replicator, self.replica_table.add_released_request
@@ -101,11 +101,11 @@ class LogActor(Actor):
 
     async def start(self) -> None:
         await self.log.open()
-        await self.replica_table.load_replicas(self._drivers)
+        await self._load_replicas()
         self.synchronizer.start()
         self.repairer.check_stores()
         self.call_every(TICK_INTERVAL_S, self._handle_tick)
-        self.spawn_task(self._maintain_log())
+        self.maintenance.start(self._save_state, self._load_replicas)
 
     def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None:
         match message:
@@ -126,7 +126,8 @@ class LogActor(Actor):
             case SyncRequest():
                 return await self.synchronizer.answer_sync(sender.node_id, message, self.repairer.get_status())
             case _:
-                return FetchReply(*await self.log.read_copies(message.request_ids, MAX_FETCH_BYTES))
+                result = await self.log.read_copies(message.request_ids, MAX_FETCH_BYTES)
+                return FetchReply(result.copies, result.unread_ids)
 
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         peer = self.stores.peers.get(address.node_id)
@@ -135,14 +136,14 @@ class LogActor(Actor):
             peer.sync_requested.set()
 
     async def look_up_request(self, request_id: str, mode: LookupMode) -> LookupResult:
-        """Raise `UnavailableError` if the result is unfinished only according to a disk that may be old."""
-        result = await Lookup(self.context, self._lookup_batcher, request_id).wait_for_result(mode)
+        """Raise `UnavailableError` if the result may lack a cancel or a tombstone that a restarted store missed."""
+        result = await self._ask_stores(request_id, mode)
         if mode is not LookupMode.SUBMIT and result.copy is None and result.is_complete:
             result = await self._confirm_absence(request_id, mode)
         is_starting = not self.log.is_new and self._clock.now() - self._started_at < STARTUP_SYNC_TIMEOUT_S
         is_unconfirmed = result.copy and not (result.copy.outcome or result.driver or result.is_conclusive)
-        if is_starting and is_unconfirmed and self.stores.list_unsynced_stores():
-            raise UnavailableError("entry_node_syncing", "this entry node restarted and has not synced its request log")
+        if result.is_unsynced or (is_starting and is_unconfirmed and self.stores.list_unsynced_stores()):
+            raise UnavailableError("entry_node_syncing", "an entry node restarted and has not synced its request log")
         return result
 
     def take_over_request(self, record: RequestRecord, result: LookupResult, reason: str) -> Driver:
@@ -161,10 +162,13 @@ class LogActor(Actor):
         )
         return driver
 
+    async def _ask_stores(self, request_id: str, mode: LookupMode = LookupMode.INSPECT) -> LookupResult:
+        return await Lookup(self.context, self._lookup_batcher, request_id).wait_for_result(mode)
+
     async def _confirm_absence(self, request_id: str, mode: LookupMode) -> LookupResult:
         """Repeat a lookup after asking the seeds, because stores outside the roster may have accepted the request."""
         is_confirmed = await self.system.membership.confirm_view(self._retention_s)
-        result = await Lookup(self.context, self._lookup_batcher, request_id).wait_for_result(mode)
+        result = await self._ask_stores(request_id, mode)
         return dataclasses.replace(result, is_complete=result.is_complete and is_confirmed)
 
     def _handle_copy(self, copy: RequestCopy) -> None:
@@ -180,9 +184,13 @@ class LogActor(Actor):
 
     def _merge_unstored_progress(self, copy: RequestCopy) -> RequestCopy:
         """Add the tokens and the completion that this node has only in memory."""
+        if copy.is_tombstone:
+            return copy
         if driver := self._drivers.get(copy.request_id):
             progress = driver.build_copy()
         elif replica := self.replica_table.replicas.get(copy.request_id):
+            if replica.content_hash not in (0, compute_content_hash(copy.record)):
+                return create_mismatch_copy(copy, self._clock.get_unix_time())
             progress = replace(
                 copy,
                 recorded_on=replica.recorded_on,
@@ -205,19 +213,22 @@ class LogActor(Actor):
         elif incomplete_ids:
             self.send(sender, ResendTokens(incomplete_ids))
 
-    async def _send_lookups(self, peer: Peer | None, request_ids: list[str]) -> list[LookupReply]:
+    async def _send_lookups(self, peer: Peer | None, request_ids: list[str]) -> list[LookupReply | None]:
         if peer is None:
             return await self._answer_lookups(request_ids)
         return (await self.call(peer.address, LookupRequests(request_ids), LookupReplies, peer.timeout_s)).replies
 
-    async def _answer_lookups(self, request_ids: list[str]) -> list[LookupReply]:
+    async def _answer_lookups(self, request_ids: list[str]) -> list[LookupReply | None]:
         try:
-            copies, unread_ids = await self.log.read_copies(request_ids, MAX_LOOKUP_BYTES)
+            copies, unread_ids, damaged_ids = await self.log.read_copies(request_ids, MAX_LOOKUP_BYTES)
         except DiskError:
             return []  # A failed read is not a denial.
         stored = {copy.request_id: copy for copy in copies}
         read_ids = request_ids[: len(request_ids) - len(unread_ids)]
-        return [self._build_lookup_reply(request_id, stored.get(request_id)) for request_id in read_ids]
+        return [
+            None if request_id in damaged_ids else self._build_lookup_reply(request_id, stored.get(request_id))
+            for request_id in read_ids
+        ]
 
     def _build_lookup_reply(self, request_id: str, copy: RequestCopy | None) -> LookupReply:
         stores = self.stores
@@ -230,7 +241,7 @@ class LogActor(Actor):
             copy,
         )
         if driver := self._drivers.get(request_id):
-            reply.copy = driver.build_copy(driver.outcome)
+            reply.copy = copy if copy and copy.is_tombstone else driver.build_copy(driver.outcome)
             if driver.outcome is None:
                 reply.checkpoint, reply.driver = driver.update_state(), driver.get_status()
         elif copy and (replica := self.replica_table.replicas.get(request_id)):
@@ -260,9 +271,7 @@ class LogActor(Actor):
             return
         copy = result.copy and self._merge_unstored_progress(result.copy)
         if copy and replica.has_mismatch:
-            copy = replace(
-                copy, token_ids=[], logprobs=[], outcome=create_mismatch_outcome(self._clock.get_unix_time())
-            )
+            copy = create_mismatch_copy(copy, self._clock.get_unix_time())
         if copy is None:
             if result.is_conclusive:
                 del self.replica_table.replicas[replica.request_id]
@@ -271,15 +280,10 @@ class LogActor(Actor):
         elif result.driver is None or (result.driver.is_stalled and is_stalled):
             self.take_over_request(decode_record(copy.record), result, "driver_stalled" if result.driver else "orphan")
 
-    async def _maintain_log(self) -> None:
-        while True:
-            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
-            with suppress(DiskError):
-                await self.log.delete_expired_requests()
-            with suppress(DiskError):
-                if not self.log.is_writable:
-                    await self.log.probe_disk()
-                    if self.log.is_writable:  # The log may have missed outcomes that have since expired elsewhere.
-                        await self.replica_table.load_replicas(self._drivers)
-                await self.synchronizer.save_metadata()
-                await self.replica_table.save_checkpoints(self._drivers.values())
+    async def _load_replicas(self) -> None:
+        """A log that was not writable may have missed outcomes that have since expired elsewhere."""
+        await self.replica_table.load_replicas(self._drivers)
+
+    async def _save_state(self) -> None:
+        await self.synchronizer.save_metadata()
+        await self.replica_table.save_checkpoints(self._drivers.values())

@@ -1,5 +1,6 @@
 """The unfinished requests that this node holds and does not drive, and the rules for taking them over."""
 
+import math
 import zlib
 from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
@@ -21,6 +22,7 @@ from stagewire.entry.request_log.copies import (
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import Progress
 from stagewire.entry.requests.driver import Driver
+from stagewire.entry.stall_timer import StallTimer
 from stagewire.transport.interface import NodeId
 
 SILENT_DRIVER_TIMEOUT_S = 2.0
@@ -36,29 +38,33 @@ class StoredProgress(msgspec.Struct, array_like=True, gc=False):
     recorded_on: StoreSet
     stalled_s: float
     logprobs: list[bytes] = []
+    content_hash: int = 0
 
 
 @dataclass(slots=True, eq=False)
 class Replica:
     request_id: str
     holders: StoreSet
+    stall_timer: StallTimer
     recorded_on: StoreSet = ()
+    content_hash: int = 0  # Of the record that `token_ids` belong to, or 0 if that is unknown.
     token_ids: list[int] = field(default_factory=list)
     logprobs: list[bytes] = field(default_factory=list)  # One element for each token.
-    checkpoint: Checkpoint = field(default_factory=Checkpoint)
+    checkpoint: Checkpoint = field(default_factory=Checkpoint)  # As received. `get_checkpoint` has the current timer.
     completion: Outcome | None = None  # A client may have received it, although no quorum has recorded it.
     driver_id: NodeId | None = None
     is_stalled: bool = False
     has_mismatch: bool = False
     is_takeover_pending: bool = False
-    hint_age_s: float = 0.0
     silence_s: float = 0.0
     avoidable_stall_s: float = 0.0
 
     def get_checkpoint(self) -> Checkpoint:
-        if self.is_stalled:
-            return replace(self.checkpoint, stalled_s=self.checkpoint.stalled_s + self.hint_age_s)
-        return self.checkpoint
+        return replace(self.checkpoint, stalled_s=self.stall_timer.stalled_s)
+
+    def set_checkpoint(self, checkpoint: Checkpoint) -> None:
+        self.checkpoint = checkpoint
+        self.stall_timer.restore(checkpoint)
 
 
 class ReplicaTable:
@@ -72,40 +78,30 @@ class ReplicaTable:
         for request_id, holders in await self._context.log.list_unfinished_requests():
             if request_id in self.replicas or request_id in driven_ids:
                 continue
-            replica = self.replicas[request_id] = Replica(request_id, holders)
-            if checkpoint := checkpoints.get(request_id):
-                replica.token_ids, replica.recorded_on = checkpoint.token_ids, checkpoint.recorded_on
-                replica.logprobs = expand_logprobs(checkpoint.logprobs, len(checkpoint.token_ids))
-                replica.checkpoint = Checkpoint(stalled_s=checkpoint.stalled_s)
+            replica = self._merge_stores(request_id, holders, ())
+            if stored := checkpoints.get(request_id):
+                replica.token_ids, replica.recorded_on = stored.token_ids, stored.recorded_on
+                replica.logprobs = expand_logprobs(stored.logprobs, len(stored.token_ids))
+                replica.content_hash = stored.content_hash
+                replica.set_checkpoint(Checkpoint(stalled_s=stored.stalled_s))
 
     async def save_checkpoints(self, drivers: Iterable[Driver]) -> None:
         checkpoints = {
             replica.request_id: StoredProgress(
-                replica.token_ids, replica.recorded_on, replica.checkpoint.stalled_s, compact_logprobs(replica.logprobs)
+                replica.token_ids,
+                replica.recorded_on,
+                replica.stall_timer.stalled_s,
+                compact_logprobs(replica.logprobs),
+                replica.content_hash,
             )
-            for replica in self.replicas.values()
-        } | {
-            driver.request_id: StoredProgress(
-                driver.state.token_ids,
-                driver.recorded_on,
-                driver.update_state().stalled_s,
-                compact_logprobs(driver.state.logprobs),
-            )
-            for driver in drivers
+            for replica in (*self.replicas.values(), *map(self._create_replica, drivers))
         }
         if checkpoints or self._has_saved_checkpoints:
             await self._context.log.write_metadata("checkpoints", checkpoints)
             self._has_saved_checkpoints = bool(checkpoints)
 
     def add_released_request(self, driver: Driver) -> None:
-        replica = self.replicas[driver.request_id] = Replica(
-            driver.request_id,
-            driver.holders,
-            driver.recorded_on,
-            list(driver.state.token_ids),
-            list(driver.state.logprobs),
-            driver.update_state(),
-        )
+        replica = self.replicas[driver.request_id] = self._create_replica(driver)
         if driver.outcome is not None and driver.outcome.status == "completed":
             replica.completion = driver.outcome
 
@@ -129,10 +125,13 @@ class ReplicaTable:
             replica.is_stalled = False
         if not replica.is_stalled:
             replica.avoidable_stall_s = 0.0
-        replica.driver_id, replica.checkpoint = node_id, progress.checkpoint
-        replica.silence_s = replica.hint_age_s = 0.0
+        replica.driver_id, replica.silence_s = node_id, 0.0
+        replica.set_checkpoint(progress.checkpoint)
+        replica.content_hash = replica.content_hash or progress.content_hash
         overlap_count = len(replica.token_ids) - progress.start_index
-        if overlap_count > 0 and has_token_mismatch(replica.token_ids, progress.token_ids, progress.start_index):
+        if progress.content_hash != replica.content_hash or has_token_mismatch(
+            replica.token_ids, progress.token_ids, progress.start_index
+        ):
             replica.has_mismatch = True
         elif overlap_count >= 0:
             replica.token_ids += progress.token_ids[overlap_count:]
@@ -148,7 +147,7 @@ class ReplicaTable:
         """Advance the timers by `elapsed_s`, and return the requests that this node should take over."""
         orphans = []
         for replica in self.replicas.values():
-            replica.hint_age_s += elapsed_s
+            replica.stall_timer.record_interval(elapsed_s, replica.checkpoint.is_stalled)
             replica.silence_s += elapsed_s
             overdue_s = replica.silence_s - SILENT_DRIVER_TIMEOUT_S
             if replica.is_stalled:
@@ -161,10 +160,28 @@ class ReplicaTable:
         return orphans
 
     def _merge_stores(self, request_id: str, holders: StoreSet, recorded_on: StoreSet) -> Replica:
-        replica = self.replicas.get(request_id) or self.replicas.setdefault(request_id, Replica(request_id, holders))
+        replica = self.replicas.get(request_id)
+        if replica is None:
+            replica = self.replicas[request_id] = Replica(request_id, holders, self._create_timer(Checkpoint()))
         replica.holders = merge_store_sets(replica.holders, holders)
         replica.recorded_on = merge_store_sets(replica.recorded_on, recorded_on)
         return replica
+
+    def _create_replica(self, driver: Driver) -> Replica:
+        state, checkpoint = driver.state, driver.update_state()
+        return Replica(
+            driver.request_id,
+            driver.holders,
+            self._create_timer(checkpoint),
+            driver.recorded_on,
+            driver.content_hash,
+            list(state.token_ids),
+            list(state.logprobs),
+            checkpoint,
+        )
+
+    def _create_timer(self, checkpoint: Checkpoint) -> StallTimer:
+        return StallTimer(self._context.clock, math.inf, checkpoint)  # Only a driver ends a request.
 
     def _get_rank(self, replica: Replica) -> int:
         """Order the holders differently for each request, which spreads a lost node's requests over them."""

@@ -3,6 +3,8 @@
 from collections.abc import Callable, Sequence
 from itertools import repeat
 
+from msgspec.structs import replace
+
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.model.interface import Detokenizer
 from stagewire.model.output_text import OutputText
@@ -47,8 +49,16 @@ class RequestState:
         for token_id, token_logprobs in zip(token_ids, logprobs or repeat(b""), strict=False):
             self.append_token(token_id, token_logprobs)
 
+    def check_completion(self, outcome: Outcome) -> Outcome:
+        """Return `outcome`, or a failure if it is a completion whose text could not be decoded."""
+        if outcome.status != "completed" or (message := self.output_text.error_message) is None:
+            return outcome
+        return replace(
+            outcome, status="failed", finish_reason=None, error_code="generation_failed", error_message=message
+        )
+
     def set_outcome(self, outcome: Outcome) -> None:
-        self.outcome = outcome
+        self.outcome = outcome = self.check_completion(outcome)
         self.status = outcome.status
         self.cached_token_count = outcome.cached_token_count
         if outcome.status == "completed":

@@ -6,13 +6,21 @@ from collections.abc import Callable
 from contextlib import closing
 from typing import Any, TypeVar
 
-from stagewire.entry.request_log.disk import Disk, DiskError, Transaction, resolve_futures
+from stagewire.entry.request_log.disk import (
+    Disk,
+    DiskError,
+    Transaction,
+    convert_error,
+    decode_text,
+    mark_truncation,
+    resolve_futures,
+)
 from stagewire.testing.simulation.world import SimulatedProcess, World
 
 T = TypeVar("T")
 
 _WRITE_LATENCY_S = 0.0002
-_WRITEBACK_PROBABILITY = 0.05  # That the kernel persists a commit which asked for no fsync.
+_WRITEBACK_PROBABILITY = 0.05  # That the kernel persists a commit before its fsync has finished.
 
 
 class SimulatedDisk:
@@ -20,6 +28,10 @@ class SimulatedDisk:
 
     def __init__(self, world: World, image: bytes = b"") -> None:
         self.is_full = False  # While true, every transaction that changes the database fails.
+        self.failing_fsync_count = 0  # This many of the next fsyncs fail with EIO.
+        # As on Linux, a failed fsync drops the unsynced pages of earlier commits from the write-ahead log.
+        # Recovery stops at them, so no later commit is durable until that log is truncated.
+        self.has_dropped_pages = False
         self.fsync_latency_s = 0.002
         self.image = self.durable_image = image  # Serialized SQLite databases.
         self.random = world.create_random()
@@ -30,7 +42,15 @@ class SimulatedDisk:
 
     def lose_power(self) -> None:
         """Drop the commits after the last fsync. The caller kills the process first."""
-        self.image = self.durable_image
+        self.image, self.has_dropped_pages = self.durable_image, False
+
+    def flip_bit(self, content: bytes, byte_index: int = 0) -> None:
+        """Damage each occurrence of `content` in the database file. The caller kills the process first."""
+        damaged = bytearray(content)
+        damaged[byte_index] ^= 1
+        if content not in self.image:
+            raise LookupError(f"the database does not contain {content!r}")
+        self.image = self.durable_image = self.image.replace(content, damaged)
 
     def create_snapshot(self) -> "SimulatedDisk":
         """Return a copy of the fsynced data, as a backup would restore it."""
@@ -45,6 +65,8 @@ class SimulatedDisk:
 
 def _load_image(image: bytes) -> sqlite3.Connection:
     connection = sqlite3.connect(":memory:", isolation_level=None)
+    connection.text_factory = decode_text
+    connection.execute("PRAGMA secure_delete = ON")
     if image:
         connection.deserialize(image)
     else:
@@ -73,6 +95,9 @@ class _OpenDisk:
             self._loop.call_later(_WRITE_LATENCY_S, self._write_group)
         return await future
 
+    async def truncate_wal(self) -> None:
+        await self.run_transaction(mark_truncation, durable=True)
+
     async def close(self) -> None:
         await self.run_transaction(lambda connection: None, durable=False)
         self._is_closed = True
@@ -81,16 +106,28 @@ class _OpenDisk:
         group, self._queue = self._queue, []
         disk, change_count = self._disk, self._connection.total_changes
         results = [self._run_function(transaction.function) for transaction in group]
-        is_durable = any(transaction.is_durable for transaction in group)
-        if is_durable or not disk.image or self._connection.total_changes != change_count:
-            disk.image = self._connection.serialize()
-        if disk.random.random() < _WRITEBACK_PROBABILITY:
+        has_changed = self._connection.total_changes != change_count
+        if not (has_changed or any(transaction.is_durable for transaction in group)):
+            self._finish_group(group, results)
+            return
+        previous_image, disk.image = disk.image, self._connection.serialize()
+        if disk.random.random() < _WRITEBACK_PROBABILITY and not (disk.has_dropped_pages or disk.failing_fsync_count):
             disk.durable_image = disk.image
-        if is_durable:
-            latency_s = disk.fsync_latency_s * disk.random.uniform(0.5, 1.5)
-            self._loop.call_later(latency_s, self._finish_group, group, results, True)
+        latency_s = disk.fsync_latency_s * disk.random.uniform(0.5, 1.5)
+        self._loop.call_later(latency_s, self._finish_fsync, group, results, previous_image)
+
+    def _finish_fsync(self, group: list[Transaction], results: list[Any], previous_image: bytes) -> None:
+        disk = self._disk
+        if disk.failing_fsync_count:
+            disk.failing_fsync_count -= 1
+            disk.has_dropped_pages |= previous_image != disk.durable_image
+            disk.image, self._connection = previous_image, _load_image(previous_image)
+            results = [DiskError("disk I/O error") for _ in group]
         else:
-            self._finish_group(group, results, False)
+            disk.has_dropped_pages &= all(transaction.function is not mark_truncation for transaction in group)
+            if not disk.has_dropped_pages:
+                disk.durable_image = disk.image
+        self._finish_group(group, results)
 
     def _run_function(self, function: Callable[[sqlite3.Connection], Any]) -> Any:
         connection, change_count = self._connection, self._connection.total_changes
@@ -101,12 +138,10 @@ class _OpenDisk:
                 if self._disk.is_full and connection.total_changes != change_count:
                     raise DiskError("database or disk is full")
         except Exception as error:
-            return error
+            return convert_error(error)
         return result
 
-    def _finish_group(self, group: list[Transaction], results: list[Any], is_synced: bool) -> None:
-        if is_synced:
-            self._disk.durable_image = self._disk.image
+    def _finish_group(self, group: list[Transaction], results: list[Any]) -> None:
         resolve_futures(group, results)
         self._is_busy = bool(self._queue)
         if self._is_busy:

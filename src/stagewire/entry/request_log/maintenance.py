@@ -1,0 +1,69 @@
+"""The periodic work on one store: expiry, erasure, recovery from write errors, and the repair of damaged rows."""
+
+import asyncio
+import itertools
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from stagewire.entry.request_log.disk import DiskError
+from stagewire.entry.request_log.log_context import LogContext
+from stagewire.entry.request_log.lookup import LookupResult
+
+MAINTENANCE_INTERVAL_S = 1.0
+TRUNCATION_INTERVAL_S = 10.0  # The write-ahead log keeps overwritten content at most this long.
+VERIFICATION_PAUSE_S = 60.0  # Between two passes over all rows.
+MAX_REPAIR_COUNT = 64
+
+
+class Maintenance:
+    def __init__(self, context: LogContext, look_up_request: Callable[[str], Awaitable[LookupResult]]) -> None:
+        self.restored_row_count = 0
+        self._context = context
+        self._log = context.log
+        self._look_up_request = look_up_request
+        self._truncated_at = context.clock.now()
+
+    def start(self, save_state: Callable[[], Awaitable[None]], reload_state: Callable[[], Awaitable[None]]) -> None:
+        """`save_state` writes metadata once in each interval. `reload_state` runs when the disk is writable again."""
+        self._context.actor.spawn_task(self._maintain_log(save_state, reload_state))
+        self._context.actor.spawn_task(self._verify_log())
+
+    async def _maintain_log(
+        self, save_state: Callable[[], Awaitable[None]], reload_state: Callable[[], Awaitable[None]]
+    ) -> None:
+        log = self._log
+        while True:
+            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+            with suppress(DiskError):
+                await log.delete_expired_requests()
+            with suppress(DiskError):
+                if not log.is_writable:
+                    await log.probe_disk()
+                    if log.is_writable:
+                        await reload_state()
+                await log.save_clock()
+                await save_state()
+                if log.has_erased_content or self._context.clock.now() > self._truncated_at + TRUNCATION_INTERVAL_S:
+                    self._truncated_at = self._context.clock.now()
+                    await log.truncate_wal()
+
+    async def _verify_log(self) -> None:
+        change_number, resume_at = 0, 0.0
+        while True:
+            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+            with suppress(DiskError):
+                if change_number or self._context.clock.now() >= resume_at:
+                    change_number = await self._log.verify_rows(change_number) or 0
+                    resume_at = self._context.clock.now() + VERIFICATION_PAUSE_S
+            request_ids = list(itertools.islice(self._log.damaged_ids, MAX_REPAIR_COUNT))
+            await asyncio.gather(*map(self._restore_row, request_ids))
+
+    async def _restore_row(self, request_id: str) -> None:
+        """The lookup also reads the local row, which marks it again if it is still damaged."""
+        self._log.damaged_ids.pop(request_id, None)
+        copy = (await self._look_up_request(request_id)).copy
+        if copy is not None and request_id in self._log.damaged_ids:
+            with suppress(DiskError):
+                await self._context.write_copies([copy])
+                self.restored_row_count += 1
+                self._context.environment.log.write_event("request_log_row_restored", request_id=request_id)

@@ -1,0 +1,234 @@
+"""The SQL that reads and writes the table `requests`. Each function runs inside one transaction.
+
+The disk thread waits for the GIL after each SQLite call, so a batch uses one statement and not one for each row.
+"""
+
+import math
+import sqlite3
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet, merge_copies, merge_store_sets
+from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
+from stagewire.entry.request_log.rows import Row, compute_checksum, encode_row, parse_store_set
+
+_UNFINISHED = f"kind IN ({RowKind.STORED}, {RowKind.NOT_STORED}) AND finished_at IS NULL"
+_ERASABLE = f"kind = {RowKind.NOT_STORED} AND finished_at < ?"
+_ROW_PLACEHOLDERS = f"({', '.join('?' * len(Row._fields))})"
+
+
+class ReadResult(NamedTuple):
+    copies: list[RequestCopy]
+    unread_ids: list[str]
+    damaged_ids: list[str]
+
+
+def read_last_change_number(connection: sqlite3.Connection) -> int:
+    return connection.execute("SELECT max(change_number) FROM requests").fetchone()[0] or 0
+
+
+def list_holder_sets(connection: sqlite3.Connection) -> list[StoreSet]:
+    """Return the distinct values of `holders` in intact rows, with one index seek for each."""
+    holder_sets, holders = [], b""
+    query = "SELECT CAST(min(holders) AS BLOB) FROM requests WHERE holders > CAST(? AS TEXT) AND holders < X''"
+    while holders := connection.execute(query, (holders,)).fetchone()[0]:  # As bytes, since it may be invalid UTF-8.
+        rows = connection.execute("SELECT * FROM requests WHERE holders = CAST(? AS TEXT)", (holders,))
+        if any(Row(*values).is_intact() for values in rows):
+            holder_sets.append(parse_store_set(holders.decode()))
+    return holder_sets
+
+
+def list_unfinished_requests(connection: sqlite3.Connection) -> list[tuple[str, StoreSet]]:
+    rows = map(Row._make, connection.execute(f"SELECT * FROM requests WHERE {_UNFINISHED}"))
+    return [(row.request_id, parse_store_set(row.holders)) for row in rows if row.is_intact()]
+
+
+def read_copies(
+    connection: sqlite3.Connection,
+    request_ids: Sequence[str],
+    policy: RetentionPolicy,
+    now: float,
+    max_bytes: float = math.inf,
+) -> ReadResult:
+    """Read the retained copies, and stop after `max_bytes`."""
+    rows = connection.execute(
+        "SELECT ids.key, requests.* FROM json_each(?) AS ids CROSS JOIN requests ON request_id = ids.value",
+        (msgspec.json.encode(request_ids).decode(),),
+    )
+    result, byte_count = ReadResult([], [], []), 0
+    for index, *values in rows:
+        row = Row(*values)
+        if not row.is_intact():
+            result.damaged_ids.append(request_ids[index])
+        elif copy := row.decode_copy(policy, now):
+            result.copies.append(copy)
+            byte_count += len(row.record) + len(row.output) + len(row.logprobs or b"")
+        if byte_count >= max_bytes:
+            rows.close()
+            result.unread_ids.extend(request_ids[index + 1 :])
+            break
+    return result
+
+
+def write_copies(
+    connection: sqlite3.Connection,
+    copies: Sequence[RequestCopy],
+    base_change_number: int,
+    policy: RetentionPolicy,
+    now: float,
+) -> list[RequestCopy]:
+    """Merge each copy with the stored one, and return the results. A damaged row is overwritten."""
+    stored_copies = read_copies(connection, [copy.request_id for copy in copies], policy, now).copies
+    stored = {copy.request_id: copy for copy in stored_copies}
+    merged = dict(stored)
+    for copy in copies:
+        previous = merged.get(copy.request_id)
+        merged[copy.request_id] = copy if previous is None else merge_copies(previous, copy, now)
+    changed_copies = [copy for copy in merged.values() if copy != stored.get(copy.request_id)]
+    _replace_rows(connection, changed_copies, base_change_number, now)
+    return [merged[copy.request_id] for copy in copies]
+
+
+def verify_rows(
+    connection: sqlite3.Connection, after_change_number: int, row_limit: int, max_bytes: int
+) -> tuple[list[str], int | None]:
+    """Check the next rows, and add the checksums that rows of version 1 lack.
+
+    Return the ids of the damaged rows, and the last change number that was read, or None at the end of the table.
+    """
+    rows = _read_rows(connection, "change_number > ? ORDER BY change_number", after_change_number, row_limit, max_bytes)
+    damaged_ids = [str(row.request_id) for row in rows if not row.is_intact()]
+    checksums = [
+        (row.compute_checksum(), row.change_number) for row in rows if row.checksum is None and row.is_intact()
+    ]
+    connection.executemany("UPDATE requests SET checksum = ? WHERE change_number = ?", checksums)
+    return damaged_ids, rows[-1].change_number if rows else None
+
+
+def list_changes(
+    connection: sqlite3.Connection, holder: StoreId, after_change_number: int, row_limit: int
+) -> tuple[str, int | None]:
+    """Summarize those of the next `row_limit` rows that `holder` must hold, as `[[id, holders, precedence]]`.
+
+    Also return the last change number that was read, or None at the end of the feed.
+    """
+    summaries, row_count, last_change_number = connection.execute(
+        "SELECT json_group_array(json_array(request_id, holders, precedence)) FILTER (WHERE instr(holders, ?)), "
+        "count(*), max(change_number) FROM (SELECT change_number, request_id, holders, precedence FROM requests "
+        "WHERE change_number > ? ORDER BY change_number LIMIT ?)",
+        (holder, after_change_number, row_limit),
+    ).fetchone()
+    return summaries, last_change_number if row_count == row_limit else None
+
+
+def find_outdated_requests(
+    connection: sqlite3.Connection, summaries: str, base_change_number: int
+) -> tuple[list[str], list[StoreSet]]:
+    """Merge the holders in a result of `list_changes`. Return the missing or outdated ids, and the merged holders."""
+    rows = connection.execute(
+        "SELECT key, json_extract(value, '$[0]'), json_extract(value, '$[1]') AS other_holders, holders, "
+        "coalesce(precedence < json_extract(value, '$[2]'), TRUE) AS is_outdated "
+        "FROM json_each(?) LEFT JOIN requests ON request_id = json_extract(value, '$[0]') "
+        "WHERE is_outdated OR holders != other_holders",
+        (summaries,),
+    ).fetchall()
+    outdated_ids, holder_sets = [], []
+    for index, request_id, other_holders, holders, is_outdated in rows:
+        if is_outdated:
+            outdated_ids.append(request_id)
+        elif (merged := ",".join(merge_store_sets(parse_store_set(holders), other_holders.split(",")))) != holders:
+            connection.execute(
+                "UPDATE requests SET holders = ?, checksum = checksum + ?, change_number = ? WHERE request_id = ?",
+                (merged, _get_checksum_change(holders, merged), base_change_number + 1 + index, request_id),
+            )
+            holder_sets.append(parse_store_set(merged))
+    return outdated_ids, holder_sets
+
+
+def replace_holders(
+    connection: sqlite3.Connection, holders: StoreSet, new_holders: StoreSet, base_change_number: int, row_limit: int
+) -> int:
+    """Assign `new_holders` to the most recently changed `row_limit` rows with `holders`. Return the row count."""
+    old_text, new_text = ",".join(holders), ",".join(new_holders)
+    return connection.execute(
+        "UPDATE requests SET holders = ?, checksum = checksum + ?, change_number = ? + page.row_index FROM "
+        "(SELECT old_number, row_number() OVER () AS row_index FROM (SELECT change_number AS old_number FROM requests "
+        "WHERE holders = ? ORDER BY change_number DESC LIMIT ?)) AS page WHERE change_number = page.old_number",
+        (new_text, _get_checksum_change(old_text, new_text), base_change_number, old_text, row_limit),
+    ).rowcount
+
+
+def delete_expired_rows(
+    connection: sqlite3.Connection, policy: RetentionPolicy, now: float, row_limit: int, max_bytes: int
+) -> int:
+    """Delete at most `row_limit` rows of each kind, of about `max_bytes`. Return the row count."""
+    return sum(
+        connection.execute(
+            "DELETE FROM requests WHERE change_number IN (SELECT change_number FROM "
+            "(SELECT change_number, sum(size) OVER (ROWS UNBOUNDED PRECEDING) - size AS preceding_size FROM "
+            "(SELECT change_number, length(output) + length(record) + coalesce(length(logprobs), 0) AS size "
+            "FROM requests WHERE kind = ? AND finished_at <= ? LIMIT ?)) WHERE preceding_size < ?)",
+            (int(kind), now - policy.get_lifetime_s(kind), row_limit, max_bytes),
+        ).rowcount
+        for kind in RowKind
+        if kind is not RowKind.NOT_STORED
+    )
+
+
+def delete_abandoned_rows(connection: sqlite3.Connection, policy: RetentionPolicy) -> None:
+    rows = connection.execute(f"SELECT change_number, kind, written_at FROM requests WHERE {_UNFINISHED}").fetchall()
+    _delete_rows(connection, [number for number, kind, written_at in rows if policy.is_abandoned(kind, written_at)])
+
+
+def has_erasable_rows(connection: sqlite3.Connection, policy: RetentionPolicy, now: float) -> bool:
+    expiry_time = now - policy.get_lifetime_s(RowKind.NOT_STORED)
+    return connection.execute(f"SELECT 1 FROM requests WHERE {_ERASABLE}", (expiry_time,)).fetchone() is not None
+
+
+def erase_not_stored_rows(
+    connection: sqlite3.Connection,
+    base_change_number: int,
+    policy: RetentionPolicy,
+    now: float,
+    row_limit: int,
+    max_bytes: int,
+) -> None:
+    """Replace expired requests that have `store: false` with tombstones."""
+    expiry_time = now - policy.get_lifetime_s(RowKind.NOT_STORED)
+    rows = _read_rows(connection, _ERASABLE, expiry_time, row_limit, max_bytes)
+    _delete_rows(connection, [row.change_number for row in rows])
+    tombstones = [copy for row in rows if row.is_intact() and (copy := row.decode_copy(policy, now))]
+    _replace_rows(connection, tombstones, base_change_number, now)
+
+
+def _read_rows(
+    connection: sqlite3.Connection, condition: str, value: float, row_limit: int, max_bytes: int
+) -> list[Row]:
+    cursor = connection.execute(f"SELECT * FROM requests WHERE {condition} LIMIT ?", (value, row_limit))
+    rows, byte_count = [], 0
+    while byte_count < max_bytes and (values := cursor.fetchone()):
+        rows.append(Row(*values))
+        byte_count += sum(len(value) for value in values if isinstance(value, bytes))
+    cursor.close()
+    return rows
+
+
+def _replace_rows(
+    connection: sqlite3.Connection, copies: Sequence[RequestCopy], base_change_number: int, now: float
+) -> None:
+    if copies:
+        rows = [encode_row(number, copy, now) for number, copy in enumerate(copies, base_change_number + 1)]
+        placeholders = ",".join([_ROW_PLACEHOLDERS] * len(rows))
+        connection.execute(f"REPLACE INTO requests VALUES {placeholders}", [value for row in rows for value in row])
+
+
+def _delete_rows(connection: sqlite3.Connection, change_numbers: list[int]) -> None:
+    if change_numbers:
+        query = "DELETE FROM requests WHERE change_number IN (SELECT value FROM json_each(?))"
+        connection.execute(query, (msgspec.json.encode(change_numbers).decode(),))
+
+
+def _get_checksum_change(old_holders: str, new_holders: str) -> int:
+    return compute_checksum(new_holders) - compute_checksum(old_holders)

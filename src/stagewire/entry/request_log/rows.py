@@ -1,0 +1,97 @@
+"""Converts between a `RequestCopy` and its checksummed row in the table `requests`."""
+
+from typing import NamedTuple
+
+import msgspec
+import xxhash
+
+from stagewire.entry.records import Outcome
+from stagewire.entry.request_log.copies import RequestCopy, StoreSet, create_tombstone, decode_record
+from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
+
+
+class _StorageOption(msgspec.Struct):
+    is_stored: bool = True
+
+
+_encode = msgspec.msgpack.encode
+_decode_output = msgspec.msgpack.Decoder(tuple[list[int], Outcome | None]).decode
+_decode_logprobs = msgspec.msgpack.Decoder(list[bytes]).decode
+_decode_storage_option = msgspec.msgpack.Decoder(_StorageOption).decode
+
+
+def compute_checksum(value: object) -> int:
+    """Return 62 bits, so that the sum of two checksums fits in an SQLite integer."""
+    return xxhash.xxh3_64_intdigest(_encode(value)) >> 2
+
+
+def parse_store_set(text: str) -> StoreSet:
+    return tuple(str(text).split(","))
+
+
+class Row(NamedTuple):
+    """The columns, in the table's order. A row that version 1 wrote has None in those after `kind`."""
+
+    change_number: int
+    request_id: str
+    holders: str
+    recorded_on: str
+    precedence: int
+    finished_at: float | None
+    output: bytes
+    record: bytes
+    kind: int
+    logprobs: bytes | None
+    written_at: float | None
+    checksum: int | None
+
+    def compute_checksum(self) -> int:
+        """`holders` has a term of its own, so that one statement can replace it in many rows."""
+        return compute_checksum(self.holders) + compute_checksum((self.request_id, *self[3:-1]))
+
+    def is_intact(self) -> bool:
+        if self.checksum is not None:
+            return self.checksum == self.compute_checksum()
+        try:
+            _decode_output(self.output)
+            return decode_record(self.record).request_id == self.request_id
+        except (ValueError, TypeError):
+            return False
+
+    def decode_copy(self, policy: RetentionPolicy, now: float) -> RequestCopy | None:
+        """Return None if the row has expired."""
+        age_s = 0.0 if self.finished_at is None else max(now - self.finished_at, 0.0)
+        stores = parse_store_set(self.holders), parse_store_set(self.recorded_on)
+        logprobs = _decode_logprobs(self.logprobs) if self.logprobs else []
+        copy = RequestCopy(self.request_id, self.record, *stores, *_decode_output(self.output), logprobs, age_s)
+        if copy.outcome is None:
+            return None if policy.is_abandoned(self.kind, self.written_at) else copy
+        if age_s < policy.get_lifetime_s(self.kind):
+            return copy
+        return (
+            create_tombstone(copy, "not_stored", copy.outcome.finished_at) if self.kind == RowKind.NOT_STORED else None
+        )
+
+
+def encode_row(change_number: int, copy: RequestCopy, now: float) -> Row:
+    row = Row(
+        change_number,
+        copy.request_id,
+        ",".join(copy.holders),
+        ",".join(copy.recorded_on),
+        copy.precedence,
+        None if copy.outcome is None else now - copy.age_s,
+        _encode((copy.token_ids, copy.outcome)),
+        copy.record,
+        int(_get_kind(copy)),
+        _encode(copy.logprobs) if copy.logprobs else None,
+        now,
+        None,
+    )
+    return row._replace(checksum=row.compute_checksum())
+
+
+def _get_kind(copy: RequestCopy) -> RowKind:
+    if copy.outcome is not None and (reason := copy.outcome.erasure_reason):
+        return RowKind.DELETED_TOMBSTONE if reason == "deleted" else RowKind.NOT_STORED_TOMBSTONE
+    return RowKind.STORED if _decode_storage_option(copy.record).is_stored else RowKind.NOT_STORED

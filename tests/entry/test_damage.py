@@ -1,0 +1,157 @@
+"""Failed fsyncs, flipped bits and wrong clocks cost neither a stored request nor a right answer."""
+
+import sqlite3
+from contextlib import closing, suppress
+
+import msgspec
+import pytest
+
+from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from stagewire.entry.request_log.disk import DATABASE_NAME, DiskError, open_disk
+from stagewire.errors import UsageError
+from tests.support.entry import EntryCluster, create_copy, open_log
+
+HOUR_S = 3600
+
+
+def read_column(entry, column):
+    return entry.disk.query_durable_rows(f"SELECT {column} FROM requests WHERE request_id = 'finished-0'")[0][0]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_requests_that_follow_a_failed_fsync_survive_a_power_loss(is_restarted):
+    with EntryCluster(retention_s=10).start() as cluster:
+        entry = cluster.entries[0]
+        cluster.complete_requests(3, "expired")
+        cluster.world.run_for(9.5)
+        disk = entry.disk
+        assert cluster.world.run_until(lambda: disk.image != disk.durable_image, 5, interval_s=0)  # The expiry.
+        if not is_restarted:
+            cluster.world.run_for(0.1)
+        disk.failing_fsync_count = 1
+        if is_restarted:
+            entry = cluster.restart_entry(entry)
+        cluster.complete_requests(3, "failing")
+        cluster.world.run_for(3)
+        assert disk.failing_fsync_count == 0
+        request_ids = cluster.complete_requests(20)
+        entry.lose_power()
+        assert all(cluster.count_copies([entry])[request_id] for request_id in request_ids)
+
+
+async def test_real_disk_fsyncs_a_change_that_does_not_ask_for_it(tmp_path):
+    disk = open_disk(tmp_path)
+    level = await disk.run_transaction(lambda db: db.execute("PRAGMA synchronous").fetchone(), durable=False)
+    await disk.close()
+    assert level == (2,)  # FULL
+
+
+@pytest.mark.parametrize("offset_s", [-2 * HOUR_S, 2 * HOUR_S])
+@pytest.mark.parametrize("step_time", ["boot", "before", "after"])
+def test_retention_does_not_depend_on_a_wall_clock(offset_s, step_time):
+    with EntryCluster(retention_s=20) as cluster:
+        entry = cluster.start_entry()
+        clock = entry.process.clock
+        clock.unix_offset_s = offset_s if step_time == "boot" else 0
+        cluster.start(entry_count=2)
+        clock.unix_offset_s = 0 if step_time == "after" else offset_s
+        request_ids = cluster.complete_requests(3)
+        clock.unix_offset_s = offset_s
+        cluster.world.run_for(5)
+        cluster.start_callbacks.append(lambda machine: setattr(machine.process.clock, "unix_offset_s", offset_s))
+        cluster.restart_entry(entry)
+        cluster.world.run_for(13)
+        assert cluster.count_copies() == dict.fromkeys(request_ids, 3)
+        for entry, request_id in zip(cluster.entries, request_ids, strict=True):
+            cluster.verify_request(entry, request_id)
+        cluster.world.run_for(4)
+        assert not cluster.count_copies()
+
+
+def test_repaired_copy_expires_with_the_original():
+    with EntryCluster(retention_s=30).start(entry_count=2) as cluster:
+        (request_id,) = cluster.complete_requests(1)
+        cluster.world.run_for(20)
+        entry = cluster.start_entry()
+        cluster.world.run_for(8)
+        assert cluster.count_copies()[request_id] == 3
+        cluster.world.run_for(4)
+        assert not cluster.count_copies()
+        with pytest.raises(RequestNotFoundError):
+            cluster.find_request(entry, request_id)
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+@pytest.mark.parametrize(("column", "byte_index"), [("output", 3), ("output", 0), ("record", 0), ("record", -40)])
+def test_damaged_row_is_never_served_and_is_repaired(column, byte_index, is_read):
+    with EntryCluster().start() as cluster:
+        (request_id,) = cluster.complete_requests(1)
+        cluster.world.run_for(1)
+        entry = cluster.entries[0]
+        content = read_column(entry, column)
+        entry.process.kill()
+        entry.disk.flip_bit(content, byte_index)
+        entry = cluster.restart_entry(entry)
+        if is_read:
+            cluster.world.run_for(0.3)
+            for other in cluster.entries:
+                cluster.verify_request(other, request_id)
+            cluster.isolate_machines(entry)
+            with pytest.raises(UnavailableError):
+                cluster.find_request(entry, request_id)
+            cluster.network.heal()
+        cluster.world.run_for(10)
+        assert read_column(entry, column) == content
+        assert cluster.sum_statistic("request_log_rows_damaged") == 0
+        cluster.isolate_machines(entry)
+        cluster.verify_request(entry, request_id)
+
+
+def test_damaged_holders_do_not_add_a_store_to_the_roster():
+    with EntryCluster().start() as cluster:
+        (request_id,) = cluster.complete_requests(1)
+        cluster.world.run_for(2)
+        entry = cluster.entries[0]
+        entry.process.kill()
+        entry.disk.flip_bit(read_column(entry, "holders").encode(), 2)
+        entry = cluster.restart_entry(entry)
+        cluster.world.run_for(5)
+        assert cluster.sum_statistic("stores_in_roster") == 9
+        cluster.isolate_machines(entry)
+        cluster.verify_request(entry, request_id)
+
+
+async def test_row_that_differs_from_its_index_entry_can_be_replaced(tmp_path):
+    copy = create_copy("request", ("holder", "other"))
+    async with open_log(tmp_path) as log:
+        await log.write_copies([copy])
+    path = tmp_path / DATABASE_NAME
+    path.write_bytes(path.read_bytes().replace(b"requestholder,", b"request\xe8older,"))
+    async with open_log(tmp_path) as log:
+        assert await log.read_copies(["request"], 2**20) == ([], [], ["request"])
+        with suppress(DiskError):
+            await log.write_copies([copy])
+        await log.probe_disk()
+        await log.write_copies([copy])
+        assert (await log.read_copies(["request"], 2**20)).copies[0].holders == copy.holders
+
+
+def damage_metadata(data_directory, key, value):
+    with closing(sqlite3.connect(data_directory / DATABASE_NAME)) as connection, connection:
+        assert connection.execute("UPDATE metadata SET value = ? WHERE key = ?", (value, key)).rowcount
+
+
+@pytest.mark.parametrize("value", [b"\xc1", msgspec.msgpack.encode("b" * 16), 7])
+async def test_damaged_metadata_is_restored_or_discarded(tmp_path, value):
+    async with open_log(tmp_path) as log:
+        await log.write_metadata("roster", {log.store_id: 0})
+    for key in ("store_id", "store_id_copy", "runs", "roster"):
+        damage_metadata(tmp_path, key, value)
+        async with open_log(tmp_path) as reopened:
+            assert (reopened.store_id, reopened.is_writable) == (log.store_id, True)
+            assert reopened.pop_metadata("roster", dict[str, int]) == ({} if key == "roster" else {log.store_id: 0})
+    for key in ("store_id", "store_id_copy"):
+        damage_metadata(tmp_path, key, value)
+    with pytest.raises(UsageError, match="store id is damaged"):
+        async with open_log(tmp_path):
+            pass

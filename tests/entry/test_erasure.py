@@ -1,0 +1,131 @@
+"""A deleted request, or one with `store: false`, leaves every store and never returns."""
+
+import re
+from random import Random
+
+import pytest
+
+from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from stagewire.entry.records import Outcome
+from stagewire.entry.request_log.copies import create_tombstone
+from stagewire.entry.request_log.retention import MAX_NOT_STORED_UNFINISHED_AGE_S, MAX_UNFINISHED_AGE_S
+from tests.support.entry import UNIX_TIME, EntryCluster, create_copy, open_log
+
+PROMPT_BYTES = b"\x07" * 20
+COMPLETED = Outcome("completed", "length", finished_at=UNIX_TIME)
+
+
+def assert_erased(cluster):
+    for entry in cluster.entries:
+        for operation in (cluster.find_request, cluster.resume_request, cluster.cancel_request, cluster.delete_request):
+            with pytest.raises(RequestNotFoundError):
+                operation(entry, "request")
+    cluster.world.run_for(2)
+    assert not any(PROMPT_BYTES in entry.disk.durable_image for entry in cluster.entries)
+    assert cluster.count_drivers() == cluster.sum_statistic("request_replicas") == 0
+
+
+@pytest.mark.parametrize("entry_index", [0, 1, 4])
+@pytest.mark.parametrize(("max_tokens", "status"), [(3, "completed"), (400, "cancelled")])
+def test_delete_cancels_and_erases_a_request(max_tokens, status, entry_index):
+    with EntryCluster().start(entry_count=5) as cluster:
+        state = cluster.accept_request(cluster.entries[0], "request", max_tokens=max_tokens)
+        cluster.world.run_for(1.2)
+        with pytest.raises(RequestNotFoundError):
+            cluster.delete_request(cluster.entries[entry_index], "request", "other principal")
+        assert sum(PROMPT_BYTES in entry.disk.durable_image for entry in cluster.entries) == 3
+        cluster.delete_request(cluster.entries[entry_index], "request")
+        assert_erased(cluster)
+        assert [event["status"] for event in cluster.world.get_events("request_finished")] == [state.status] == [status]
+        with pytest.raises(RequestNotFoundError):
+            cluster.accept_request(cluster.entries[2], "request", is_idempotent=True)
+
+
+def test_acknowledged_delete_needs_two_stores_and_survives_a_power_loss():
+    with EntryCluster().start() as cluster:
+        entries = cluster.entries
+        cluster.accept_request(entries[0], "request", max_tokens=3)
+        cluster.world.run_for(1)
+        cluster.isolate_machines(entries[0])
+        with pytest.raises(UnavailableError):
+            cluster.delete_request(entries[0], "request")
+        cluster.delete_request(entries[1], "request")
+        for entry in entries:
+            entry.lose_power()
+        cluster.network.heal()
+        for entry in entries:
+            cluster.restart_entry(entry)
+        cluster.world.run_for(5)
+        assert_erased(cluster)
+
+
+def test_request_with_store_false_is_erased_60_s_after_its_outcome():
+    with EntryCluster().start() as cluster:
+        state = cluster.accept_request(cluster.entries[0], "request", is_stored=False)
+        cluster.wait_until(lambda: state.outcome)
+        cluster.world.run_for(59)
+        cluster.verify_request(cluster.entries[1], "request")
+        cluster.world.run_for(1.1)
+        assert_erased(cluster)
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+@pytest.mark.parametrize("is_snapshot_finished", [False, True])
+def test_old_disk_does_not_bring_an_erased_request_back(is_snapshot_finished, is_stored):
+    with EntryCluster(retention_s=70).start() as cluster:
+        entry = cluster.entries[2]
+        state = cluster.accept_request(cluster.entries[0], "request", is_stored=is_stored)
+        cluster.wait_until(lambda: state.outcome or not is_snapshot_finished)
+        cluster.world.run_for(0.05)
+        old_disk = entry.disk.create_snapshot()
+        cluster.wait_until(lambda: state.outcome)
+        if is_stored:
+            cluster.delete_request(entry, "request")
+        cluster.world.run_for(1 if is_snapshot_finished and is_stored else 140)
+        entry.process.kill()
+        entry = cluster.start_entry(old_disk, host=entry.host)
+        cluster.isolate_machines(*cluster.entries[:2])
+        cluster.world.run_for(15)
+        with pytest.raises((UnavailableError, RequestNotFoundError)):
+            cluster.find_request(entry, "request")
+        cluster.network.heal()
+        cluster.world.run_for(20)
+        assert_erased(cluster)
+        assert not cluster.world.get_events("request_taken_over")
+
+
+@pytest.mark.parametrize(
+    ("reason", "max_age_s"), [("deleted", MAX_UNFINISHED_AGE_S), ("not_stored", MAX_NOT_STORED_UNFINISHED_AGE_S)]
+)
+async def test_tombstone_outlasts_an_unfinished_copy_and_then_expires(tmp_path, reason, max_age_s):
+    copy = create_copy("unfinished", is_stored=reason == "deleted")
+    async with open_log(tmp_path) as log:
+        await log.write_copies([copy, create_tombstone(create_copy("tombstone"), reason, UNIX_TIME)])
+    for elapsed_s, expected_ids in [(-1, ["unfinished", "tombstone"]), (1, ["tombstone"]), (61, [])]:
+        async with open_log(tmp_path, unix_time=UNIX_TIME + max_age_s + elapsed_s) as log:
+            await log.delete_expired_requests()
+            copies = (await log.read_copies(["unfinished", "tombstone"], 2**20)).copies
+            assert [copy.request_id for copy in copies] == expected_ids
+            assert len(await log.list_unfinished_requests()) == expected_ids.count("unfinished")
+
+
+@pytest.mark.parametrize("seed", range(3))
+async def test_erased_content_leaves_the_files_of_a_running_log(tmp_path, seed):
+    """Rows of mixed sizes are rewritten and erased in random order, so that SQLite moves them between pages."""
+    random, contents, erased_ids = Random(seed), {}, set()
+    async with open_log(tmp_path) as log:
+        for round_index in range(40):
+            copies = []
+            for index in range(25):
+                request_id = f"{round_index}-{index}"
+                contents[request_id] = f"<secret {request_id}>".encode()
+                token_ids = [*contents[request_id]] * random.choice([1, 2, 5, 20, 60, 400])
+                copies.append(create_copy(request_id, token_ids=token_ids, outcome=COMPLETED))
+            await log.write_copies(copies)
+            request_ids = random.sample(sorted(contents), 20)
+            await log.write_copies([create_tombstone(create_copy(key), "deleted", UNIX_TIME) for key in request_ids])
+            erased_ids.update(request_ids)
+            assert log.has_erased_content
+            await log.truncate_wal()
+            data = b"".join(path.read_bytes() for path in tmp_path.iterdir())
+            assert {key.decode() for key in re.findall(rb"<secret (\d+-\d+)>", data)} == contents.keys() - erased_ids
