@@ -6,7 +6,9 @@ from contextlib import contextmanager
 from msgspec.structs import replace
 
 from stagewire.config import ClusterConfig
+from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.names import parse_stage_name
+from stagewire.placement.advertisement import parse_advertisement
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 
 
@@ -52,6 +54,22 @@ def assert_placement_is_stable(cluster, duration_s=20):
     before = count_suggestions(cluster), [get_name(stage) for stage in cluster.stages]
     cluster.world.run_for(duration_s)
     assert (count_suggestions(cluster), [get_name(stage) for stage in cluster.stages]) == before
+
+
+def get_advertisement(stage):
+    return parse_advertisement(stage.node.membership.local_record.tags)
+
+
+def start_streams(cluster, stream_count, max_tokens=400):
+    """Return the clients, once each has received a token."""
+    sampling = SamplingParams(max_tokens=max_tokens, ignore_eos=True)
+    clients = [cluster.submit_request(sampling=sampling) for _ in range(stream_count)]
+    cluster.wait_until(lambda: all(client.stream.token_indexes for client in clients), 10)
+    return clients
+
+
+def get_longest_gap(clients):
+    return max(end - start for client in clients for start, end in list(client.stream.get_waits())[1:])
 
 
 def delay_model_loads(stage, duration_s):

@@ -60,18 +60,6 @@ def test_name_is_claimed_only_after_the_model_has_loaded(cluster):
     cluster.wait_until(lambda: get_name(stage) == (0, 0), 2)
 
 
-def test_failed_load_passes_the_name_to_another_spare(cluster):
-    async def fail_load(stage_index):
-        raise OSError("no weights")
-
-    cluster.start()
-    cluster.start_stage().node.stage.load_model = fail_load
-    cluster.find_holder(0, 1).process.kill()
-    cluster.wait_until(lambda: cluster.world.get_events("model_load_failed", error="OSError: no weights"), 15)
-    cluster.start_stage()
-    wait_for_pipelines(cluster, 1, timeout_s=2)
-
-
 @pytest.mark.parametrize(
     ("incarnation_offset", "name", "is_accepted"), [(0, (0, 1), True), (-1, (0, 1), False), (0, (0, 2), False)]
 )

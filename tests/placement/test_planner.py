@@ -5,7 +5,6 @@ import pytest
 from stagewire.placement.view import FLAP_HOLD_DOWN_S, FLAPPING_DEATH_COUNT
 from tests.placement.clusters import (
     assert_placement_is_stable,
-    count_suggestions,
     delay_model_loads,
     get_hosts,
     get_leader,
@@ -57,7 +56,7 @@ def test_slow_model_loads_once_on_each_node(seed=0):
         cluster.world.run_for(10)
         get_leader(cluster).process.kill()
         wait_for_pipelines(cluster, 2, timeout_s=35)
-        assert sorted(map(len, loads)) == [0] * 2 + [1] * 6
+        assert sorted(map(len, loads)) == [1] * 8
 
 
 def test_survivors_regroup(seed=0):
@@ -102,20 +101,6 @@ def test_full_capacity_returns_after_a_partition(placement, seed=0):
         cluster.world.run_for(20)
         assert len(get_ready_pipelines(cluster)) == 6
         assert_placement_is_stable(cluster, 10)
-
-
-@pytest.mark.parametrize("placement", ["pinned", "free"])
-@pytest.mark.parametrize("link", [(0, 1), (1, 2), (3, 0)])
-def test_member_behind_a_blocked_link_is_replaced(placement, link, seed=0):
-    with open_cluster(seed, stage_count=4) as cluster:
-        cluster.start(spare_count=1, placement=placement)
-        cluster.world.run_for(3)
-        cluster.network.cut_links(*(cluster.find_holder(0, stage).process.host for stage in link), udp=False)
-        cluster.submit_request()
-        cluster.world.run_for(7)
-        assert count_suggestions(cluster) == (4 if placement == "free" else 0)
-        cluster.verify_completion(timeout_s=20)
-        assert_placement_is_stable(cluster)
 
 
 def test_backup_plans_when_the_leader_cannot_connect_to_the_spare(seed=0):

@@ -1,5 +1,7 @@
 """Assembles a stage node."""
 
+import asyncio
+import contextlib
 from collections.abc import Sequence
 
 from stagewire.config import Config
@@ -9,7 +11,10 @@ from stagewire.node.base import Node
 from stagewire.pipeline.names import STAGE_ROLE
 from stagewire.pipeline.stage import StageActor
 from stagewire.placement.claimant import Claimant
+from stagewire.placement.link_prober import LinkProber
 from stagewire.transport.interface import Address, Environment
+
+DRAIN_TIMEOUT_S = 22.0  # A drain ends within 25 s.
 
 
 class StageNode(Node):
@@ -36,19 +41,24 @@ class StageNode(Node):
             stage_index=stage_index,
             pipeline=pipeline,
         )
+        self.link_prober = LinkProber(self.system, lambda: self.stage.link_rates)
 
     async def start(self) -> None:
         self.membership.start()
         self.claimant.start()
+        self.link_prober.start()
 
     def check_health(self) -> str | None:
         """Return why this node could serve no name, or None."""
-        return self.claimant.check_health()
+        return super().check_health() or self.claimant.check_health()
 
     def get_statistics(self) -> dict[str, float]:
         return super().get_statistics() | self.claimant.get_statistics() | self.stage.get_statistics()
 
     async def _hand_over_work(self) -> None:
         self.claimant.begin_drain()
-        await self.stage.drain()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(DRAIN_TIMEOUT_S):
+                await self.claimant.wait_for_spare()
+                await self.stage.drain()
         self.claimant.release_name()

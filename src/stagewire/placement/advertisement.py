@@ -9,6 +9,8 @@ from stagewire.membership import Membership
 from stagewire.pipeline.names import StageName
 from stagewire.transport.interface import NodeId
 
+MAX_FAILURE_BYTES = 200  # A member record fits in one datagram.
+
 
 class Advertisement(msgspec.Struct, frozen=True, omit_defaults=True):
     model_digest: str = msgspec.field(name="model")
@@ -24,6 +26,9 @@ class Advertisement(msgspec.Struct, frozen=True, omit_defaults=True):
     loading_stage: int | None = msgspec.field(name="loading", default=None)
     load_time_s: float = msgspec.field(name="load_time", default=0.0)  # Of the last load that succeeded.
     failure: str | None = None  # Why the node cannot load its weights or compute.
+    # Of an entry node.
+    previous_model_digest: str | None = msgspec.field(name="previous_model", default=None)
+    stage_count: int | None = None
 
     @property
     def pinned_name(self) -> StageName | None:
@@ -33,13 +38,31 @@ class Advertisement(msgspec.Struct, frozen=True, omit_defaults=True):
     def target_name(self) -> StageName | None:
         return _build_name(self.target_pipeline, self.target_stage)
 
+    @property
+    def intended_name(self) -> StageName | None:
+        return self.target_name or self.pinned_name
+
+    @property
+    def is_leaving(self) -> bool:
+        """Whether the node is about to give up the name that it holds, if any."""
+        return self.failure is not None or self.unavailable_reason is not None
+
+    @property
+    def is_working(self) -> bool:
+        """Whether the node can serve a name, now or after a planned move."""
+        return self.failure is None and self.unavailable_reason in (None, "releasing")
+
 
 _TAG_NAMES = frozenset(field.encode_name for field in msgspec.structs.fields(Advertisement))
 
 
 def compute_model_digest(fingerprint: str) -> str:
-    """Shorten `fingerprint`, because every rumour about a node carries its tags."""
+    """Shorten `fingerprint`, because every update about a node carries its tags."""
     return hashlib.blake2b(fingerprint.encode(), digest_size=5).hexdigest()
+
+
+def shorten_failure(failure: str) -> str:
+    return failure.encode(errors="replace")[:MAX_FAILURE_BYTES].decode(errors="ignore")
 
 
 def parse_advertisement(tags: Mapping[str, str]) -> Advertisement | None:

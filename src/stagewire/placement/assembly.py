@@ -1,10 +1,11 @@
 """Builds as many whole pipelines as possible from spares and the movable members of other pipelines.
 
-The number of pipelines follows from counts alone, and is fixed first. They are then assembled within latency groups,
-then within sites, then from whatever remains, so locality never costs a pipeline.
+The number of pipelines follows from counts alone, and is fixed first. They are then assembled within link groups,
+latency groups and sites in turn, then from whatever remains, so locality never costs a pipeline.
 """
 
 import itertools
+import operator
 from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any, NamedTuple
@@ -13,6 +14,7 @@ from stagewire.pipeline.names import StageName
 from stagewire.placement.layout import Candidate, Layout
 
 GroupKey = Callable[[Candidate], Any]
+_get_locality: GroupKey = operator.attrgetter("locality")
 _GROUP_KEYS: tuple[GroupKey, ...] = (lambda node: node.latency_group, lambda node: node.site, lambda node: 0)
 
 
@@ -20,6 +22,7 @@ class Limits(NamedTuple):
     pipeline_count: int | None = None
     reserved_pipelines: Collection[int] = ()  # A new pipeline never takes these numbers.
     closed_pipelines: Collection[int] = ()  # These are never filled. Their members regroup under other numbers.
+    max_interrupted_count: int | None = None  # Whole pipelines that one plan should rewire. None is no limit.
 
 
 class _Supply:
@@ -72,11 +75,12 @@ class Assembly:
             for pipeline in pipelines
             if pipeline not in limits.closed_pipelines
         }
-        used_numbers = {*layout.pipelines, *limits.reserved_pipelines, *limits.closed_pipelines}
+        used_numbers = {*layout.pipelines, *layout.leaving_counts, *limits.reserved_pipelines, *limits.closed_pipelines}
         self._unused_numbers = (number for number in itertools.count() if number not in used_numbers)
         other_count = len(set(layout.list_whole_pipelines()).difference(pipelines))
         max_count = (limits.pipeline_count or len(layout.candidates)) - other_count
-        by_size = sorted(self._fixed_members, key=lambda pipeline: -len(layout.pipelines[pipeline]))
+        sizes = Counter({pipeline: len(layout.pipelines[pipeline]) for pipeline in pipelines}) + layout.leaving_counts
+        by_size = sorted(self._fixed_members, key=lambda pipeline: -sizes[pipeline])
         by_fixed_count = sorted(by_size, key=lambda pipeline: -len(self._fixed_members[pipeline]))
         self.pipeline_count, self._fixed_pipelines, self._supply = max(
             (self._select_pipelines(order, max_count) for order in (by_size, by_fixed_count)),
@@ -85,11 +89,14 @@ class Assembly:
         self._unfixed_count = self.pipeline_count - len(self._fixed_pipelines)
 
     def assign_names(self) -> None:
+        self._assemble_groups((node for node in self._pool.values() if node.link_group is not None), _get_locality)
         for get_key in _GROUP_KEYS:
-            if not self._fixed_pipelines and not self._unfixed_count:
-                return
-            for _, nodes in itertools.groupby(sorted(self._pool.values(), key=get_key), get_key):
-                self._assemble_group(list(nodes), get_key)
+            self._assemble_groups(self._pool.values(), get_key)
+
+    def _assemble_groups(self, nodes: Iterable[Candidate], get_key: GroupKey) -> None:
+        if self._fixed_pipelines or self._unfixed_count:
+            for _, group in itertools.groupby(sorted(nodes, key=get_key), get_key):
+                self._assemble_group(list(group), get_key)
 
     def _list_open_stages(self, pipeline: int) -> Sequence[int]:
         fixed_members = self._fixed_members.get(pipeline)
@@ -123,6 +130,7 @@ class Assembly:
         self._fixed_pipelines = [pipeline for pipeline in self._fixed_pipelines if pipeline not in pipelines]
         # Pipelines without fixed members are interchangeable. Those with most members in the group need fewest moves.
         sizes = Counter(name.pipeline for node in nodes if (name := self._layout.names.get(node.node_id)))
+        sizes.update({pipeline: count for pipeline, count in self._layout.leaving_counts.items() if pipeline in sizes})
         reusable = [pipeline for pipeline, _ in sizes.most_common() if self._fixed_members.get(pipeline) == {}]
         numbers = itertools.chain(reusable, self._unused_numbers)
         while self._unfixed_count and reserve_nodes(self._stages):
@@ -138,7 +146,7 @@ class Assembly:
             member = self._layout.get_member(name)
             if not (member and member.node_id in node_ids and self._assign_name(member, name, supply)):
                 vacancies.append(name)
-        nodes = sorted(nodes, key=lambda node: (node.latency_group, node.loaded_stage != node.required_stage))
+        nodes = sorted(nodes, key=lambda node: (node.locality, node.loaded_stage != node.required_stage))
         for is_unreliable in (False, True):
             remaining = [node for node in nodes if node.is_unreliable == is_unreliable]
             constrained_nodes = [node for node in remaining if node.required_stage is not None]

@@ -1,6 +1,7 @@
-"""Turns a stage node's options and the planner's suggestions into a claim."""
+"""Turns a stage node's options, its health and the planner's suggestions into a claim."""
 
 import asyncio
+from collections.abc import Callable
 from typing import Any, Protocol
 
 import msgspec
@@ -8,28 +9,45 @@ import msgspec
 from stagewire.actor import Actor, ActorAddress, ActorSystem
 from stagewire.config import Config
 from stagewire.errors import UsageError
-from stagewire.pipeline.names import ENTRY_ROLE, STAGE_ACTOR_ID, StageName, parse_stage_name
+from stagewire.membership.records import MemberRecord
+from stagewire.pipeline.names import STAGE_ACTOR_ID, StageName, parse_stage_name
 from stagewire.placement.advertisement import (
     Advertisement,
     compute_model_digest,
     parse_advertisement,
     publish_advertisement,
+    shorten_failure,
 )
 from stagewire.placement.messages import CLAIMANT_ACTOR_ID, Suggestion
+from stagewire.placement.peers import PeerDirectory
 from stagewire.registry import Registry
 from stagewire.transport.interface import NodeId, Timer
 
-HANDOVER_TIMEOUT_S = 5.0  # How long either side of a handover waits for the other.
+HANDOVER_TIMEOUT_S = 5.0  # How long either side of a handover waits for the other to begin its part.
 LOAD_RETRY_INTERVAL_S = 10.0
-CONCURRENT_CLAIM_WINDOW_S = 2.0  # Gossip has spread an older claim.
+MIN_ADVERTISED_LOAD_TIME_S = 0.1  # A shorter load is not worth two more updates of the member record.
+DRAIN_POLL_INTERVAL_S = 0.05
 
 
-class ModelLoader(Protocol):
+class Stage(Protocol):
+    failure: str | None
+
     async def load_model(self, stage_index: int) -> None: ...
+
+    async def release_streams(self) -> None: ...
+
+    def cancel_release(self) -> None: ...
+
+    def subscribe_failure(self, callback: Callable[[], None]) -> None: ...
+
+    def get_statistics(self) -> dict[str, float]: ...
 
 
 class Claimant(Actor):
-    """Holds at most one stage name, and claims it only once the weights of that stage are loaded."""
+    """Holds at most one stage name, and claims it only once the weights of that stage are loaded.
+
+    A holder learns that its successor has loaded from member records, so a handover needs no connection to it.
+    """
 
     message_types = (Suggestion,)
 
@@ -37,7 +55,7 @@ class Claimant(Actor):
         self,
         system: ActorSystem,
         registry: Registry,
-        stage: ModelLoader,
+        stage: Stage,
         config: Config,
         *,
         fingerprint: str,
@@ -52,42 +70,56 @@ class Claimant(Actor):
         self._stage = stage
         self._stage_count = config.model.stage_count
         self._advertisement = Advertisement(compute_model_digest(fingerprint), stage_index, pipeline)
+        self._peers = PeerDirectory(self._membership, registry, self._advertisement.model_digest, self._stage_count)
         self._claimed_name: StageName | None = None
-        self._notify_ids: list[NodeId] = []
-        self._recent_holders: dict[int, tuple[NodeId, float]] = {}  # By stage index, with the time of the change.
+        self._suggestion = Suggestion(None, 0, [], [])  # The last one accepted.
+        self._stage_to_load = stage_index
+        self._load_failure: str | None = None
+        self._replacement_ids: set[NodeId] = set()  # The nodes that advertise this one as their `replaced_id`.
+        self._release_task: asyncio.Task[None] | None = None
         self._handover_timer: Timer | None = None
-        self._is_draining = False
         self._has_model_conflict = False
         self._changed = asyncio.Event()
         publish_advertisement(self._membership, self._advertisement)
 
     def start(self) -> None:
         self._registry.subscribe(self._handle_name_change)
+        self._membership.subscribe(self._handle_member_change)
+        self._stage.subscribe_failure(self._publish_failure)
         self.spawn_task(self._maintain_claim())
 
     def begin_drain(self) -> None:
-        """Keep the current name, and accept no other."""
-        self._is_draining = True
+        """Keep the current name, and accept no other. The planner chooses a successor."""
         self._set_target(None, unavailable_reason="draining")
+        self._cancel_release()
+        self._announce_record(self._claimed_name)
+
+    async def wait_for_spare(self) -> None:
+        """After `begin_drain`, keep serving while the streams have no other pipeline and a spare is still loading."""
+        while self._should_wait_for_spare():
+            await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
     def release_name(self) -> None:
-        """Withdraw the claim permanently."""
-        self.begin_drain()
+        """After `begin_drain`, withdraw the claim permanently."""
         self._withdraw_claim("draining")
 
     def check_health(self) -> str | None:
-        return self._advertisement.failure or self._advertisement.unavailable_reason
+        """Return why this node could serve no name, or None."""
+        advertisement = self._advertisement
+        if advertisement.loading_stage is not None and advertisement.failure is None:
+            return f"loading the weights of stage {advertisement.loading_stage}"
+        return advertisement.failure
 
     def get_statistics(self) -> dict[str, float]:
         return {"is_spare": float(self._claimed_name is None)}
 
     def receive(self, sender: ActorAddress, message: Suggestion, payload: memoryview | None) -> None:
         if self._can_accept(message):
-            self._notify_ids = message.notify_ids
-            if self._advertisement.pinned_name:
-                self._suspend_claims("yielding", HANDOVER_TIMEOUT_S)
-            self._set_target(message.name)
-            self._withdraw_claim("reassigned")
+            self._suggestion = message
+            if message.name or message.preloaded_stage is not None:
+                self._stage_to_load = message.name.stage if message.name else message.preloaded_stage
+            reason = "releasing" if self._claimed_name else None
+            self._set_target(message.name, replaced_id=message.replaced_id, unavailable_reason=reason)
             self._changed.set()
         self._membership.merge_records(message.records)
         # Deferred, so that the record already has the claim if no weights need loading.
@@ -95,61 +127,82 @@ class Claimant(Actor):
 
     def _can_accept(self, suggestion: Suggestion) -> bool:
         advertisement, name = self._advertisement, suggestion.name
-        if suggestion.incarnation != self._membership.local_record.incarnation or advertisement.unavailable_reason:
-            return False
-        return name is None or (
-            advertisement.pinned_name is None
-            and advertisement.required_stage in (None, name.stage)
-            and 0 <= name.stage < self._stage_count
+        stage_index = name.stage if name else suggestion.preloaded_stage
+        return (
+            suggestion.incarnation == self._membership.local_record.incarnation
+            and advertisement.unavailable_reason is None
+            and advertisement.failure is None
+            and (name is None or (name != self._claimed_name and advertisement.pinned_name in (None, name)))
+            and (stage_index is None or advertisement.required_stage in (None, stage_index))
+            and 0 <= (stage_index or 0) < self._stage_count
         )
 
-    def _get_intended_name(self) -> StageName | None:
-        return self._claimed_name or self._advertisement.target_name or self._advertisement.pinned_name
-
     def _handle_name_change(self, changed_name: str) -> None:
-        intended_name = self._get_intended_name()
-        if intended_name and (name := parse_stage_name(changed_name)) and name.pipeline == intended_name.pipeline:
+        own_name = self._claimed_name or self._advertisement.intended_name
+        if own_name and (name := parse_stage_name(changed_name)) and name.pipeline == own_name.pipeline:
             self._changed.set()
             if self._claimed_name and (holder := self._registry.resolve_name(changed_name)):
-                self._relay_concurrent_claims(name.stage, holder.node_id)
+                self._peers.relay_concurrent_claims(name.stage, holder.node_id)
 
-    def _relay_concurrent_claims(self, stage_index: int, holder_id: NodeId) -> None:
-        """Send the pipeline's new holders each other's records. Nodes that join together cannot notify each other."""
-        now = self.system.environment.clock.now()
-        for other_id, changed_at in self._recent_holders.values():
-            if other_id != holder_id and now - changed_at < CONCURRENT_CLAIM_WINDOW_S:
-                for owner_id, recipient_id in ((holder_id, other_id), (other_id, holder_id)):
-                    if record := self._membership.get_member(owner_id):
-                        self._membership.push_record(record, [recipient_id])
-        self._recent_holders[stage_index] = holder_id, now
+    def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
+        was_replaced = bool(self._replacement_ids)
+        if old is not None:
+            self._replacement_ids.discard(old.node_id)
+        peer = parse_advertisement(new.tags) if new and new.is_live and not new.claims else None
+        if new and peer and peer.replaced_id == self.address.node_id:
+            self._replacement_ids.add(new.node_id)
+        if self._claimed_name and (was_replaced or self._replacement_ids or self._advertisement.failure):
+            self._changed.set()
 
     async def _maintain_claim(self) -> None:
         while True:
             self._changed.clear()
-            name = self._get_intended_name()
-            stage_index = name.stage if name else self._advertisement.required_stage
-            is_available = self._advertisement.unavailable_reason is None
-            if is_available and stage_index is not None and stage_index != self._advertisement.loaded_stage:
+            advertisement, stage_index = self._advertisement, self._stage_to_load
+            is_available = advertisement.unavailable_reason is None and self._stage.failure is None
+            if self._claimed_name:
+                self._check_claim(self._claimed_name)
+            elif is_available and stage_index not in (None, advertisement.loaded_stage):
+                assert stage_index is not None
                 await self._load_model(stage_index)
+                continue
             elif not self._membership.is_synced:
                 await self._membership.wait_until_synced()
-            else:
-                if self._claimed_name:
-                    self._check_claim(self._claimed_name)
-                elif name and is_available:
-                    self._claim_name(name)
-                await self._changed.wait()
+                continue
+            elif is_available and advertisement.intended_name:
+                self._claim_name(advertisement.intended_name)
+            await self._changed.wait()
 
     async def _load_model(self, stage_index: int) -> None:
+        clock = self.system.environment.clock
+        started_at, timer = clock.now(), self.call_later(MIN_ADVERTISED_LOAD_TIME_S, self._publish_load, stage_index)
         try:
             await self._stage.load_model(stage_index)
         except Exception as error:
-            self._log.write_event("model_load_failed", stage=stage_index, error=f"{type(error).__name__}: {error}")
-            self._set_target(None, loaded_stage=None)
-            self._suspend_claims("load_failed", LOAD_RETRY_INTERVAL_S)
-            self._announce_record(None)
+            description = f"{type(error).__name__}: {error}"
+            self._log.write_event("model_load_failed", stage=stage_index, error=description)
+            self._load_failure = f"loading stage {stage_index} failed: {description}"
         else:
-            self._update_advertisement(loaded_stage=stage_index)
+            self._load_failure = None
+        timer.cancel()
+        if self._load_failure:
+            self._publish_failure(loading_stage=None, loaded_stage=None)
+            await asyncio.sleep(LOAD_RETRY_INTERVAL_S)
+            return
+        load_time_s = round(clock.now() - started_at, 1) or self._advertisement.load_time_s
+        self._update_advertisement(loading_stage=None, loaded_stage=stage_index, load_time_s=load_time_s)
+        self._publish_failure()
+
+    def _publish_load(self, stage_index: int) -> None:
+        self._update_advertisement(loading_stage=stage_index, loaded_stage=None)
+        self._announce_record(None)
+
+    def _publish_failure(self, **changes: Any) -> None:
+        failure = self._load_failure or self._stage.failure
+        self._update_advertisement(failure=failure and shorten_failure(failure), **changes)
+        if failure:
+            self._abandon_move()
+        self._changed.set()
+        self._announce_record(self._claimed_name or self._advertisement.intended_name)
 
     def _claim_name(self, name: StageName) -> None:
         if not self._detect_model_conflict(name) and self._registry.claim_name(str(name), STAGE_ACTOR_ID):
@@ -157,34 +210,60 @@ class Claimant(Actor):
             self._set_target(None)
             self._log.write_event("name_claimed", name=str(name))
             self._announce_record(name)
-        elif self._advertisement.target_name and self._handover_timer is None:
-            self._handover_timer = self.call_later(HANDOVER_TIMEOUT_S, self._set_target, None)
-            self._announce_record(None)
 
     def _check_claim(self, name: StageName) -> None:
+        advertisement = self._advertisement
         if self._registry.resolve_name(str(name)) != ActorAddress(self.address.node_id, STAGE_ACTOR_ID):
             self._withdraw_claim("displaced")
         elif self._detect_model_conflict(name):
             self._withdraw_claim("fingerprint_mismatch")
+        elif advertisement.failure and self._peers.list_loaded_successors(name):
+            self._withdraw_claim("failed")
+        elif advertisement.unavailable_reason != "draining" and self._should_release(name):
+            self._release_task = self._release_task or self.spawn_task(self._release_streams_and_name())
+        else:
+            self._cancel_release()
+
+    def _should_release(self, name: StageName) -> bool:
+        if self._advertisement.unavailable_reason == "releasing" and not self._suggestion.awaits_successor:
+            return True
+        successors = self._peers.list_loaded_successors(name) if self._replacement_ids else ()
+        return any(successor.replaced_id == self.address.node_id for successor in successors)
+
+    async def _release_streams_and_name(self) -> None:
+        await self._stage.release_streams()
+        self._release_task = None
+        if self._advertisement.pinned_name:  # It would claim the name again before its successor can.
+            self._update_advertisement(unavailable_reason="yielding")
+            self.call_later(HANDOVER_TIMEOUT_S, self._clear_unavailable_reason, "yielding")
+        self._withdraw_claim("reassigned")
+
+    def _cancel_release(self) -> None:
+        if self._release_task is not None:
+            self._release_task.cancel()
+            self._release_task = None
+            self._stage.cancel_release()
 
     def _withdraw_claim(self, reason: str) -> None:
         if name := self._claimed_name:
             self._claimed_name = None
             self._registry.withdraw_claim(str(name))
+            self._cancel_release()
+            self._clear_unavailable_reason("releasing")
             self._log.write_event("name_released", name=str(name), reason=reason)
             self._announce_record(name)
-            self._changed.set()
+            if self._advertisement.target_name:
+                self._announce_record(self._advertisement.target_name)
+
+    def _should_wait_for_spare(self) -> bool:
+        name, peers = self._claimed_name, self._peers
+        if name is None or self._stage.failure or not self._stage.get_statistics()["num_requests_running"]:
+            return False
+        return not peers.has_other_pipeline(name) and not peers.list_loaded_successors(name) and peers.has_spare(name)
 
     def _detect_model_conflict(self, name: StageName) -> bool:
         """Return whether more members of the pipeline have one other fingerprint than have this node's."""
-        own_digest = self._advertisement.model_digest
-        digests = [own_digest]
-        for stage in range(self._stage_count):
-            holder = self._registry.resolve_name(str(StageName(name.pipeline, stage)))
-            record = self._membership.get_member(holder.node_id) if holder and stage != name.stage else None
-            if record and (advertisement := parse_advertisement(record.tags)):
-                digests.append(advertisement.model_digest)
-        majority_digest = max(digests, key=digests.count)
+        own_digest, majority_digest = self._advertisement.model_digest, self._peers.find_majority_digest(name)
         if majority_digest != own_digest and not self._has_model_conflict:
             self._log.write_event(
                 "fingerprint_mismatch",
@@ -195,40 +274,46 @@ class Claimant(Actor):
         self._has_model_conflict = majority_digest != own_digest
         return self._has_model_conflict
 
-    def _suspend_claims(self, reason: str, duration_s: float) -> None:
-        if not self._is_draining:
-            self._update_advertisement(unavailable_reason=reason)
-            self.call_later(duration_s, self._resume_claims)
-
-    def _resume_claims(self) -> None:
-        if not self._is_draining:
-            self._update_advertisement(unavailable_reason=None)
-            self._changed.set()
-
     def _set_target(self, name: StageName | None, **changes: Any) -> None:
+        pipeline, stage = name or (None, None)
+        self._update_advertisement(
+            **{"target_pipeline": pipeline, "target_stage": stage, "replaced_id": None} | changes
+        )
         if self._handover_timer is not None:
             self._handover_timer.cancel()
-            self._handover_timer = None
-        pipeline, stage = name or (None, None)
-        self._update_advertisement(target_pipeline=pipeline, target_stage=stage, **changes)
+        self._handover_timer = self.call_later(HANDOVER_TIMEOUT_S, self._check_handover) if name else None
+
+    def _check_handover(self) -> None:
+        if self._is_handover_advancing():
+            self._handover_timer = self.call_later(HANDOVER_TIMEOUT_S, self._check_handover)
+        else:
+            self._abandon_move()
+            self._announce_record(None)
+
+    def _is_handover_advancing(self) -> bool:
+        advertisement = self._advertisement
+        if self._claimed_name:
+            return self._release_task is not None or bool(self._peers.list_successors(self._claimed_name))
+        if advertisement.loading_stage is not None:
+            return True
+        holder = advertisement.target_name and self._peers.get_holder_advertisement(advertisement.target_name)
+        return bool(holder and (advertisement.replaced_id or holder.is_leaving))
+
+    def _abandon_move(self) -> None:
+        self._set_target(None)
+        self._clear_unavailable_reason("releasing")
+
+    def _clear_unavailable_reason(self, reason: str) -> None:
+        if self._advertisement.unavailable_reason == reason:
+            self._update_advertisement(unavailable_reason=None)
+        self._changed.set()
 
     def _update_advertisement(self, **changes: Any) -> None:
         self._advertisement = msgspec.structs.replace(self._advertisement, **changes)
         publish_advertisement(self._membership, self._advertisement)
 
     def _announce_record(self, name: StageName | None) -> None:
-        """Push the local record to the entry nodes, and to those that hold or await a name in `name`'s pipeline."""
-        names = [StageName(name.pipeline, stage) for stage in range(self._stage_count)] if name else []
-        node_ids = [holder.node_id for other in names if (holder := self._registry.resolve_name(str(other)))]
-        for record in self._membership.get_members():
-            if not record.is_live:
-                continue
-            peer = parse_advertisement(record.tags) if not record.claims else None
-            if record.role == ENTRY_ROLE or (peer and (peer.target_name or peer.pinned_name) in names):
-                node_ids.append(record.node_id)
-        recipients = dict.fromkeys([*self._notify_ids, *node_ids])
-        recipients.pop(self.address.node_id, None)
-        self._membership.push_local_record(recipients)
+        self._peers.announce_record(name, self._suggestion.notify_ids)
 
 
 def check_constraints(stage_index: int | None, pipeline: int | None, stage_count: int) -> None:

@@ -2,6 +2,7 @@
 
 import copy
 import enum
+from collections import Counter
 from collections.abc import Iterable
 
 import msgspec
@@ -19,7 +20,7 @@ class Precedence(enum.IntEnum):
 
 
 class Candidate(msgspec.Struct, frozen=True, gc=False):
-    """A live stage node with the planner's model fingerprint."""
+    """A live stage node. `name` is its assignment once the moves in progress have ended."""
 
     node_id: NodeId
     name: StageName | None = None
@@ -31,6 +32,10 @@ class Candidate(msgspec.Struct, frozen=True, gc=False):
     is_distant: bool = False  # Its round trip is much longer than the shortest of its site.
     is_available: bool = True  # If False, it keeps its current assignment.
     is_unreliable: bool = False  # If True, it gets a name only when no other node fits.
+    held_name: StageName | None = None  # What it claims now. It differs from `name` while the node is leaving.
+    model_digest: str = ""
+    link_group: int | None = None  # Within its site. Links between groups are slow. None if it is unknown.
+    is_slow_to_load: bool = False  # If True, a change of its stage index is a noticeable outage.
 
     @property
     def is_movable(self) -> bool:
@@ -39,6 +44,10 @@ class Candidate(msgspec.Struct, frozen=True, gc=False):
     @property
     def latency_group(self) -> tuple[bool, str]:
         return self.is_distant, self.site
+
+    @property
+    def locality(self) -> tuple[bool, str, int]:
+        return self.is_distant, self.site, -1 if self.link_group is None else self.link_group
 
     def can_serve(self, name: StageName) -> bool:
         return self.is_available and self.required_stage in (None, name.stage) and self.pinned_name in (None, name)
@@ -52,7 +61,10 @@ class Layout:
         self.candidates = {node.node_id: node for node in candidates}
         self.names: dict[NodeId, StageName] = {}
         self.pipelines: dict[int, dict[int, Candidate]] = {}  # Pipeline number to stage index to member.
+        self.leaving_counts: Counter[int] = Counter()  # By pipeline: the members that serve until they are replaced.
         for node in self.candidates.values():
+            if node.held_name and node.held_name != node.name:
+                self.leaving_counts[node.held_name.pipeline] += 1
             if node.name is not None:
                 rival = self.get_member(node.name)
                 if rival is None or (node.precedence, node.node_id) > (rival.precedence, rival.node_id):

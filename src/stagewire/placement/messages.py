@@ -1,4 +1,4 @@
-"""The message from the planner to a stage node."""
+"""The messages between planners and stage nodes."""
 
 from stagewire.actor import Message
 from stagewire.membership.records import MemberRecord
@@ -7,6 +7,8 @@ from stagewire.transport.interface import NodeId
 
 CLAIMANT_ACTOR_ID = "claimant"
 PLANNER_ACTOR_ID = "planner"
+PROBER_ACTOR_ID = "link-prober"
+LINK_SURVEY_ACTOR_ID = "link-survey"
 
 
 class Suggestion(Message, tag="suggestion"):
@@ -20,6 +22,39 @@ class Suggestion(Message, tag="suggestion"):
     incarnation: int
     records: list[MemberRecord]  # The previous holder of `name`, and the nodes in `notify_ids`.
     notify_ids: list[NodeId]  # Future neighbours, and the successor to the node's current name.
+    replaced_id: NodeId | None = None  # The working holder of `name`, which yields once this node has loaded.
+    awaits_successor: bool = False  # The node keeps its current name until its own replacement has loaded.
+    preloaded_stage: int | None = None  # With no `name`: the weights to load while the node is a spare.
+
+
+class ProbeLink(Message, tag="probe_link"):
+    """Asks a stage node to send bulk data to `peer`. The reply is a `LinkRate`."""
+
+    peer: MemberRecord
+    is_rate_needed: bool  # If False, one short train tests whether the link passes data at all.
+
+
+class LinkRate(Message, tag="link_rate"):
+    is_reachable: bool
+    bytes_per_s: float | None = None  # None if the round trip is too long for a bounded probe.
+
+
+class ProbeFrame(Message, tag="probe_frame"):
+    """Carries the payload of a probe. Sent as a call it has none, and its reply acknowledges the earlier frames."""
+
+
+class TrafficRates(Message, tag="traffic_rates"):
+    """The rates of a stage's links that have limited its real traffic."""
+
+    bytes_per_s: dict[NodeId, float]
+
+
+class SiteLinkGroups(Message, tag="site_link_groups"):
+    """The result of the leader's survey, from which the other planners continue."""
+
+    site: str
+    groups: dict[str, int | None]  # By host.
+    recent_rates: list[float]
 
 
 def list_dependent_names(name: StageName, stage_count: int) -> list[StageName]:

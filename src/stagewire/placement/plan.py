@@ -1,13 +1,13 @@
 """The pure function from a view of the cluster to changes of assignment."""
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
+from typing import Any
 
 from stagewire.pipeline.names import StageName
 from stagewire.placement.assembly import Assembly, Limits
 from stagewire.placement.layout import Candidate, Layout, Precedence
 from stagewire.transport.interface import NodeId
-
-REBALANCE_BATCH_SIZE = 8  # Whole pipelines that one plan rewires, unless only a larger batch is an improvement.
 
 Plan = dict[NodeId, StageName | None]  # The nodes whose assignment changes. None makes a node a spare.
 
@@ -24,15 +24,20 @@ def plan_placement(
     """Return the moves that maximize the number of whole pipelines. The order of `candidates` has no effect.
 
     One end of each of `blocked_links` is replaced, the first for which a spare exists. If `may_rebalance` is True,
-    whole pipelines that span sites, or are in `slow_pipelines` and have a distant member, are regrouped.
+    whole pipelines that span sites or link groups, or are in `slow_pipelines` and have a distant member, are regrouped.
+    That may exceed `limits.max_interrupted_count`, if no smaller step is an improvement.
     """
     layout = Layout(candidates, stage_count)
     _repair_pipelines(layout, limits)
-    while substitutions := _find_substitutions(layout, limits):
+    interrupted_count = 0
+    while limits.max_interrupted_count is None or interrupted_count < limits.max_interrupted_count:
+        if not (substitutions := _find_substitutions(layout, limits)):
+            break
+        interrupted_count += len({name.pipeline for _, name in substitutions})
         layout = _apply_moves(layout, substitutions)
         _repair_pipelines(layout, limits)
     _replace_blocked_members(layout, blocked_links)
-    if may_rebalance:
+    if may_rebalance and not interrupted_count:
         layout = _rebalance_pipelines(layout, limits, slow_pipelines)
     _settle_broken_pipelines(layout, limits)
     return {
@@ -42,6 +47,37 @@ def plan_placement(
         and node.is_available
         and node.precedence is not Precedence.PINNED
     }
+
+
+def plan_models(
+    candidates: Collection[Candidate], model_digests: Iterable[str], stage_count: int, limits: Limits, **options: Any
+) -> Plan:
+    """Apply `plan_placement` with `options` to the nodes of each model. No two models share a pipeline number."""
+    plan: Plan = {}
+    for digest in model_digests:
+        other_names = [
+            name
+            for node in candidates
+            if node.model_digest != digest and node.precedence is not Precedence.PINNED
+            for name in (node.name, node.held_name, plan.get(node.node_id))
+        ]
+        closed_pipelines = {*limits.closed_pipelines, *(name.pipeline for name in other_names if name)}
+        nodes = [node for node in candidates if node.model_digest == digest]
+        plan |= plan_placement(nodes, stage_count, limits._replace(closed_pipelines=closed_pipelines), **options)
+    return plan
+
+
+def plan_preloads(candidates: Iterable[Candidate], stage_count: int) -> dict[NodeId, int]:
+    """Return a stage index for each free spare without weights: the one that the fewest spares have loaded."""
+    spares = [node for node in candidates if node.name is None and node.held_name is None]
+    counts = Counter((node.model_digest, node.loaded_stage) for node in spares)
+    stage_indexes = {}
+    for node in spares:
+        if node.loaded_stage is None and node.required_stage is None and node.is_available:
+            key = min(((node.model_digest, stage) for stage in range(stage_count)), key=counts.__getitem__)
+            stage_indexes[node.node_id] = key[1]
+            counts[key] += 1
+    return stage_indexes
 
 
 def _repair_pipelines(layout: Layout, limits: Limits) -> None:
@@ -106,36 +142,62 @@ def _replace_blocked_members(layout: Layout, blocked_links: Iterable[Sequence[No
         for node_id in link:
             name = layout.names.get(node_id)
             if name and (options := [spare for spare in spares if spare.can_serve(name)]):
-                group = layout.candidates[node_id].latency_group
-                replacement = min(options, key=lambda spare: (spare.is_unreliable, spare.latency_group != group))
+                member = layout.candidates[node_id]
+                replacement = min(options, key=lambda spare: _rank_replacement(spare, member))
                 spares.remove(replacement)
                 layout.assign_name(replacement, name)
                 break
 
 
+def _rank_replacement(spare: Candidate, member: Candidate) -> tuple[bool, ...]:
+    return (
+        spare.is_unreliable,
+        spare.latency_group != member.latency_group,
+        spare.locality != member.locality,
+        spare.loaded_stage != member.loaded_stage,
+    )
+
+
 def _rebalance_pipelines(layout: Layout, limits: Limits, slow_pipelines: Collection[int]) -> Layout:
-    pipelines = []
+    sizes: dict[int, Counter[object]] = {}  # For each pipeline that could be faster, its members of each locality.
     for pipeline in layout.list_whole_pipelines():
         members = layout.pipelines[pipeline].values()
-        spans_sites, _, has_distant_member = _classify_pipeline(members)
-        is_slow = spans_sites or (has_distant_member and pipeline in slow_pipelines)
+        spans_sites, _, has_distant_member, spans_link_groups = _classify_pipeline(members)
+        is_slow = spans_sites or spans_link_groups or (has_distant_member and pipeline in slow_pipelines)
         if is_slow and any(node.is_movable for node in members):
-            pipelines.append(pipeline)
+            sizes[pipeline] = Counter(node.locality for node in members)
+    localities = sorted({node.locality for node in layout.list_members(sizes)})
+    orders = [sorted(sizes, key=lambda pipeline: -sizes[pipeline][locality]) for locality in localities]
     spares = [node for node in layout.list_spares() if not node.is_unreliable]
-    batch_size = 0
-    while batch_size < len(pipelines):
-        batch_size = max(REBALANCE_BATCH_SIZE, 4 * batch_size)
-        trial = layout.clone()
-        Assembly(trial, limits, [*pipelines[:batch_size], *layout.list_broken_pipelines()], spares).assign_names()
-        if _compute_cost(trial) < _compute_cost(layout):
-            return trial
+    cost, batch_size = _compute_cost(layout), 0
+    while batch_size < len(sizes):
+        batch_size = max(limits.max_interrupted_count or len(sizes), batch_size + max(1, batch_size // 2))
+        for batch in dict.fromkeys(tuple(sorted(order[:batch_size])) for order in orders):
+            trial = layout.clone()
+            Assembly(trial, limits, [*batch, *layout.list_broken_pipelines()], spares).assign_names()
+            if _compute_cost(trial) < cost and not _causes_outage(layout, trial):
+                return trial
     return layout
 
 
-def _classify_pipeline(members: Iterable[Candidate]) -> tuple[bool, bool, bool]:
-    """Return whether `members` span sites, span latency groups, and include a distant node."""
+def _causes_outage(layout: Layout, trial: Layout) -> bool:
+    """Return whether the change to `trial` stops every whole pipeline, while some member loads other weights."""
+    pipelines = layout.list_whole_pipelines()
+    return all(layout.pipelines[pipeline] != trial.pipelines[pipeline] for pipeline in pipelines) and any(
+        node.is_slow_to_load and (name := trial.names.get(node.node_id)) and name.stage != node.loaded_stage
+        for node in layout.list_members(pipelines)
+    )
+
+
+def _classify_pipeline(members: Collection[Candidate]) -> tuple[bool, bool, bool, bool]:
+    """Return whether `members` span sites, span latency groups, include a distant node, and span link groups."""
     groups = {node.latency_group for node in members}
-    return len({site for _, site in groups}) > 1, len(groups) > 1, any(is_distant for is_distant, _ in groups)
+    return (
+        len({site for _, site in groups}) > 1,
+        len(groups) > 1,
+        any(is_distant for is_distant, _ in groups),
+        len({node.locality for node in members if node.link_group is not None}) > 1,
+    )
 
 
 def _compute_cost(layout: Layout) -> tuple[int, ...]:

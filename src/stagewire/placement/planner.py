@@ -2,16 +2,17 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
+from typing import Any
 
 from stagewire.actor import Actor, ActorAddress, ActorSystem
 from stagewire.config import Config
 from stagewire.membership.records import MemberRecord
 from stagewire.pipeline.summary import PipelineSummary
 from stagewire.placement.advertisement import Advertisement, compute_model_digest, publish_advertisement
+from stagewire.placement.blocked_links import BlockedLinkMonitor
 from stagewire.placement.latency import DISTANT_ROUND_TRIP_S
-from stagewire.placement.layout import Precedence
 from stagewire.placement.messages import PLANNER_ACTOR_ID
-from stagewire.placement.plan import Plan, plan_placement
+from stagewire.placement.plan import Plan, plan_models, plan_preloads
 from stagewire.placement.suggestions import SuggestionTracker
 from stagewire.placement.view import ClusterView
 from stagewire.registry import Registry
@@ -20,12 +21,9 @@ from stagewire.transport.interface import NodeId
 MIN_PLAN_INTERVAL_S = 0.02  # Coalesces a burst of changes. The first change after a quiet period is planned at once.
 STARTUP_DELAY_S = 0.5  # Lets entry nodes that start together learn of each other, so that only one leads.
 REVIEW_INTERVAL_S = 1.0
-REBALANCE_INTERVAL_S = 3.0
-BLOCKED_LINK_TIMEOUT_S = 8.0
+INTERRUPTED_FRACTION = 0.1  # Of the pipelines, while any has streams: how many one planned change takes out of service.
 REVIVAL_QUIET_PERIOD_S = 2.0  # When a partition heals, members revive one at a time and whole pipelines look broken.
 BACKUP_DELAY_S = 5.0  # Times the rank. A backup acts on a plan that the leader, perhaps cut off, has left undone.
-
-Link = tuple[NodeId, NodeId]
 
 
 class Planner(Actor):
@@ -36,25 +34,32 @@ class Planner(Actor):
         config: Config,
         *,
         fingerprint: str,
+        previous_fingerprint: str | None = None,
         describe_pipelines: Callable[[], list[PipelineSummary]],
     ) -> None:
         super().__init__(system, PLANNER_ACTOR_ID)
-        model_digest = compute_model_digest(fingerprint)
         self._clock = system.environment.clock
         self._registry = registry
         self._stage_count = config.model.stage_count
         self._describe_pipelines = describe_pipelines
-        self._view = ClusterView(self, registry, config, model_digest, self._schedule_update)
+        self._view = ClusterView(self, registry, config, self._schedule_update)
         self._suggestions = SuggestionTracker(self, self._view, self._stage_count)
+        self._blocked_links = BlockedLinkMonitor(self, self._view, self._replace_member)
         self._limits = self._view.get_limits()
+        self._model_digests: list[str] = []
         self._plan: Plan = {}  # Computed and not yet submitted.
         self._plan_count = 0
         self._suspended_until = float("-inf")
         self._is_update_scheduled = False
-        self._updated_at = self._plan_changed_at = self._rebalanced_at = self._clock.now()
+        self._updated_at = self._plan_changed_at = self._clock.now()
         self._balanced_slow_pipelines: list[int] | None = None  # None if the view changed since the last rebalancing.
-        self._blocked_since: dict[Link, float] = {}
-        publish_advertisement(system.membership, Advertisement(model_digest))
+        self._was_changing = False  # At the last review.
+        advertisement = Advertisement(
+            compute_model_digest(fingerprint),
+            previous_model_digest=previous_fingerprint and compute_model_digest(previous_fingerprint),
+            stage_count=self._stage_count,
+        )
+        publish_advertisement(system.membership, advertisement)
 
     def start(self) -> None:
         self.spawn_task(self._start_after_sync())
@@ -64,6 +69,7 @@ class Planner(Actor):
             "planner_is_leader": float(self._view.rank == 0),
             "planner_plans_total": self._plan_count,
             "planner_suggestions_total": self._suggestions.sent_count,
+            "planner_link_probes_total": self._view.links.probe_count,
         }
 
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
@@ -101,10 +107,11 @@ class Planner(Actor):
     def _update_plan(self) -> None:
         view, now = self._view, self._clock.now()
         has_changed, limits = view.refresh_candidates(), view.get_limits()
-        if has_changed or limits != self._limits:
+        if has_changed or limits != self._limits or view.model_digests != self._model_digests:
+            self._model_digests = view.model_digests
             self._limits, self._updated_at, self._balanced_slow_pipelines = limits, now, None
             self._plan_count += 1
-            plan = plan_placement(view.candidates.values(), self._stage_count, limits)
+            plan = self._compute_plan(max_interrupted_count=0)
             if not plan.items() & self._plan.items():
                 self._plan_changed_at = now
             self._plan = plan
@@ -112,6 +119,13 @@ class Planner(Actor):
         is_overdue = any(self._plan.values()) and now - self._plan_changed_at >= view.rank * BACKUP_DELAY_S
         if view.rank == 0 or is_overdue:
             self._submit_plan(self._plan, "vacancy")
+        if view.rank == 0:
+            nodes = (node for node in view.candidates.values() if node.model_digest in view.model_digests)
+            self._suggestions.submit_preloads(plan_preloads(nodes, self._stage_count))
+
+    def _compute_plan(self, max_interrupted_count: int | None, **options: Any) -> Plan:
+        limits = self._limits._replace(max_interrupted_count=max_interrupted_count)
+        return plan_models(self._view.candidates.values(), self._model_digests, self._stage_count, limits, **options)
 
     def _submit_plan(self, plan: Plan, reason: str) -> None:
         if plan:
@@ -126,49 +140,55 @@ class Planner(Actor):
         self._view.expire_hold_downs()
         self._update_plan()
         if self._view.rank > 0:
-            self._blocked_since = {}
+            self._blocked_links.update_links([])
+            self._view.links.pause()
             return
         summaries = self._describe_pipelines()
-        self._replace_blocked_members(summaries)
-        if self._clock.now() - self._rebalanced_at >= REBALANCE_INTERVAL_S and not self._suggestions.pending_count:
-            self._rebalanced_at = self._clock.now()
-            self._rebalance_pipelines(summaries)
-            self._view.latency.update_baselines()
+        self._blocked_links.update_links(
+            summary.blocked_link for summary in summaries if summary.blocked_link and not summary.ready
+        )
+        self._survey_links()
+        self._view.latency.update_baselines()
+        # One review later, the pipelines of the last change are wired, and can receive the streams of the next.
+        is_changing = self._is_changing()
+        if not is_changing and not self._was_changing:
+            self._improve_pipelines(summaries)
+        self._was_changing = is_changing
 
-    def _replace_blocked_members(self, summaries: Sequence[PipelineSummary]) -> None:
-        view, now = self._view, self._clock.now()
-        links = [summary.blocked_link for summary in summaries if summary.blocked_link and not summary.ready]
-        self._blocked_since = {link: self._blocked_since.get(link, now) for link in links}
-        expired_links = []
-        for link in links:
-            if now - self._blocked_since[link] >= BLOCKED_LINK_TIMEOUT_S and all(map(self._is_active_holder, link)):
-                self._blocked_since[link] = now
-                # The likelier cause is the end that was part of more blocked links, and then the receiver.
-                expired_links.append(sorted(link, key=view.link_faults.count_faults)[::-1])
-                for node_id in link:
-                    view.record_link_fault(node_id)
-        if expired_links:
-            self._update_plan()
-            plan = plan_placement(
-                view.candidates.values(), self._stage_count, self._limits, blocked_links=expired_links
-            )
-            self._submit_plan(plan, "blocked_link")
+    def _is_changing(self) -> bool:
+        """Return whether a node is on its way to a name."""
+        nodes = self._view.candidates.values()
+        return self._suggestions.pending_count > 0 or any(
+            node.name and node.name != node.held_name and node.pinned_name is None for node in nodes
+        )
 
-    def _is_active_holder(self, node_id: NodeId) -> bool:
-        node = self._view.candidates.get(node_id)
-        return node is not None and node.is_available and node.precedence is Precedence.HOLDER
+    def _survey_links(self) -> None:
+        view = self._view
+        nodes = [node for node in view.candidates.values() if not node.is_distant]
+        has_choice = len(nodes) > self._stage_count and any(node.pinned_name is None for node in nodes)
+        view.links.survey_nodes(view.list_records(nodes) if has_choice else [])
 
-    def _rebalance_pipelines(self, summaries: Sequence[PipelineSummary]) -> None:
+    def _replace_member(self, node_ids: list[NodeId]) -> None:
+        self._update_plan()
+        self._submit_plan(self._compute_plan(max_interrupted_count=0, blocked_links=[node_ids]), "blocked_link")
+
+    def _improve_pipelines(self, summaries: Sequence[PipelineSummary]) -> None:
+        """Make the changes that interrupt whole pipelines, a few at a time."""
         slow_pipelines = [
             summary.pipeline
             for summary in summaries
             if summary.ring_time_s >= DISTANT_ROUND_TRIP_S
             and all(node_id and self._view.latency.is_confirmed(node_id) for node_id in summary.stages)
         ]
-        if slow_pipelines != self._balanced_slow_pipelines:
-            self._balanced_slow_pipelines = slow_pipelines
-            candidates = self._view.candidates.values()
-            plan = plan_placement(
-                candidates, self._stage_count, self._limits, slow_pipelines=slow_pipelines, may_rebalance=True
-            )
+        if slow_pipelines == self._balanced_slow_pipelines:
+            return
+        self._balanced_slow_pipelines = slow_pipelines
+        is_free_of_cost = not any(summary.sequence_count for summary in summaries) and not any(
+            node.is_slow_to_load for node in self._view.candidates.values()
+        )
+        max_count = None if is_free_of_cost else max(1, int(INTERRUPTED_FRACTION * len(summaries)))
+        if plan := self._compute_plan(max_count):
+            self._submit_plan(plan, "substitution")
+        else:
+            plan = self._compute_plan(max_count, slow_pipelines=slow_pipelines, may_rebalance=True)
             self._submit_plan(plan, "locality")

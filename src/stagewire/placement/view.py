@@ -1,7 +1,9 @@
 """Derives the planner's input from membership, at a cost proportional to the members that changed."""
 
 from collections import Counter, OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+
+from msgspec.structs import replace
 
 from stagewire.actor import Actor
 from stagewire.config import Config
@@ -12,6 +14,9 @@ from stagewire.placement.assembly import Limits
 from stagewire.placement.damping import FaultHistory
 from stagewire.placement.latency import LatencyMonitor
 from stagewire.placement.layout import Candidate, Precedence
+from stagewire.placement.link_survey import LinkSurvey
+from stagewire.placement.load_times import LoadTimes
+from stagewire.placement.messages import Suggestion
 from stagewire.registry import Registry
 from stagewire.registry.registry import MAX_REMEMBERED_NAMES
 from stagewire.transport.interface import NodeId
@@ -23,59 +28,63 @@ UNRESPONSIVE_HOLD_DOWN_S = 3.0
 # While pinned and `--stage` nodes are starting, a new free node waits, so that it does not take the name of one.
 STARTUP_QUIET_PERIOD_S = 2.0
 MAX_STARTUP_WAIT_S = 15.0
+SLOW_LOAD_TIME_S = 1.0
 
 
 class ClusterView:
     """Calls `handle_change` when `refresh_candidates` has work to do."""
 
-    def __init__(
-        self, actor: Actor, registry: Registry, config: Config, model_digest: str, handle_change: Callable[[], None]
-    ) -> None:
+    def __init__(self, actor: Actor, registry: Registry, config: Config, handle_change: Callable[[], None]) -> None:
         self._membership = actor.system.membership
         self._environment = actor.system.environment
         self._clock = self._environment.clock
         self._registry = registry
         self._config = config
-        self._model_digest = model_digest
         self._handle_change = handle_change
         self.candidates: dict[NodeId, Candidate] = {}
-        self.rank = 0  # The number of live planners for this fingerprint with a lower node id.
+        self.rank = 0  # The number of live planners for this stage count with a lower node id.
+        self.model_digests: list[str] = []  # Of the models that any of those planners' entry nodes serves.
         self.latency = LatencyMonitor(actor, self._invalidate_node)
+        self.links = LinkSurvey(actor.system, config.model.stage_count, self._invalidate_node)
         self.link_faults = FaultHistory(self._clock)  # By node id.
         self._deaths = FaultHistory(self._clock)  # By address, which a restart keeps.
-        self._lower_planner_ids: dict[NodeId, None] = {}
+        self._planners: dict[NodeId, Advertisement] = {}
+        self._load_times = LoadTimes(self._clock)
         self._stale_ids: OrderedDict[NodeId, None] = OrderedDict()
         self._time_dependent_ids: dict[NodeId, None] = {}
         self._joined_at: dict[NodeId, float] = {}
         self._unresponsive_until: dict[NodeId, float] = {}
         self._startup_until = float("-inf")
-        self._pending_names: dict[NodeId, StageName | None] = {}
-        self._foreign_names: dict[NodeId, StageName | None] = {}
+        self._pending_suggestions: dict[NodeId, Suggestion] = {}
+        self._replaced_ids: dict[NodeId, NodeId] = {}  # The holder that each successor replaces.
+        self._foreign_ids: set[NodeId] = set()  # The nodes whose unknown model has been logged.
         self._recent_holders: OrderedDict[StageName, list[NodeId]] = OrderedDict()
         # The node id and epoch of each dead holder whose name is in no later epoch. It may only be cut off.
         self._unreachable_names: dict[StageName, tuple[NodeId, int]] = {}
 
     def get_limits(self) -> Limits:
         unreachable_counts = Counter(name.pipeline for name in self._unreachable_names)
-        closed_pipelines = {name.pipeline for name in self._foreign_names.values() if name}
         # Deaths are declared one at a time, so spares may already hold all but one name of a cut-off pipeline.
-        closed_pipelines.update(
+        closed_pipelines = {
             pipeline
             for pipeline, count in unreachable_counts.items()
             if count >= self._config.model.stage_count and not self._has_pinned_member(pipeline)
-        )
+        }
         return Limits(self._config.cluster.pipeline_count, set(unreachable_counts), closed_pipelines)
 
     def list_recent_holders(self, name: StageName) -> list[NodeId]:
         """Return the nodes that a lagging view may still resolve `name` to."""
         return self._recent_holders.get(name, [])
 
-    def set_pending_name(self, node_id: NodeId, name: StageName | None) -> None:
-        self._pending_names[node_id] = name
+    def list_records(self, nodes: Iterable[Candidate]) -> list[MemberRecord]:
+        return [record for node in nodes if (record := self._membership.get_member(node.node_id))]
+
+    def set_pending_suggestion(self, node_id: NodeId, suggestion: Suggestion) -> None:
+        self._pending_suggestions[node_id] = suggestion
         self._stale_ids[node_id] = None
 
-    def clear_pending_name(self, node_id: NodeId) -> None:
-        del self._pending_names[node_id]
+    def clear_pending_suggestion(self, node_id: NodeId) -> None:
+        del self._pending_suggestions[node_id]
         self._invalidate_node(node_id)
 
     def mark_unresponsive(self, node_id: NodeId) -> None:
@@ -91,7 +100,7 @@ class ClusterView:
         if record is None:
             return
         if record.role == ENTRY_ROLE:
-            self._update_rank(record.node_id, new)
+            self._update_planners(record.node_id, new)
         elif record.role == STAGE_ROLE:
             if new is not None:
                 self._track_reachability(old, new)
@@ -126,6 +135,9 @@ class ClusterView:
                 self.candidates[node_id] = candidate
             else:
                 self.latency.remove_node(node_id)
+                self._load_times.remove_node(node_id)
+                self._set_replaced_id(node_id, None)
+                self._foreign_ids.discard(node_id)
                 for table in (self.candidates, self._joined_at, self._unresponsive_until):
                     table.pop(node_id, None)
         return has_changed
@@ -141,12 +153,16 @@ class ClusterView:
         self._stale_ids[node_id] = None
         self._handle_change()
 
-    def _update_rank(self, node_id: NodeId, record: MemberRecord | None) -> None:
-        advertisement = parse_advertisement(record.tags) if record and record.is_live else None
-        self._lower_planner_ids.pop(node_id, None)
-        if advertisement and advertisement.model_digest == self._model_digest and node_id < self._environment.node_id:
-            self._lower_planner_ids[node_id] = None
-        was_leader, self.rank = self.rank == 0, len(self._lower_planner_ids)
+    def _update_planners(self, node_id: NodeId, record: MemberRecord | None) -> None:
+        is_running = record is not None and (record.is_live or node_id == self._environment.node_id)
+        advertisement = parse_advertisement(record.tags) if record and is_running else None
+        self._planners.pop(node_id, None)
+        if advertisement and advertisement.stage_count == self._config.model.stage_count:
+            self._planners[node_id] = advertisement
+        digests = ((planner.model_digest, planner.previous_model_digest) for planner in self._planners.values())
+        self.model_digests = sorted({digest for pair in digests for digest in pair if digest})
+        was_leader, self.rank = self.rank == 0, sum(other < self._environment.node_id for other in self._planners)
+        self._handle_change()
         if was_leader != (self.rank == 0):
             # Spares come first, because they wait for their first round trip sample.
             for node in sorted(self.candidates.values(), key=lambda node: node.name is not None):
@@ -172,40 +188,45 @@ class ClusterView:
         record = self._membership.get_member(node_id)
         is_stage = record is not None and record.is_live and record.role == STAGE_ROLE
         if record is None or not is_stage or (advertisement := parse_advertisement(record.tags)) is None:
-            self._foreign_names.pop(node_id, None)
             return None
-        name, precedence = self._get_assignment(record, advertisement)
-        stages = (advertisement.required_stage or 0, name.stage if name else 0)
-        if advertisement.model_digest == self._model_digest and max(stages) < self._config.model.stage_count:
-            return self._build_candidate(record, advertisement, name, precedence)
-        if node_id not in self._foreign_names:
+        if advertisement.model_digest not in self.model_digests and node_id not in self._foreign_ids:
+            self._foreign_ids.add(node_id)
             self._environment.log.write_event(
                 "fingerprint_mismatch",
-                message=f"not assigning the stage node at {record.address}: its model fingerprint differs",
+                message=f"not assigning the stage node at {record.address}: no entry node serves its model",
                 member_id=node_id,
-                local_digest=self._model_digest,
+                local_digest=self._planners[self._environment.node_id].model_digest,
                 remote_digest=advertisement.model_digest,
             )
-        self._foreign_names[node_id] = None if precedence is Precedence.PINNED else name
-        return None
+        is_load_overdue = self._load_times.update_node(node_id, advertisement)
+        if suggestion := self._pending_suggestions.get(node_id):
+            advertisement = _predict_advertisement(advertisement, suggestion)
+        if advertisement.loading_stage is not None:
+            self._time_dependent_ids[node_id] = None
+        if is_load_overdue:  # Another node may load the same weights. The first to finish claims the name.
+            advertisement = replace(advertisement, failure="overdue load")
+        self._set_replaced_id(node_id, advertisement.replaced_id if advertisement.is_working else None)
+        if node_id in self._replaced_ids.values() and not advertisement.is_leaving:
+            advertisement = replace(advertisement, unavailable_reason="releasing")
+        return self._build_candidate(record, advertisement)
 
-    def _get_assignment(
-        self, record: MemberRecord, advertisement: Advertisement
-    ) -> tuple[StageName | None, Precedence]:
-        if record.node_id in self._pending_names:
-            return self._pending_names[record.node_id], Precedence.TARGET
+    def _set_replaced_id(self, node_id: NodeId, replaced_id: NodeId | None) -> None:
+        old_id = self._replaced_ids.pop(node_id, None)
+        if replaced_id is not None:
+            self._replaced_ids[node_id] = replaced_id
+        if old_id != replaced_id:
+            self._stale_ids |= dict.fromkeys(filter(None, (old_id, replaced_id)))
+
+    def _find_held_name(self, record: MemberRecord) -> StageName | None:
         for claim in record.claims:
             holder = self._registry.resolve_name(claim.name)
-            if holder and holder.node_id == record.node_id and (name := parse_stage_name(claim.name)):
-                return name, Precedence.HOLDER
-        if advertisement.pinned_name is None:
-            return advertisement.target_name, Precedence.TARGET
-        return None if advertisement.unavailable_reason else advertisement.pinned_name, Precedence.PINNED
+            if holder and holder.node_id == record.node_id:
+                return parse_stage_name(claim.name)
+        return None
 
-    def _build_candidate(
-        self, record: MemberRecord, advertisement: Advertisement, name: StageName | None, precedence: Precedence
-    ) -> Candidate:
-        node_id, now = record.node_id, self._clock.now()
+    def _build_candidate(self, record: MemberRecord, advertisement: Advertisement) -> Candidate:
+        node_id, now, held_name = record.node_id, self._clock.now(), self._find_held_name(record)
+        name, precedence = _get_assignment(advertisement, held_name)
         is_free = advertisement.required_stage is None
         if node_id not in self._joined_at and not is_free and not self._unreachable_names:
             if now >= self._startup_until:
@@ -227,22 +248,51 @@ class ClusterView:
             self._time_dependent_ids[node_id] = None
         is_withheld = (
             record.status is not MemberStatus.ALIVE
-            or advertisement.unavailable_reason is not None
-            or node_id in self._pending_names
+            or advertisement.is_leaving
+            or node_id in self._pending_suggestions
             or now < self._unresponsive_until.get(node_id, now)
             or (is_new_free_spare and now < self._startup_until)
             or (name is None and death_count >= FLAPPING_DEATH_COUNT and age_s < FLAP_HOLD_DOWN_S)
             or (name is None and self.latency.is_awaiting_sample(node_id))
         )
+        loaded_stage = advertisement.loaded_stage
+        if is_free and (name or advertisement.loading_stage is not None):
+            loaded_stage = name.stage if name else advertisement.loading_stage
         return Candidate(
             node_id,
             name,
             precedence,
             advertisement.required_stage,
             advertisement.pinned_name,
-            loaded_stage=name.stage if name and is_free else advertisement.loaded_stage,
+            loaded_stage=loaded_stage,
             site=record.site,
             is_distant=self.latency.is_distant(node_id),
             is_available=not is_withheld,
             is_unreliable=is_unreliable,
+            held_name=held_name,
+            model_digest=advertisement.model_digest,
+            link_group=self.links.get_group(record),
+            is_slow_to_load=advertisement.load_time_s > SLOW_LOAD_TIME_S,
         )
+
+
+def _predict_advertisement(advertisement: Advertisement, suggestion: Suggestion) -> Advertisement:
+    """Return `advertisement` as it will be once its node has accepted `suggestion`."""
+    pipeline, stage = suggestion.name or (None, None)
+    return replace(
+        advertisement,
+        target_pipeline=pipeline,
+        target_stage=stage,
+        replaced_id=suggestion.replaced_id,
+        unavailable_reason="releasing",
+        loaded_stage=advertisement.loaded_stage if suggestion.preloaded_stage is None else suggestion.preloaded_stage,
+    )
+
+
+def _get_assignment(advertisement: Advertisement, held_name: StageName | None) -> tuple[StageName | None, Precedence]:
+    """The name of a holder that is leaving counts as vacant, so the planner fills it as it fills any vacancy."""
+    if held_name and not advertisement.is_leaving:
+        return held_name, Precedence.HOLDER
+    if advertisement.pinned_name and not advertisement.target_name:
+        return None if advertisement.is_leaving else advertisement.pinned_name, Precedence.PINNED
+    return advertisement.target_name if advertisement.is_working else None, Precedence.TARGET

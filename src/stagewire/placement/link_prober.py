@@ -1,0 +1,113 @@
+"""Measures a stage node's link to a peer with short trains of frames, and reports the rates of its real traffic."""
+
+import asyncio
+import math
+from collections.abc import Callable, Mapping
+
+from stagewire.actor import Actor, ActorAddress, ActorSystem, CallError, Message
+from stagewire.pipeline.names import ENTRY_ROLE
+from stagewire.placement.messages import (
+    LINK_SURVEY_ACTOR_ID,
+    PROBER_ACTOR_ID,
+    LinkRate,
+    ProbeFrame,
+    ProbeLink,
+    TrafficRates,
+)
+from stagewire.transport.interface import NodeId
+
+PROBE_LANE = 31
+PROBE_TIMEOUT_S = 3.0  # For one train. Covers a connection handshake over a 400 ms link.
+FRAME_BYTES = 2**16
+TRAIN_TIME_S = 0.02  # A train occupies the link for about this long, and the link then rests for as long.
+MAX_TRAIN_FRAME_COUNT = 64
+MAX_TRAIN_GROWTH = 4
+MAX_TRAIN_COUNT = 8
+SAMPLE_COUNT = 3  # Competing work only lowers a train's rate, so the estimate is the maximum of this many.
+MAX_RATE = MAX_TRAIN_FRAME_COUNT * FRAME_BYTES / (TRAIN_TIME_S / 2)  # The longest train cannot tell faster links apart.
+REPORT_INTERVAL_S = 5.0
+REPORT_TOLERANCE = 0.25  # A rate that changed by a smaller fraction is not reported again.
+
+_PAYLOAD = bytes(FRAME_BYTES)
+
+
+class LinkProber(Actor):
+    message_types = (ProbeLink, ProbeFrame)
+
+    def __init__(self, system: ActorSystem, get_traffic_rates: Callable[[], Mapping[NodeId, float]]) -> None:
+        super().__init__(system, PROBER_ACTOR_ID)
+        self.sent_bytes = 0
+        self._get_traffic_rates = get_traffic_rates
+        self._reported_rates: dict[NodeId, float] = {}
+
+    def start(self) -> None:
+        self.call_every(REPORT_INTERVAL_S, self._report_traffic_rates)
+
+    def receive(self, sender: ActorAddress, message: ProbeFrame, payload: memoryview | None) -> None:
+        """Discard the payload."""
+
+    async def handle_call(self, sender: ActorAddress, message: ProbeLink | ProbeFrame) -> Message:
+        if isinstance(message, ProbeFrame):
+            return message
+        self.system.membership.merge_records([message.peer])
+        peer = ActorAddress(message.peer.node_id, PROBER_ACTOR_ID)
+        try:
+            await self._time_train(peer, frame_count=1)  # Includes the handshake.
+            return LinkRate(True, await self._measure_rate(peer) if message.is_rate_needed else None)
+        except CallError:
+            return LinkRate(False)
+
+    async def _measure_rate(self, peer: ActorAddress) -> float | None:
+        round_trip_s = min([await self._time_train(peer, frame_count=0) for _ in range(SAMPLE_COUNT)])
+        if round_trip_s > TRAIN_TIME_S:
+            return None
+        rates, frame_count = [], 2
+        for _ in range(MAX_TRAIN_COUNT):
+            elapsed_s = await self._time_train(peer, frame_count)
+            if frame_count * FRAME_BYTES >= MAX_RATE * elapsed_s:
+                return MAX_RATE
+            transfer_s = max(elapsed_s - round_trip_s, elapsed_s / 2)
+            # A shorter train mostly measures the noise of the round trip.
+            if transfer_s >= TRAIN_TIME_S / 2 or frame_count == MAX_TRAIN_FRAME_COUNT:
+                rates.append(min(frame_count * FRAME_BYTES / transfer_s, MAX_RATE))
+            if len(rates) == SAMPLE_COUNT:
+                break
+            growth = min(TRAIN_TIME_S / transfer_s, MAX_TRAIN_GROWTH)
+            frame_count = min(math.ceil(frame_count * growth), MAX_TRAIN_FRAME_COUNT)
+            await asyncio.sleep(elapsed_s)
+        return max(rates, default=None)
+
+    async def _time_train(self, peer: ActorAddress, frame_count: int) -> float:
+        """Return the seconds until `peer` has acknowledged `frame_count` frames."""
+        clock = self.system.environment.clock
+        started_at = clock.now()
+        for _ in range(frame_count):
+            self.send(peer, ProbeFrame(), _PAYLOAD, PROBE_LANE)
+        self.sent_bytes += frame_count * FRAME_BYTES
+        await self.call(peer, ProbeFrame(), ProbeFrame, PROBE_TIMEOUT_S, PROBE_LANE)
+        return clock.now() - started_at
+
+    def _report_traffic_rates(self) -> None:
+        rates, reported = self._get_traffic_rates(), self._reported_rates
+        changes = {
+            peer_id: rate
+            for peer_id, rate in rates.items()
+            if not math.isclose(rate, reported.get(peer_id, 0.0), rel_tol=REPORT_TOLERANCE)
+        }
+        if changes:
+            self._reported_rates = {peer_id: reported.get(peer_id, 0.0) for peer_id in rates} | changes
+            for record in self.system.membership.get_members():
+                if record.role == ENTRY_ROLE and record.is_live:
+                    self.send(ActorAddress(record.node_id, LINK_SURVEY_ACTOR_ID), TrafficRates(changes))
+
+
+async def probe_link(actor: Actor, source_id: NodeId, target_id: NodeId, *, is_rate_needed: bool) -> LinkRate | None:
+    """Ask `source_id` to probe its link to `target_id`. Return None if `source_id` does not answer."""
+    if (target := actor.system.membership.get_member(target_id)) is None or not target.is_live:
+        return LinkRate(False)
+    timeout_s = (3 if is_rate_needed else 1.5) * PROBE_TIMEOUT_S
+    try:
+        request = ProbeLink(target, is_rate_needed)
+        return await actor.call(ActorAddress(source_id, PROBER_ACTOR_ID), request, LinkRate, timeout_s)
+    except CallError:
+        return None

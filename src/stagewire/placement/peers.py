@@ -1,0 +1,97 @@
+"""What a stage node reads about other nodes in its membership view, and which of them it tells about a change."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+
+from stagewire.membership import Membership
+from stagewire.membership.records import MemberStatus
+from stagewire.pipeline.names import ENTRY_ROLE, STAGE_ROLE, StageName, parse_stage_name
+from stagewire.placement.advertisement import Advertisement, parse_advertisement
+from stagewire.registry import Registry
+from stagewire.transport.interface import NodeId
+
+CONCURRENT_CLAIM_WINDOW_S = 2.0  # Gossip has spread an older claim.
+
+
+class PeerDirectory:
+    def __init__(self, membership: Membership, registry: Registry, model_digest: str, stage_count: int) -> None:
+        self._membership = membership
+        self._registry = registry
+        self._model_digest = model_digest
+        self._stage_count = stage_count
+        self._recent_holders: dict[int, tuple[NodeId, float]] = {}  # By stage index, with the time of the change.
+
+    def get_holder_advertisement(self, name: StageName) -> Advertisement | None:
+        holder = self._registry.resolve_name(str(name))
+        record = self._membership.get_member(holder.node_id) if holder else None
+        return parse_advertisement(record.tags) if record else None
+
+    def find_majority_digest(self, name: StageName) -> str:
+        """Return the commonest model digest of `name`'s pipeline if this node held `name`. This node wins a tie."""
+        others = (self.get_holder_advertisement(other) for other in self._list_names(name) if other != name)
+        digests = [self._model_digest, *(other.model_digest for other in others if other)]
+        return max(digests, key=digests.count)
+
+    def list_successors(self, name: StageName) -> list[Advertisement]:
+        """Return the nodes that claim `name` when it is vacant, and those that will once they have moved and loaded."""
+        return [peer for peer, _ in self._iterate_stages() if peer.intended_name == name]
+
+    def list_loaded_successors(self, name: StageName) -> list[Advertisement]:
+        """Return the nodes that would claim `name` at once if it were vacant."""
+        return [
+            peer
+            for peer, held_name in self._iterate_stages()
+            if held_name is None and peer.intended_name == name and peer.loaded_stage == name.stage
+        ]
+
+    def has_spare(self, name: StageName) -> bool:
+        """Return whether a node outside `name`'s pipeline could serve `name`."""
+        return any(
+            (held_name is None or held_name.pipeline != name.pipeline)
+            and peer.intended_name in (None, name)
+            and peer.required_stage in (None, name.stage)
+            for peer, held_name in self._iterate_stages()
+        )
+
+    def has_other_pipeline(self, name: StageName) -> bool:
+        """Return whether another pipeline of this model is whole, with no member that is about to leave."""
+        sizes = Counter(
+            held_name.pipeline
+            for peer, held_name in self._iterate_stages()
+            if held_name and held_name.pipeline != name.pipeline and peer.unavailable_reason is None
+        )
+        return self._stage_count in sizes.values()
+
+    def announce_record(self, name: StageName | None, notify_ids: Iterable[NodeId]) -> None:
+        """Push the local record to the entry nodes, and to those that hold or await a name in `name`'s pipeline."""
+        names = self._list_names(name) if name else []
+        node_ids = [holder.node_id for other in names if (holder := self._registry.resolve_name(str(other)))]
+        for record in self._membership.get_members():
+            if not record.is_live:
+                continue
+            peer = parse_advertisement(record.tags) if not record.claims else None
+            if record.role == ENTRY_ROLE or (peer and peer.intended_name in names):
+                node_ids.append(record.node_id)
+        self._membership.push_local_record(dict.fromkeys([*notify_ids, *node_ids]))
+
+    def relay_concurrent_claims(self, stage_index: int, holder_id: NodeId) -> None:
+        """Send the pipeline's new holders each other's records. Nodes that join together cannot notify each other."""
+        now = self._membership.environment.clock.now()
+        for other_id, changed_at in self._recent_holders.values():
+            if other_id != holder_id and now - changed_at < CONCURRENT_CLAIM_WINDOW_S:
+                for owner_id, recipient_id in ((holder_id, other_id), (other_id, holder_id)):
+                    if record := self._membership.get_member(owner_id):
+                        self._membership.push_record(record, [recipient_id])
+        self._recent_holders[stage_index] = holder_id, now
+
+    def _list_names(self, name: StageName) -> list[StageName]:
+        return [StageName(name.pipeline, stage) for stage in range(self._stage_count)]
+
+    def _iterate_stages(self) -> Iterator[tuple[Advertisement, StageName | None]]:
+        """Yield the advertisement and the claimed name of each other working stage node of this model."""
+        local_record = self._membership.local_record
+        for record in self._membership.get_members():
+            if record.role == STAGE_ROLE and record.status is MemberStatus.ALIVE and record is not local_record:
+                peer = parse_advertisement(record.tags)
+                if peer and peer.model_digest == self._model_digest and peer.is_working:
+                    yield peer, parse_stage_name(record.claims[0].name) if record.claims else None
