@@ -128,6 +128,16 @@ def test_a_silent_stage_is_named_and_its_neighbors_are_not_blamed(cluster, fault
     assert not [reason for reason in reasons if reason and ("blocked" in reason or "wired" in reason)]
 
 
+def test_too_few_entry_nodes_is_an_outage_that_blames_no_survivor(cluster):
+    start_cluster(cluster, 1)
+    for entry in cluster.entries[1:]:
+        entry.process.kill()
+    cluster.wait_for_problem("cover only 1 of 3 entry nodes")
+    cluster.wait_for_problem("Missing: 2 of 3 entry nodes")
+    assert [problem.severity for problem in cluster.get_view().problems] == ["critical", "warning"]
+    assert "failed" not in get_states(cluster).values()
+
+
 def test_a_blocked_link_names_both_nodes(cluster):
     start_cluster(cluster, 2)
     sender, receiver = cluster.find_holder(0, 1), cluster.find_holder(0, 2)

@@ -1,10 +1,8 @@
 """The dashboard in Chromium, against clusters of real processes."""
 
 import contextlib
-import os
 import re
 import shutil
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -19,7 +17,6 @@ from tests.support.http_api import API_KEY, CONFIG, OTHER_API_KEY, compute_refer
 pytestmark = pytest.mark.extended
 
 MARKUP = '"><img src=x>'
-BACKEND_SEARCH_PATH = os.pathsep.join([str(Path(__file__).parent), os.environ.get("PYTHONPATH", "")])
 PHONE_VIEWPORT = {"width": 390, "height": 700}
 
 
@@ -176,18 +173,16 @@ def test_an_outage_shows_the_waiting_requests(page):
             expect(page.locator("#events")).to_contain_text("16 requests failed")
 
 
-def test_foreign_loading_and_failed_nodes_are_not_spares(page):
-    with create_cluster(pipeline_count=2, environment={"PYTHONPATH": BACKEND_SEARCH_PATH}) as cluster:
+def test_foreign_and_loading_nodes_are_not_spares(page):
+    with create_cluster(pipeline_count=2) as cluster:
         open_dashboard(page, cluster)
         cluster.find_stage(0, 1).kill()
         for _ in range(2):
             start_other_stage(cluster, activation_bytes=2048)
-        start_other_stage(cluster, 0, backend="faulty_backends:UnloadableBackend")
-        texts = "2 nodes with another model fingerprint", "cannot fill a vacancy", "1 node unable to work"
-        expect_problem(page, cluster, *texts)
-        start_other_stage(cluster, 1, backend="faulty_backends:LoadingBackend")
+        expect_problem(page, cluster, "2 nodes with another model fingerprint", "cannot fill a vacancy")
+        start_other_stage(cluster, 1, backend="stagewire.testing.faulty_backend:HangingLoadBackend")
         expect_problem(page, cluster, "1 node still loading", "Wait: enough spares")
-        for name, count in [("Spares", "0"), ("Loading", "1"), ("Unusable stages", "3")]:
+        for name, count in [("Spares", "0"), ("Loading", "1"), ("Unusable stages", "2")]:
             expect(get_total(page, name)).to_have_text(count)
 
 

@@ -60,13 +60,13 @@ def describe_member(
     )
 
 
-def find_entry_condition(health_reason: str | None) -> Condition | None:
-    """Return None unless the reason concerns this one entry node."""
+def find_entry_condition(health_reason: str | None, local_health_reason: str | None) -> Condition | None:
+    """Return None if `health_reason` describes the cluster and not the entry node that gave it."""
     if health_reason == "draining":
         return "draining", "draining"
     if health_reason == "entry_node_syncing":
         return "loading", "copying requests from the other entry nodes"
-    if health_reason in (None, "no_pipeline_ready"):
+    if health_reason in (None, "no_pipeline_ready") or health_reason == local_health_reason:
         return None
     return "failed", explain_health_reason(str(health_reason)).removesuffix(".")
 

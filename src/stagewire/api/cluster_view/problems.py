@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+from stagewire.api.cluster_view.activity import ClusterActivity
 from stagewire.api.cluster_view.members import MemberState, MemberView
 from stagewire.api.cluster_view.phrases import format_count, format_list
 from stagewire.api.cluster_view.vacancies import Vacancy, list_unfillable_vacancies
@@ -60,7 +61,7 @@ class ClusterSnapshot:
     spares: Sequence[Advertisement]  # Of the nodes that can take a name, now or once they have loaded.
     expected_pipeline_count: int
     expected_entry_count: int
-    waiting_request_count: int
+    activity: ClusterActivity
     health_reason: str | None
 
 
@@ -71,7 +72,7 @@ def list_problems(snapshot: ClusterSnapshot) -> list[Problem]:
         *_find_member_problems(snapshot),
         *_find_vacancies(snapshot),
         *_find_pipeline_problems(snapshot),
-        *_find_missing_entries(snapshot),
+        *_find_entry_problems(snapshot),
         *_find_mixed_versions(snapshot.members),
     ]
     return sorted(problems, key=lambda problem: SEVERITIES.index(problem.severity))
@@ -84,8 +85,8 @@ def _find_outages(snapshot: ClusterSnapshot) -> Iterator[Problem]:
     if any(pipeline.ready for pipeline in snapshot.pipelines):
         return
     message = "No pipeline is ready."
-    if snapshot.waiting_request_count:
-        message += f" Waiting: {format_count(snapshot.waiting_request_count, 'request')}."
+    if waiting_count := snapshot.activity.waiting_request_count:
+        message += f" Waiting: {format_count(waiting_count, 'request')}."
     timeout_s = snapshot.config.entry.stall_timeout_s
     yield Problem("critical", message, f"Restore one pipeline: a request fails once it has waited {timeout_s:g} s.")
 
@@ -156,13 +157,16 @@ def _label_member(member: MemberView) -> str:
     return f"{label} ({member.description})" if member.state == "failed" else label
 
 
-def _find_missing_entries(snapshot: ClusterSnapshot) -> Iterator[Problem]:
+def _find_entry_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
     live_count = sum(member.role == ENTRY_ROLE and member.state not in ("dead", "left") for member in snapshot.members)
     if (missing_count := snapshot.expected_entry_count - live_count) > 0:
         message = (
             f"Missing: {missing_count} of {snapshot.expected_entry_count} entry nodes. Accepting a prompt takes 2."
         )
         yield Problem("warning", message, f"Start {format_count(missing_count, 'entry node')}.")
+    if snapshot.activity.entry_count < live_count:
+        message = f"The traffic figures cover only {snapshot.activity.entry_count} of {live_count} entry nodes."
+        yield Problem("notice", message, "If this lasts, check TCP between the `--listen` ports of the entry nodes.")
 
 
 def _find_mixed_versions(members: Sequence[MemberView]) -> Iterator[Problem]:

@@ -80,7 +80,8 @@ class ClusterReporter(Collector):
         health_reason, pipelines = context.service.check_health(), context.dispatcher.describe_pipelines()
         self._record_pipeline_count(pipelines)
         health_reasons = {node_id: report.health_reason for node_id, report in reports.items()}
-        conditions = _collect_conditions(pipelines, health_reasons | {self._environment.node_id: health_reason})
+        health_reasons[self._environment.node_id] = health_reason
+        conditions = _collect_conditions(pipelines, health_reasons, health_reason)
         records, served_digests = self._membership.get_members(), [self._model_digest]
         members = [describe_member(record, served_digests, conditions) for record in records]
         spares = [
@@ -99,7 +100,7 @@ class ClusterReporter(Collector):
             spares,
             expected_pipeline_count,
             self._expected_counts[ENTRY_ROLE].count,
-            activity.waiting_request_count,
+            activity,
             health_reason,
         )
         problems = list_problems(snapshot)
@@ -174,10 +175,12 @@ class ClusterReporter(Collector):
 
 
 def _collect_conditions(
-    pipelines: Sequence[PipelineSummary], health_reasons: Mapping[NodeId, str | None]
+    pipelines: Sequence[PipelineSummary], health_reasons: Mapping[NodeId, str | None], local_reason: str | None
 ) -> dict[NodeId, Condition]:
     conditions = {
-        node_id: condition for node_id, reason in health_reasons.items() if (condition := find_entry_condition(reason))
+        node_id: condition
+        for node_id, reason in health_reasons.items()
+        if (condition := find_entry_condition(reason, local_reason))
     }
     for pipeline in pipelines:
         for node_id in pipeline.blocked_link or ():
