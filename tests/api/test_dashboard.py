@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from stagewire import __version__
 from stagewire.client import Client
-from stagewire.config import ComputeConfig, EntryConfig, format_config
+from stagewire.config import ComputeConfig, EntryConfig
 from stagewire.launcher.local_cluster import LocalCluster
+from stagewire.testing.backend_faults import BackendFaults
 from tests.support.commands import run_command
 from tests.support.http_api import API_KEY, CONFIG, OTHER_API_KEY, compute_reference_text, create_cluster
 
@@ -79,13 +80,8 @@ def create_slow_cluster(pipeline_count=1, stall_timeout_s=60.0):
 
 def start_other_stage(cluster, stage_index=None, **model_changes):
     """Start a stage node whose [model] table differs from the cluster's."""
-    config_path = cluster.config_path
-    cluster.config_path = config_path.with_name(f"config-{len(cluster.nodes)}.toml")
-    cluster.config_path.write_text(format_config(replace(CONFIG, model=replace(CONFIG.model, **model_changes))))
-    try:
-        return cluster.start_node(cluster.create_stage_spec(stage_index))
-    finally:
-        cluster.config_path = config_path
+    config = replace(CONFIG, model=replace(CONFIG.model, **model_changes))
+    return cluster.start_node(cluster.create_stage_spec(stage_index), config=config)
 
 
 def test_api_key_markup_and_prompt(page):
@@ -184,6 +180,22 @@ def test_foreign_and_loading_nodes_are_not_spares(page):
         expect_problem(page, cluster, "1 node still loading", "Wait: enough spares")
         for name, count in [("Spares", "0"), ("Loading", "1"), ("Unusable stages", "2")]:
             expect(get_total(page, name)).to_have_text(count)
+
+
+@pytest.mark.parametrize("fault", ["fail_forward", "hang_forward"])
+def test_a_stage_that_answers_but_cannot_work(page, tmp_path, fault):
+    cluster = create_cluster(directory=tmp_path)
+    faults = BackendFaults(cluster)
+    with cluster:
+        open_dashboard(page, cluster)
+        stage = cluster.find_stage(0, 1)
+        getattr(faults, fault)(stage)
+        with start_streams(cluster.entries[0], 2):
+            expected_message = f"1 node unable to work: pipeline/0/stage/1 at {stage.spec.address} ("
+            expect_problem(page, cluster, expected_message, "No spare exists", "No pipeline is ready")
+            expect(page.locator("#pipelines .failed")).to_have_attribute("data-name", "pipeline/0/stage/1")
+            health = page.request.get(f"{cluster.entries[0].url}/health")
+            assert health.status == 503 and "Pipeline 0: stage 1 cannot work: " in health.json()["detail"]
 
 
 def test_nodes_by_keyboard_touch_and_search(page):
