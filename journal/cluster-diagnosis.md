@@ -1,0 +1,54 @@
+# Diagnosing the cluster for the dashboard and `status`
+
+## Problem
+
+In release 0.2.0 both clients interpreted the raw member table, each in its own way. With 14 of 16 pipelines broken the
+badge was green, because it showed `/health`. A pipeline whose stages had all died left the total ("2 / 2"). Traffic
+covered one entry node, which showed 0 tokens/s while the cluster made 550. Any stage node without a name was a spare.
+
+## Decision
+
+The entry node computes states, problems and remedies (`api/cluster_view/`), and both clients only display them.
+
+### The expected size
+
+No configuration states it: `cluster.pipeline_count` is a limit, and usually unset. These options were reasoned about, and
+only the last was built.
+
+| Option | Flaw |
+|---|---|
+| List the pipelines that tombstones claim | Free replacements form a pipeline with a new number, so the lost one stays listed after recovery. Tombstones expire after 20 minutes, and the badge turns green by itself. |
+| Add 1 at a death and subtract 1 at a join | A replacement usually joins before the death is declared, which leaves a permanent deficit. |
+| Take the maximum of the peers' peaks continuously | A report sent just before a drain restores the old peak, and the nodes then keep it alive for each other. |
+| A peak of ready pipelines over 24 h, lowered by a drain, adopted from peers once at start | Restarting all entry nodes together loses it. A machine that is killed on purpose counts as missing for a day. |
+
+For entry nodes the peak uses the minimum of four samples, because a killed node and its replacement both have a current
+report for up to 3 s.
+
+### Figures for the whole cluster
+
+Each entry node pushes a report to the others once a second (`api/peer_exchange.py`, which API key quotas use too).
+Fetching on each poll would make the page wait for a frozen peer, and would leave no history for an operator who opens
+the page after the incident began. Reports carry histogram buckets, since quantiles cannot be added. They carry rates and
+not counters, so that a restart makes no negative step. A report is a complete state, so a lost one costs nothing.
+
+Cost on a simulated cluster of 60 × 8 idle stages and 3 entry nodes, as process CPU time of 21 calls on a shared machine:
+
+| Operation | Median | Maximum | Bytes |
+|---|---|---|---|
+| The sample and report of each second | 0.85 ms | 1.8 ms | 126 |
+| `GET /v1/cluster`, built and encoded | 4.5 ms | 8.8 ms | 140 KB |
+
+### Wrong guesses
+
+- Hiding a blocked link while either end is a suspect looked sufficient for a killed stage. A test that samples the view
+  every 0.2 s showed the neighbor blamed until the suspicion arrived. Stage 0 must know that both ends live before it
+  reports a link.
+- The first version listed a frozen stage twice, as a silent node and as an unready pipeline. The pipeline's line is now
+  omitted when a member's line explains it.
+
+## systemd
+
+The units were not started by systemd: it is not the init system of the development machine, `systemctl` refuses to
+operate, and a user manager exits at once. `tests/deploy` runs `systemd-analyze verify`, and runs each unit's command with
+its environment, SIGHUP and SIGTERM. `User=`, the sandbox settings and `Restart=` remain untested.
