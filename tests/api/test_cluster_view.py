@@ -148,6 +148,18 @@ def test_a_blocked_link_names_both_nodes(cluster):
     assert blocked_ids == {sender.node.environment.node_id, receiver.node.environment.node_id}
 
 
+@pytest.mark.xfail(reason="stage 0 does not fill PipelineStatus.failures")
+@pytest.mark.parametrize("fault", ["set_failing", "set_hung"])
+@pytest.mark.parametrize("stage_index", [0, 1])
+def test_a_stage_that_answers_but_cannot_work_is_named(cluster, fault, stage_index):
+    start_cluster(cluster, 1)
+    getattr(cluster.find_holder(0, stage_index), fault)(True)
+    cluster.submit_request()
+    assert "No spare" in cluster.wait_for_problem(f"1 node unable to work: pipeline/0/stage/{stage_index} at").remedy
+    cluster.wait_for_problem("No pipeline is ready")
+    assert f"Pipeline 0: stage {stage_index} cannot work: " in cluster.entries[0].node.describe_health()["detail"]
+
+
 def test_an_outage_shows_waiting_requests_and_then_their_failure(cluster):
     start_cluster(cluster, 1)
     start_streams(cluster, 4)
