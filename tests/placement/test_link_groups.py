@@ -84,7 +84,7 @@ def test_cold_start_groups_free_nodes_by_link_rate(group_count, seed=0):
         groups = split_links(cluster, [f"stage-{index}" for index in range(24)], group_count)
         cluster.start(6, placement="free")
         cluster.wait_until(lambda: cluster.world.get_events("link_rates_measured"), 15)
-        cluster.wait_until(lambda: count_local_pipelines(cluster, groups) == 6, 10)
+        cluster.wait_until(lambda: count_local_pipelines(cluster, groups) == 6, 3)
         (event,) = cluster.world.get_events("link_rates_measured")
         assert event["group_sizes"] == [24 // group_count] * group_count
         assert 2300 < event["inside_bytes_per_s"]["median"] / ACTIVATION_BYTES < 3800

@@ -49,7 +49,7 @@ class Planner(Actor):
         self._model_digests: list[str] = []
         self._plan: Plan = {}  # Computed and not yet submitted.
         self._plan_count = 0
-        self._suspended_until = float("-inf")
+        self._suspended_until = float("inf")  # Until the view is complete.
         self._is_update_scheduled = False
         self._updated_at = self._plan_changed_at = self._clock.now()
         self._balanced_slow_pipelines: list[int] | None = None  # None if the view changed since the last rebalancing.
@@ -79,6 +79,7 @@ class Planner(Actor):
         membership = self.system.membership
         await membership.wait_until_synced()
         await asyncio.sleep(STARTUP_DELAY_S)
+        self._suspended_until = float("-inf")
         for record in membership.get_members():
             self._handle_member_change(None, record)
         for name in self._registry.get_names():
