@@ -111,7 +111,6 @@ def test_a_killed_entry_node_is_missing_until_it_is_replaced(cluster):
     assert cluster.get_view().problems == []
 
 
-@pytest.mark.xfail(reason="stage 0 reports a lost link before it knows that both ends are alive")
 @pytest.mark.parametrize("stage_index", [0, 1, 2])
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_a_silent_stage_is_named_and_its_neighbors_are_not_blamed(cluster, fault, stage_index):
@@ -132,10 +131,15 @@ def test_too_few_entry_nodes_is_an_outage_that_blames_no_survivor(cluster):
     start_cluster(cluster, 1)
     for entry in cluster.entries[1:]:
         entry.process.kill()
-    cluster.wait_for_problem("cover only 1 of 3 entry nodes")
     cluster.wait_for_problem("Missing: 2 of 3 entry nodes")
     assert [problem.severity for problem in cluster.get_view().problems] == ["critical", "warning"]
     assert "failed" not in get_states(cluster).values()
+
+
+def test_partial_traffic_figures_are_marked(cluster):
+    start_cluster(cluster, 1)
+    cluster.network.cut_links(cluster.entries[0].host, cluster.entries[1].host, udp=False)
+    assert cluster.wait_for_problem("cover only 2 of 3 entry nodes").severity == "notice"
 
 
 def test_a_blocked_link_names_both_nodes(cluster):
@@ -187,7 +191,6 @@ def test_nodes_that_cannot_fill_a_vacancy_are_not_spares(cluster):
     assert [cluster.get_view().totals.stage_nodes[state] for state in ("spare", "other_model")] == [1, 4]
 
 
-@pytest.mark.xfail(reason="the claimant does not publish loading_stage")
 def test_a_loading_node_is_not_a_spare(cluster):
     start_cluster(cluster, 2)
     cluster.find_holder(0, 1).process.kill()

@@ -149,13 +149,16 @@ def test_a_silent_stage_is_named(page, fault):
     with create_cluster(pipeline_count=2) as cluster:
         open_dashboard(page, cluster)
         stage = cluster.find_stage(0, 1)
+        page.evaluate("window.texts = new Set(); setInterval(() => texts.add(problems.textContent), 50)")
         getattr(stage, fault)()
-        expect(page.locator("#problems")).to_contain_text(f"pipeline/0/stage/1 at {stage.spec.address}")
-        expect(page.locator("#pipelines .unresponsive")).to_have_attribute("data-name", "pipeline/0/stage/1")
-        assert not re.search("blocked|wired", page.text_content("#problems"))
+        if fault == "pause":  # A killed stage can be declared dead between two polls.
+            expect(page.locator("#problems")).to_contain_text(f"answering: pipeline/0/stage/1 at {stage.spec.address}")
+            expect(page.locator("#pipelines .unresponsive")).to_have_attribute("data-name", "pipeline/0/stage/1")
         expect_problem(page, cluster, "1 vacant stage in 1 pipeline: pipeline/0/stage/1", "Start 1 stage node")
         expect(page.locator("#pipelines .serving")).to_have_count(3)
         expect(page.locator("#events")).to_contain_text(f"pipeline/0/stage/1 at {stage.spec.address} was declared dead")
+        texts = page.evaluate("[...texts].join()")
+        assert "vacant" in texts and not re.search("blocked|wired", texts)
 
 
 def test_an_outage_shows_the_waiting_requests(page):

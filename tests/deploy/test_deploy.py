@@ -15,16 +15,18 @@ import urllib.request
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from stagewire.launcher.event_logs import read_events
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.launcher.processes import PortAllocator, ProcessGroup
 from tests.support.commands import build_command
-from tests.support.http_api import create_cluster
+from tests.support.http_api import CONFIG, create_cluster
 
 ROOT = Path(__file__).parents[2]
 DEPLOY_DIRECTORY = ROOT / "deploy"
+HANGING_LOAD_BACKEND = "stagewire.testing.faulty_backend:HangingLoadBackend"
 EXECUTABLE = "/opt/stagewire/bin/stagewire"
 
 
@@ -47,6 +49,14 @@ def test_every_node_has_probes_and_the_alerts_use_exported_metrics():
             exported_names |= {sample.name for family in families for sample in family.samples}
         used_names = set(re.findall(r"stagewire_\w+", (DEPLOY_DIRECTORY / "alerts.yml").read_text()))
         assert used_names and used_names - exported_names == set()
+
+        config = replace(CONFIG, model=replace(CONFIG.model, backend=HANGING_LOAD_BACKEND))
+        loading_stage = cluster.start_node(cluster.create_stage_spec(0), config=config)
+        cluster.wait_until(
+            lambda: loading_stage.node_id and fetch_metrics_route(loading_stage, "/health")[0] == 503, "503", 30
+        )
+        assert "loading the weights of stage 0" in fetch_metrics_route(loading_stage, "/health")[1]
+        assert fetch_metrics_route(loading_stage, "/live")[0] == 200
 
         entry = cluster.entries[0]
         cluster.find_stage(0, 1).drain()
