@@ -92,11 +92,16 @@ class BlockPool:
         self._min_free_count = len(self.free_slots)
 
     def _map_slab(self) -> list[_Slot]:
-        slab = mmap.mmap(-1, self._slab_bytes + HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)  # With room for alignment.
-        with contextlib.suppress(AttributeError, OSError):  # Only Linux has transparent huge pages.
-            slab.madvise(mmap.MADV_HUGEPAGE)
-        start = -np.frombuffer(slab, np.uint8).ctypes.data % HUGE_PAGE_BYTES
+        slab, start = map_huge_pages(self._slab_bytes)
         return [(slab, start + index * self._block_bytes) for index in range(self._slab_bytes // self._block_bytes)]
+
+
+def map_huge_pages(byte_count: int) -> tuple[mmap.mmap, int]:
+    """Return a mapping, and the offset in it at which `byte_count` aligned bytes start."""
+    slab = mmap.mmap(-1, byte_count + HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)
+    with contextlib.suppress(AttributeError, OSError):  # Only Linux has transparent huge pages.
+        slab.madvise(mmap.MADV_HUGEPAGE)
+    return slab, -np.frombuffer(slab, np.uint8).ctypes.data % HUGE_PAGE_BYTES
 
 
 @functools.cache
@@ -105,6 +110,12 @@ def _get_pool(block_bytes: int) -> BlockPool:
     for index in range(THREAD_COUNT):
         threading.Thread(target=pool.maintain_reserve, args=(index == 0,), name="block-pool", daemon=True).start()
     return pool
+
+
+def allocate_block(byte_count: int) -> KvBlock:
+    """Return a writable buffer with undefined content."""
+    is_pooled = byte_count >= MIN_POOLED_BYTES
+    return cast(KvBlock, _get_pool(byte_count).allocate_block() if is_pooled else bytearray(byte_count))
 
 
 def create_block(parts: Sequence[bytes | memoryview]) -> KvBlock:

@@ -16,6 +16,7 @@ pytestmark = pytest.mark.extended
 
 EXAMPLE_PATH = Path(__file__).parents[3] / "examples/smollm2.toml"
 MESSAGES = [{"role": "user", "content": "What is the capital of France?"}]
+LOGIT_TOLERANCE = 5e-3  # Keys and values have 16 bits.
 LLAMA3_ROPE = {
     "rope_type": "llama3",
     "rope_theta": 5e5,
@@ -61,7 +62,28 @@ def compute_split_logits(backend, stage_count, token_ids):
     for stage in stages:
         stage.forward([cache := stage.create_cache([])], [len(token_ids)], activations)
         assert len(cache.read_block(0)) <= 16 * backend.kv_bytes_per_token
-    return [stages[-1].compute_logits(activations[start : start + size]) for start in range(0, len(activations), size)]
+    rows = [activations[start : start + size] for start in range(0, len(activations), size)]
+    return [logits.copy() for logits in stages[-1].compute_logits(rows)]
+
+
+def edit_json_file(path, **changes):
+    """`...` removes a key."""
+    content = json.loads(path.read_text()) | changes
+    path.write_text(json.dumps({key: value for key, value in content.items() if value is not ...}))
+
+
+@pytest.fixture
+def assert_logits_agree(torch, transformers, tmp_path):
+    """Both sides read the files in `tmp_path`."""
+
+    def assert_agreement():
+        token_ids = list(range(3, 83))
+        model = transformers.AutoModelForCausalLM.from_pretrained(tmp_path, dtype=torch.float32)
+        backend = create_backend(ModelConfig(backend="transformers", name=str(tmp_path), stage_count=3))
+        expected_logits = model(torch.tensor([token_ids])).logits[0]
+        np.testing.assert_allclose(compute_split_logits(backend, 3, token_ids), expected_logits, atol=LOGIT_TOLERANCE)
+
+    return assert_agreement
 
 
 @pytest.mark.parametrize(
@@ -75,11 +97,56 @@ def compute_split_logits(backend, stage_count, token_ids):
         ("qwen3", {"head_dim": 32}),
     ],
 )
-def test_logits_agree_for_each_architecture(torch, save_random_model, model_type, options):
-    model, backend = save_random_model(model_type, **options)
+def test_logits_agree_for_each_architecture(save_random_model, assert_logits_agree, model_type, options):
+    save_random_model(model_type, **options)
+    assert_logits_agree()
+
+
+@pytest.mark.parametrize(
+    ("model_type", "options", "changes"),
+    [
+        ("llama", {"rope_parameters": LLAMA3_ROPE}, {"original_max_position_embeddings": 16}),
+        ("llama", {"rope_parameters": LLAMA3_ROPE}, {"rope_scaling": {}}),
+        ("llama", {"attention_bias": True, "mlp_bias": True}, {"attention_bias": ..., "mlp_bias": ...}),
+        ("llama", {}, {"tie_word_embeddings": True, "hidden_act": "swish", "sliding_window": 8}),
+        ("qwen3", {}, {"head_dim": ..., "max_position_embeddings": ...}),
+    ],
+)
+def test_config_is_read_as_in_transformers(
+    save_random_model, assert_logits_agree, tmp_path, model_type, options, changes
+):
+    save_random_model(model_type, **options)
+    edit_json_file(tmp_path / "config.json", **changes)
+    assert_logits_agree()
+
+
+@pytest.mark.parametrize(
+    "variant", ["single file", "explicit file", "no prefix", "only lm_head", "float16", "bfloat16"]
+)
+def test_weights_are_read_as_in_transformers(torch, save_random_model, assert_logits_agree, tmp_path, variant):
+    """The shards and the index of another model stay in the directory."""
+    model, _ = save_random_model(seed=1, tie_word_embeddings=True)
+    save_random_model(seed=2, tie_word_embeddings=True)
+    tensors, file_name = dict(model.named_parameters()), "model.safetensors"
+    if variant == "explicit file":
+        edit_json_file(tmp_path / "config.json", transformers_weights=(file_name := "other.safetensors"))
+    elif variant == "no prefix":
+        tensors = {name.removeprefix("model."): tensor for name, tensor in tensors.items()}
+    elif variant == "only lm_head":
+        tensors["lm_head.weight"] = tensors.pop("model.embed_tokens.weight")
+    elif variant != "single file":
+        tensors = {name: tensor.to(getattr(torch, variant)) for name, tensor in tensors.items()}
+    importlib.import_module("safetensors.torch").save_file(tensors, tmp_path / file_name, {"format": "pt"})
+    assert_logits_agree()
+
+
+def test_int8_weights_stay_close_to_float32(torch, save_random_model, tmp_path):
+    model, _ = save_random_model()
+    config = ModelConfig(backend="transformers", name=str(tmp_path), stage_count=3, weight_format="int8")
     token_ids = list(range(3, 83))
-    expected_logits = model(torch.tensor([token_ids])).logits[0]
-    np.testing.assert_allclose(compute_split_logits(backend, 3, token_ids), expected_logits, atol=1e-3)
+    expected = model(torch.tensor([token_ids])).logits[0].log_softmax(-1)
+    actual = torch.tensor(np.array(compute_split_logits(create_backend(config), 3, token_ids))).log_softmax(-1)
+    assert 1e-6 < (expected.exp() * (expected - actual)).sum(-1).mean() < 5e-3
 
 
 def test_smollm2_logits_agree_with_the_unsplit_model(torch, transformers):
@@ -90,7 +157,7 @@ def test_smollm2_logits_agree_with_the_unsplit_model(torch, transformers):
     assert token_ids == tokenizer.apply_chat_template(MESSAGES, add_generation_prompt=True)["input_ids"]
     model = transformers.AutoModelForCausalLM.from_pretrained(config.name, dtype=torch.float32)
     expected_logits = model(torch.tensor([token_ids])).logits[0]
-    np.testing.assert_allclose(compute_split_logits(backend, 8, token_ids), expected_logits, atol=1e-3)
+    np.testing.assert_allclose(compute_split_logits(backend, 8, token_ids), expected_logits, atol=LOGIT_TOLERANCE)
 
 
 def test_stage_needs_only_its_own_shards(save_random_model, tmp_path):

@@ -1,23 +1,14 @@
 """The `ModelBackend` for `backend = "transformers"`."""
 
-import hashlib
-import math
-
 from stagewire.config import ModelConfig
 from stagewire.errors import UsageError
 from stagewire.model.block_pool import create_block
-from stagewire.model.interface import KvBlock
-from stagewire.model.llama.architecture import parse_architecture
+from stagewire.model.interface import KvBlock, StageModel
+from stagewire.model.llama.architecture import ACTIVATION_TYPE, parse_architecture
 from stagewire.model.llama.checkpoint import Checkpoint
-from stagewire.model.llama.files import (
-    CONFIG_FILE,
-    open_model_files,
-    read_json_file,
-    require_file,
-)
-from stagewire.model.llama.sampling import load_sampler
-from stagewire.model.llama.self_test import EXPECTED_ARITHMETIC_DIGEST, check_arithmetic
-from stagewire.model.llama.stage import STORAGE_TYPE, LlamaStage
+from stagewire.model.llama.files import CONFIG_FILE, open_model_files, read_json_file, require_file
+from stagewire.model.llama.fingerprint import Fingerprints
+from stagewire.model.llama.kv_cache import KvLayout
 from stagewire.model.llama.tokenizer import TransformersTokenizer
 
 
@@ -33,24 +24,29 @@ class TransformersBackend:
         )
         self._stage_layers = architecture.split_layers(config.stage_count)
         self.model_id = config.name
-        self.activation_bytes = architecture.hidden_size * STORAGE_TYPE.itemsize
-        layer_row_bytes = math.prod(architecture.kv_row_shape) * STORAGE_TYPE.itemsize
-        self.kv_bytes_per_token = max(map(len, self._stage_layers)) * layer_row_bytes
+        self._weight_format = config.weight_format
+        self.activation_bytes = architecture.hidden_size * ACTIVATION_TYPE.itemsize
+        self.kv_bytes_per_token = KvLayout(architecture, max(map(len, self._stage_layers))).row_bytes
         self.max_context_tokens = min(config.max_context_tokens, architecture.max_context_tokens)
-        identity = f"{self._files.identity}/{self._stage_layers}/{EXPECTED_ARITHMETIC_DIGEST}"
-        self.fingerprint = f"transformers/{config.stage_count}/{hashlib.sha256(identity.encode()).hexdigest()[:24]}"
+        self._fingerprints = Fingerprints(self._files, architecture)
+        self.fingerprint = self._fingerprints.compute_fingerprint(self._stage_layers, config.weight_format)
 
     def shares_tokenizer(self, fingerprint: str) -> bool:
-        return fingerprint == self.fingerprint
+        return self._fingerprints.has_same_files(fingerprint)
 
     def load_tokenizer(self) -> TransformersTokenizer:
         return TransformersTokenizer(self._files)
 
-    def load_stage(self, stage_index: int) -> LlamaStage:
-        check_arithmetic()
-        return LlamaStage(
-            self._architecture, Checkpoint(self._files), self._stage_layers[stage_index], load_sampler(self._files)
-        )
+    def load_stage(self, stage_index: int) -> StageModel:
+        # These import numba, which entry nodes do not need.
+        from stagewire.model.llama.sampling import load_sampler
+        from stagewire.model.llama.self_test import check_arithmetic
+        from stagewire.model.llama.stage import LlamaStage
+
+        check_arithmetic(self._weight_format)
+        checkpoint = Checkpoint(self._files, self._architecture.transformers_weights)
+        sampler = load_sampler(self._files) if stage_index == len(self._stage_layers) - 1 else None
+        return LlamaStage(self._architecture, checkpoint, self._stage_layers[stage_index], sampler, self._weight_format)
 
     def import_block(self, data: memoryview, previous: KvBlock | None) -> KvBlock:
         return create_block([data])

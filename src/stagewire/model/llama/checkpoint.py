@@ -1,15 +1,14 @@
 """Reads single tensors from a model's safetensors files."""
 
-import ml_dtypes  # Importing it registers bfloat16 with numpy.
+import ml_dtypes  # Importing it registers bfloat16 with numpy.  # noqa: F401
 import msgspec
-import numpy as np
 from safetensors import SafetensorError, safe_open
 
 from stagewire.errors import UsageError
 from stagewire.model.llama.arithmetic import Array
 from stagewire.model.llama.files import WEIGHT_INDEX_FILE, WEIGHTS_FILE, ModelFiles, read_json_file, require_file
 
-_WEIGHT_TYPES = (np.float32, np.float16, ml_dtypes.bfloat16)
+_WEIGHT_TYPES = ("F32", "F16", "BF16")
 
 
 class _WeightIndex(msgspec.Struct):
@@ -19,23 +18,34 @@ class _WeightIndex(msgspec.Struct):
 class Checkpoint:
     """A `TensorSource`. A shard is downloaded only if one of its tensors is loaded."""
 
-    def __init__(self, files: ModelFiles) -> None:
+    def __init__(self, files: ModelFiles, file_name: str | None = None) -> None:
+        """As in the transformers library, a single file has precedence over an index."""
         self._files = files
-        if index_path := files.find_file(WEIGHT_INDEX_FILE):
-            self._file_names = read_json_file(index_path, _WeightIndex).weight_map
+        if file_name is None:
+            is_sharded = files.has_file(WEIGHT_INDEX_FILE) and not files.has_file(WEIGHTS_FILE)
+            file_name = WEIGHT_INDEX_FILE if is_sharded else WEIGHTS_FILE
+        if file_name.endswith(".index.json"):
+            self._file_names = read_json_file(require_file(files, file_name), _WeightIndex).weight_map
         else:
-            self._file_names = dict.fromkeys(self._open_file(WEIGHTS_FILE).keys(), WEIGHTS_FILE)
+            self._file_names = dict.fromkeys(self._open_file(file_name).keys(), file_name)
 
     def has_tensor(self, name: str) -> bool:
-        return name in self._file_names
+        return self._get_stored_name(name) in self._file_names
 
-    def load_tensor(self, name: str, *shape: int) -> Array:
-        if name not in self._file_names:
+    def load_tensor(self, name: str, *shape: int, rows: slice = slice(None)) -> Array:
+        if not self.has_tensor(name):
             raise UsageError(f"the model {self._files.name!r} has no tensor {name}")
-        tensor: Array = self._open_file(self._file_names[name]).get_tensor(name)
-        if tensor.shape != shape or tensor.dtype not in _WEIGHT_TYPES:
-            raise UsageError(f"tensor {name} is {tensor.dtype} {tensor.shape}, expected 16- or 32-bit floats {shape}")
+        name = self._get_stored_name(name)
+        stored = self._open_file(self._file_names[name]).get_slice(name)
+        dtype, stored_shape = stored.get_dtype(), tuple(stored.get_shape())
+        if stored_shape != shape or dtype not in _WEIGHT_TYPES:
+            raise UsageError(f"tensor {name} is {dtype} {stored_shape}, expected 16- or 32-bit floats {shape}")
+        tensor: Array = stored[rows]
         return tensor
+
+    def _get_stored_name(self, name: str) -> str:
+        """A checkpoint that was saved without its output head omits the prefix."""
+        return name if name in self._file_names else name.removeprefix("model.")
 
     def _open_file(self, file_name: str) -> safe_open:
         path = require_file(self._files, file_name)

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Protocol, TypeVar
 
 import msgspec
-from huggingface_hub import cached_assets_path, hf_hub_download, model_info
+from huggingface_hub import cached_assets_path, hf_hub_download, model_info, try_to_load_from_cache
 from huggingface_hub.utils.tqdm import disable_progress_bars
 
 from stagewire.errors import UsageError
@@ -33,6 +33,9 @@ class ModelFiles(Protocol):
     name: str
     identity: str  # Differs whenever the content of a file differs.
 
+    def has_file(self, file_name: str) -> bool:
+        """Downloads nothing."""
+
     def find_file(self, file_name: str) -> Path | None: ...
 
 
@@ -52,8 +55,11 @@ class HubFiles:
             self._commit = _resolve_revision(repository, revision or "main")
         self.identity = self._commit.sha
 
+    def has_file(self, file_name: str) -> bool:
+        return file_name in self._commit.file_names
+
     def find_file(self, file_name: str) -> Path | None:
-        if file_name not in self._commit.file_names:
+        if not self.has_file(file_name):
             return None
         with _translate_hub_errors(f"cannot download {file_name} of the model {self.name!r}"):
             return Path(hf_hub_download(self.name, file_name, revision=self._commit.sha))
@@ -77,6 +83,9 @@ class DirectoryFiles:
         except OSError as error:
             raise UsageError(f"cannot read {error.filename}: {error.strerror}") from error
         self.identity = digest.hexdigest()
+
+    def has_file(self, file_name: str) -> bool:
+        return file_name in self._versions
 
     def find_file(self, file_name: str) -> Path | None:
         path = self._directory / file_name
@@ -115,19 +124,29 @@ def read_json_file(path: Path, content_type: type[_Content]) -> _Content:
 
 
 def _resolve_revision(repository: str, revision: str) -> _Commit:
-    """Ask the Hub. If it does not answer, use its previous answer, so that a node can restart offline."""
-    path = cached_assets_path("stagewire", repository, revision) / "commit.json"
+    """Ask the Hub. If it does not answer, use its previous answer, or else the files in the Hugging Face cache."""
     try:
         model = model_info(repository, revision=revision, timeout=_HUB_TIMEOUT_S)
     except Exception:
-        if path.exists():
-            return read_json_file(path, _Commit)
-        raise
+        with contextlib.suppress(OSError):
+            if (path := _get_commit_path(repository, revision)).exists():
+                return read_json_file(path, _Commit)
+        config_path = try_to_load_from_cache(repository, CONFIG_FILE, revision=revision)
+        if not isinstance(config_path, str):
+            raise
+        snapshot = Path(config_path).parent
+        return _Commit(snapshot.name, [str(path.relative_to(snapshot)) for path in snapshot.rglob("*")])
     commit = _Commit(model.sha, [file.rfilename for file in model.siblings])
-    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as temporary_file:
-        temporary_file.write(msgspec.json.encode(commit))
-    Path(temporary_file.name).replace(path)
+    with contextlib.suppress(OSError):  # The cache may be read-only.
+        path = _get_commit_path(repository, revision)
+        with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as temporary_file:
+            temporary_file.write(msgspec.json.encode(commit))
+        Path(temporary_file.name).replace(path)
     return commit
+
+
+def _get_commit_path(repository: str, revision: str) -> Path:
+    return Path(cached_assets_path("stagewire", repository, revision), "commit.json")
 
 
 @contextlib.contextmanager
@@ -135,5 +154,4 @@ def _translate_hub_errors(description: str) -> Iterator[None]:
     try:
         yield
     except Exception as error:  # The library passes on the exceptions of its HTTP client, which differs by version.
-        first_line = str(error).partition("\n")[0]
-        raise UsageError(f"{description}: {first_line}") from error
+        raise UsageError(f"{description}: {' '.join(str(error).split())}") from error

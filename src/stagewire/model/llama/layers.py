@@ -1,109 +1,168 @@
-"""The decoder layer, in reproducible arithmetic."""
+"""The decoder's layers and its output head, as programs of kernels over one stage's buffers."""
 
 import math
-from collections.abc import Sequence
-from typing import Protocol
+import mmap
+from typing import Any
 
 import numpy as np
 
 from stagewire.model.llama.architecture import Architecture
-from stagewire.model.llama.arithmetic import (
-    Array,
-    WeightMatrix,
-    compute_exp,
-    multiply_rows,
-    round_rows,
-    split_rows,
-    sum_rows,
-)
+from stagewire.model.llama.arithmetic import Array
+from stagewire.model.llama.kernels import attention, rows
+from stagewire.model.llama.kernels.matmul import TILE_ROWS, Multiplication
+from stagewire.model.llama.kernels.program import Program
+from stagewire.model.llama.weights import PackedMatrix, WeightLoader, pad_size
 
-Rotation = tuple[Array, Array]  # The cosines and sines of the rotary embedding, by position.
+MAX_BATCH_ROWS = 20 * TILE_ROWS  # Bounds the buffers. Reading the weights is a small share of such a batch's time.
+MAX_LOGIT_ROWS = 3 * TILE_ROWS
 
 
-class TensorSource(Protocol):
-    def has_tensor(self, name: str) -> bool: ...
+class _Network:
+    """A program whose input is the first rows of `hidden`. Each buffer's rows are padded with zeros."""
 
-    def load_tensor(self, name: str, *shape: int) -> Array: ...
+    def __init__(self, architecture: Architecture, loader: WeightLoader, thread_count: int, max_rows: int) -> None:
+        self.program = Program(thread_count)
+        self._architecture = architecture
+        self._loader = loader
+        self._max_rows = max_rows
+        self._hidden = self._create_buffer(architecture.hidden_size)
+        self._normalized = self._create_buffer(architecture.hidden_size)
+        self._scales = _create_zeros(max_rows + TILE_ROWS)
+        self._integers = self._create_buffer(architecture.widest_input_size, np.int16)
+        self._scratch = _create_zeros(thread_count, attention.compute_scratch_size(architecture.max_context_tokens))
 
-
-def load_linear(tensors: TensorSource, name: str, output_size: int, input_size: int) -> WeightMatrix:
-    bias = tensors.load_tensor(f"{name}.bias", output_size) if tensors.has_tensor(f"{name}.bias") else None
-    return WeightMatrix(tensors.load_tensor(f"{name}.weight", output_size, input_size), bias)
-
-
-class RmsNorm:
-    def __init__(self, tensors: TensorSource, name: str, size: int, epsilon: float) -> None:
-        self._weights = tensors.load_tensor(f"{name}.weight", size).astype(np.float64)
-        self._epsilon = epsilon
-
-    def normalize_rows(self, values: Array) -> Array:
-        mean_squares = sum_rows(values * values) / len(self._weights)
-        normalized: Array = values / np.sqrt(mean_squares + self._epsilon) * self._weights
-        return normalized
-
-
-class Attention:
-    def __init__(self, architecture: Architecture, tensors: TensorSource, name: str) -> None:
-        hidden_size, head_size = architecture.hidden_size, architecture.head_size
-        query_size, kv_size = architecture.num_attention_heads * head_size, architecture.kv_head_count * head_size
-        self._head_size = head_size
-        self._query = load_linear(tensors, f"{name}.q_proj", query_size, hidden_size)
-        self._key = load_linear(tensors, f"{name}.k_proj", kv_size, hidden_size)
-        self._value = load_linear(tensors, f"{name}.v_proj", kv_size, hidden_size)
-        self._output = load_linear(tensors, f"{name}.o_proj", hidden_size, query_size)
-        self._query_norm = self._key_norm = None
-        if architecture.model_type == "qwen3":
-            self._query_norm = RmsNorm(tensors, f"{name}.q_norm", head_size, architecture.rms_norm_eps)
-            self._key_norm = RmsNorm(tensors, f"{name}.k_norm", head_size, architecture.rms_norm_eps)
-
-    def forward(self, hidden: Array, rotation: Rotation, kv_rows: Sequence[Array], new_kv_rows: Array) -> Array:
-        shape = (len(hidden), -1, self._head_size)  # Position, head, dimension.
-        queries = _rotate_heads(self._query.multiply_vectors(hidden).reshape(shape), self._query_norm, rotation)
-        keys = _rotate_heads(self._key.multiply_vectors(hidden).reshape(shape), self._key_norm, rotation)
-        values = self._value.multiply_vectors(hidden).reshape(shape)
-        new_kv_rows[:] = np.concatenate([round_rows(keys), *split_rows(values)], axis=-1)
-        context = np.concatenate([*kv_rows, new_kv_rows], dtype=np.float64)
-        return self._output.multiply_vectors(self._attend_to_context(queries, context))
-
-    def _attend_to_context(self, queries: Array, context: Array) -> Array:
-        """Return causal attention for `queries`, which belong to the last positions of `context`."""
-        size, query_count = self._head_size, len(queries)
-        position_count, kv_head_count, _ = context.shape
-        context = context.swapaxes(0, 1)[:, None]  # KV head, query head of its group, position, dimension.
-        keys, values, value_units = context[..., :size], context[..., size:-1], context[..., -1:]
-        queries = queries.reshape(query_count, kv_head_count, -1, size).transpose(1, 2, 0, 3)
-        is_visible = np.tri(query_count, position_count, position_count - query_count, dtype=bool)
-        scores = np.where(is_visible, multiply_rows(queries / math.sqrt(size), keys), -np.inf)
-        weights = compute_exp(scores - scores.max(axis=-1, keepdims=True)) * is_visible
-        # Each position's value has its own unit. Moving it into the weights gives all terms of a sum the same unit.
-        outputs = multiply_rows(weights * value_units.swapaxes(-1, -2), values.swapaxes(-1, -2))
-        outputs /= sum_rows(weights)
-        return outputs.transpose(2, 0, 1, 3).reshape(query_count, -1)
-
-
-class DecoderLayer:
-    def __init__(self, architecture: Architecture, tensors: TensorSource, layer_index: int) -> None:
-        name, epsilon = f"model.layers.{layer_index}", architecture.rms_norm_eps
-        hidden_size, intermediate_size = architecture.hidden_size, architecture.intermediate_size
-        self._attention_norm = RmsNorm(tensors, f"{name}.input_layernorm", hidden_size, epsilon)
-        self._attention = Attention(architecture, tensors, f"{name}.self_attn")
-        self._mlp_norm = RmsNorm(tensors, f"{name}.post_attention_layernorm", hidden_size, epsilon)
-        self._gate = load_linear(tensors, f"{name}.mlp.gate_proj", intermediate_size, hidden_size)
-        self._up = load_linear(tensors, f"{name}.mlp.up_proj", intermediate_size, hidden_size)
-        self._down = load_linear(tensors, f"{name}.mlp.down_proj", hidden_size, intermediate_size)
-
-    def forward(self, hidden: Array, rotation: Rotation, kv_rows: Sequence[Array], new_kv_rows: Array) -> Array:
-        """Transform the positions after those in `kv_rows`, and write their state to `new_kv_rows`."""
-        hidden = hidden + self._attention.forward(
-            self._attention_norm.normalize_rows(hidden), rotation, kv_rows, new_kv_rows
-        )
-        normalized = self._mlp_norm.normalize_rows(hidden)
-        gates = self._gate.multiply_vectors(normalized)
-        hidden += self._down.multiply_vectors(gates / (1 + compute_exp(-gates)) * self._up.multiply_vectors(normalized))
+    def write_inputs(self, inputs: Array) -> Array:
+        """Return the view of `inputs` in the buffer, which a decoder's program transforms."""
+        row_count, size = inputs.shape
+        if size < self._hidden.shape[1]:
+            self._hidden[:row_count, size:] = 0  # An earlier batch may have left NaN.
+        hidden = self._hidden[:row_count, :size]
+        hidden[:] = inputs
         return hidden
 
+    def _create_buffer(self, row_size: int, dtype: Any = np.float32) -> Array:
+        return _create_zeros(self._max_rows + TILE_ROWS, pad_size(row_size), dtype=dtype)
 
-def _rotate_heads(heads: Array, norm: RmsNorm | None, rotation: Rotation) -> Array:
-    cosines, sines = rotation
-    first, second = np.split(heads if norm is None else norm.normalize_rows(heads), 2, axis=-1)
-    return np.concatenate([first * cosines - second * sines, second * cosines + first * sines], axis=-1)
+    def _add_normalization(self, name: str) -> None:
+        size, epsilon = self._architecture.hidden_size, self._architecture.rms_norm_eps
+        weights = self._loader.load_vector(f"{name}.weight", size)
+        arguments = rows.Normalization(self._hidden, self._normalized, pad_size(size), size, weights, epsilon)
+        self.program.add_step(rows.normalize_row, arguments, tasks_per_row=1)
+
+    def _add_products(self, inputs: Array, *products: tuple[PackedMatrix, Array]) -> None:
+        """Multiply `inputs` by each matrix, into its buffer. A product is added to `hidden`, and replaces others."""
+        input_size = inputs.shape[1]
+        if self._loader.is_quantized:
+            quantization = rows.Quantization(inputs, self._integers, self._scales, input_size)
+            self.program.add_step(rows.quantize_row, quantization, tasks_per_row=1)
+            inputs = self._integers
+        for index, ((kernel, panels, biases), outputs) in enumerate(products):
+            arguments = Multiplication(
+                weights=panels,
+                panel_bytes=panels.shape[1],
+                biases=biases,
+                inputs=inputs,
+                input_scales=self._scales,
+                input_size=input_size,
+                outputs=outputs,
+                output_size=outputs.shape[1],
+                adds_to_outputs=outputs is self._hidden,
+                scratch=self._scratch,
+                scratch_size=self._scratch.shape[1],
+            )
+            self.program.add_step(kernel, arguments, fixed_tasks=len(panels), is_independent=index > 0)
+
+
+class Decoder(_Network):
+    """Before a run, the caller fills `segments` and `positions`."""
+
+    def __init__(self, architecture: Architecture, loader: WeightLoader, thread_count: int, layers: range) -> None:
+        super().__init__(architecture, loader, thread_count, MAX_BATCH_ROWS)
+        self.segments = np.zeros((MAX_BATCH_ROWS, len(attention.Segment._fields)), np.int64)
+        self.positions = np.zeros(MAX_BATCH_ROWS, np.int64)
+        self._queries, self._rotated_queries, self._attended = map(self._create_buffer, [architecture.query_size] * 3)
+        self._keys, self._values = map(self._create_buffer, [architecture.kv_size] * 2)
+        self._gates, self._intermediate = map(self._create_buffer, [architecture.intermediate_size] * 2)
+        self._rotations = self._create_buffer(architecture.head_size)
+        frequencies = architecture.compute_rope_frequencies()
+        rotations = rows.Rotations(self.positions, frequencies, len(frequencies), self._rotations)
+        self.program.add_step(rows.compute_rotations, rotations, tasks_per_row=1)
+        for index, layer in enumerate(layers):
+            self._add_normalization(f"model.layers.{layer}.input_layernorm")
+            self._add_attention(f"model.layers.{layer}.self_attn", index)
+            self._add_normalization(f"model.layers.{layer}.post_attention_layernorm")
+            self._add_mlp(f"model.layers.{layer}.mlp")
+
+    def _add_attention(self, name: str, layer_index: int) -> None:
+        architecture, load_matrix = self._architecture, self._loader.load_matrix
+        hidden_size, head_size, has_bias = architecture.hidden_size, architecture.head_size, architecture.has_qkv_bias
+        self._add_products(
+            self._normalized,
+            (load_matrix(f"{name}.q_proj", architecture.query_size, hidden_size, has_bias), self._queries),
+            (load_matrix(f"{name}.k_proj", architecture.kv_size, hidden_size, has_bias), self._keys),
+            (load_matrix(f"{name}.v_proj", architecture.kv_size, hidden_size, has_bias), self._values),
+        )
+        heads = attention.Heads(
+            segments=self.segments,
+            layer_index=layer_index,
+            kv_head_count=architecture.kv_head_count,
+            group_size=architecture.num_attention_heads // architecture.kv_head_count,
+            size=head_size,
+            queries=self._rotated_queries,
+            max_rows=MAX_BATCH_ROWS,
+        )
+        norm_names = ["q_norm", "k_norm"] if architecture.model_type == "qwen3" else []
+        projections = attention.Projections(
+            heads=heads,
+            queries=self._queries,
+            query_stride=self._queries.shape[1],
+            keys=self._keys,
+            values=self._values,
+            kv_stride=self._keys.shape[1],
+            rotations=self._rotations,
+            is_normalized=bool(norm_names),
+            norm_weights=np.array(
+                [self._loader.load_vector(f"{name}.{norm}.weight", head_size) for norm in norm_names]
+            ),
+            epsilon=architecture.rms_norm_eps,
+        )
+        self.program.add_step(attention.store_projections, projections, tasks_per_segment=heads.kv_head_count)
+        arguments = attention.Attention(
+            heads, self._attended, self._attended.shape[1], self._scratch, self._scratch.shape[1]
+        )
+        self.program.add_step(attention.attend_segment, arguments, tasks_per_segment=heads.kv_head_count)
+        output = load_matrix(f"{name}.o_proj", hidden_size, architecture.query_size, architecture.has_output_bias)
+        self._add_products(self._attended, (output, self._hidden))
+
+    def _add_mlp(self, name: str) -> None:
+        load_matrix, has_bias = self._loader.load_matrix, self._architecture.has_mlp_bias
+        hidden_size, intermediate_size = self._architecture.hidden_size, self._architecture.intermediate_size
+        self._add_products(
+            self._normalized,
+            (load_matrix(f"{name}.gate_proj", intermediate_size, hidden_size, has_bias), self._gates),
+            (load_matrix(f"{name}.up_proj", intermediate_size, hidden_size, has_bias), self._intermediate),
+        )
+        gating = rows.Gating(self._gates, self._intermediate, self._gates.shape[1])
+        self.program.add_step(rows.gate_row, gating, tasks_per_row=1)
+        down = load_matrix(f"{name}.down_proj", hidden_size, intermediate_size, has_bias)
+        self._add_products(self._intermediate, (down, self._hidden))
+
+
+class OutputHead(_Network):
+    def __init__(self, architecture: Architecture, loader: WeightLoader, thread_count: int, matrix_name: str) -> None:
+        super().__init__(architecture, loader, thread_count, MAX_LOGIT_ROWS)
+        self._logits = self._create_buffer(architecture.vocab_size)
+        self._add_normalization("model.norm")
+        matrix = loader.load_matrix(matrix_name, architecture.vocab_size, architecture.hidden_size)
+        self._add_products(self._normalized, (matrix, self._logits))
+
+    def compute_logits(self, hidden: Array) -> Array:
+        """Return a view, which the next call overwrites."""
+        self.write_inputs(hidden)
+        self.program.run_steps(len(hidden))
+        return self._logits[: len(hidden), : self._architecture.vocab_size]
+
+
+def _create_zeros(*shape: int, dtype: Any = np.float32) -> Array:
+    """Return an aligned array, whose pages use memory only once they are written."""
+    return np.ndarray(shape, dtype, mmap.mmap(-1, math.prod(shape) * np.dtype(dtype).itemsize, flags=mmap.MAP_PRIVATE))

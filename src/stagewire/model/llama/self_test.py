@@ -3,17 +3,15 @@
 import hashlib
 import math
 
+import ml_dtypes
 import numpy as np
 
 from stagewire.errors import UsageError
-from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams, SamplingState
 from stagewire.model.llama.architecture import Architecture, RopeParameters
 from stagewire.model.llama.arithmetic import Array
-from stagewire.model.llama.sampling import TokenSampler
+from stagewire.model.llama.fingerprint import ARITHMETIC_DIGESTS
+from stagewire.model.llama.kernels.intrinsics import TARGET
 from stagewire.model.llama.stage import LlamaStage
-
-# Part of the model fingerprint, so a change to the arithmetic separates old nodes from new ones.
-EXPECTED_ARITHMETIC_DIGEST = "faa0b0e5bedec32f"
 
 _ARCHITECTURE = Architecture(
     model_type="qwen3",
@@ -21,48 +19,48 @@ _ARCHITECTURE = Architecture(
     hidden_size=96,
     intermediate_size=200,
     num_hidden_layers=2,
-    num_attention_heads=4,
-    num_key_value_heads=2,
+    num_attention_heads=3,
+    num_key_value_heads=3,
+    head_dim=72,
     max_position_embeddings=64,
     rope_parameters=RopeParameters(rope_type="llama3", factor=8.0),
+    attention_bias=True,
 )
+_CHUNK_SIZES = (23, 1, 2, 4, 3)  # They use every tile shape, and cross a block's end.
+_TENSOR_TYPES = (np.float32, np.float16, ml_dtypes.bfloat16)
 
 
 class PseudorandomTensors:
-    """Every tensor exists, with values in [-0.5, 0.5) that its name determines."""
+    """Every tensor exists. Its name determines its type, and its values in [-0.5, 0.5]."""
 
     def has_tensor(self, name: str) -> bool:
         return True
 
-    def load_tensor(self, name: str, *shape: int) -> Array:
-        integers = np.frombuffer(hashlib.shake_128(name.encode()).digest(4 * math.prod(shape)), "<i4")
-        values: Array = integers.reshape(shape) / 2**32
-        return values
+    def load_tensor(self, name: str, *shape: int, rows: slice = slice(None)) -> Array:
+        integers = np.frombuffer(hashlib.shake_128(name.encode()).digest(2 * math.prod(shape)), "<i2")
+        values: Array = integers.reshape(shape)[rows] / np.float32(2**16)
+        return values.astype(_TENSOR_TYPES[integers[0] % len(_TENSOR_TYPES)])
 
 
-def check_arithmetic() -> None:
-    digest = compute_arithmetic_digest()
-    if digest != EXPECTED_ARITHMETIC_DIGEST:
+def check_arithmetic(weight_format: str) -> None:
+    digest, expected_digest = compute_arithmetic_digest(weight_format), ARITHMETIC_DIGESTS[weight_format]
+    if digest != expected_digest:
         raise UsageError(
-            f"the arithmetic self-test gave {digest}, expected {EXPECTED_ARITHMETIC_DIGEST}: "
-            f"numpy {np.__version__} or its BLAS does not follow IEEE 754 on this machine"
+            f"the arithmetic self-test gave {digest}, expected {expected_digest}: "
+            f"the kernels that numba compiled for {TARGET[0]} ({TARGET[1]}) do not follow IEEE 754 on this machine"
         )
 
 
-def compute_arithmetic_digest() -> str:
-    """Hash the activations, logits, tokens and KV rows of a small model's prefill and decode."""
-    stage = LlamaStage(_ARCHITECTURE, PseudorandomTensors(), range(_ARCHITECTURE.num_hidden_layers), TokenSampler(()))
-    sampling = SamplingParams(max_tokens=4, temperature=0.8, top_p=0.9)
+def compute_arithmetic_digest(weight_format: str) -> str:
+    """Hash the activations, logits and KV rows of a small model."""
+    layers = range(_ARCHITECTURE.num_hidden_layers)
+    stage = LlamaStage(_ARCHITECTURE, PseudorandomTensors(), layers, None, weight_format)
     cache, digest = stage.create_cache(()), hashlib.sha256()
-    token_ids = list(range(BLOCK_POSITIONS + 3))
-    for token_index in range(sampling.max_tokens):
-        activations = stage.embed_tokens(token_ids)
-        stage.forward([cache], [len(token_ids)], activations)
-        last_activation = activations[-len(activations) // len(token_ids) :]
+    for chunk_size in _CHUNK_SIZES:
+        activations = stage.embed_tokens(range(cache.row_count, cache.row_count + chunk_size))
+        stage.forward([cache], [chunk_size], activations)
         digest.update(activations)
-        digest.update(stage.compute_logits(last_activation).astype("<f8").tobytes())
-        token_ids = [
-            stage.sample_tokens([SamplingState(sampling, [0] * token_index, 0)], [last_activation])[0].token_id or 0
-        ]
+        for logits in stage.compute_logits([activations[-4 * _ARCHITECTURE.hidden_size :]]):
+            digest.update(logits.tobytes())
     digest.update(cache.read_block(0))
     return digest.hexdigest()[:16]

@@ -1,102 +1,97 @@
 """A contiguous range of decoder layers, as a `StageModel`."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from stagewire.model.block_pool import create_block
 from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, Sample, SamplingState
-from stagewire.model.llama.architecture import Architecture
-from stagewire.model.llama.arithmetic import Array, compute_cos_and_sin
-from stagewire.model.llama.layers import DecoderLayer, RmsNorm, TensorSource, load_linear
+from stagewire.model.llama.architecture import ACTIVATION_TYPE, Architecture
+from stagewire.model.llama.arithmetic import Array
+from stagewire.model.llama.kernels.program import get_default_thread_count
+from stagewire.model.llama.kv_cache import KvLayout, LlamaCache
+from stagewire.model.llama.layers import MAX_BATCH_ROWS, MAX_LOGIT_ROWS, Decoder, OutputHead
 from stagewire.model.llama.sampling import TokenSampler
+from stagewire.model.llama.weights import TensorSource, WeightLoader
 
-STORAGE_TYPE = np.dtype("<f4")  # Of activations and KV rows.
-_MAX_CHUNK_POSITIONS = 64  # Bounds the size of the attention scores.
-_EMBEDDING_NAME = "model.embed_tokens"
-
-
-class LlamaCache:
-    """Complete blocks are shared with the caller of `read_block` and `create_cache`, never copied."""
-
-    def __init__(self, row_shape: tuple[int, ...], blocks: Sequence[KvBlock]) -> None:
-        self._block_shape = (BLOCK_POSITIONS, *row_shape)
-        self._blocks = list(blocks)
-        self._open_rows: Array = np.empty((0, *row_shape), STORAGE_TYPE)
-
-    @property
-    def row_count(self) -> int:
-        return len(self._blocks) * BLOCK_POSITIONS + len(self._open_rows)
-
-    def read_block(self, block_index: int) -> KvBlock:
-        return self._blocks[block_index]
-
-    def read_rows(self, start: int, stop: int) -> bytes:
-        first_position = len(self._blocks) * BLOCK_POSITIONS
-        return self._open_rows[start - first_position : stop - first_position].tobytes()
-
-    def free(self) -> None:
-        """The cache holds only host memory."""
-
-    def get_row_arrays(self) -> list[Array]:
-        sealed_rows = (np.ndarray(self._block_shape, STORAGE_TYPE, memoryview(block)) for block in self._blocks)
-        return [*sealed_rows, self._open_rows]
-
-    def append_rows(self, rows: Array) -> None:
-        rows = np.concatenate([self._open_rows, rows])
-        while len(rows) >= BLOCK_POSITIONS:
-            self._blocks.append(create_block([rows[:BLOCK_POSITIONS].tobytes()]))
-            rows = rows[BLOCK_POSITIONS:]
-        self._open_rows = rows
+_TIED_NAMES = ["model.embed_tokens", "lm_head"]
 
 
 class LlamaStage:
+    """`forward`, `compute_logits` and `sample_tokens` share buffers, so only one thread at a time may call them."""
+
     def __init__(
-        self, architecture: Architecture, tensors: TensorSource, layer_indexes: range, sampler: TokenSampler
+        self,
+        architecture: Architecture,
+        tensors: TensorSource,
+        layer_indexes: range,
+        sampler: TokenSampler | None,
+        weight_format: str = "checkpoint",
+        thread_count: int | None = None,
     ) -> None:
         self._hidden_size = architecture.hidden_size
-        self._row_shape = (len(layer_indexes), *architecture.kv_row_shape)
-        self._rope_frequencies = architecture.compute_rope_frequencies()
+        self._max_positions = architecture.max_context_tokens
+        self._layout = KvLayout(architecture, len(layer_indexes))
         self._sampler = sampler
-        self._layers = [DecoderLayer(architecture, tensors, layer_index) for layer_index in layer_indexes]
-        embedding_shape = architecture.vocab_size, architecture.hidden_size
+        loader, thread_count = (
+            WeightLoader(tensors, weight_format == "int8"),
+            thread_count or get_default_thread_count(),
+        )
+        self._decoder = Decoder(architecture, loader, thread_count, layer_indexes)
+        # With tied weights, a checkpoint may omit either matrix.
+        names = [name for name in _TIED_NAMES if tensors.has_tensor(f"{name}.weight")]
+        embedding_name, head_name = names * 2 if architecture.tie_word_embeddings and len(names) == 1 else _TIED_NAMES
         if layer_indexes.start == 0:
-            self._embedding = tensors.load_tensor(f"{_EMBEDDING_NAME}.weight", *embedding_shape)
+            self._embedding = loader.load_table(f"{embedding_name}.weight", architecture.vocab_size, self._hidden_size)
         if layer_indexes.stop == architecture.num_hidden_layers:
-            self._final_norm = RmsNorm(tensors, "model.norm", architecture.hidden_size, architecture.rms_norm_eps)
-            is_tied = architecture.tie_word_embeddings and not tensors.has_tensor("lm_head.weight")
-            self._head = load_linear(tensors, _EMBEDDING_NAME if is_tied else "lm_head", *embedding_shape)
+            self._head = OutputHead(architecture, loader, thread_count, head_name)
 
     def create_cache(self, blocks: Sequence[KvBlock], rows: bytes = b"") -> LlamaCache:
-        cache = LlamaCache(self._row_shape, blocks)
-        cache.append_rows(np.frombuffer(rows, STORAGE_TYPE).reshape(-1, *self._row_shape))
-        return cache
+        return LlamaCache(self._layout, blocks, rows)
 
     def embed_tokens(self, token_ids: Sequence[int]) -> memoryview:
-        return self._embedding[list(token_ids)].astype(STORAGE_TYPE).data.cast("B")
+        return self._embedding[list(token_ids)].astype(ACTIVATION_TYPE).data.cast("B")
 
     def forward(self, caches: Sequence[KvCache], position_counts: Sequence[int], activations: memoryview) -> None:
-        hidden = np.frombuffer(activations, STORAGE_TYPE).reshape(-1, self._hidden_size)
-        for cache, position_count in zip(caches, position_counts, strict=True):
-            assert isinstance(cache, LlamaCache)
-            segment, hidden = hidden[:position_count], hidden[position_count:]
-            for start in range(0, position_count, _MAX_CHUNK_POSITIONS):
-                self._forward_chunk(cache, segment[start : start + _MAX_CHUNK_POSITIONS])
+        hidden = np.frombuffer(activations, ACTIVATION_TYPE).reshape(sum(position_counts), self._hidden_size)
+        llama_caches = [cache for cache in caches if isinstance(cache, LlamaCache)]
+        decoder = self._decoder
+        for segments, positions in self._split_batch(llama_caches, position_counts):
+            inputs, hidden = hidden[: len(positions)], hidden[len(positions) :]
+            decoder.segments[: len(segments)], decoder.positions[: len(positions)] = segments, positions
+            outputs = decoder.write_inputs(inputs)
+            decoder.program.run_steps(len(positions), len(segments))
+            inputs[:] = outputs
+        for cache, position_count in zip(llama_caches, position_counts, strict=True):
+            cache.row_count += position_count
 
-    def compute_logits(self, activation: memoryview) -> Array:
-        hidden = np.frombuffer(activation, STORAGE_TYPE).reshape(1, self._hidden_size).astype(np.float64)
-        return self._head.multiply_vectors(self._final_norm.normalize_rows(hidden)).ravel()
+    def compute_logits(self, activations: Sequence[memoryview]) -> Iterator[Array]:
+        """Yield float32 logits for each activation. A row is valid until the next one is requested."""
+        for start in range(0, len(activations), MAX_LOGIT_ROWS):
+            hidden = np.frombuffer(b"".join(activations[start : start + MAX_LOGIT_ROWS]), ACTIVATION_TYPE)
+            yield from self._head.compute_logits(hidden.reshape(-1, self._hidden_size))
 
     def sample_tokens(self, states: Sequence[SamplingState], activations: Sequence[memoryview]) -> list[Sample]:
-        return list(map(self._sampler.sample_token, states, map(self.compute_logits, activations)))
+        assert self._sampler is not None
+        return list(map(self._sampler.sample_token, states, self.compute_logits(activations)))
 
-    def _forward_chunk(self, cache: LlamaCache, hidden: Array) -> None:
-        positions = np.arange(cache.row_count, cache.row_count + len(hidden))
-        rotation = compute_cos_and_sin(positions[:, None, None] * self._rope_frequencies)
-        row_arrays = cache.get_row_arrays()
-        new_rows = np.empty((len(hidden), *self._row_shape), STORAGE_TYPE)
-        for index, layer in enumerate(self._layers):
-            # Rounding to float32 after every layer makes the result independent of the stage boundaries.
-            layer_rows = [rows[:, index] for rows in row_arrays]
-            hidden[:] = layer.forward(hidden.astype(np.float64), rotation, layer_rows, new_rows[:, index])
-        cache.append_rows(new_rows)
+    def _split_batch(
+        self, caches: Sequence[LlamaCache], position_counts: Sequence[int]
+    ) -> Iterator[tuple[list[tuple[int, int, int, int]], list[int]]]:
+        """Yield the fields of each `Segment` and the position of each row, for `MAX_BATCH_ROWS` rows at a time."""
+        segments: list[tuple[int, int, int, int]] = []
+        positions: list[int] = []
+        for cache, position_count in zip(caches, position_counts, strict=True):
+            start, stop = cache.row_count, cache.row_count + position_count
+            if stop > self._max_positions:
+                raise ValueError(f"the sequence has {stop} positions, but the model's limit is {self._max_positions}")
+            block_table = cache.reserve_rows(position_count)
+            while start < stop:
+                count = min(stop - start, BLOCK_POSITIONS - start % BLOCK_POSITIONS, MAX_BATCH_ROWS - len(positions))
+                segments.append((len(positions), count, start, block_table))
+                positions += range(start, start + count)
+                start += count
+                if len(positions) == MAX_BATCH_ROWS:
+                    yield segments, positions
+                    segments, positions = [], []
+        if positions:
+            yield segments, positions

@@ -1,0 +1,43 @@
+"""The model fingerprint: `transformers/STAGE_COUNT/FILES/COMPUTATION`, where the last two parts are hashes."""
+
+import hashlib
+
+from stagewire.model.llama.architecture import Architecture
+from stagewire.model.llama.files import GENERATION_CONFIG_FILE, OPTIONAL_TOKENIZER_FILES, ModelFiles
+
+# The results of the self-test for each weight format, so a change to the arithmetic separates old nodes from new ones.
+ARITHMETIC_DIGESTS = {"checkpoint": "3c5d739726065be4", "int8": "86efbfa9e9cdb367"}
+_VERSION_0_2_ARITHMETIC_DIGEST = "faa0b0e5bedec32f"
+
+
+class Fingerprints:
+    def __init__(self, files: ModelFiles, architecture: Architecture) -> None:
+        self._identity = files.identity
+        self._architecture = architecture
+        # An offline node knows only the files in its cache, and must not pass for complete if that lacks one.
+        optional_files = list(filter(files.has_file, (GENERATION_CONFIG_FILE, *OPTIONAL_TOKENIZER_FILES)))
+        self._files_hash = _hash_text(f"{files.identity}/{optional_files}")
+
+    def compute_fingerprint(self, stage_layers: list[range], weight_format: str) -> str:
+        computation_hash = _hash_text(f"{stage_layers}/{ARITHMETIC_DIGESTS[weight_format]}")
+        return f"transformers/{len(stage_layers)}/{self._files_hash}/{computation_hash[:12]}"
+
+    def has_same_files(self, fingerprint: str) -> bool:
+        """Return whether `fingerprint` belongs to these files, with any stage count, weight format or arithmetic."""
+        match fingerprint.split("/"):
+            case ["transformers", _, files_hash, _]:
+                return files_hash == self._files_hash
+            case ["transformers", stage_count, combined_hash] if stage_count.isdecimal() and int(stage_count):
+                return combined_hash == self._compute_version_0_2_hash(int(stage_count))
+        return False
+
+    def _compute_version_0_2_hash(self, stage_count: int) -> str:
+        """Release 0.2.0 stored requests with one hash of the files, its division into stages and its arithmetic."""
+        layer_count, logit_cost = self._architecture.num_hidden_layers, int(self._architecture.logit_cost)
+        last_start = layer_count - max(1, (layer_count + logit_cost) // stage_count - logit_cost)
+        stage_layers = self._architecture.divide_layers(stage_count, last_start)
+        return _hash_text(f"{self._identity}/{stage_layers}/{_VERSION_0_2_ARITHMETIC_DIGEST}")
+
+
+def _hash_text(text: str) -> str:
+    return hashlib.sha256(text.encode()).hexdigest()[:24]

@@ -1,0 +1,86 @@
+"""Compiles kernels with numba, and caches the machine code for other processes."""
+
+import contextlib
+import fcntl
+import functools
+import hashlib
+import os
+import sys
+import typing
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Annotated, Any, TypeVar, cast
+
+import llvmlite
+import numba
+from numba import types
+
+from stagewire.model.llama.kernels.intrinsics import TARGET, Pointer
+
+Float32Pointer = Annotated[Pointer, types.float32]
+Int16Pointer = Annotated[Pointer, types.int16]
+Int64Pointer = Annotated[Pointer, types.int64]
+BytePointer = Annotated[Pointer, types.int8]
+
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+_OPTIONS = {"error_model": "numpy", "_nrt": False}  # No exceptions and no allocation, so nothing needs the GIL.
+
+
+def inline(function: _Function) -> _Function:
+    """Make `function` callable from kernels, and only from them."""
+    options = {"forceinline": True, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+    return cast(_Function, numba.njit(**options, **_OPTIONS)(function))
+
+
+def convert_annotation(annotation: Any) -> Any:
+    """Return the numba type of `int`, `float`, a NamedTuple, or `Annotated[Pointer, element_type]`."""
+    if typing.get_origin(annotation) is Annotated:
+        return types.CPointer(convert_annotation(annotation.__metadata__[0]))
+    if hasattr(annotation, "_fields"):
+        return types.BaseTuple.from_types(_convert_annotations(annotation), annotation)
+    return {int: types.int64, float: types.float64}.get(annotation, annotation)
+
+
+def compile_function(function: Callable[..., None]) -> int:
+    """Return the address of a C function with the signature that the annotations of `function` give."""
+    address: int = _compile_function(function).address
+    return address
+
+
+def _convert_annotations(owner: Any) -> list[Any]:
+    return [convert_annotation(value) for name, value in owner.__annotations__.items() if name != "return"]
+
+
+@functools.cache
+def _compile_function(function: Callable[..., None]) -> Any:
+    signature = types.void(*_convert_annotations(function))
+    # An unusable cache costs only time: the directory may be read-only or full, or a power loss truncated a file.
+    with contextlib.suppress(Exception), _lock_cache_directory() as directory:
+        try:
+            return numba.cfunc(signature, cache=True, **_OPTIONS)(function)
+        except Exception:
+            for path in directory.glob("*/*.nb[ic]"):
+                path.unlink()
+            raise
+    return numba.cfunc(signature, **_OPTIONS)(function)
+
+
+@contextlib.contextmanager
+def _lock_cache_directory() -> Iterator[Path]:
+    """Direct numba to this build's cache. While one process compiles, the others wait for its result.
+
+    numba's own key omits the files of the functions that a kernel calls, and its index is unsafe with two writers.
+    """
+    digest = hashlib.sha256(repr((TARGET, sys.version, numba.__version__, llvmlite.__version__)).encode())
+    for path in sorted(Path(__file__).parent.glob("*.py")):
+        digest.update(path.read_bytes())
+    root = os.environ.get("NUMBA_CACHE_DIR") or os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache"
+    directory = Path(root, "stagewire", "kernels", digest.hexdigest()[:16])
+    directory.mkdir(parents=True, exist_ok=True)
+    with (directory / "lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        previous_directory, numba.config.CACHE_DIR = numba.config.CACHE_DIR, str(directory)
+        try:
+            yield directory
+        finally:
+            numba.config.CACHE_DIR = previous_directory

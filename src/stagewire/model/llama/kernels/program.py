@@ -1,0 +1,135 @@
+"""Runs a list of kernels in one compiled call, without the GIL, on any number of threads.
+
+Each step is divided into tasks, which the threads claim from a shared counter. A thread waits only for tasks that
+another has claimed, so a worker that gets no core delays nobody. Between runs the workers sleep.
+"""
+
+import ctypes
+import functools
+import queue
+import struct
+import threading
+from collections.abc import Callable
+from typing import Annotated, Any, NamedTuple
+
+import numba
+import numpy as np
+from numba import types
+
+from stagewire.model.llama.kernels.compiler import BytePointer, Int64Pointer, compile_function
+from stagewire.model.llama.kernels.intrinsics import Pointer, add_atomically, call_function, load_atomically
+
+_CLAIMS_PER_THREAD = 4  # More claims balance the threads better, and fewer keep their reads sequential.
+_yield_core = types.ExternalFunction("sched_yield", types.int32())
+_Job = tuple[Callable[..., None], tuple[Any, ...], object]  # A function, its arguments, and the memory that they name.
+
+
+class Task(NamedTuple):
+    number: int
+    thread_index: int
+    row_count: int  # Of the whole batch.
+    segment_count: int
+
+
+class _Step(NamedTuple):
+    kernel: int
+    arguments: BytePointer
+    fixed_tasks: int
+    tasks_per_row: int
+    tasks_per_segment: int
+    is_independent: int
+
+
+def get_default_thread_count() -> int:
+    """Return `NUMBA_NUM_THREADS`, which defaults to the number of cores in the affinity mask."""
+    return int(numba.config.NUMBA_NUM_THREADS)
+
+
+class Program:
+    """Only one thread at a time may call `run_steps`."""
+
+    def __init__(self, thread_count: int) -> None:
+        self._thread_count = thread_count
+        self._steps = np.empty((0, len(_Step._fields)), np.int64)
+        self._steps_address = 0
+        self._referenced: list[object] = []
+        signature = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_int64, ctypes.c_void_p, *[ctypes.c_int64] * 4)
+        self._run_steps = signature(compile_function(_run_steps))
+
+    def add_step(
+        self,
+        kernel: Callable[[Any, Task], None],
+        arguments: tuple[Any, ...],
+        *,
+        fixed_tasks: int = 0,
+        tasks_per_row: int = 0,
+        tasks_per_segment: int = 0,
+        is_independent: bool = False,
+    ) -> None:
+        """`arguments` has an array for each pointer. An independent step may overlap the step before it."""
+        packed = np.frombuffer(b"".join(map(_pack_argument, arguments)), np.int64)
+        self._referenced += [arguments, packed]
+        counts = fixed_tasks, tasks_per_row, tasks_per_segment
+        self._steps = np.vstack(
+            [self._steps, _Step(compile_function(kernel), packed.ctypes.data, *counts, is_independent)]
+        )
+        self._steps_address = self._steps.ctypes.data
+
+    def run_steps(self, row_count: int, segment_count: int = 0) -> None:
+        # A late worker may read the counters after this call has returned, so each run has its own.
+        counters = (ctypes.c_int64 * (len(self._steps) + 1))()
+        arguments = self._steps_address, len(self._steps), counters, row_count, segment_count, self._thread_count
+        for thread_index in range(1, self._thread_count):
+            _get_worker_queue(thread_index).put((self._run_steps, (*arguments, thread_index), self._steps))
+        self._run_steps(*arguments, 0)
+
+
+def _pack_argument(value: Any) -> bytes:
+    if isinstance(value, tuple):
+        return b"".join(map(_pack_argument, value))
+    if isinstance(value, np.ndarray):
+        value = value.ctypes.data
+    return struct.pack("d" if isinstance(value, float) else "q", value)
+
+
+@functools.cache
+def _get_worker_queue(thread_index: int) -> queue.SimpleQueue[_Job]:
+    def run_jobs() -> None:
+        while True:
+            function, arguments, _ = jobs.get()
+            function(*arguments)
+
+    jobs: queue.SimpleQueue[_Job] = queue.SimpleQueue()
+    threading.Thread(target=run_jobs, name=f"kernel-{thread_index}", daemon=True).start()
+    return jobs
+
+
+def _run_steps(
+    steps: Annotated[Pointer, _Step],
+    step_count: int,
+    counters: Int64Pointer,
+    row_count: int,
+    segment_count: int,
+    thread_count: int,
+    thread_index: int,
+) -> None:
+    """`counters` has the number of claimed tasks of each step, and then the number of finished tasks of all steps."""
+    finished_counter = counters + step_count
+    earlier_task_count = 0
+    for step_index in range(step_count):
+        step = steps[step_index]
+        while not step.is_independent and load_atomically(finished_counter) < earlier_task_count:
+            _yield_core()
+        task_count = step.fixed_tasks + step.tasks_per_row * row_count + step.tasks_per_segment * segment_count
+        claim_size = max(1, task_count // (thread_count * _CLAIMS_PER_THREAD))
+        while True:
+            start = add_atomically(counters + step_index, claim_size)
+            if start >= task_count:
+                break
+            stop = min(start + claim_size, task_count)
+            for number in range(start, stop):
+                call_function(step.kernel, step.arguments, Task(number, thread_index, row_count, segment_count))
+            add_atomically(finished_counter, stop - start)
+        earlier_task_count += task_count
+    while thread_index == 0 and load_atomically(finished_counter) < earlier_task_count:
+        _yield_core()

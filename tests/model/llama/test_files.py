@@ -1,0 +1,99 @@
+"""Model files and fingerprints, without a network. Needs the extra `transformers`."""
+
+import http.server
+import json
+import os
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from stagewire.config import ModelConfig
+from stagewire.model.backends import create_backend
+from tests.support.models import CONFIG_JSON
+
+pytestmark = pytest.mark.extended
+
+COMMIT = "0123456789" * 4
+FINGERPRINT_SCRIPT = """
+import sys
+from stagewire.config import ModelConfig
+from stagewire.model.backends import create_backend
+config = ModelConfig(backend="transformers", name="owner/model", revision=sys.argv[1], stage_count=2)
+print(create_backend(config).fingerprint, "numba" in sys.modules)
+"""
+# What release 0.2.0 computed for a directory with only CONFIG_JSON.
+VERSION_0_2_FINGERPRINTS = [
+    "transformers/1/5b4c5eea08acb36c9a6e0392",
+    "transformers/2/9a9e14491fa51cf6d61d488f",
+    "transformers/4/364e4a77e7e1bf372570d73e",
+]
+
+
+class GatedHub(http.server.BaseHTTPRequestHandler):
+    """Lists the repository's files, and refuses their download."""
+
+    def do_GET(self):
+        siblings = [{"rfilename": name} for name in ("config.json", "generation_config.json", "README.md")]
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(json.dumps({"id": "owner/model", "sha": COMMIT, "siblings": siblings}).encode())
+
+    def do_HEAD(self):
+        self.send_response(401)
+        self.send_header("X-Error-Code", "GatedRepo")
+        self.send_header("X-Error-Message", "Access to model owner/model is restricted. Please log in.")
+        self.end_headers()
+
+
+@pytest.fixture
+def hub_url():
+    with http.server.HTTPServer(("127.0.0.1", 0), GatedHub) as server:
+        threading.Thread(target=server.serve_forever).start()
+        yield f"http://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def create_hub_backend(home, revision, hub_url, **variables):
+    inherited = {name: value for name, value in os.environ.items() if not name.startswith("HF_")}
+    environment = inherited | {"HF_HOME": str(home), "HF_ENDPOINT": hub_url, "NO_PROXY": "127.0.0.1"} | variables
+    command = [sys.executable, "-c", FINGERPRINT_SCRIPT, revision]
+    return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+
+def create_directory_backend(directory, changes=None, **options):
+    directory.mkdir(exist_ok=True)
+    (directory / "config.json").write_text(json.dumps(CONFIG_JSON | (changes or {})))
+    return create_backend(ModelConfig(backend="transformers", name=str(directory), **{"stage_count": 2} | options))
+
+
+@pytest.mark.parametrize("revision", [COMMIT, "main"])
+def test_filled_cache_works_offline_with_the_online_fingerprint(tmp_path, hub_url, revision):
+    repository = tmp_path / "hub/models--owner--model"
+    for name, text in [("refs/main", COMMIT), (f"snapshots/{COMMIT}/config.json", json.dumps(CONFIG_JSON))]:
+        (repository / name).parent.mkdir(parents=True)
+        (repository / name).write_text(text)
+    incomplete = create_hub_backend(tmp_path, revision, hub_url, HF_HUB_OFFLINE="1")
+    (repository / "snapshots" / COMMIT / "generation_config.json").write_text("{}")
+    offline = create_hub_backend(tmp_path, revision, hub_url, HF_HUB_OFFLINE="1")
+    assert offline.returncode == 0, offline.stderr
+    assert create_hub_backend(tmp_path, revision, hub_url).stdout == offline.stdout != incomplete.stdout
+    assert offline.stdout.split()[1] == "False", "creating a backend imported numba"
+
+
+def test_gated_repository_error_keeps_its_explanation(tmp_path, hub_url):
+    error_line = create_hub_backend(tmp_path, "main", hub_url).stderr.splitlines()[-1]
+    assert "cannot download config.json" in error_line and "is restricted. Please log in." in error_line
+
+
+def test_requests_of_other_releases_formats_and_stage_counts_share_the_tokenizer(tmp_path):
+    backend = create_directory_backend(tmp_path / "same")
+    variants = [
+        create_directory_backend(tmp_path / "same", **o) for o in [{"stage_count": 3}, {"weight_format": "int8"}]
+    ]
+    fingerprints = [backend.fingerprint, *(variant.fingerprint for variant in variants), *VERSION_0_2_FINGERPRINTS]
+    assert len(set(fingerprints)) == len(fingerprints)
+    assert all(map(backend.shares_tokenizer, fingerprints))
+    other = create_directory_backend(tmp_path / "other", {"vocab_size": 1001})
+    assert not any(map(other.shares_tokenizer, [*fingerprints, "synthetic/1", "transformers/0/a", ""]))

@@ -1,0 +1,142 @@
+"""The compiled stage gives the same bits however it is run. Needs the extra `transformers`."""
+
+import os
+import platform
+import random
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+pytest.importorskip("numba")
+
+from stagewire.errors import UsageError
+from stagewire.model.llama import self_test
+from stagewire.model.llama.architecture import parse_architecture
+from stagewire.model.llama.stage import LlamaStage
+from tests.support.models import CONFIG_JSON
+
+pytestmark = pytest.mark.extended
+
+TOKEN_IDS = list(range(150))
+SELF_TEST_SCRIPT = """
+from stagewire.model.llama.self_test import check_arithmetic
+check_arithmetic("int8")
+check_arithmetic("checkpoint")
+"""
+
+
+@pytest.fixture(params=["checkpoint", "int8"])
+def create_stage(request):
+    def create(layer_indexes=range(6), thread_count=1, **changes):
+        architecture = parse_architecture(CONFIG_JSON | changes)
+        tensors = self_test.PseudorandomTensors()
+        return LlamaStage(architecture, tensors, layer_indexes, None, request.param, thread_count)
+
+    return create
+
+
+def forward_tokens(stage, cache, token_ids):
+    activations = stage.embed_tokens(token_ids)
+    stage.forward([cache], [len(token_ids)], activations)
+    return activations
+
+
+def start_self_test(**variables):
+    return subprocess.Popen(
+        [sys.executable, "-c", SELF_TEST_SCRIPT], env=os.environ | variables, stdout=subprocess.PIPE
+    )
+
+
+@pytest.mark.parametrize("chunk_size", [1, 2, 3, 5, 7, 16, 33])
+@pytest.mark.parametrize("restored_count", [1, 5, 32, 47])
+def test_replay_is_bit_identical_for_any_chunk_size(create_stage, chunk_size, restored_count):
+    stage = create_stage()
+    cache = stage.create_cache([])
+    expected = forward_tokens(stage, cache, TOKEN_IDS)
+
+    source = stage.create_cache([])
+    forward_tokens(stage, source, TOKEN_IDS[:restored_count])
+    blocks = [bytes(source.read_block(index)) for index in range(restored_count // 16)]
+    rows = b"".join(source.read_rows(position, position + 1) for position in range(16 * len(blocks), restored_count))
+    restored = stage.create_cache(blocks, rows)
+    starts = range(restored_count, len(TOKEN_IDS), chunk_size)
+    actual = b"".join(forward_tokens(stage, restored, TOKEN_IDS[start : start + chunk_size]) for start in starts)
+    assert actual == bytes(expected[restored_count * 48 * 4 :])
+    assert [restored.read_block(index) for index in range(9)] == [cache.read_block(index) for index in range(9)]
+
+
+@pytest.mark.parametrize("thread_count", [1, 2, 7])
+@pytest.mark.parametrize("kv_head_count", [1, 4])
+def test_result_is_independent_of_the_batch_and_the_threads(create_stage, thread_count, kv_head_count):
+    alone = create_stage(num_key_value_heads=kv_head_count)
+    stage, generator = create_stage(thread_count=thread_count, num_key_value_heads=kv_head_count), random.Random(0)
+    cache_pairs = [(stage.create_cache([]), alone.create_cache([])) for _ in range(25)]
+    for batch_size in [1, 2, 3, 4, 5, 6, 13, 25]:
+        pairs = generator.sample(cache_pairs, batch_size)
+        chunks = [generator.sample(range(1000), generator.choice([1, 1, 2, 30])) for _ in pairs]
+        expected = [forward_tokens(alone, cache, chunk) for (_, cache), chunk in zip(pairs, chunks, strict=True)]
+        activations = stage.embed_tokens([token_id for chunk in chunks for token_id in chunk])
+        stage.forward([cache for cache, _ in pairs], list(map(len, chunks)), activations)
+        assert activations == b"".join(expected)
+        rows = [activation[-48 * 4 :] for activation in expected]
+        expected_logits = [next(alone.compute_logits([row])).tobytes() for row in rows]
+        assert [logits.tobytes() for logits in stage.compute_logits(rows)] == expected_logits
+
+
+def test_result_is_independent_of_the_stage_boundaries(create_stage):
+    whole, first, second = create_stage(), create_stage(range(1)), create_stage(range(1, 6))
+    activations = forward_tokens(first, first.create_cache([]), [1, 2, 3])
+    second.forward([second.create_cache([])], [3], activations)
+    assert activations == forward_tokens(whole, whole.create_cache([]), [1, 2, 3])
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf])
+def test_non_finite_activation_stays_visible_and_harms_no_other_sequence(create_stage, value):
+    stage = create_stage()
+    expected = forward_tokens(stage, stage.create_cache([]), [1, 2, 3])
+    activations = stage.embed_tokens([1, 1, 2, 3])
+    np.frombuffer(activations, np.float32)[0] = value
+    stage.forward([stage.create_cache([]), stage.create_cache([])], [1, 3], activations)
+    assert not np.isfinite(next(stage.compute_logits([activations[: 48 * 4]]))).any()
+    assert activations[48 * 4 :] == expected == forward_tokens(stage, stage.create_cache([]), [1, 2, 3])
+
+
+def test_wrong_sizes_are_refused_before_a_kernel_runs(create_stage):
+    stage = create_stage()
+    with pytest.raises(ValueError, match="KV block has 3 bytes"):
+        stage.create_cache([b"abc"])
+    with pytest.raises(ValueError, match="257 positions"):
+        forward_tokens(stage, stage.create_cache([]), [1] * 257)
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="names x86 instruction sets")
+@pytest.mark.parametrize(("cpu_name", "features"), [("haswell", "+avx2,+fma,+f16c"), ("generic", "")])
+def test_self_test_digest_is_independent_of_the_instruction_set(cpu_name, features):
+    with start_self_test(NUMBA_CPU_NAME=cpu_name, NUMBA_CPU_FEATURES=features) as process:
+        assert process.wait() == 0
+
+
+def test_self_test_refuses_other_results(monkeypatch):
+    monkeypatch.setitem(self_test.ARITHMETIC_DIGESTS, "int8", "other")
+    with pytest.raises(UsageError, match="self-test"):
+        self_test.check_arithmetic("int8")
+
+
+def test_concurrent_processes_compile_once_and_survive_a_damaged_cache(tmp_path):
+    variables = {"NUMBA_CACHE_DIR": str(tmp_path), "NUMBA_DEBUG_CACHE": "1"}
+    processes = [start_self_test(**variables) for _ in range(3)]
+    output = b"".join(process.communicate()[0] for process in processes)
+    assert [process.returncode for process in processes] == [0, 0, 0]
+    assert output.count(b"data saved") == len(list(tmp_path.rglob("*.nbc"))) > 0
+    for path in tmp_path.rglob("*.nbc"):
+        path.write_bytes(b"")
+    with start_self_test(NUMBA_CACHE_DIR=str(tmp_path)) as process:
+        assert process.wait() == 0
+
+
+def test_kernels_compile_without_a_writable_cache(tmp_path):
+    (tmp_path / "file").touch()
+    with start_self_test(NUMBA_CACHE_DIR=str(tmp_path / "file")) as process:
+        assert process.wait() == 0
