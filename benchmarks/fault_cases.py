@@ -9,10 +9,10 @@ from trial import DEFAULT_CONFIG, round_percent, round_percentiles
 from stagewire.config import ClusterConfig, Config
 from stagewire.testing.delay_relay import LinkConditions
 from stagewire.testing.fault_schedule import FAULT_KINDS, FaultTiming, ScheduleRunner, plan_faults
+from stagewire.testing.report import RECOVERY_S
 
 STAGE_COUNT = DEFAULT_CONFIG.model.stage_count
 SINGLE_FAULT_TIMING = FaultTiming(interval_s=3.0, duration_s=2.0, replacement_delay_s=1.0)
-RECOVERY_S = 5.0  # After a mass fault, the survivors have this long to reach their rate.
 LONG_LINK = LinkConditions(min_round_trip_s=0.3, max_round_trip_s=0.3, loss_probability=0.0)
 
 
@@ -71,11 +71,9 @@ def measure_mass_fault(trial, kind, pipeline_count, duration_s, **options):
     possible_count = (len(stage_ids) - victim_count) // STAGE_COUNT
     if not FAULT_KINDS[kind].is_loss:
         possible_count += victim_count // STAGE_COUNT
-    earlier_rate = trial.compute_token_rate(fault.time - RECOVERY_S, fault.time)
-    later_rate = trial.compute_token_rate(fault.time + RECOVERY_S, fault.time + 2 * RECOVERY_S)
     return {
-        "gap_p90_p99_ms": summarize_gaps(trial, (90, 99))[fault.kind],
-        "rate_percent": round_percent(later_rate / (earlier_rate * possible_count / pipeline_count)),
+        "gap_p90_p99_ms": summarize_gaps(trial, (90, 99))[kind],
+        "rate_percent": round_percent(trial.report.faults[kind].recovered_rate_share * pipeline_count / possible_count),
     }
 
 

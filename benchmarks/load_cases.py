@@ -10,11 +10,11 @@ import time
 from pathlib import Path
 
 from msgspec.structs import replace
-from trial import DEFAULT_CONFIG, round_percent, round_percentiles, summarize_first_tokens
+from trial import DEFAULT_CONFIG, round_percent, round_percentiles
 
 from stagewire.config import ComputeConfig, Config
 from stagewire.pipeline.names import STAGE_ROLE
-from stagewire.testing.report import get_steady_window
+from stagewire.testing.report import get_steady_window, summarize_first_tokens
 from stagewire.testing.roofline import measure_local_hardware
 from stagewire.testing.workloads import BURST_USERS, Workload, WorkloadSpec
 

@@ -25,7 +25,7 @@ import fault_cases as faults
 import load_cases as load
 from trial import Trial
 
-from stagewire.cli.load_options import interrupt_on_termination
+from stagewire.cli.cluster_options import interrupt_on_termination
 from stagewire.config import ModelConfig
 from stagewire.testing.fault_schedule import FaultTiming
 

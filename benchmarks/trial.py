@@ -10,7 +10,7 @@ from pathlib import Path
 from stagewire.config import Config
 from stagewire.launcher.event_logs import select_events
 from stagewire.testing.promises import is_verified, verify_promises
-from stagewire.testing.report import build_report, get_steady_window, summarize_durations
+from stagewire.testing.report import build_report, get_steady_window
 from stagewire.testing.scenario import load_results, open_scenario
 from stagewire.testing.workloads import WorkloadSpec
 
@@ -28,15 +28,6 @@ def round_percentiles(durations, *percents):
 
 def round_percent(share):
     return None if share is None else round(100 * share, 1)
-
-
-def summarize_first_tokens(streams):
-    """An accepted stream with no token counts as infinite."""
-    return summarize_durations(
-        stream.token_times[0] - stream.sent_at if stream.token_times else math.inf
-        for stream in streams
-        if stream.accepted_at is not None
-    )
 
 
 @dataclass
@@ -77,10 +68,6 @@ class Trial:
         start, end = get_steady_window(self.history)
         return [stream for stream in self.history.streams if start <= stream.sent_at < end]
 
-    def compute_token_rate(self, start, end):
-        streams = self.history.streams
-        return sum(start <= arrival < end for stream in streams for arrival in stream.token_times) / (end - start)
-
     def _add_common_figures(self, exits):
         report, sent = self.report, self.select_sent_streams()
         results = verify_promises(self.history, self.events)
@@ -88,7 +75,7 @@ class Trial:
         failures = [stream for stream in self.history.accepted_streams if not stream.is_successful]
         attempts = Counter(event["reason"] for event in select_events(self.events, "attempt_started"))
         self.figures |= {
-            "first_token_ms": round_percentiles(summarize_first_tokens(sent), 50, 99),  # Touched streams included.
+            "first_token_ms": round_percentiles(report.overall_time_to_first_token, 50, 99),
             "tokens_per_s": round(report.tokens_per_s, 1),
             "roofline_percent": round_percent(report.roofline_share),
             "bound": report.binding_bound,

@@ -102,6 +102,25 @@ def test_bench_history_verifies_until_a_token_is_changed(tmp_path):
     assert get_statuses(run_command("verify run --logs data/logs --json", 1))["output"] == "fail"
 
 
+def test_compact_histories_of_two_machines_and_a_fault_list_give_one_report(tmp_path):
+    load = "--config config.toml --duration 1 --warmup 0 --streams 3 --compact --cancel-at-end --no-verify"
+    with start_up_command() as (_, urls):
+        for name in ("first", "second"):
+            run_command(f"bench --entries {urls} {load} --prompt-tokens 40 --output {name}")
+    fault = {"time": time.time() - 3600, "kind": "external", "node": "127.0.0.1"}
+    (tmp_path / "faults.jsonl").write_text(json.dumps(fault))
+    result = run_command("verify first second --logs data/logs --fault-list faults.jsonl --json")
+    report = json.loads(result.stdout)["report"]
+    assert report["faults"]["external"]["touched_count"] == sum(report["outcomes"].values())
+    assert report["faults"]["external"]["failed_count"] == 0 < report["error_codes"]["cancelled"]
+
+
+@pytest.mark.parametrize("command", ["up", "demo"])
+def test_local_cluster_commands_do_not_import_the_test_tools(command):
+    script = f"import sys, stagewire.cli.{command}; assert 'stagewire.testing' not in sys.modules"
+    assert subprocess.run([sys.executable, "-c", script]).returncode == 0
+
+
 def test_chaos_reports_and_verifies_a_kill():
     faults = "--faults kill --interval 1 --replacement-delay 0 --duration 3"
     result = run_command(f"chaos --config config.toml --pipelines 2 --entries 2 --spares 0 {faults} {SMALL_LOAD}")

@@ -1,10 +1,20 @@
+import contextlib
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from stagewire.client.event_stream import ConnectionRecord
 from stagewire.config import Config
-from stagewire.testing.history import FaultRecord, Hardware, PipelineView, ResourceSample, StreamRecord
+from stagewire.testing.history import (
+    FaultRecord,
+    Hardware,
+    HistoryWriter,
+    PipelineView,
+    ResourceSample,
+    StreamRecord,
+    load_history,
+)
 from stagewire.testing.report import build_report, summarize_durations
 from stagewire.testing.roofline import compute_bounds
 from tests.support.histories import build_attempt_event, build_epoch_events, build_history, build_stream
@@ -46,6 +56,69 @@ def test_entry_fault_touches_the_streams_connected_to_it():
     streams = [build_stream(url, connections=[ConnectionRecord(url, 0.6)]) for url in ("http://e:1", "http://e:2")]
     history = build_history(*streams, faults=[FaultRecord(1.05, "entry-kill", "http://e:1")])
     assert build_report(history).faults["entry-kill"].touched_count == 1
+
+
+def test_each_gap_counts_under_the_fault_that_last_touched_the_stream():
+    stream = build_stream(token_times=(1.0, 1.9, 2.1, 3.0, 3.4, 6.0))
+    history = build_history(stream, faults=[FaultRecord(2.0, "kill", "b", 2.5), FaultRecord(3.5, "pause", "c", 5.0)])
+    events = [*WIRING_EVENTS, build_attempt_event(), build_attempt_event(time=2.01, pipeline=1)]
+    faults = build_report(history, events).faults
+    assert faults["pause"].gap.max_ms == pytest.approx(2600)
+    assert faults["kill"].gap.max_ms == pytest.approx(2600)  # This gap began before the pause.
+    stream.token_times[4] = 3.6
+    faults = build_report(history, events).faults
+    assert (faults["kill"].gap.max_ms, faults["pause"].gap.max_ms) == pytest.approx((900, 2400))
+
+
+def test_stream_that_a_joiner_interrupts_is_touched():
+    """A spare has repaired the pipeline, and the replacement that starts at 40 s displaces it."""
+    streams = [build_stream("running", token_times=(39, 40.9, 43)), build_stream("ended", token_times=(38, 39))]
+    history = build_history(*streams, faults=[FaultRecord(2.0, "kill", "b", ended_at=40.0)])
+    events = [*WIRING_EVENTS, *build_epoch_events("as", 2, started_at=5.0)]
+    events += [build_attempt_event(stream.request_id, 37.6) | {"epoch": 2} for stream in streams]
+    assert build_report(history, events).faults["kill"].touched_count == 0
+    summary = build_report(history, events + build_epoch_events("aj", 3, started_at=41.0)).faults["kill"]
+    assert (summary.touched_count, summary.rewired_count, round(summary.gap.max_ms)) == (1, 1, 2100)
+
+
+@pytest.mark.parametrize(("is_cancel_requested", "expected_ms"), [(True, 100), (False, math.inf)])
+def test_only_the_load_generators_own_cancel_is_no_failure(is_cancel_requested, expected_ms):
+    stream = build_stream(outcome="failed", error_code="cancelled", is_cancel_requested=is_cancel_requested)
+    history = build_history(stream, faults=[FaultRecord(1.05, "kill", "b")])
+    summary = build_report(history, [*WIRING_EVENTS, build_attempt_event()]).faults["kill"]
+    assert summary.gap.max_ms == pytest.approx(expected_ms)
+
+
+def test_rate_after_a_fault_is_compared_with_the_rate_before():
+    stream = build_stream(token_times=(16, 17, 18, 19, 21, 26, 27, 28, 31))
+    history = build_history(stream, faults=[FaultRecord(20.0, "mass-loss", ["b", "c"])])
+    assert build_report(history).faults["mass-loss"].recovered_rate_share == 3 / 4
+
+
+def test_reusable_positions_are_those_of_the_same_users_earlier_turn():
+    def build_turn(request_id, user, contents, time, **changes):
+        body = {"user": user, "messages": [{"content": content} for content in contents]}
+        return build_stream(request_id, (time, time + 1, time + 2), body=body, **changes)
+
+    first = build_turn("first", "ann", ["question"], 1, prompt_tokens=98)
+    contents = ["question", "".join(first.texts), "more"]
+    second = build_turn("second", "ann", contents, 10, prompt_tokens=110, cached_tokens=96)
+    other = build_turn("other user", "bob", contents, 10, prompt_tokens=110)
+    assert build_report(build_history(first, second, other)).cache_hit_share == 96 / 100
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [{}, {"token_indexes": [0, 2, 2]}, {"stored_text": "differs"}, {"stored_text": "".join(build_stream().texts)}],
+)
+def test_compact_history_keeps_all_evidence(tmp_path, changes):
+    history, path = build_history(build_stream(**changes)), tmp_path / "history.jsonl.gz"
+    with contextlib.closing(HistoryWriter(path)) as writer:
+        for record in history.starts + history.streams:
+            writer.write_record(record)
+    (loaded,), (expected,) = load_history([path]).streams, history.streams
+    assert loaded.token_times == pytest.approx(expected.token_times, abs=5e-5)
+    assert replace(loaded, token_times=expected.token_times) == expected
 
 
 def test_throughput_and_cpu_cover_only_the_steady_window():

@@ -4,12 +4,12 @@ from collections import Counter
 
 import pytest
 
-from stagewire.config import ModelConfig
+from stagewire.config import ComputeConfig, ModelConfig
 from stagewire.errors import UsageError
 from stagewire.model.backends import create_backend
 from stagewire.testing.fault_schedule import parse_fault_kinds, plan_faults
 from stagewire.testing.traces import TraceRow, load_trace
-from stagewire.testing.workloads import Workload, WorkloadSpec
+from stagewire.testing.workloads import BURST_USERS, Workload, WorkloadSpec, count_message_tokens
 
 MODEL = ModelConfig()
 HEADER = "arrival_s,prompt_tokens,output_tokens\n"
@@ -41,6 +41,24 @@ def test_conversations_grow_within_the_context():
     assert len({body["messages"][0]["content"] for body in bodies}) == 1
     turns = [(earlier, later) for earlier, later in itertools.pairwise(bodies) if len(later["messages"]) > 2]
     assert turns and all(later["messages"][:-2] == earlier["messages"] for earlier, later in turns)
+
+
+def test_first_requests_have_the_remaining_lengths_of_a_steady_closed_loop():
+    workload = Workload(WorkloadSpec(prompt_tokens=8), MODEL)
+    lengths = [workload.create_request()["max_tokens"] for _ in range(5000)]
+    remainders = [workload.create_first_request()["max_tokens"] for _ in range(5000)]
+    expected_mean = sum(length**2 for length in lengths) / (2 * sum(lengths))  # The mean residual life.
+    assert sum(remainders) / len(remainders) == pytest.approx(expected_mean, rel=0.05)
+
+
+def test_bursts_of_the_mixed_workload_are_six_times_its_chat_work():
+    workload, compute = Workload(WorkloadSpec(name="mixed", requests_per_s=5), MODEL), ComputeConfig()
+    work_ms = {True: 0.0, False: 0.0}
+    for _, burst_user in itertools.takewhile(lambda arrival: arrival.offset_s < 60, workload.generate_arrivals()):
+        body = workload.create_request(burst_user)
+        prefill_ms = count_message_tokens(body["messages"]) * compute.prefill_delay_ms
+        work_ms[body["user"] in BURST_USERS] += prefill_ms + body["max_tokens"] * compute.delay_ms
+    assert work_ms[True] / work_ms[False] == pytest.approx(6, rel=0.2)
 
 
 def test_workers_together_send_the_requested_rate():

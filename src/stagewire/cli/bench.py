@@ -9,16 +9,16 @@ import typer
 
 from stagewire.api.api_keys import load_api_keys
 from stagewire.cli import load_options as options
+from stagewire.cli.cluster_options import interrupt_on_termination
 from stagewire.cli.options import ConfigOption
 from stagewire.cli.report_output import RunResult, print_result, show_load_progress, verify_with_progress
 from stagewire.client.async_client import parse_entry_urls
 from stagewire.config import Config, load_config
 from stagewire.launcher.event_logs import load_event_logs
-from stagewire.testing.history import Hardware, load_history
+from stagewire.testing.history import COMPACT_HISTORY_FILE_NAME, HISTORY_FILE_NAME, Hardware, load_history
 from stagewire.testing.load import LoadRun
 from stagewire.testing.report import build_report
 from stagewire.testing.roofline import measure_local_hardware
-from stagewire.testing.scenario import HISTORY_FILE_NAME
 from stagewire.testing.workloads import WorkloadSpec
 from stagewire.transport.keys import read_secret
 
@@ -55,6 +55,10 @@ def run_bench(
     should_verify: Annotated[
         bool, typer.Option("--verify/--no-verify", help="Check every stream against the reference.")
     ] = True,
+    should_cancel: options.CancelOption = False,
+    is_compact: Annotated[
+        bool, typer.Option("--compact", help="Save a gzipped history, with token times rounded to 0.1 ms.")
+    ] = False,
     output_directory: options.OutputOption = None,
     is_json: options.JsonOption = False,
 ) -> None:
@@ -62,7 +66,7 @@ def run_bench(
 
     --config must be the cluster's own configuration. The API key is read from STAGEWIRE_API_KEY.
     """
-    options.interrupt_on_termination()
+    interrupt_on_termination()
     config, entry_urls = load_config(config_path), parse_entry_urls(entries)
     seed = secrets.randbits(32) if seed is None else seed
     output_directory = options.choose_output_directory(output_directory, "bench", seed)
@@ -79,16 +83,18 @@ def run_bench(
     load = LoadRun(
         entry_urls,
         workload,
-        output_directory / HISTORY_FILE_NAME,
+        output_directory / (COMPACT_HISTORY_FILE_NAME if is_compact else HISTORY_FILE_NAME),
         config=config,
         api_key=read_secret("STAGEWIRE_API_KEY") or next((key.token for key in load_api_keys()), None),
         warmup_s=warmup_s,
         worker_count=worker_count,
         hardware=_describe_hardware(config, entry_urls, core_count, link_mbit),
+        should_cancel_at_stop=should_cancel,
         should_poll_pipelines=bool(fault_list_path and not log_paths),
     )
     with load, show_load_progress(load, warmup_s + duration_s):
-        time.sleep(warmup_s + duration_s)
+        load.wait_for_warmup()
+        time.sleep(duration_s)
     history = load_history([load.history_path], [fault_list_path] if fault_list_path else [])
     events = load_event_logs(log_paths or [])
     verdicts = verify_with_progress(history, events) if should_verify else []

@@ -9,6 +9,7 @@ from typing import Annotated, Any
 import typer
 
 from stagewire.cli import load_options as options
+from stagewire.cli.cluster_options import EntriesOption, PipelinesOption, SparesOption, interrupt_on_termination
 from stagewire.cli.options import ConfigOption
 from stagewire.cli.report_output import (
     RunResult,
@@ -45,9 +46,9 @@ def _create_fault_option(name: str, help_text: str, maximum: float | None = None
 
 
 def run_chaos(
-    pipeline_count: options.PipelinesOption = 3,
-    entry_count: options.EntriesOption = 3,
-    spare_count: options.SparesOption = 2,
+    pipeline_count: PipelinesOption = 3,
+    entry_count: EntriesOption = 3,
+    spare_count: SparesOption = 2,
     placement: Annotated[
         Placement, typer.Option(help="Start stages with a name, a stage index or neither.")
     ] = "pinned",
@@ -95,6 +96,7 @@ def run_chaos(
     heavy_user_share: options.HeavyUserOption = 0.0,
     warmup_s: options.WarmupOption = 5.0,
     worker_count: options.WorkersOption = None,
+    should_cancel: options.CancelOption = False,
     seed: options.SeedOption = None,
     node_command: Annotated[
         str | None, typer.Option(help="Runs the nodes in place of `stagewire`, to measure another version.")
@@ -103,7 +105,7 @@ def run_chaos(
     is_json: options.JsonOption = False,
 ) -> None:
     """Run a local cluster under load with a seeded fault schedule, then report and verify."""
-    options.interrupt_on_termination()
+    interrupt_on_termination()
     config, kinds = load_config(config_path), parse_fault_kinds(fault_kinds)
     network_faults = [kind for kind in kinds if FAULT_KINDS[kind].needs_network] + ["--relay-share"] * (relay_share > 0)
     if network_faults and (requirement := find_missing_requirement()):
@@ -137,7 +139,9 @@ def run_chaos(
             seed=seed,
             node_command=shlex.split(node_command) if node_command else DEFAULT_NODE_COMMAND,
         ) as scenario,
-        scenario.run_load(workload, warmup_s=warmup_s, worker_count=worker_count) as load,
+        scenario.run_load(
+            workload, warmup_s=warmup_s, worker_count=worker_count, should_cancel_at_stop=should_cancel
+        ) as load,
         show_load_progress(load, warmup_s + max(duration_s, timing.estimate_total_s(plan))),
     ):
 

@@ -1,7 +1,6 @@
-"""Options and functions that the commands for local clusters and load tests share."""
+"""Options and functions that the commands for load tests share."""
 
 import math
-import signal
 import time
 from pathlib import Path
 from typing import Annotated
@@ -19,11 +18,6 @@ def check_finite(value: float | None) -> float | None:
     return value
 
 
-PipelinesOption = Annotated[int, typer.Option("--pipelines", min=1, max=128, help="Number of pipelines.")]
-EntriesOption = Annotated[
-    int, typer.Option("--entries", min=2, max=64, help="Number of entry nodes. Two record each prompt.")
-]
-SparesOption = Annotated[int, typer.Option("--spares", min=0, max=512, help="Number of spare stage nodes.")]
 OutputOption = Annotated[
     Path | None,
     typer.Option("--output", help="Directory for the history and the report. Default: a new one in ./stagewire-runs."),
@@ -89,6 +83,14 @@ WarmupOption = Annotated[
         "--warmup", min=0, callback=check_finite, help="Seconds of load before measuring.", rich_help_panel=_WORKLOAD
     ),
 ]
+CancelOption = Annotated[
+    bool,
+    typer.Option(
+        "--cancel-at-end",
+        help="After the measurement, cancel each open stream at its next token instead of awaiting its end.",
+        rich_help_panel=_WORKLOAD,
+    ),
+]
 WorkersOption = Annotated[
     int | None,
     typer.Option(
@@ -103,9 +105,3 @@ WorkersOption = Annotated[
 
 def choose_output_directory(output_directory: Path | None, command: str, seed: int) -> Path:
     return output_directory or Path("stagewire-runs", f"{command}-{time.strftime('%Y%m%d-%H%M%S')}-{seed}")
-
-
-def interrupt_on_termination() -> None:
-    """Make SIGTERM clean up as Ctrl-C does. SIGINT is set too, since a shell ignores it in a background job."""
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, signal.default_int_handler)

@@ -117,6 +117,9 @@ def _describe_report(report: Report) -> Iterator[tuple[str, str]]:
         yield "Peak RSS", f"stage {report.max_stage_rss_mib:.0f} MiB, entry node {report.max_entry_rss_mib:.0f} MiB"
     warning = "; it may limit the result, so raise --workers" * (report.max_worker_utilization > SATURATED_UTILIZATION)
     yield "Load generator", f"{report.max_worker_utilization:.0%} of a core in the busiest process{warning}"
+    for kind, summary in report.faults.items():
+        if summary.recovered_rate_share is not None:
+            yield f"Rate after {kind}", f"{summary.recovered_rate_share:.0%} of the earlier rate, 5 to 10 s later"
     if events := report.events:
         yield "Attempts", _format_counts(events.attempts_by_reason)
         if events.extra_work_share is not None:
@@ -130,6 +133,7 @@ def _describe_report(report: Report) -> Iterator[tuple[str, str]]:
 
 def _build_latency_table(report: Report) -> Table:
     rows: dict[str, Distribution | None] = {
+        **({"First token, all": report.overall_time_to_first_token} if report.faults else {}),
         "First token, no fault": report.time_to_first_token,
         "Token time, no fault": report.token_time,
         "Token gap, no fault": report.token_gap,
@@ -139,7 +143,8 @@ def _build_latency_table(report: Report) -> Table:
         rows["Rejection"] = report.time_to_rejection
     for kind, summary in report.faults.items():
         failures = f", {summary.failed_count} streams failed" if summary.failed_count else ""
-        rows[f"Fault gap, {summary.fault_count} x {kind}{failures}"] = summary.gap
+        rewired = f", {summary.rewired_count} streams rewired" if summary.rewired_count else ""
+        rows[f"Fault gap, {summary.fault_count} x {kind}{rewired}{failures}"] = summary.gap
         if summary.time_to_first_token:
             rows[f"  first token, {kind}"] = summary.time_to_first_token
     if report.events and report.events.death_detection:

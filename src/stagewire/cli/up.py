@@ -10,16 +10,16 @@ from typing import Annotated
 import typer
 
 from stagewire.api.api_keys import API_KEYS_VARIABLE, load_api_keys
-from stagewire.cli import load_options as options
+from stagewire.cli.cluster_options import EntriesOption, PipelinesOption, SparesOption, interrupt_on_termination
 from stagewire.cli.options import ConfigOption
 from stagewire.config import load_config
 from stagewire.launcher.local_cluster import LocalCluster
 
 
 def run_up(
-    pipeline_count: options.PipelinesOption = 2,
-    entry_count: options.EntriesOption = 3,
-    spare_count: options.SparesOption = 1,
+    pipeline_count: PipelinesOption = 2,
+    entry_count: EntriesOption = 3,
+    spare_count: SparesOption = 1,
     http_port: Annotated[
         int,
         typer.Option(
@@ -33,7 +33,7 @@ def run_up(
     config_path: ConfigOption = None,
 ) -> None:
     """Run a local cluster, one process per node, until Ctrl-C."""
-    options.interrupt_on_termination()
+    interrupt_on_termination()
     cluster = LocalCluster(
         load_config(config_path),
         pipeline_count=pipeline_count,

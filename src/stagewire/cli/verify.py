@@ -9,10 +9,9 @@ from stagewire.cli import load_options as options
 from stagewire.cli.report_output import RunResult, print_result, verify_with_progress
 from stagewire.config import load_config
 from stagewire.launcher.event_logs import load_event_logs
-from stagewire.testing.history import load_history
+from stagewire.testing.history import find_history_file, load_history
 from stagewire.testing.promises import is_verified
 from stagewire.testing.report import build_report
-from stagewire.testing.scenario import HISTORY_FILE_NAME
 
 
 def run_verify(
@@ -39,7 +38,7 @@ def run_verify(
     is_json: options.JsonOption = False,
 ) -> None:
     """Check a history and the nodes' event logs, with one verdict per promise."""
-    history_paths = [path / HISTORY_FILE_NAME if path.is_dir() else path for path in paths]
+    history_paths = [find_history_file(path) if path.is_dir() else path for path in paths]
     history = load_history(history_paths, [fault_list_path] if fault_list_path else [])
     if config_path:
         history.starts[0].config = load_config(config_path)

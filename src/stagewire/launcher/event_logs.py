@@ -26,7 +26,7 @@ _REQUIRED_FIELDS = {
 
 def open_file(path: Path, mode: str, **options: Any) -> IO[Any]:
     """Open `path`, through gzip if its name ends with .gz."""
-    return cast(IO[Any], gzip.open(path, mode, 1, **options) if path.suffix == ".gz" else path.open(mode, **options))
+    return cast(IO[Any], gzip.open(path, mode, 6, **options) if path.suffix == ".gz" else path.open(mode, **options))
 
 
 def read_lines(path: Path, errors: str = "strict") -> Iterator[tuple[int, str]]:

@@ -27,6 +27,12 @@ class Touch(NamedTuple):
     is_rewiring: bool = False  # The stream's own wiring was intact, but the repair of `fault` replaced it.
 
 
+def list_url_labels(url: str) -> frozenset[str]:
+    """Return the names by which a fault record can refer to the entry node at `url`."""
+    parts = urlsplit(url)
+    return frozenset({url, parts.netloc, parts.hostname or ""})
+
+
 class FaultAttribution:
     """Uses a request's `attempt_started` events, or without any, the pipelines that its lookups returned."""
 
@@ -137,8 +143,7 @@ class FaultAttribution:
             for (started_at, node_ids, wiring), ended_at in zip(placements, end_times, strict=False)
         ]
         for connection in stream.connections:
-            parts = urlsplit(connection.url)
-            labels = frozenset({connection.url, parts.netloc, parts.hostname or ""})
+            labels = list_url_labels(connection.url)
             dependencies.append(Dependency(connection.opened_at, connection.lost_at or stream.ended_at, labels))
         return dependencies
 

@@ -53,13 +53,13 @@ def _inject_pipeline_partition(injector: FaultInjector, target: Target) -> Activ
     pipelines = [nodes for _, nodes in sorted(cluster.get_ready_pipelines().items())]
     entries = sorted(cluster.entries, key=lambda entry: str(entry.spec.data_directory))
     stages = itertools.chain.from_iterable(pipelines[first_index % max(1, len(pipelines)) :: 3])
-    return injector.partition_nodes([*stages, *entries[first_index::3]] or [target.node])
+    return injector.partition_nodes([*stages, *entries[first_index::3]] or [target.node], kind="pipeline-partition")
 
 
 def _inject_random_partition(injector: FaultInjector, target: Target) -> ActiveFault:
     cluster, generator = injector.cluster, random.Random(target.seed)
     samples = (generator.sample(nodes, round(len(nodes) / 3)) for nodes in (cluster.stages, cluster.entries))
-    return injector.partition_nodes(list(itertools.chain.from_iterable(samples)))
+    return injector.partition_nodes(list(itertools.chain.from_iterable(samples)), kind="random-partition")
 
 
 _NODE_FAULT_KINDS = {

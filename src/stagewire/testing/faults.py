@@ -144,9 +144,11 @@ class FaultInjector:
         node.kill()
         return ActiveFault(record, lambda: self.cluster.restart_node(node, disk=disk))
 
-    def partition_nodes(self, nodes: Sequence[NodeProcess], *, is_one_way: bool = False) -> ActiveFault:
+    def partition_nodes(
+        self, nodes: Sequence[NodeProcess], *, is_one_way: bool = False, kind: str = "partition"
+    ) -> ActiveFault:
         """Cut `nodes` off from the other nodes, or drop only what they send to them. Clients reach both sides."""
-        record = self.record_fault("one-way-partition" if is_one_way else "partition", nodes)
+        record = self.record_fault(f"one-way-{kind}" if is_one_way else kind, nodes)
         return ActiveFault(record, self.network.partition_hosts(_get_hosts(nodes), is_one_way=is_one_way))
 
     def cut_one_direction(self, node: NodeProcess, *, is_inbound: bool) -> ActiveFault:

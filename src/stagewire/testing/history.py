@@ -5,7 +5,7 @@ import itertools
 import threading
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, Self
 
 import msgspec
 
@@ -14,6 +14,10 @@ from stagewire.config import Config
 from stagewire.errors import UsageError
 from stagewire.launcher.event_logs import open_file, read_lines
 from stagewire.testing.workloads import WorkloadSpec
+
+HISTORY_FILE_NAME = "history.jsonl"
+COMPACT_HISTORY_FILE_NAME = "history.jsonl.gz"
+_TICKS_PER_S = 10_000
 
 # failed: an explicit error after acceptance. lost: a resume was refused. unfinished: the client stopped waiting.
 StreamOutcome = Literal["completed", "failed", "rejected", "lost", "protocol_error", "unfinished"]
@@ -54,6 +58,35 @@ class StreamRecord(msgspec.Struct, tag="stream", omit_defaults=True):
         """Return the intervals between acceptance, each token and the end."""
         times = [] if self.accepted_at is None else [self.accepted_at, *self.token_times, self.ended_at]
         return itertools.pairwise(times)
+
+
+class CompactStreamRecord(msgspec.Struct, tag="compact_stream", omit_defaults=True):
+    """A `StreamRecord` without the fields that follow from others. Token times are rounded to ticks."""
+
+    stream: StreamRecord
+    token_intervals: list[int] = []  # In ticks, the first since `sent_at`.
+    has_stored_text: bool = False  # It equals the streamed text.
+
+    @classmethod
+    def from_stream(cls, stream: StreamRecord) -> Self:
+        ticks = [round((time - stream.sent_at) * _TICKS_PER_S) for time in stream.token_times]
+        has_stored_text = stream.stored_text == "".join(stream.texts) + stream.final_text
+        remainder = msgspec.structs.replace(
+            stream,
+            token_times=[],
+            token_indexes=[] if stream.token_indexes == list(range(len(ticks))) else stream.token_indexes,
+            stored_text=None if has_stored_text else stream.stored_text,
+        )
+        return cls(remainder, [later - earlier for earlier, later in itertools.pairwise([0, *ticks])], has_stored_text)
+
+    def expand_stream(self) -> StreamRecord:
+        stream = self.stream
+        return msgspec.structs.replace(
+            stream,
+            token_times=[stream.sent_at + ticks / _TICKS_PER_S for ticks in itertools.accumulate(self.token_intervals)],
+            token_indexes=stream.token_indexes or list(range(len(self.token_intervals))),
+            stored_text="".join(stream.texts) + stream.final_text if self.has_stored_text else stream.stored_text,
+        )
 
 
 class FaultRecord(msgspec.Struct, tag="fault", omit_defaults=True):
@@ -140,7 +173,7 @@ class History:
 
 
 class HistoryWriter:
-    """Several threads may write at once."""
+    """Several threads may write at once. A .gz file gets compact stream records."""
 
     def __init__(self, path: Path) -> None:
         try:
@@ -148,10 +181,14 @@ class HistoryWriter:
             self._file = open_file(path, "xb")
         except OSError as error:
             raise UsageError(f"cannot create {path}: {error.strerror}") from error
+        self._is_compact = path.suffix == ".gz"
         self._lock = threading.Lock()
 
     def write_record(self, record: HistoryRecord) -> None:
-        line = msgspec.json.encode(record) + b"\n"
+        if self._is_compact and isinstance(record, StreamRecord):
+            line = msgspec.json.encode(CompactStreamRecord.from_stream(record)) + b"\n"
+        else:
+            line = msgspec.json.encode(record) + b"\n"
         with self._lock:
             self._file.write(line)
 
@@ -159,11 +196,16 @@ class HistoryWriter:
         self._file.close()
 
 
+def find_history_file(directory: Path) -> Path:
+    compact_path = directory / COMPACT_HISTORY_FILE_NAME
+    return compact_path if compact_path.exists() else directory / HISTORY_FILE_NAME
+
+
 def load_history(paths: Iterable[Path], fault_paths: Iterable[Path] = ()) -> History:
     """Merge the histories of one run's client machines, and the fault lists of an external injector."""
     records: list[HistoryRecord] = []
     for path in dict.fromkeys(paths):
-        file_records = _decode_lines(path, HistoryRecord)
+        file_records = _decode_lines(path, HistoryRecord | CompactStreamRecord)
         if not any(isinstance(record, RunStart) for record in file_records):
             raise UsageError(f"{path} is not a history: it has no run_start record")
         records += file_records
@@ -190,7 +232,8 @@ def _decode_lines(path: Path, record_type: Any) -> list[HistoryRecord]:
     records = []
     for number, line in read_lines(path):
         try:
-            records.append(decoder.decode(line))
+            record = decoder.decode(line)
         except msgspec.DecodeError as error:
             raise UsageError(f"{path}:{number}: {error}") from error
+        records.append(record.expand_stream() if isinstance(record, CompactStreamRecord) else record)
     return records

@@ -9,12 +9,13 @@ import msgspec
 
 from stagewire.launcher.event_logs import Event, select_events
 from stagewire.testing import checks
-from stagewire.testing.attribution import FaultAttribution
+from stagewire.testing.attribution import FaultAttribution, list_url_labels
 from stagewire.testing.checks import Interval, merge_intervals
 from stagewire.testing.history import History, StreamRecord
 from stagewire.testing.reference_comparison import compare_streams
 
 MAX_SAMPLE_SPACING_S = 2.0  # Nothing is assumed about a longer time between two cluster samples.
+_PARTITION_KINDS = ("partition", "pipeline-partition", "random-partition")
 FAULT_PROMISES = ("refusal", "resume")  # Only a run with faults can exercise these.
 
 
@@ -143,7 +144,8 @@ def _select_reachable(history: History, stream: StreamRecord, available: Sequenc
     """A request that was accepted inside a partition has no copy outside it, where the sampled pipeline may be."""
     for fault, connection in itertools.product(history.faults, stream.connections[:1]):
         healed_at = fault.ended_at or math.inf
-        if fault.kind == "partition" and connection.url in fault.nodes and fault.time < stream.sent_at < healed_at:
+        is_inside = fault.kind in _PARTITION_KINDS and not list_url_labels(connection.url).isdisjoint(fault.nodes)
+        if is_inside and fault.time < stream.sent_at < healed_at:
             return [(max(start, healed_at), end) for start, end in available if end > healed_at]
     return available
 

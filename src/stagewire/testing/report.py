@@ -18,6 +18,7 @@ from stagewire.testing.roofline import compute_bounds
 # Faults that leave a node running and reachable, so that a declaration of its death is false.
 _SURVIVABLE_FAULT_KINDS = ("delay", "cpu-saturation", "tcp-block", "large-packet-loss", "forward-error", "forward-hang")
 _MAX_SUSPICION_S = 30.0
+RECOVERY_S = 5.0
 
 
 class Distribution(msgspec.Struct):
@@ -38,6 +39,8 @@ class FaultSummary(msgspec.Struct):
     failed_count: int
     gap: Distribution | None  # The longest wait between two tokens of each touched stream; infinite if it failed.
     time_to_first_token: Distribution | None  # Of the streams that were touched before their first token.
+    # Tokens in the second `RECOVERY_S` after a fault, divided by those in the last before it. The mean over faults.
+    recovered_rate_share: float | None
 
 
 class EventSummary(msgspec.Struct):
@@ -60,6 +63,7 @@ class Report(msgspec.Struct, kw_only=True):
     cache_hit_share: float | None  # Of the prompt positions that an earlier request had already computed.
     tokens_per_s: float
     accepted_per_s: float
+    overall_time_to_first_token: Distribution | None  # Infinite for an accepted stream that got no token.
     time_to_first_token: Distribution | None  # This and the next three cover streams that no fault touched.
     token_time: Distribution | None  # The mean gap of each stream.
     token_gap: Distribution | None
@@ -82,6 +86,14 @@ def summarize_durations(durations_s: Iterable[float]) -> Distribution | None:
         return None
     ranked = (float(values[math.ceil(percent * len(values) / 100) - 1]) for percent in (50, 90, 99, 100))
     return Distribution(len(values), float(values.mean()), *ranked)
+
+
+def summarize_first_tokens(streams: Iterable[StreamRecord]) -> Distribution | None:
+    return summarize_durations(
+        stream.token_times[0] - stream.sent_at if stream.token_times else math.inf
+        for stream in streams
+        if stream.accepted_at is not None
+    )
 
 
 def get_steady_window(history: History) -> tuple[float, float]:
@@ -128,13 +140,14 @@ def build_report(history: History, events: Sequence[Event] = ()) -> Report:
         cache_hit_share=compute_hit_share(completed, reusable_counts),
         tokens_per_s=token_count / (end - start),
         accepted_per_s=sum(start <= (stream.accepted_at or 0) < end for stream in streams) / (end - start),
+        overall_time_to_first_token=summarize_first_tokens(sent),
         time_to_first_token=summarize_durations(
             stream.token_times[0] - stream.sent_at for stream in untouched if start <= stream.sent_at < end
         ),
         token_time=summarize_durations(gaps.mean() for gaps in gap_arrays),
         token_gap=summarize_durations(np.concatenate([np.empty(0), *gap_arrays])),
         longest_gap=summarize_durations(gaps.max() for gaps in gap_arrays),
-        faults=_summarize_faults(history.faults, touched),
+        faults=_summarize_faults(history, touched),
         ready_pipelines=ready_pipelines,
         bounds_tokens_per_s=bounds,
         binding_bound=min(bounds, key=bounds.__getitem__, default=None),
@@ -176,11 +189,11 @@ def _get_cpu_seconds(history: History, start: float, end: float) -> float:
     return float(last - first)
 
 
-def _summarize_faults(
-    faults: Sequence[FaultRecord], touched: Sequence[tuple[StreamRecord, list[Touch]]]
-) -> dict[str, FaultSummary]:
+def _summarize_faults(history: History, touched: Sequence[tuple[StreamRecord, list[Touch]]]) -> dict[str, FaultSummary]:
     summaries = {}
-    for kind, fault_count in sorted(Counter(fault.kind for fault in faults).items()):
+    token_times = np.sort(np.concatenate([np.empty(0), *(stream.token_times for stream in history.streams)]))
+    for kind, fault_count in sorted(Counter(fault.kind for fault in history.faults).items()):
+        fault_times = [fault.time for fault in history.faults if fault.kind == kind]
         gaps, first_token_times = [], []
         touched_count = rewired_count = failed_count = 0
         for stream, touches in touched:
@@ -203,8 +216,18 @@ def _summarize_faults(
             failed_count,
             summarize_durations(gaps),
             summarize_durations(first_token_times),
+            _compute_recovered_rate(token_times, fault_times, get_steady_window(history)[1]),
         )
     return summaries
+
+
+def _compute_recovered_rate(token_times: NDArray[np.float64], fault_times: Sequence[float], end: float) -> float | None:
+    shares = []
+    for fault_time in fault_times:
+        before, _, after = np.diff(np.searchsorted(token_times, fault_time + RECOVERY_S * np.arange(-1, 3)))
+        if before and fault_time + 2 * RECOVERY_S <= end:
+            shares.append(after / before)
+    return float(np.mean(shares)) if shares else None
 
 
 def _select_gaps_of_kind(stream: StreamRecord, touches: Sequence[Touch], kind: str) -> list[float]:

@@ -13,13 +13,11 @@ from stagewire.launcher.event_logs import Event, load_event_logs
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.testing.backend_faults import BackendFaults
 from stagewire.testing.faults import FaultInjector
-from stagewire.testing.history import Hardware, History, ResourceSample, load_history
+from stagewire.testing.history import HISTORY_FILE_NAME, Hardware, History, ResourceSample, load_history
 from stagewire.testing.load import LoadRun
 from stagewire.testing.namespace_network import NamespaceNetwork
 from stagewire.testing.roofline import measure_local_hardware
 from stagewire.testing.workloads import WorkloadSpec
-
-HISTORY_FILE_NAME = "history.jsonl"
 
 
 @dataclass

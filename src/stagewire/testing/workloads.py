@@ -31,6 +31,7 @@ BURST_PROMPT_TOKENS = 8000
 BURST_OUTPUT_TOKENS = 16
 BURST_REQUESTS_PER_CHAT_REQUEST = 16
 BURST_PERIOD_S = 6.0  # Between two bursts of one user.
+_REPEATED_WORD_COUNT = 64
 _TEMPLATE_TOKENS = 3  # What the synthetic chat template adds to one message.
 # Each word is one token, for the synthetic model and for common real tokenizers.
 _WORD_TEXT = (
@@ -144,7 +145,9 @@ class Workload:
         prompt_limit = self._model.max_context_tokens - output_tokens
         word_count = min(prompt_tokens, prompt_limit - count_message_tokens(messages)) - _TEMPLATE_TOKENS
         # The first word does not depend on the seed, so a repeated run finds nothing in the prefix cache.
-        words = [secrets.token_urlsafe(6), *self._random.choices(_WORDS, k=max(0, word_count - 1))]
+        # The others repeat, so that a history compresses well. A position costs the same whatever its token.
+        repeated_words = itertools.cycle(self._random.choices(_WORDS, k=_REPEATED_WORD_COUNT))
+        words = [secrets.token_urlsafe(6), *itertools.islice(repeated_words, max(0, word_count - 1))]
         return {
             "messages": [*messages, {"role": "user", "content": " ".join(words)}],
             "max_tokens": output_tokens,
