@@ -1,9 +1,11 @@
 """Count false deaths, rewirings and hedges on slow links and saturated cores, then time the detection of crashes.
 
-Needs root. With fewer cores than stages, several stages share a core and its two busy loops.
+Needs root. With fewer cores than stages, several stages share a core and its two busy loops. Linux schedules a process
+promptly even then, so some stages are also starved as on an oversubscribed host: they run for 20 ms between stalls of
+up to 4 s. Exits with 1 after a false death, a change of holder or a broken promise, as it does with --plain-swim.
 
     python benchmarks/flapping.py OUTPUT_DIRECTORY [--plain-swim] [--cores 24 25 26 27]
-    python benchmarks/flapping.py OUTPUT_DIRECTORY --relay-share 0 --no-saturation --duration 30 --crashes 12
+    python benchmarks/flapping.py OUTPUT_DIRECTORY --relay-share 0 --no-saturation --starved 0 --crashes 12
 """
 
 import argparse
@@ -15,8 +17,10 @@ import random
 import statistics
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from stagewire.config import ComputeConfig, Config
@@ -31,6 +35,8 @@ from stagewire.testing.workloads import WorkloadSpec
 
 PLAIN_SWIM_COMMAND = (sys.executable, str(Path(__file__).with_name("plain_swim_node.py")))
 DETECTION_TIMEOUT_S = 60
+SPARE_COUNT = 2
+RUN_INTERVAL_S, MEAN_STALL_S, MAX_STALL_S = 0.02, 1.0, 4.0
 
 
 def saturate_cores(cluster, cores):
@@ -39,6 +45,28 @@ def saturate_cores(cluster, cores):
         cluster.process_group.start_process(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"])
     for node, core in zip(cluster.stages, itertools.cycle(cores)):
         subprocess.run(["taskset", "-apc", str(core), str(node.process.pid)], check=True, stdout=subprocess.DEVNULL)
+
+
+@contextlib.contextmanager
+def starve_nodes(injector, nodes, seed):
+    is_finished = threading.Event()
+
+    def starve_node(node, generator):
+        while not is_finished.wait(RUN_INTERVAL_S):
+            node.pause()
+            is_finished.wait(min(generator.expovariate(1 / MEAN_STALL_S), MAX_STALL_S))
+            node.resume()
+
+    records = [injector.record_fault("pause", [node]) for node in nodes]
+    with ThreadPoolExecutor(len(nodes) or 1) as pool:
+        futures = [pool.submit(starve_node, node, random.Random(f"{seed}/{index}")) for index, node in enumerate(nodes)]
+        try:
+            yield
+        finally:
+            is_finished.set()
+    for future, record in zip(futures, records, strict=True):
+        future.result()
+        record.ended_at = time.time()
 
 
 def sample_load_averages(duration_s):
@@ -88,6 +116,8 @@ def summarize_load(history, events):
         "suspicions": len(select_events(during_load, "member_suspected")),
         "false_death_declarations": len(select_events(during_load, "member_dead")),
         "falsely_dead_members": report.events.false_death_count,
+        "holder_changes": len(select_events(during_load, "name_claimed")),
+        "released_names": Counter(event["reason"] for event in select_events(during_load, "name_released")),
         "rewirings": report.events.rewiring_count,
         "aborted_epochs": Counter(event["reason"] for event in select_events(during_load, "epoch_aborted")),
         "attempts": report.events.attempts_by_reason,
@@ -108,9 +138,11 @@ def parse_arguments():
     parser.add_argument("--duration", type=float, default=600, help="seconds of load before the first crash")
     parser.add_argument("--pipelines", type=int, default=4)
     parser.add_argument("--streams", type=int, help="of the closed loop (default: 15 for each pipeline)")
+    parser.add_argument("--output-tokens", type=int, help="of each request (default: the lengths of `chat`)")
     parser.add_argument("--relay-share", type=float, default=0.25, help="share of stages behind 200 to 400 ms links")
     parser.add_argument("--saturation", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--cores", type=int, nargs="+", default=sorted(os.sched_getaffinity(0)), help="to saturate")
+    parser.add_argument("--starved", type=int, default=8, help="stages to starve, from the first pipeline on")
     parser.add_argument("--crashes", type=int, default=6, help="stages to crash, one after another")
     parser.add_argument("--seed", type=int, default=0)
     return parser.parse_args()
@@ -123,6 +155,7 @@ def main():
         Config(compute=ComputeConfig(mode="spin")) if options.saturation else Config(),
         has_network=True,
         pipeline_count=options.pipelines,
+        spare_count=SPARE_COUNT,
         seed=options.seed,
         node_command=PLAIN_SWIM_COMMAND if options.plain_swim else DEFAULT_NODE_COMMAND,
     ) as scenario:
@@ -132,7 +165,11 @@ def main():
             scenario.injector.delay_nodes(relayed)
         if options.saturation:
             saturate_cores(scenario.cluster, options.cores)
-        with scenario.run_load(WorkloadSpec(stream_count=options.streams, seed=options.seed)):
+        workload = WorkloadSpec(stream_count=options.streams, output_tokens=options.output_tokens, seed=options.seed)
+        with (
+            scenario.run_load(workload),
+            starve_nodes(scenario.injector, stages[: options.starved], options.seed),
+        ):
             load_averages = sample_load_averages(options.duration)
         history, events = load_results(options.output_directory)
 
@@ -148,7 +185,7 @@ def main():
         "load_average": {"mean": round(statistics.mean(load_averages), 1), "max": round(max(load_averages), 1)},
     }
     print(json.dumps(result, indent=2))
-    sys.exit(not result["is_verified"])
+    sys.exit(not result["is_verified"] or result["false_death_declarations"] > 0 or result["holder_changes"] > 0)
 
 
 if __name__ == "__main__":
