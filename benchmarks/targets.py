@@ -68,6 +68,7 @@ LOAD_CASES = {
 }
 LARGE_KV_MODEL = ModelConfig(activation_bytes=16384, kv_bytes_per_token=32768)
 SPARSE_TIMING = FaultTiming(interval_s=6.0, replacement_delay_s=1.0)
+measure_large_kv = partial(faults.measure_faults, kinds=["kill"], pipeline_count=3, timing=SPARSE_TIMING)
 measure_partition = partial(faults.measure_mass_fault, pipeline_count=6, duration_s=60, entry_count=6)
 FAULT_CASES = {
     "clean-faults": Case(partial(faults.measure_faults, kinds=["kill", "drain", "rolling", "entry-kill"]), 14, 85),
@@ -98,11 +99,7 @@ FAULT_CASES = {
         12,
         65,
     ),
-    "large-kv": Case(
-        partial(faults.measure_faults, kinds=["kill"], pipeline_count=3, timing=SPARSE_TIMING, model=LARGE_KV_MODEL),
-        6,
-        60,
-    ),
+    "large-kv": Case(partial(measure_large_kv, model=LARGE_KV_MODEL), 6, 60),
     "mass-loss": Case(
         partial(faults.measure_mass_fault, kind="mass-loss", pipeline_count=8, duration_s=15, placement="free"), 14, 45
     ),
@@ -119,6 +116,10 @@ OTHER_CASES = {
     ),
     "small-chat": Case(partial(load.measure_load, pipeline_count=3, duration_s=30), 8, 45),
     "bottleneck": Case(partial(load.measure_one_slow_stage, pipeline_count=1), 2, 50),
+    # For comparing with release 0.2.0, which refuses the KV rows of large-kv.
+    "equal-kv": Case(
+        partial(measure_large_kv, model=ModelConfig(activation_bytes=16384, kv_bytes_per_token=16384)), 6, 60
+    ),
     "idle": Case(load.measure_idle_cpu, 2, 20),
     "distant-replacement": Case(faults.measure_distant_replacement, 3, 70),
     "two-sites": Case(faults.measure_two_sites, 8, 40),

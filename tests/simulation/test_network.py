@@ -38,6 +38,32 @@ def pair():
     return ProcessPair()
 
 
+def test_payloads_of_all_connections_share_the_uplink_and_small_frames_pass(pair):
+    first, second, third = pair.connect(), pair.connect(), pair.connect()
+    pair.network.add_conditions(LinkConditions(payload_bytes_per_s=1000), "client", one_way=True)
+    first.send_frame(b"first", bytes(1000))
+    second.send_frame(b"second", bytes(1000))
+    third.send_frame(b"small")
+    started_at = pair.world.now
+    pair.world.run_for(5)
+    assert pair.server_handler.headers == [b"small", b"first", b"second"]
+    assert pair.server_handler.received_at - started_at == pytest.approx(2, abs=0.01)
+
+
+@pytest.mark.parametrize("blocked_s", [2, 15])
+def test_blocked_payload_holds_back_its_connection_until_it_times_out(pair, blocked_s):
+    connection = pair.connect()
+    pair.network.add_conditions(LinkConditions(blocks_payloads=True), None, "server", one_way=True)
+    for header, payload in ((b"before", None), (b"large", bytes(16)), (b"after", None)):
+        connection.send_frame(header, payload)
+    pair.world.run_for(blocked_s)
+    assert pair.server_handler.headers == [b"before"]
+    pair.network.heal()
+    pair.world.run_for(10)
+    expected = ([b"before", b"large", b"after"], None) if blocked_s == 2 else ([b"before"], CloseReason.TIMEOUT)
+    assert (pair.server_handler.headers, pair.client_handler.close_reason) == expected
+
+
 def test_frames_stay_in_order_under_jitter_and_loss_and_precede_the_close(pair):
     connection = pair.connect()
     pair.network.add_conditions(LinkConditions(delay_s=0.1, jitter_s=0.1, loss_rate=0.2))

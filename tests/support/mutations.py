@@ -1,8 +1,9 @@
 """Each function removes one safety mechanism from the product, for the duration of one test."""
 
-from stagewire.entry.request_log import log_schema, replication
-from stagewire.entry.request_log.request_log import RequestLog
+from stagewire.entry.request_log import replication
+from stagewire.entry.request_log.log_messages import StoreCopies, StoreReplies, StoreReply
 from stagewire.entry.requests import request_state
+from stagewire.entry.requests.log_actor import LogActor
 from stagewire.pipeline.execution.worker import Worker
 from stagewire.pipeline.wiring import coordinator
 from stagewire.pipeline.wiring.fence import Fence
@@ -28,15 +29,16 @@ def remove_second_copy(monkeypatch):
 
 
 def remove_second_fsync(monkeypatch):
-    """Only the first store to record a request fsyncs it. The others acknowledge it as soon as it is written."""
-    write, first_logs = RequestLog._write, {}
+    """A store acknowledges another node's copies before it has written them."""
+    handle_call = LogActor.handle_call
 
-    def write_without_second_fsync(self, function, *arguments, durable=True):
-        if function is log_schema.write_copies:
-            durable = all(first_logs.setdefault(copy.record, self) is self for copy in arguments[0])
-        return write(self, function, *arguments, durable=durable)
+    async def acknowledge_at_once(self, sender, message):
+        if not isinstance(message, StoreCopies):
+            return await handle_call(self, sender, message)
+        self.spawn_task(handle_call(self, sender, message))
+        return StoreReplies([StoreReply() for _ in message.copies])
 
-    monkeypatch.setattr(RequestLog, "_write", write_without_second_fsync)
+    monkeypatch.setattr(LogActor, "handle_call", acknowledge_at_once)
 
 
 def remove_resume_index(monkeypatch):

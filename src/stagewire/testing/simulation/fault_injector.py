@@ -33,8 +33,16 @@ _TRIGGER_EVENTS = (
 )
 _MAX_TRIGGERED_FAULTS = 10
 _MAX_STAGE_NODES = 12
+_MIN_UNIQUE_BYTES = 16  # A shorter stored value may also occur elsewhere in the database file.
 DRAIN_TIMEOUT_S = 25.0
 MIN_DISK_LOSS_INTERVAL_S = 15.0  # Longer than an acknowledgement from the lost disk can be in flight.
+
+
+def _read_stored_values(disk: SimulatedDisk) -> list[bytes]:
+    if not count_durable_copies([disk]):
+        return []
+    rows = disk.query_durable_rows("SELECT record, output FROM requests")
+    return [value for row in rows for value in row if len(value) >= _MIN_UNIQUE_BYTES]
 
 
 class FaultInjector:
@@ -53,6 +61,7 @@ class FaultInjector:
         self._entry_fault_numbers: list[int] = []
         self._snapshots: dict[SimulatedDisk, list[SimulatedDisk]] = {}
         self._disk_lost_at = float("-inf")
+        self._damaged_values: set[bytes] = set()
         self._timer = self._world.call_later(shape.start_spread_s + self._random.uniform(0.1, 6), self._handle_timer)
         self._remaining_trigger_count = _MAX_TRIGGERED_FAULTS
         self._world.event_callbacks.append(self._handle_event)
@@ -63,6 +72,13 @@ class FaultInjector:
 
     def has_entry_fault_after(self, fault_number: int) -> bool:
         return any(number > fault_number for number in self._entry_fault_numbers)
+
+    def find_damaged_copies(self) -> list[str]:
+        return [
+            f"I7: {entry.host} has not repaired a damaged copy"
+            for entry in self._cluster.entries
+            if self._damaged_values and not self._damaged_values.isdisjoint(_read_stored_values(entry.disk))
+        ]
 
     def heal(self) -> None:
         """Undo every fault, and wait for the drains in progress."""
@@ -226,7 +242,26 @@ class FaultInjector:
         return self._replace_disk(target, self._random.choice(self._snapshots[target.disk]))
 
     def _replace_disk(self, target: EntryMachine, disk: SimulatedDisk) -> Undo | None:
-        """The previous loss of a disk must have been repaired, and the last copy of an outcome is never destroyed."""
+        if not self._can_lose_copies(target):
+            return None
+        self._disk_lost_at = self._world.now
+        target.process.kill(silent=self._random.random() < 0.5)
+        return self._plan_replacement(target, disk)
+
+    def _inject_damaged_disk(self, target: EntryMachine) -> Undo | None:
+        """One bit of a stored request or output flips while the node is down."""
+        values = [value for value in _read_stored_values(target.disk) if value in target.disk.image]
+        if not values or not self._can_lose_copies(target):
+            return None
+        self._disk_lost_at = self._world.now
+        target.process.kill()
+        earlier_values, value = set(_read_stored_values(target.disk)), self._random.choice(values)
+        target.disk.flip_bit(value, self._random.randrange(len(value)))
+        self._damaged_values |= set(_read_stored_values(target.disk)) - earlier_values
+        return self._plan_replacement(target)
+
+    def _can_lose_copies(self, target: EntryMachine) -> bool:
+        """The previous loss must have been repaired, and the last copy of an outcome is never destroyed."""
         disks = [entry.disk for entry in self._cluster.entries]
         copy_counts, precedences = count_durable_copies(disks), read_highest_precedences(disks)
         remaining_precedences = read_highest_precedences(other for other in disks if other is not target.disk)
@@ -235,11 +270,12 @@ class FaultInjector:
             copy_counts[request_id] >= 2 and remaining_precedences[request_id] == precedences[request_id]
             for request_id in accepted_ids
         )
-        if not is_repaired or self._world.now - self._disk_lost_at < MIN_DISK_LOSS_INTERVAL_S:
-            return None
-        self._disk_lost_at = self._world.now
-        target.process.kill(silent=self._random.random() < 0.5)
-        return self._plan_replacement(target, disk)
+        is_due = self._world.now - self._disk_lost_at >= MIN_DISK_LOSS_INTERVAL_S
+        return is_due and is_repaired and not self.find_damaged_copies()
+
+    def _inject_failing_disk(self, target: EntryMachine) -> Undo:
+        target.disk.failing_fsync_count = self._random.choice((1, 1, 3, 20))
+        return partial(setattr, target.disk, "failing_fsync_count", 0)
 
     def _inject_full_disk(self, target: EntryMachine) -> Undo:
         target.disk.is_full = True
@@ -325,7 +361,7 @@ class FaultInjector:
             if isinstance(target, StageMachine):
                 self._cluster.start_stage(target.stage_index, target.pipeline, host=host, site=target.site)
             else:
-                target.disk.is_full = False  # A node refuses to start on a full disk.
+                target.disk.is_full, target.disk.failing_fsync_count = False, 0  # Either makes a start fail.
                 self._cluster.start_entry(disk or target.disk, host=host, site=target.site)
 
         return start_replacement

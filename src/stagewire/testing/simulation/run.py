@@ -230,6 +230,7 @@ class SeededRun:
             for client in self.cluster.clients
             if (count := copy_counts[client.record.request_id]) < checks.REQUIRED_COPY_COUNT
         ]
+        messages += self._injector.find_damaged_copies()
         return messages + self._views.find_divergence() + find_leaks(self.cluster) + self._find_missing_pipelines()
 
 

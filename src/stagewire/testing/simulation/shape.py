@@ -44,6 +44,8 @@ _FURTHER_FAULT_KINDS = (
     "pipeline_partition",
     "random_partition",
     "clock_step",
+    "failing_disk",
+    "damaged_disk",
 )
 HAS_FURTHER_FAULTS = False
 
