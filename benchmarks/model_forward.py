@@ -1,27 +1,53 @@
-"""Measures the single-process run. Usage: python benchmarks/model_forward.py [CONFIG_FILE]"""
+"""Measures the passes of one stage, without the runtime. Run it under taskset, which sets its thread count.
+
+Usage: python benchmarks/model_forward.py [CONFIG_FILE]
+"""
 
 import statistics
 import sys
-import timeit
-from functools import partial
+import time
 from pathlib import Path
 
-from stagewire.config import load_config
-from stagewire.model.interface import SamplingParams
-from stagewire.model.reference import ReferenceModel
+import numpy as np
 
-REPEAT_COUNT = 5
+from stagewire.config import load_config
+from stagewire.model.backends import create_backend
+
+REPEAT_COUNT = 15
+CHUNK_POSITIONS = 120
+
+
+def measure_pass(stage, caches: list, position_count: int) -> float:
+    activations = stage.embed_tokens(range(position_count * len(caches)))
+    start_time = time.perf_counter()
+    stage.forward(caches, [position_count] * len(caches), activations)
+    return time.perf_counter() - start_time
+
+
+def measure_read_bandwidth() -> float:
+    """Return the bytes per second that one core reads from memory, which bounds a pass of one token."""
+    values, durations_s = np.ones(2**27, np.int64), []
+    for _ in range(REPEAT_COUNT):
+        start_time = time.perf_counter()
+        values.max()
+        durations_s.append(time.perf_counter() - start_time)
+    return values.nbytes / statistics.median(durations_s)
 
 
 def main() -> None:
-    config = load_config(Path(sys.argv[1]) if sys.argv[1:] else None).model
-    model = ReferenceModel(config)
-    position_count = 64 if model.backend.is_blocking else 1000
-    for phase, prompt_count, max_tokens in (("prefill", position_count, 1), ("decode", 1, position_count)):
-        generate_output = partial(model.generate, range(prompt_count), SamplingParams(max_tokens, ignore_eos=True))
-        durations_s = timeit.repeat(generate_output, number=1, repeat=REPEAT_COUNT)
-        costs_us = [duration_s * 1e6 / position_count / config.stage_count for duration_s in durations_s]
-        print(f"{phase}: median {statistics.median(costs_us):.1f}, worst {max(costs_us):.1f} us per position and stage")
+    backend = create_backend(load_config(Path(sys.argv[1]) if sys.argv[1:] else None).model)
+    print(f"one core reads {measure_read_bandwidth() / 1e9:.1f} GB/s")
+    stage = backend.load_stage(0)
+    for sequence_count in (1, 2, 4, 8, 16):
+        caches = [stage.create_cache(()) for _ in range(sequence_count)]
+        measure_pass(stage, caches, 32)
+        durations_ms = [1000 * measure_pass(stage, caches, 1) for _ in range(REPEAT_COUNT)]
+        print(
+            f"decode {sequence_count}: median {statistics.median(durations_ms):.2f}, worst {max(durations_ms):.2f} ms"
+        )
+    caches = [stage.create_cache(())]
+    for start in range(0, min(1000, backend.max_context_tokens - CHUNK_POSITIONS), CHUNK_POSITIONS):
+        print(f"{CHUNK_POSITIONS} positions from {start}: {1000 * measure_pass(stage, caches, CHUNK_POSITIONS):.1f} ms")
 
 
 if __name__ == "__main__":

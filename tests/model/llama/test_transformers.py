@@ -66,6 +66,11 @@ def compute_split_logits(backend, stage_count, token_ids):
     return [logits.copy() for logits in stages[-1].compute_logits(rows)]
 
 
+def compute_divergences(torch, expected_logits, logits):
+    expected, actual = expected_logits.double().log_softmax(-1), torch.tensor(np.array(logits)).double().log_softmax(-1)
+    return (expected.exp() * (expected - actual)).sum(-1)
+
+
 def edit_json_file(path, **changes):
     """`...` removes a key."""
     content = json.loads(path.read_text()) | changes
@@ -144,9 +149,8 @@ def test_int8_weights_stay_close_to_float32(torch, save_random_model, tmp_path):
     model, _ = save_random_model()
     config = ModelConfig(backend="transformers", name=str(tmp_path), stage_count=3, weight_format="int8")
     token_ids = list(range(3, 83))
-    expected = model(torch.tensor([token_ids])).logits[0].log_softmax(-1)
-    actual = torch.tensor(np.array(compute_split_logits(create_backend(config), 3, token_ids))).log_softmax(-1)
-    assert 1e-6 < (expected.exp() * (expected - actual)).sum(-1).mean() < 5e-3
+    logits = compute_split_logits(create_backend(config), 3, token_ids)
+    assert 1e-6 < compute_divergences(torch, model(torch.tensor([token_ids])).logits[0], logits).mean() < 5e-3
 
 
 def test_smollm2_logits_agree_with_the_unsplit_model(torch, transformers):
@@ -157,7 +161,7 @@ def test_smollm2_logits_agree_with_the_unsplit_model(torch, transformers):
     assert token_ids == tokenizer.apply_chat_template(MESSAGES, add_generation_prompt=True)["input_ids"]
     model = transformers.AutoModelForCausalLM.from_pretrained(config.name, dtype=torch.float32)
     expected_logits = model(torch.tensor([token_ids])).logits[0]
-    np.testing.assert_allclose(compute_split_logits(backend, 8, token_ids), expected_logits, atol=LOGIT_TOLERANCE)
+    assert compute_divergences(torch, expected_logits, compute_split_logits(backend, 8, token_ids)).max() < 1e-5
 
 
 def test_stage_needs_only_its_own_shards(save_random_model, tmp_path):
