@@ -112,10 +112,11 @@ def measure_detection(scenario, node):
 def summarize_load(history, events):
     report, verdicts = build_report(history, events), verify_promises(history, events)
     during_load = [event for event in events if event["time"] >= history.starts[0].time]
+    deaths = select_events(during_load, "member_dead")
     return {
         "suspicions": len(select_events(during_load, "member_suspected")),
-        "false_death_declarations": len(select_events(during_load, "member_dead")),
-        "falsely_dead_members": report.events.false_death_count,
+        "false_death_declarations": len(deaths),
+        "falsely_dead_members": len({death["member_id"] for death in deaths}),
         "holder_changes": len(select_events(during_load, "name_claimed")),
         "released_names": Counter(event["reason"] for event in select_events(during_load, "name_released")),
         "rewirings": report.events.rewiring_count,
