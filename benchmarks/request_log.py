@@ -27,7 +27,6 @@ from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.request_log.copies import RequestCopy, encode_record
 from stagewire.entry.request_log.disk import DATABASE_NAME, open_disk
 from stagewire.entry.requests.request_state import StreamCursor
-from stagewire.entry.routing.admission import ClusterLoad
 from stagewire.entry.service import EntryService
 from stagewire.membership import Membership
 from stagewire.model.backends import create_backend
@@ -36,6 +35,7 @@ from stagewire.transport.environment import open_environment, run_event_loop
 from stagewire.transport.keys import generate_cluster_key
 
 CONFIG = Config(entry=EntryConfig(retention_s=86400))
+FINGERPRINT = create_backend(CONFIG.model).fingerprint
 PROMPT_IDS = random.Random(0).choices(range(32000), k=1000)
 OUTPUT_IDS = list(range(1, 129))
 STREAM_COUNT = 900
@@ -51,20 +51,22 @@ class ManualStream:
     def get_checkpoint(self):
         return Checkpoint(0, 1, 0.0, 0)
 
-    def stop(self):
+    def stop(self, *, is_finished=True):
         self.is_stopped = True
 
 
 class ManualDispatcher:
+    stall_timeout_s = CONFIG.entry.stall_timeout_s
+
     def __init__(self):
         self.listeners = {}
 
-    def start_stream(self, spec, token_ids, checkpoint, listener):
+    def start_stream(self, spec, token_ids, checkpoint, stall_timer, listener):
         self.listeners[spec.request_id] = listener
         return ManualStream()
 
-    def estimate_load(self, position_count, entry_count):
-        return ClusterLoad(stream_count=0, stream_limit=10_000, queue_time_s=0.0)
+    def check_admission(self, record, entry_count):
+        pass
 
     def has_usable_pipeline(self):
         return True
@@ -145,7 +147,7 @@ async def measure_loop_lag(results):
 
 def create_record():
     request_id = f"chatcmpl-{secrets.token_hex(16)}"
-    return RequestRecord(request_id, "principal", "user", time.time(), "model", PROMPT_IDS, SamplingParams(512))
+    return RequestRecord(request_id, "principal", "user", time.time(), FINGERPRINT, PROMPT_IDS, SamplingParams(512))
 
 
 async def measure_acceptance(service, is_idempotent, duration_s=5.0, client_count=64):
@@ -159,7 +161,7 @@ async def measure_acceptance(service, is_idempotent, duration_s=5.0, client_coun
             durations_s.append(time.perf_counter() - started_at)
             assert len(state.recorded_on) >= 2
             listener = listeners.pop(state.record.request_id)
-            listener.handle_token(1)
+            listener.handle_token(1, b"")
             listener.handle_finish("stop")
 
     await asyncio.gather(*(run_client() for _ in range(client_count)))
@@ -177,7 +179,7 @@ async def measure_tokens(service, round_count=300):
     listeners = list(service.actor.driver_table.dispatcher.listeners.values())
     started_at, cpu_started_at, token_count = time.perf_counter(), time.process_time(), STREAM_COUNT * round_count
     for index in range(token_count):
-        listeners[index % STREAM_COUNT].handle_token(OUTPUT_IDS[index % len(OUTPUT_IDS)])
+        listeners[index % STREAM_COUNT].handle_token(OUTPUT_IDS[index % len(OUTPUT_IDS)], b"")
         if index % 150 == 0:
             await asyncio.sleep(started_at + index / TOKENS_PER_S - time.perf_counter())
     assert len(state.texts) == round_count

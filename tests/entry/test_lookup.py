@@ -153,6 +153,28 @@ def test_replacing_every_entry_node_in_turn_keeps_requests_and_denies_unknown_id
         assert_unknown_id_is_denied(cluster)
 
 
+@pytest.mark.parametrize("is_replacement_restarted", [False, True])
+@pytest.mark.parametrize("has_stages", [False, True])
+def test_unknown_id_is_denied_after_a_restart_that_precedes_a_disk_replacement(has_stages, is_replacement_restarted):
+    with EntryCluster().start() as cluster:
+        request_ids = cluster.complete_requests(3)
+        cluster.world.run_for(2)
+        replaced, *others = cluster.entries
+        for machine in cluster.entries if has_stages else cluster.live_machines:
+            machine.process.kill()
+        if not has_stages:  # No node remembers the old processes.
+            cluster.seeds.remove("stage-0:7000")
+        for entry in others:
+            cluster.restart_entry(entry)
+        replacement = cluster.start_entry(host=replaced.host)
+        if is_replacement_restarted:
+            cluster.world.run_for(1.2)
+            cluster.restart_entry(replacement)
+        cluster.world.run_for(MEMBER_DEATH_S)
+        assert cluster.count_copies() == dict.fromkeys(request_ids, 3)
+        assert_unknown_id_is_denied(cluster)
+
+
 @pytest.mark.parametrize("entry_count", [3, 5])
 def test_driver_reports_a_cancel_that_two_other_stores_acknowledged(entry_count):
     with EntryCluster().start(entry_count=entry_count) as cluster:

@@ -6,6 +6,7 @@ import pytest
 
 from stagewire.entry.errors import UnavailableError
 from stagewire.model.interface import SamplingParams
+from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import EntryCluster
 
 LONG_OUTPUT = SamplingParams(max_tokens=400, ignore_eos=True)
@@ -36,6 +37,32 @@ def test_resume_at_a_non_holder_does_not_wait_for_the_lost_driver(silent):
         client.connect(next(entry for entry in cluster.entries if entry not in holders))
         cluster.verify_completion()
         assert get_longest_gap_s(client) < 0.15
+
+
+@pytest.mark.parametrize("entry_count", [3, 8])
+def test_resume_and_acceptance_do_not_wait_for_a_silent_peer(entry_count):
+    with EntryCluster().start(entry_count=entry_count) as cluster:
+        cluster.accept_request(cluster.entries[0], "request", max_tokens=400)
+        cluster.world.run_for(1)
+        cluster.entries[0].process.kill(silent=True)
+        for index, entry in enumerate(cluster.entries):
+            started_at = cluster.world.now
+            cluster.resume_request(entry, "request")
+            cluster.accept_request(entry, f"new-{index}", is_idempotent=True)
+            assert cluster.world.now - started_at < 0.05
+
+
+def test_drain_leaves_the_kv_blocks_to_the_next_driver():
+    with EntryCluster().start(pipeline_count=2) as cluster:
+        entry = cluster.entries[0]
+        states = [cluster.accept_request(entry, str(index), prompt_length=2000, max_tokens=300) for index in range(4)]
+        cluster.wait_until(lambda: all(state.texts for state in states))
+        cluster.world.run_for(1.5)
+        entry.drain()
+        cluster.wait_until(lambda: len(cluster.world.get_events("request_finished")) == len(states))
+        assert len(cluster.world.get_events("request_taken_over")) == len(states)
+        position_count = sum(stage.node.get_statistics()["positions_processed_total"] for stage in cluster.stages)
+        assert position_count / cluster.config.model.stage_count < len(states) * (2300 + 100)
 
 
 @pytest.mark.parametrize("has_same_disk", [False, True])
@@ -183,6 +210,24 @@ def test_takeover_inherits_the_stall_timer():
         assert cluster.find_request(entries[1], "request").outcome.error_code == "stage_unavailable"
 
 
+@pytest.mark.parametrize("round_trip_s", [0, 0.3])
+@pytest.mark.parametrize("interval_s", [0.1, 0.9, 3])
+def test_stall_timer_survives_any_number_of_takeovers(interval_s, round_trip_s):
+    with EntryCluster() as cluster:
+        entries = [cluster.start_entry() for _ in range(2)]
+        cluster.network.add_conditions(LinkConditions(delay_s=round_trip_s / 2))
+        cluster.world.run_for(8)
+        state, accepted_at = cluster.accept_request(entries[0], "request"), cluster.world.now
+        for entry in itertools.cycle(entries[::-1]):
+            state.subscribe(callback := lambda: None)
+            if cluster.world.run_until(lambda state=state: state.outcome, interval_s):
+                break
+            cluster.world.call_later(0, state.unsubscribe, callback)
+            state = cluster.resume_request(entry, "request")
+        assert state.outcome.error_code == "stage_unavailable"
+        assert 60 <= cluster.world.now - accepted_at <= 62
+
+
 def test_client_that_is_ahead_of_a_cut_off_holder_gets_the_whole_stall_timeout():
     with EntryCluster(stall_timeout_s=20).start() as cluster:
         entry, cut_off_entry, _ = cluster.entries
@@ -259,6 +304,23 @@ def test_acknowledged_cancel_survives_a_power_loss():
             cluster.restart_entry(entry)
         cluster.world.run_for(20)
         assert cluster.resume_request(cluster.entries[0], "request").status == "cancelled"
+        assert not cluster.world.get_events("request_taken_over")
+
+
+def test_node_with_an_old_disk_does_not_run_a_cancelled_request_before_it_has_synced():
+    with EntryCluster().start() as cluster:
+        entry, *others = cluster.entries
+        cluster.accept_request(entry, "request")
+        old_disk = entry.disk.create_snapshot()
+        assert cluster.cancel_request(entry, "request").status == "cancelled"
+        cluster.isolate_machines(*others)
+        entry = cluster.restart_entry(entry, old_disk)
+        cluster.world.run_for(90)
+        with pytest.raises(UnavailableError):
+            cluster.resume_request(entry, "request")
+        cluster.network.heal()
+        cluster.world.run_for(30)
+        assert [cluster.find_request(entry, "request").status for entry in cluster.entries] == ["cancelled"] * 3
         assert not cluster.world.get_events("request_taken_over")
 
 
