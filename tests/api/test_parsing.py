@@ -1,6 +1,7 @@
 import json
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 from hypothesis import given, settings
@@ -8,7 +9,7 @@ from hypothesis import strategies as st
 
 from stagewire.api.errors import ApiError
 from stagewire.api.parsing import parse_generation_request
-from stagewire.config import Config
+from stagewire.config import Config, ModelConfig
 from stagewire.model.backends import create_backend
 from stagewire.model.interface import SamplingParams
 
@@ -34,7 +35,7 @@ def test_sampling_parameters_are_read():
     body = {"max_tokens": 9, "min_tokens": 2, "seed": -1, "ignore_eos": True, "temperature": 1, "top_p": 0.5}
     parsed = parse_request({"prompt": "a b", "stop": "x", **body})
     assert parsed.prompt_ids == TOKENIZER.encode_text("a b")
-    assert parsed.sampling == SamplingParams(9, 2, 2**64 - 1, True, 1.0, 0.5, ("x",))
+    assert parsed.sampling == SamplingParams(9, 2, 2**64 - 1, True, 1.0, 0.5, ("x",), stop_start_index=2)
 
 
 @pytest.mark.parametrize(
@@ -69,6 +70,24 @@ def test_equivalent_bodies_give_the_same_request(body):
         ("frequency_penalty", 0.5),
         ("top_k", 40),
         ("previous_response_id", "resp_1"),
+        ("reasoning_effort", "high"),
+        ("enable_thinking", True),
+        ("moderation", {"model": "omni-moderation-latest"}),
+        ("grammar", 'root ::= "yes"'),
+        ("json_schema", {"type": "object"}),
+        ("repeat_penalty", 1.2),
+        ("n_predict", 3),
+        ("mirostat", 2),
+        ("background", True),
+        ("chat_template_kwargs", {"style": "brief"}),
+        ("cache_salt", ""),
+        ("tool_choice", "required"),
+        ("tool_choice", {"type": "function", "function": {"name": "absent"}}),
+        ("tools", [{"type": "web_search"}]),
+        ("tools", [{"type": "function", "name": 'a"b'}]),
+        ("tools", [{"type": "function", "name": "f", "description": "x" * 2**18}]),
+        ("messages", [{"role": "user", "content": "x", "prefix": True}]),
+        ("messages", [{}] * 3),
         ("max_token", 5),
         ("maxTokens", 5),
         ("max_tokens", 513),
@@ -128,6 +147,43 @@ def test_unknown_model_is_not_found():
     assert capture_error({"model": "other", "prompt": "a"}).status == 404
 
 
+def test_alias_names_the_model():
+    config = Config(model=ModelConfig(aliases=("gpt-4o",)))
+    assert parse_generation_request(b'{"model": "gpt-4o", "prompt": "a"}', None, BACKEND, TOKENIZER, config).prompt_ids
+
+
+def test_name_of_a_message_is_in_the_prompt():
+    parsed = parse_request({"messages": [{"role": "user", "name": "ada", "content": "Hi"}]})
+    assert parsed.prompt_ids == TOKENIZER.encode_text("user: ada: Hi assistant:")
+
+
+@pytest.mark.parametrize("name", ["instructions", "reasoning_effort"])
+def test_chat_field_is_refused_with_a_plain_prompt(name):
+    assert capture_error({"prompt": "a", name: "high"}).parameter == name
+
+
+def test_background_response_must_be_stored():
+    assert capture_error({"input": "a", "background": True, "store": False}).parameter == "background"
+
+
+def test_default_seed_derives_from_the_request_id():
+    real_tokenizer = SimpleNamespace(encode_text=TOKENIZER.encode_text)
+
+    def get_seed(request_id, tokenizer=real_tokenizer, **fields):
+        body = json.dumps({"prompt": "a", "temperature": 1, **fields}).encode()
+        return parse_generation_request(body, None, BACKEND, tokenizer, CONFIG, request_id=request_id).sampling.seed
+
+    assert get_seed("cmpl-1") == get_seed("cmpl-1") != get_seed("cmpl-2")
+    assert get_seed("cmpl-1", seed=0) == get_seed("cmpl-1", temperature=0) == get_seed("cmpl-1", TOKENIZER) == 0
+
+
+@pytest.mark.parametrize("fields", [{"prompt": "a " * CONTEXT_TOKENS}, {"prompt": "a " * 32_700, "max_tokens": 99}])
+def test_context_overflow_has_the_words_that_clients_search_for(fields):
+    error = capture_error(fields)
+    assert error.code == "context_length_exceeded"
+    assert error.message.startswith(f"This model's maximum context length is {CONTEXT_TOKENS} tokens")
+
+
 def test_default_limit_shrinks_to_fit_the_context():
     prompt = "a " * (CONTEXT_TOKENS - 3)
     assert parse_request({"prompt": prompt}).sampling.max_tokens == 3
@@ -162,6 +218,7 @@ FIELD_NAMES = st.sampled_from(
         *("model", "prompt", "messages", "input", "instructions", "max_tokens", "min_tokens", "seed", "ignore_eos"),
         *("temperature", "top_p", "stop", "stream", "stream_options", "include_usage", "user", "metadata", "n"),
         *("role", "content", "type", "text", "tools", "logprobs", "background"),
+        *("tool_choice", "tool_calls", "function", "name", "response_format", "reasoning", "logit_bias", "include"),
     ]
 )
 TEXTS = st.text(st.characters(), max_size=12) | st.sampled_from(["user", "text", "synthetic", "\ud800", "\udc00"])

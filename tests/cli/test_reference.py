@@ -40,3 +40,10 @@ def test_invalid_line_is_named_and_the_rest_is_answered():
 )
 def test_invalid_arguments(arguments, expected_message):
     assert_error_line(run_command("reference", *arguments), expected_message)
+
+
+def test_min_tokens_outranks_an_earlier_stop_string():
+    result = run_command(
+        "reference", "Hello, world", "--stop", "kazévo", "--min-tokens", 10, "--max-tokens", 10, "--json"
+    )
+    assert json.loads(result.stdout)["completion_tokens"] == 10

@@ -45,3 +45,31 @@ def test_incremental_text_equals_a_search_of_the_whole_text(pieces, stop):
             break
     output = append_pieces(pieces, stop, max_tokens=12)
     assert "".join(output.texts) + output.get_held_text() == expected_text
+
+
+def test_stop_string_counts_only_after_min_tokens():
+    sampling = SamplingParams(9, stop=("b", "cde"), stop_start_index=2)
+    output = OutputText(SimpleNamespace(decode_token=["ab", "cd", "e"].__getitem__), sampling)
+    for token_id in range(3):
+        assert not output.is_stopped
+        output.append_token(token_id)
+    assert (output.texts, output.is_stopped) == (["ab", "", ""], True)
+
+
+@pytest.mark.parametrize(
+    ("max_tokens", "stop", "expected"),
+    [(1, (), (["a\ufffd"], "")), (9, (), ([""], "a\ufffd")), (9, ("\ufffd",), ([""], "a"))],
+)
+def test_text_that_the_detokenizer_withholds_is_flushed(max_tokens, stop, expected):
+    detokenizer = SimpleNamespace(decode_token=lambda token_id: "", get_pending_text=lambda: "a\ufffd")
+    output = OutputText(detokenizer, SamplingParams(max_tokens, stop=stop))
+    output.append_token(0)
+    assert (output.texts, output.get_held_text()) == expected
+
+
+def test_detokenizer_exception_ends_the_output_with_an_error():
+    output = OutputText(SimpleNamespace(decode_token=["a"].__getitem__), SamplingParams(9))
+    for token_id in (0, 1, 0):
+        output.append_token(token_id)
+    assert (output.texts, output.is_stopped) == (["a", "", ""], True)
+    assert output.error_message == "The detokenizer raised IndexError at token 1."

@@ -7,41 +7,38 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
+from stagewire.api import field_types
 from stagewire.api.errors import InvalidRequestError
+
+Endpoint = Literal["chat", "completions", "responses"]
 
 MAX_JSON_STRINGS = 65_536
 MAX_FIELD_COUNT = 128
+MAX_STRUCTURED_FIELD_BYTES = 2**18
 _MAX_NAME_CHARACTERS = 64
 _MAX_NEUTRAL_VALUE_BYTES = 256
 _MAX_DETAIL_CHARACTERS = 200
 
-
-class ContentPart(msgspec.Struct):
-    type: Literal["text", "input_text", "output_text"]
-    text: str
-
-
-class ChatMessage(msgspec.Struct):
-    role: Literal["system", "developer", "user", "assistant"]
-    content: str | list[ContentPart] | None
-    type: Literal["message"] | None = None
-    tool_calls: tuple[()] | None = None
-    function_call: None = None
-    audio: None = None
-
-
-class StreamOptions(msgspec.Struct):
-    include_usage: bool | None = None
-    continuous_usage_stats: bool | None = None
-
-
 _TokenLimit = Annotated[int, Meta(ge=1)]
 _ShortString = Annotated[str, Meta(max_length=512)]
+_Penalty = Annotated[float, Meta(ge=-2, le=2)]
+_Probability = Annotated[float, Meta(ge=0, le=1)]
+_TopCount = Annotated[int, Meta(ge=0, le=20)]
+# These expand to many objects that contain no string, so their size is limited.
+_STRUCTURED_FIELD_TYPES: dict[str, Any] = {
+    "tools": list[field_types.ToolDefinition],
+    "tool_choice": Literal["none", "auto", "required"] | field_types.ToolSelection,
+    "response_format": field_types.ResponseFormat,
+    "text": field_types.TextOptions,
+    "chat_template_kwargs": dict[str, Any],
+    "logit_bias": dict[Annotated[int, Meta(ge=0)], Annotated[float, Meta(ge=-100, le=100)]],
+}
 _FIELD_TYPES: dict[str, Any] = {
+    **_STRUCTURED_FIELD_TYPES,
     "model": _ShortString,
     "prompt": str | tuple[str],
-    "messages": list[ChatMessage],
-    "input": str | list[ChatMessage],
+    "messages": list[field_types.InputItem],
+    "input": str | list[field_types.InputItem],
     "instructions": str,
     "max_tokens": _TokenLimit,
     "max_completion_tokens": _TokenLimit,
@@ -50,50 +47,63 @@ _FIELD_TYPES: dict[str, Any] = {
     "seed": int,
     "ignore_eos": bool,
     "temperature": Annotated[float, Meta(ge=0, le=2)],
-    "top_p": Annotated[float, Meta(ge=0, le=1)],
+    "top_p": _Probability,
+    "top_k": Annotated[int, Meta(ge=-1, le=2**31)],
+    "min_p": _Probability,
+    "repetition_penalty": Annotated[float, Meta(ge=0.01, le=100)],
+    "frequency_penalty": _Penalty,
+    "presence_penalty": _Penalty,
+    "logprobs": bool | _TopCount,
+    "top_logprobs": _TopCount,
+    "include": list[Literal["reasoning.encrypted_content", "message.output_text.logprobs"]],
     "stop": _ShortString | Annotated[list[_ShortString], Meta(max_length=16)],
+    "parallel_tool_calls": bool,
+    "enable_thinking": bool,
+    "reasoning_effort": _ShortString,
+    "reasoning": field_types.ReasoningOptions,
     "stream": bool,
-    "stream_options": StreamOptions,
+    "stream_options": field_types.StreamOptions,
     "background": bool,
     "user": _ShortString,
+    "safety_identifier": _ShortString,
     "cache_salt": Annotated[str, Meta(min_length=1, max_length=512)],
     "store": bool,
-    "safety_identifier": _ShortString,
     "metadata": Annotated[dict[_ShortString, _ShortString], Meta(max_length=16)],
 }
 _FIELD_HINTS = {
     "prompt": " Send one string.",
-    "messages": " Only text messages are supported.",
-    "input": " Only text messages are supported.",
+    "messages": " Only text, function calls and their results are supported.",
+    "input": " Only text, function calls and their results are supported.",
+    "tools": " Only function tools are supported.",
 }
 
-# Parameters of OpenAI and vLLM that would change the answer, with the values, besides null, at which they do not.
+# Parameters of other servers that would change the answer, with the values, besides null, at which they do not.
 _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
-    **dict.fromkeys(["n", "best_of", "repetition_penalty", "length_penalty", "typical_p"], (1,)),
-    **dict.fromkeys(["frequency_penalty", "presence_penalty", "top_logprobs", "min_p"], (0,)),
-    **dict.fromkeys(["logprobs", "echo", "use_beam_search", "continue_final_message"], (False,)),
+    **dict.fromkeys(["n", "best_of", "repeat_penalty", "length_penalty", "typical_p"], (1,)),
+    **dict.fromkeys(["echo", "use_beam_search", "continue_final_message"], (False,)),
     **dict.fromkeys(["include_stop_str_in_output", "return_token_ids"], (False,)),
-    **dict.fromkeys(["add_generation_prompt", "skip_special_tokens"], (True,)),
-    **dict.fromkeys(["tools", "functions", "stop_token_ids", "bad_words", "documents", "context_management"], ([],)),
-    **dict.fromkeys(["logit_bias", "chat_template_kwargs", "structured_outputs"], ({},)),
-    **dict.fromkeys(["tool_choice", "function_call"], ("none", "auto")),
-    **dict.fromkeys(["guided_json", "guided_regex", "guided_choice", "guided_grammar", "chat_template"], ()),
-    **dict.fromkeys(["allowed_token_ids", "prompt_logprobs", "truncate_prompt_tokens", "prompt_embeds"], ()),
-    **dict.fromkeys(["audio", "web_search_options", "previous_response_id", "conversation", "system"], ()),
-    **dict.fromkeys(["max_new_tokens", "stop_sequences"], ()),
-    "top_k": (0, -1),
-    "suffix": ("",),
+    **dict.fromkeys(["add_generation_prompt", "skip_special_tokens", "include_reasoning"], (True,)),
+    **dict.fromkeys(["functions", "stop_token_ids", "bad_words", "documents", "context_management"], ([],)),
+    **dict.fromkeys(["suffix", "grammar"], ("",)),
+    "function_call": ("none", "auto"),
+    "structured_outputs": ({},),
+    "n_predict": (-1,),
     "modalities": (["text"],),
-    "response_format": ({"type": "text"},),
-    "text": ({}, {"format": {"type": "text"}}),
-    "include": ([], ["reasoning.encrypted_content"]),
-    "reasoning": ({}, {"effort": "none"}),
-    "reasoning_effort": ("none",),
     "verbosity": ("medium",),
     "truncation": ("disabled",),
 }
+# Labels, and hints on speed or caching. `max_tool_calls` limits built-in tools, which are refused.
+_IGNORED_FIELDS = frozenset(
+    [
+        *("service_tier", "priority", "prediction", "keep_alive", "max_tool_calls", "cache_prompt", "cache_control"),
+        *("prompt_cache_key", "prompt_cache_options", "prompt_cache_retention"),
+        *("client_metadata", "request_id", "chat_id", "session_id"),
+    ]
+)
 
 _OBJECT_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
+_ITEMS_DECODER = msgspec.json.Decoder(list[dict[str, msgspec.Raw]])
+_JSON_DECODER = msgspec.json.Decoder()
 # `strict=False` accepts 6.0 and "6" for an integer.
 _FIELD_DECODERS = {
     name: msgspec.json.Decoder(field_type | None, strict=False) for name, field_type in _FIELD_TYPES.items()
@@ -128,34 +138,65 @@ class RequestFields:
         """Return the field as its type in `_FIELD_TYPES`, or `default` if it is absent."""
         if name not in self._values:
             return default
-        try:
-            return _FIELD_DECODERS[name].decode(self._values[name])
-        except (UnicodeError, msgspec.DecodeError, RecursionError) as error:
-            detail = str(error).replace("`$", f"`{name}")[:_MAX_DETAIL_CHARACTERS]
-            raise InvalidRequestError(name, f"Invalid `{name}`: {detail}.{_FIELD_HINTS.get(name, '')}") from None
+        return self._decode_value(name, _FIELD_DECODERS[name])
+
+    def read_json(self, name: str) -> object:
+        """Return the field as the client sent it, if it is valid."""
+        self.read_value(name)
+        return self._decode_value(name, _JSON_DECODER)
+
+    def read_items(self, name: str) -> list[field_types.InputItem]:
+        """Return `messages` or `input` as a list, and refuse an item with a field that is not supported."""
+        items: str | list[field_types.InputItem] = self.read_value(name)
+        if isinstance(items, str):
+            return [field_types.InputItem(role="user", content=items)]
+        for index, item in enumerate(self._decode_value(name, _ITEMS_DECODER)):
+            for key in sorted(item.keys() - field_types.ACCEPTED_ITEM_FIELDS):
+                if item[key] != _NULL:
+                    message = f"`{name}[{index}].{key[:_MAX_NAME_CHARACTERS]}` is not supported."
+                    raise InvalidRequestError(name, message, "unsupported_parameter")
+        return items
 
     def check_supported(self) -> None:
-        """Refuse a parameter that would change the answer, and a misspelled one. Other unknown fields are ignored."""
+        """Refuse every field that is neither honoured nor known to leave the answer unchanged."""
         for name, value in self._values.items():
             if name in _NEUTRAL_VALUES:
                 if not _is_neutral(value, _NEUTRAL_VALUES[name]):
                     allowed = " or ".join(msgspec.json.encode(item).decode() for item in (*_NEUTRAL_VALUES[name], None))
                     message = f"`{name}` is not supported. Omit it, or set it to {allowed}."
                     raise InvalidRequestError(name, message, "unsupported_parameter")
-            elif name not in _FIELD_TYPES and len(name) <= _MAX_NAME_CHARACTERS and (match := _find_similar_name(name)):
-                message = f"Unknown parameter `{name}`. Did you mean `{match}`?"
-                raise InvalidRequestError(name, message, "unknown_parameter")
+            elif name not in _FIELD_TYPES and name not in _IGNORED_FIELDS:
+                name = name[:_MAX_NAME_CHARACTERS]
+                hint = f"Did you mean `{match}`?" if (match := _find_similar_name(name)) else "Omit it."
+                raise InvalidRequestError(name, f"Unknown parameter `{name}`. {hint}", "unknown_parameter")
+
+    def refuse_fields(self, names: tuple[str, ...], reason: str) -> None:
+        """Refuse the first of `names` that is set to a value other than false, zero or empty."""
+        for name in names:
+            if self.read_value(name):
+                raise create_unsupported_error(name, reason)
+
+    def _decode_value(self, name: str, decoder: msgspec.json.Decoder[Any]) -> Any:
+        if name in _STRUCTURED_FIELD_TYPES and len(self._values[name]) > MAX_STRUCTURED_FIELD_BYTES:
+            raise InvalidRequestError(name, f"`{name}` is longer than {MAX_STRUCTURED_FIELD_BYTES} bytes.")
+        try:
+            return decoder.decode(self._values[name])
+        except (UnicodeError, msgspec.DecodeError, RecursionError) as error:
+            detail = str(error).replace("`$", f"`{name}")[:_MAX_DETAIL_CHARACTERS]
+            raise InvalidRequestError(name, f"Invalid `{name}`: {detail}.{_FIELD_HINTS.get(name, '')}") from None
+
+
+def create_unsupported_error(name: str, reason: str) -> InvalidRequestError:
+    return InvalidRequestError(name, f"`{name}` is not supported {reason}.", "unsupported_parameter")
 
 
 def _is_neutral(raw_value: msgspec.Raw, neutral_values: tuple[object, ...]) -> bool:
     if len(raw_value) > _MAX_NEUTRAL_VALUE_BYTES:
         return False
     try:
-        value = msgspec.json.decode(raw_value)
+        return msgspec.json.decode(raw_value) in neutral_values
     except (UnicodeError, msgspec.DecodeError):
         return False
-    # 0 == False in Python, but `logprobs: 0` requests log probabilities.
-    return any(value == item and isinstance(value, bool) == isinstance(item, bool) for item in neutral_values)
 
 
 @functools.lru_cache(maxsize=1024)

@@ -22,7 +22,7 @@ from stagewire.api.formats.interface import get_error
 from stagewire.api.latency import LatencyMetrics, RequestTimer
 from stagewire.api.parsing import Endpoint, ParsedRequest
 from stagewire.api.quotas import Quotas
-from stagewire.api.rendering import convert_to_sequence_number, create_format, describe_request, find_last_event_id
+from stagewire.api.rendering import create_format, describe_request, find_last_event_id
 from stagewire.api.sse import parse_index, read_last_event_id
 from stagewire.api.streaming import FlushQueue, TokenStream, wait_for_outcome
 from stagewire.api.submission import create_record
@@ -76,7 +76,7 @@ class GenerationRoutes:
             )
         )
         timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
-        output_format = create_format(state, convert_to_sequence_number(last_event_id))
+        output_format = create_format(state, last_event_id)
         if parsed.is_streaming:
             stream = TokenStream(request, state, output_format, last_event_id, timer)
             return await stream.send_response(self._flush_queue)
@@ -123,16 +123,15 @@ class GenerationRoutes:
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
         request_id, principal = self._identify_request(request)
         last_event_id = read_last_event_id(request.headers)
-        sequence_number = convert_to_sequence_number(last_event_id)
+        starting_after = -1
         if request_id.startswith(REQUEST_ID_PREFIXES["responses"]):
             starting_after = parse_index("starting_after", request.query.get("starting_after"))
             if starting_after >= 0:
                 found = await _shield_call(self._service.find_request(request_id, principal))
                 last_event_id = find_last_event_id(found.record, last_event_id, starting_after)
-                sequence_number = max(sequence_number, starting_after)
         state = await _shield_call(self._service.resume_request(request_id, principal, last_event_id))
         timer = RequestTimer(self._latency, state, None)
-        output_format = create_format(state, sequence_number)
+        output_format = create_format(state, last_event_id, starting_after)
         return await TokenStream(request, state, output_format, last_event_id, timer).send_response(self._flush_queue)
 
     def _identify_request(self, request: web.Request) -> tuple[str, str]:

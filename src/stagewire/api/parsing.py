@@ -1,21 +1,24 @@
 """Turns the body of a generation request into prompt tokens and sampling parameters."""
 
-from typing import Literal
+import hashlib
 
 import msgspec
 
 from stagewire.api.errors import ApiError, InvalidRequestError
-from stagewire.api.fields import ChatMessage, RequestFields, StreamOptions
+from stagewire.api.field_types import StreamOptions
+from stagewire.api.fields import Endpoint, RequestFields, create_unsupported_error
+from stagewire.api.prompts import PROMPT_FIELDS, UNSUPPORTED_BY_MODEL, create_context_error, encode_prompt
 from stagewire.config import Config
+from stagewire.model.chat import ChatTokenizer, OutputSyntax, Prompt
 from stagewire.model.interface import ModelBackend, SamplingParams, Tokenizer
+from stagewire.model.synthetic_tokenizer import SyntheticTokenizer
 
-Endpoint = Literal["chat", "completions", "responses"]
+__all__ = ["Endpoint", "ParsedRequest", "Presentation", "check_model_id", "parse_generation_request"]
 
-_PROMPT_FIELDS: dict[Endpoint, str] = {"chat": "messages", "responses": "input", "completions": "prompt"}
 _LIMIT_FIELDS = ("max_output_tokens", "max_completion_tokens", "max_tokens")  # In order of precedence.
-_SLICE_CHARACTERS = 8192
-_MAX_EXTRA_TOKENS_PER_SLICE = 32  # Special tokens, and the pieces of a word that the slice boundary splits.
-_MAX_UNCHECKED_CHARACTERS_PER_TOKEN = 8
+_ECHOED_FIELDS = ("tools", "tool_choice", "parallel_tool_calls", "text", "reasoning", "store", "top_logprobs")
+_LOGIT_FIELDS = ("top_k", "min_p", "repetition_penalty", "frequency_penalty", "presence_penalty", "logit_bias")
+_DEFAULT_SAMPLING = SamplingParams(max_tokens=1)
 
 
 class Presentation(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -27,6 +30,8 @@ class Presentation(msgspec.Struct, frozen=True, omit_defaults=True):
     continuous_usage: bool = False
     background: bool = False
     metadata: dict[str, str] = {}
+    syntax: OutputSyntax | None = None  # None means that the output is only content, with no logprobs.
+    echoed_fields: dict[str, object] = {}  # Of the request, for the Responses API's response object.
 
 
 class ParsedRequest(msgspec.Struct, frozen=True):
@@ -49,26 +54,27 @@ def parse_generation_request(
     request_id: str = "",
     created_at: float | None = None,
 ) -> ParsedRequest:
-    """Parse `body`, or raise `ApiError`. If `endpoint` is None, the prompt field that is present selects it."""
+    """Parse `body`, or raise `ApiError`. If `endpoint` is None, the prompt field that is present selects it.
+
+    The default seed derives from `request_id`, and is 0 without one. A chat template's date is that of `created_at`.
+    """
     fields = RequestFields(body)
     endpoint = _select_endpoint(fields, endpoint)
     check_model_id(fields.read_value("model") or backend.model_id, backend, config.model.aliases)
     fields.check_supported()
-    prompt_ids = _encode_prompt(fields, endpoint, tokenizer, backend.max_context_tokens)
-    max_tokens = _read_max_tokens(fields, len(prompt_ids), backend.max_context_tokens, config.model.max_output_tokens)
-    options = fields.read_value("stream_options", StreamOptions())
-    presentation = Presentation(
-        endpoint=endpoint,
-        model=backend.model_id,
-        include_usage=bool(options.include_usage),
-        continuous_usage=bool(options.include_usage and options.continuous_usage_stats),
-        background=endpoint == "responses" and fields.read_value("background", False),
-        metadata=fields.read_value("metadata", {}) if endpoint == "responses" else {},
+    prompt = encode_prompt(fields, endpoint, tokenizer, backend.max_context_tokens, created_at)
+    max_tokens = _read_max_tokens(
+        fields, len(prompt.token_ids), backend.max_context_tokens, config.model.max_output_tokens
     )
+    sampling = _read_sampling(
+        fields, prompt, max_tokens, "" if isinstance(tokenizer, SyntheticTokenizer) else request_id
+    )
+    _check_sampling(fields, sampling, tokenizer)
+    syntax = prompt.syntax or (None if sampling.top_logprobs is None else OutputSyntax())
     return ParsedRequest(
-        prompt_ids=prompt_ids,
-        sampling=_read_sampling(fields, max_tokens),
-        presentation=presentation,
+        prompt_ids=prompt.token_ids,
+        sampling=sampling,
+        presentation=_read_presentation(fields, endpoint, backend.model_id, syntax),
         is_streaming=fields.read_value("stream", False),
         user=fields.read_value("user") or fields.read_value("safety_identifier", ""),
         cache_salt=fields.read_value("cache_salt", ""),
@@ -83,11 +89,11 @@ def check_model_id(model_id: str, backend: ModelBackend, aliases: tuple[str, ...
 
 
 def _select_endpoint(fields: RequestFields, endpoint: Endpoint | None) -> Endpoint:
-    present = {candidate: name for candidate, name in _PROMPT_FIELDS.items() if name in fields}
+    present = {candidate: name for candidate, name in PROMPT_FIELDS.items() if name in fields}
     if endpoint is None and not present:
         raise InvalidRequestError(None, "One of `messages`, `input` and `prompt` is required.", "missing_parameter")
     endpoint = endpoint or next(iter(present))
-    expected = _PROMPT_FIELDS[endpoint]
+    expected = PROMPT_FIELDS[endpoint]
     if endpoint not in present:
         raise InvalidRequestError(expected, f"`{expected}` is required.", "missing_parameter")
     for name in present.values():
@@ -96,57 +102,25 @@ def _select_endpoint(fields: RequestFields, endpoint: Endpoint | None) -> Endpoi
     return endpoint
 
 
-def _encode_prompt(fields: RequestFields, endpoint: Endpoint, tokenizer: Tokenizer, context_tokens: int) -> list[int]:
-    name = _PROMPT_FIELDS[endpoint]
-    value = fields.read_value(name)
-    if endpoint == "completions":
-        text = value if isinstance(value, str) else value[0]
-        _check_prompt_text(name, text, tokenizer, context_tokens)
-        prompt_ids = tokenizer.encode_text(text)
-    else:
-        messages = [ChatMessage("user", value)] if isinstance(value, str) else value
-        if instructions := fields.read_value("instructions"):
-            messages = [ChatMessage("system", instructions), *messages]
-        turns = [_flatten_message(message) for message in messages]
-        _check_prompt_text(name, " ".join(turn["content"] for turn in turns), tokenizer, context_tokens)
-        try:
-            prompt_ids = tokenizer.encode_chat(turns)
-        except ValueError as error:
-            raise InvalidRequestError(name, f"The model's chat template rejects `{name}`: {error}") from None
-    if not prompt_ids:
-        raise InvalidRequestError(name, f"`{name}` encodes to no tokens.", "empty_prompt")
-    _check_prompt_length(name, len(prompt_ids), context_tokens)
-    return prompt_ids
-
-
-def _flatten_message(message: ChatMessage) -> dict[str, str]:
-    content = message.content or ""
-    return {
-        "role": "system" if message.role == "developer" else message.role,
-        "content": content if isinstance(content, str) else "\n".join(part.text for part in content),
-    }
-
-
-def _check_prompt_text(name: str, text: str, tokenizer: Tokenizer, context_tokens: int) -> None:
-    """Refuse empty text, and refuse oversized text after tokenizing only about one context of it."""
-    if not text or text.isspace():
-        raise InvalidRequestError(name, f"`{name}` is empty.", "empty_prompt")
-    if len(text) <= _MAX_UNCHECKED_CHARACTERS_PER_TOKEN * context_tokens:
-        return
-    min_token_count = 0
-    for start in range(0, len(text), _SLICE_CHARACTERS):
-        slice_ids = tokenizer.encode_text(text[start : start + _SLICE_CHARACTERS])
-        min_token_count += max(0, len(slice_ids) - _MAX_EXTRA_TOKENS_PER_SLICE)
-        _check_prompt_length(name, min_token_count, context_tokens)
-
-
-def _check_prompt_length(name: str, token_count: int, context_tokens: int) -> None:
-    if token_count >= context_tokens:
-        message = (
-            f"`{name}` has at least {token_count} tokens, but the model's context holds {context_tokens} tokens, "
-            "including the output."
-        )
-        raise InvalidRequestError(name, message, "context_length_exceeded")
+def _read_presentation(
+    fields: RequestFields, endpoint: Endpoint, model_id: str, syntax: OutputSyntax | None
+) -> Presentation:
+    options = fields.read_value("stream_options", StreamOptions())
+    is_response = endpoint == "responses"
+    if not is_response:
+        fields.refuse_fields(("background",), "on this route: use /v1/responses")
+    elif not fields.read_value("store", True):
+        fields.refuse_fields(("background",), "with `store: false`")
+    return Presentation(
+        endpoint=endpoint,
+        model=model_id,
+        include_usage=bool(options.include_usage),
+        continuous_usage=bool(options.include_usage and options.continuous_usage_stats),
+        background=fields.read_value("background", False),
+        metadata=fields.read_value("metadata", {}) if is_response else {},
+        syntax=syntax,
+        echoed_fields={name: fields.read_json(name) for name in _ECHOED_FIELDS if is_response and name in fields},
+    )
 
 
 def _read_max_tokens(fields: RequestFields, prompt_tokens: int, context_tokens: int, max_output_tokens: int) -> int:
@@ -157,25 +131,63 @@ def _read_max_tokens(fields: RequestFields, prompt_tokens: int, context_tokens: 
     if max_tokens > max_output_tokens:
         raise InvalidRequestError(name, f"`{name}` is {max_tokens}, above this cluster's limit of {max_output_tokens}.")
     if prompt_tokens + max_tokens > context_tokens:
-        message = (
-            f"The prompt's {prompt_tokens} tokens plus `{name}` of {max_tokens} exceed the model's context of "
-            f"{context_tokens} tokens."
-        )
-        raise InvalidRequestError(name, message, "context_length_exceeded")
+        detail = f"The prompt has {prompt_tokens} tokens, and `{name}` is {max_tokens}."
+        raise create_context_error(name, context_tokens, detail)
     return max_tokens
 
 
-def _read_sampling(fields: RequestFields, max_tokens: int) -> SamplingParams:
+def _read_sampling(fields: RequestFields, prompt: Prompt, max_tokens: int, seed_source: str) -> SamplingParams:
     min_tokens = fields.read_value("min_tokens", 0)
     if min_tokens > max_tokens:
         raise InvalidRequestError("min_tokens", f"`min_tokens` is {min_tokens}, above the output limit {max_tokens}.")
+    if prompt.grammar:
+        fields.refuse_fields(("min_tokens", "ignore_eos"), "together with tools or a JSON format")
     stop = fields.read_value("stop", [])
+    stop_strings = tuple(filter(None, [stop] if isinstance(stop, str) else stop))
+    temperature = fields.read_value("temperature", 0.0)
     return SamplingParams(
         max_tokens=max_tokens,
         min_tokens=min_tokens,
-        seed=fields.read_value("seed", 0) % 2**64,
+        seed=fields.read_value("seed", _derive_seed(seed_source) if temperature and seed_source else 0) % 2**64,
         ignore_eos=fields.read_value("ignore_eos", False),
-        temperature=fields.read_value("temperature", 0.0),
+        temperature=temperature,
         top_p=fields.read_value("top_p", 1.0),
-        stop=tuple(filter(None, [stop] if isinstance(stop, str) else stop)),
+        stop=stop_strings,
+        stop_start_index=min_tokens if stop_strings else 0,
+        top_k=max(0, fields.read_value("top_k", 0)),
+        min_p=fields.read_value("min_p", 0.0),
+        repetition_penalty=fields.read_value("repetition_penalty", 1.0),
+        frequency_penalty=fields.read_value("frequency_penalty", 0.0),
+        presence_penalty=fields.read_value("presence_penalty", 0.0),
+        logit_bias=tuple(sorted(fields.read_value("logit_bias", {}).items())),
+        top_logprobs=_read_top_logprobs(fields),
+        grammar=prompt.grammar,
     )
+
+
+def _derive_seed(request_id: str) -> int:
+    """The seed has 48 bits, so that it survives a JSON parser that reads numbers as doubles."""
+    return int.from_bytes(hashlib.sha256(request_id.encode()).digest()[:6])
+
+
+def _read_top_logprobs(fields: RequestFields) -> int | None:
+    """`logprobs` is a flag in chat completions and a count in text completions. The Responses API uses `include`."""
+    logprobs: int = fields.read_value("logprobs", False)
+    top_count: int = fields.read_value("top_logprobs", 0)
+    if not isinstance(logprobs, bool):
+        return max(logprobs, top_count)
+    is_included = "message.output_text.logprobs" in fields.read_value("include", ())
+    return top_count if logprobs or top_count or is_included else None
+
+
+def _check_sampling(fields: RequestFields, sampling: SamplingParams, tokenizer: Tokenizer) -> None:
+    if not isinstance(tokenizer, ChatTokenizer):
+        for name in _LOGIT_FIELDS:
+            if getattr(sampling, name) != getattr(_DEFAULT_SAMPLING, name):
+                raise create_unsupported_error(name, UNSUPPORTED_BY_MODEL)
+        if sampling.top_logprobs is not None:
+            name = next(name for name in ("logprobs", "top_logprobs", "include") if name in fields)
+            raise create_unsupported_error(name, UNSUPPORTED_BY_MODEL)
+    elif sampling.logit_bias and (token_id := sampling.logit_bias[-1][0]) >= tokenizer.vocabulary_size:
+        message = f"`logit_bias` names the token {token_id}, but the model has {tokenizer.vocabulary_size} tokens."
+        raise InvalidRequestError("logit_bias", message)

@@ -5,6 +5,8 @@ import msgspec
 from stagewire.api.formats.completions import CompletionFormat
 from stagewire.api.formats.interface import OutputFormat, get_error
 from stagewire.api.formats.responses import FIRST_TOKEN_SEQUENCE_NUMBER, ResponseFormat
+from stagewire.api.formats.structured_completions import StructuredCompletionFormat
+from stagewire.api.formats.structured_responses import StructuredResponseFormat
 from stagewire.api.parsing import Presentation
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.requests.request_state import RequestState
@@ -12,22 +14,24 @@ from stagewire.entry.requests.request_state import RequestState
 _PRESENTATION_DECODER = msgspec.json.Decoder(Presentation)
 
 
-def convert_to_sequence_number(token_index: int | None) -> int:
-    return -1 if token_index is None else token_index + FIRST_TOKEN_SEQUENCE_NUMBER
-
-
 def find_last_event_id(record: RequestRecord, last_event_id: int | None, starting_after: int) -> int | None:
     """Return the index of the last token that a client with the Responses event `starting_after` is known to have."""
-    if starting_after < FIRST_TOKEN_SEQUENCE_NUMBER:
+    if starting_after < FIRST_TOKEN_SEQUENCE_NUMBER or _PRESENTATION_DECODER.decode(record.presentation).syntax:
         return last_event_id
     return max(last_event_id or 0, starting_after - FIRST_TOKEN_SEQUENCE_NUMBER)
 
 
-def create_format(state: RequestState, starting_after: int = -1) -> OutputFormat:
+def create_format(state: RequestState, last_event_id: int | None = None, starting_after: int = -1) -> OutputFormat:
+    """Return the format for a client that has the token `last_event_id` and the Responses event `starting_after`."""
     presentation = _PRESENTATION_DECODER.decode(state.record.presentation)
-    if presentation.endpoint == "responses":
-        return ResponseFormat(state, presentation, starting_after)
-    return CompletionFormat(state, presentation)
+    syntax = presentation.syntax
+    if presentation.endpoint != "responses":
+        return (
+            StructuredCompletionFormat(state, presentation, syntax) if syntax else CompletionFormat(state, presentation)
+        )
+    if syntax:
+        return StructuredResponseFormat(state, presentation, last_event_id, starting_after, syntax)
+    return ResponseFormat(state, presentation, last_event_id, starting_after)
 
 
 def describe_request(state: RequestState) -> dict[str, object]:

@@ -1,9 +1,11 @@
 """`stagewire reference`: the single-process run."""
 
+import functools
 import itertools
 import json
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -15,16 +17,21 @@ from stagewire.api.parsing import parse_generation_request
 from stagewire.cli.options import ConfigOption
 from stagewire.config import Config, load_config
 from stagewire.errors import UsageError
+from stagewire.model.logprobs import describe_logprobs
 from stagewire.model.reference import ReferenceModel
 
 MAX_LINE_CHARACTERS = 8 * 2**20
 
 
-class ReferenceResult(msgspec.Struct):
-    text: str
+class ReferenceResult(msgspec.Struct, omit_defaults=True):
+    text: str  # The whole output, with the markup of reasoning and tool calls.
     finish_reason: str
     prompt_tokens: int
     completion_tokens: int
+    content: str | None = None
+    reasoning_content: str | None = None
+    tool_calls: list[dict[str, str]] = []
+    logprobs: list[dict[str, object]] = []
 
 
 def run_reference(
@@ -42,6 +49,10 @@ def run_reference(
     stop: Annotated[list[str] | None, typer.Option(help="A stop string. May be repeated.")] = None,
     ignore_eos: Annotated[bool, typer.Option("--ignore-eos", help="Always generate --max-tokens tokens.")] = False,
     as_json: Annotated[bool, typer.Option("--json", help="Print the result for PROMPT as JSON.")] = False,
+    date: Annotated[
+        datetime | None,
+        typer.Option(formats=["%Y-%m-%d"], help="The UTC date for a chat template that prints it. Default: today."),
+    ] = None,
     config_path: ConfigOption = None,
 ) -> None:
     """Generate in a single process the text that a cluster with the same configuration must return."""
@@ -59,23 +70,24 @@ def run_reference(
     if requests is not None and (chat or any(value is not None for value in options.values())):
         raise UsageError("--chat and the sampling options apply to PROMPT only: set them in each body of --requests")
     config = load_config(config_path)
-    model = ReferenceModel(config.model)
+    created_at = date.replace(tzinfo=UTC).timestamp() if date else None
+    generate_result = functools.partial(_generate_result, ReferenceModel(config.model), config, created_at)
     if requests is not None:
-        raise typer.Exit(_answer_requests(requests, model, config))
+        raise typer.Exit(_answer_requests(requests, generate_result))
     prompt_field = {"messages": [{"role": "user", "content": prompt}]} if chat else {"prompt": prompt}
     try:
-        result = _generate_result(json.dumps({**prompt_field, **options}).encode(), model, config)
+        result = generate_result(json.dumps({**prompt_field, **options}).encode())
     except ApiError as error:
         raise UsageError(error.message) from error
     _write_line(msgspec.json.encode(result) if as_json else result.text.encode())
 
 
-def _answer_requests(path: Path, model: ReferenceModel, config: Config) -> int:
+def _answer_requests(path: Path, generate_result: Callable[[bytes], ReferenceResult]) -> int:
     """Write one line per request, so that an invalid request does not misalign the rest. Return the exit code."""
     exit_code = 0
     for line_number, body in _read_bodies(path):
         try:
-            _write_line(msgspec.json.encode(_generate_result(body, model, config)))
+            _write_line(msgspec.json.encode(generate_result(body)))
         except ApiError as error:
             _write_line(msgspec.json.encode({"error": error.message}))
             print(f"error: {path}, line {line_number}: {error.message}", file=sys.stderr)
@@ -101,10 +113,22 @@ def _read_bodies(path: Path) -> Iterator[tuple[int, bytes]]:
         raise UsageError(f"{path}: the file is not encoded as UTF-8") from error
 
 
-def _generate_result(body: bytes, model: ReferenceModel, config: Config) -> ReferenceResult:
-    request = parse_generation_request(body, None, model.backend, model.tokenizer, config)
+def _generate_result(model: ReferenceModel, config: Config, created_at: float | None, body: bytes) -> ReferenceResult:
+    request = parse_generation_request(body, None, model.backend, model.tokenizer, config, created_at=created_at)
     output = model.generate(request.prompt_ids, request.sampling)
-    return ReferenceResult(output.text, output.finish_reason, len(request.prompt_ids), len(output.token_ids))
+    result = ReferenceResult(output.text, output.finish_reason, len(request.prompt_ids), len(output.token_ids))
+    if request.presentation.syntax is None:
+        return result
+    parser, _ = output.parse_output(request.presentation.syntax)
+    texts = {item.kind: item.get_text() for item in parser.items}
+    return msgspec.structs.replace(
+        result,
+        finish_reason=parser.convert_finish_reason(output.finish_reason),
+        content=texts.get("content"),
+        reasoning_content=texts.get("reasoning"),
+        tool_calls=[{"name": item.name, "arguments": item.get_text()} for item in parser.items if item.kind == "call"],
+        logprobs=[describe_logprobs(data) for data in output.logprobs if data],
+    )
 
 
 def _write_line(line: bytes) -> None:

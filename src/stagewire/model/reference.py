@@ -6,7 +6,9 @@ import msgspec
 
 from stagewire.config import ModelConfig
 from stagewire.model.backends import create_backend
+from stagewire.model.chat import OutputSyntax
 from stagewire.model.interface import FinishReason, SamplingParams, SamplingState
+from stagewire.model.output_parser import Delta, OutputParser
 from stagewire.model.output_text import OutputText
 
 _CHUNK_BYTES = 2**16  # Small enough for a chunk to stay in the CPU cache from the first stage to the last.
@@ -17,6 +19,13 @@ class ReferenceOutput(msgspec.Struct, frozen=True):
     texts: list[str]  # One element per token.
     text: str  # All of `texts`, then any text that was held back at the end of the sequence.
     finish_reason: FinishReason
+    logprobs: list[bytes] = []  # One element per token.
+
+    def parse_output(self, syntax: OutputSyntax) -> tuple[OutputParser, list[list[Delta]]]:
+        """Return the parser after the whole output, and the deltas of each token and of the ending."""
+        parser = OutputParser(syntax)
+        deltas = list(map(parser.parse_token, self.token_ids, self.texts))
+        return parser, [*deltas, parser.parse_ending(self.text[sum(map(len, self.texts)) :])]
 
 
 class ReferenceModel:
@@ -29,17 +38,20 @@ class ReferenceModel:
 
     def generate(self, prompt_ids: Sequence[int], sampling: SamplingParams) -> ReferenceOutput:
         output = OutputText(self.tokenizer.create_detokenizer(), sampling)
-        token_ids = []
-        for token_id in self._generate_token_ids(prompt_ids, sampling):
+        token_ids, logprobs = [], []
+        for token_id, token_logprobs in self._generate_tokens(prompt_ids, sampling):
             token_ids.append(token_id)
+            logprobs.append(token_logprobs)
             output.append_token(token_id)
+            if output.error_message:
+                raise RuntimeError(output.error_message)
             if output.is_stopped:
                 break
         is_truncated = len(token_ids) == sampling.max_tokens and not output.is_stopped
         text = "".join(output.texts) + output.get_held_text()
-        return ReferenceOutput(token_ids, output.texts, text, "length" if is_truncated else "stop")
+        return ReferenceOutput(token_ids, output.texts, text, "length" if is_truncated else "stop", logprobs)
 
-    def _generate_token_ids(self, prompt_ids: Sequence[int], sampling: SamplingParams) -> Iterator[int]:
+    def _generate_tokens(self, prompt_ids: Sequence[int], sampling: SamplingParams) -> Iterator[tuple[int, bytes]]:
         if not prompt_ids:
             raise ValueError("prompt_ids is empty")
         activation_bytes = self.backend.activation_bytes
@@ -52,9 +64,9 @@ class ReferenceModel:
                 activations = self._stages[0].embed_tokens(pending_ids[start : start + chunk_positions])
                 for forward, cache in steps:
                     forward([cache], [len(activations) // activation_bytes], activations)
-            token_id = self._stages[-1].sample_tokens([state], [activations[-activation_bytes:]])[0].token_id
-            if token_id is None:
+            sample = self._stages[-1].sample_tokens([state], [activations[-activation_bytes:]])[0]
+            if (token_id := sample.token_id) is None:
                 return
-            yield token_id
+            yield token_id, sample.logprobs
             state.token_ids.append(token_id)
             pending_ids = [token_id]

@@ -6,13 +6,15 @@ import signal
 from collections.abc import Iterator, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from stagewire.api.errors import ApiError
 from stagewire.api.parsing import parse_generation_request
 from stagewire.config import Config
 from stagewire.launcher.processes import get_core_count
 from stagewire.model.backends import create_backend
-from stagewire.model.reference import ReferenceModel
+from stagewire.model.chat import OutputSyntax
+from stagewire.model.reference import ReferenceModel, ReferenceOutput
 from stagewire.testing.checks import describe_mismatch
 from stagewire.testing.history import StreamRecord
 
@@ -39,8 +41,27 @@ def _compare_stream(config: Config, stream: StreamRecord) -> str | None:
     model = _load_model(config.model)
     try:
         request = parse_generation_request(
-            msgspec.json.encode(stream.body), None, model.backend, model.tokenizer, config
+            msgspec.json.encode(stream.body),
+            None,
+            model.backend,
+            model.tokenizer,
+            config,
+            request_id=stream.request_id or "",
+            created_at=stream.sent_at,
         )
     except ApiError as error:
         return f"{stream.request_id}: the reference refuses the request, so its configuration differs: {error}"
-    return describe_mismatch(stream, model.generate(request.prompt_ids, request.sampling))
+    output = model.generate(request.prompt_ids, request.sampling)
+    if request.presentation.syntax is not None and stream.stored_text in (None, output.text):
+        stream, output = replace(stream, stored_text=None), _select_content(output, request.presentation.syntax)
+    return describe_mismatch(stream, output)
+
+
+def _select_content(output: ReferenceOutput, syntax: OutputSyntax) -> ReferenceOutput:
+    """A history records the content of each event, and neither reasoning nor tool calls."""
+    parser, token_deltas = output.parse_output(syntax)
+    texts = [
+        "".join(text for index, text in deltas if parser.items[index].kind == "content") for deltas in token_deltas
+    ]
+    finish_reason = parser.convert_finish_reason(output.finish_reason)
+    return replace(output, texts=texts[:-1], text="".join(texts), finish_reason=finish_reason)

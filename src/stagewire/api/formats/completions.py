@@ -1,5 +1,7 @@
 """OpenAI's chat completion and text completion formats."""
 
+from typing import Any
+
 from msgspec.json import encode
 
 from stagewire.api.formats.interface import get_error
@@ -41,32 +43,41 @@ class CompletionFormat:
     def render_ending(self, outcome: Outcome) -> bytes:
         if outcome.status != "completed":
             return render_error_frames(*get_error(outcome))
-        text = self._state.final_text
-        delta = {"content": text} if text else {}
+        delta = self._build_final_delta()
         if not self._state.texts:
-            delta = {"role": "assistant", "content": text}
-        choice = self._build_choice({"delta": delta} if self._is_chat else {"text": text})
+            delta = {"role": "assistant", "content": "", **delta}
+        choice = self._build_choice({"delta": delta} if self._is_chat else {"text": self._state.final_text})
         frames = render_data_frame({**self._envelope, "choices": [choice]})
         if self._presentation.include_usage:
             frames += render_data_frame({**self._envelope, "choices": [], "usage": self._build_usage()})
         return frames + DONE_FRAME
 
-    def build_result(self) -> dict[str, object]:
-        text = self._state.get_text()
+    def build_result(self) -> dict[str, Any]:
         result = {**self._envelope, "usage": self._build_usage()}
         if not self._is_chat:
-            return {**result, "choices": [self._build_choice({"text": text})]}
-        message = {"role": "assistant", "content": text, "refusal": None}
+            return {**result, "choices": [self._build_choice({"text": self._state.get_text()})]}
+        message = {"role": "assistant", **self._build_message(), "refusal": None}
         return {**result, "object": "chat.completion", "choices": [self._build_choice({"message": message})]}
 
+    def _build_final_delta(self) -> dict[str, object]:
+        return {"content": self._state.final_text} if self._state.final_text else {}
+
+    def _build_message(self) -> dict[str, object]:
+        return {"content": self._state.get_text()}
+
+    def _get_finish_reason(self) -> str | None:
+        return self._state.outcome.finish_reason if self._state.outcome else None
+
     def _build_choice(self, content: dict[str, object]) -> dict[str, object]:
-        outcome = self._state.outcome
-        return {"index": 0, "logprobs": None, "finish_reason": outcome and outcome.finish_reason, **content}
+        return {"index": 0, "logprobs": None, "finish_reason": self._get_finish_reason(), **content}
 
     def _build_usage(self) -> dict[str, object]:
+        details = {"cached_tokens": self._state.cached_token_count}
+        return {**self._count_tokens(len(self._state.texts)), "prompt_tokens_details": details}
+
+    def _count_tokens(self, output_count: int) -> dict[str, int]:
         return {
             "prompt_tokens": self._prompt_token_count,
-            "completion_tokens": len(self._state.texts),
-            "total_tokens": self._prompt_token_count + len(self._state.texts),
-            "prompt_tokens_details": {"cached_tokens": self._state.cached_token_count},
+            "completion_tokens": output_count,
+            "total_tokens": self._prompt_token_count + output_count,
         }

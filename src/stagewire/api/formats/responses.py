@@ -1,5 +1,7 @@
 """OpenAI's Responses format. An event's sequence number is a function of its position, so every node agrees on it."""
 
+from collections.abc import Sequence
+
 from msgspec.json import encode
 
 from stagewire.api.formats.interface import get_error
@@ -14,53 +16,43 @@ _TOKEN_TEMPLATE = (
     b"id: %d\nevent: response.output_text.delta\n"
     b'data: {"type":"response.output_text.delta","sequence_number":%d,"delta":%b,"logprobs":[],%b\n\n'
 )
-_Event = tuple[str, dict[str, object]]  # The type and the other fields.
+Event = tuple[str, dict[str, object]]  # The type and the other fields.
 
 
 class ResponseFormat:
-    """Omits the opening and ending events whose sequence number is at most `starting_after`."""
+    """Omits the opening and ending events up to the token `last_event_id` or the sequence number `starting_after`."""
 
-    def __init__(self, state: RequestState, presentation: Presentation, starting_after: int = -1) -> None:
+    _opening_event_count = FIRST_TOKEN_SEQUENCE_NUMBER
+
+    def __init__(
+        self, state: RequestState, presentation: Presentation, last_event_id: int | None, starting_after: int
+    ) -> None:
         self._state = state
         self._presentation = presentation
         self._starting_after = starting_after
+        if last_event_id is not None:
+            self._starting_after = max(starting_after, last_event_id + self._opening_event_count)
         self._item_id = state.record.request_id.replace("resp_", "msg_")
         self._location: dict[str, object] = {"item_id": self._item_id, "output_index": 0, "content_index": 0}
         self._token_suffix = encode(self._location)[1:]
 
     def render_opening(self) -> bytes:
-        initial_status = "queued" if self._presentation.background else "in_progress"
-        events: list[_Event] = [
-            ("response.created", {"response": self._build_response(initial_status)}),
-            ("response.in_progress", {"response": self._build_response("in_progress")}),
-            ("response.output_item.added", {"output_index": 0, "item": self._build_item("in_progress", None)}),
-            ("response.content_part.added", {**self._location, "part": _build_part("")}),
-        ]
-        return self._render_events(events, 0)
+        return self._render_events(self._list_opening_events(), 0)
 
     def render_token(self, index: int, text: str) -> bytes:
         return _TOKEN_TEMPLATE % (index, index + FIRST_TOKEN_SEQUENCE_NUMBER, encode(text), self._token_suffix)
 
     def render_ending(self, outcome: Outcome) -> bytes:
-        sequence_number = FIRST_TOKEN_SEQUENCE_NUMBER + len(self._state.texts)
-        response = self.build_result()
+        sequence_number = self._count_events()
         if outcome.status != "completed":
             sequence_number = max(sequence_number, self._starting_after + 1)  # The client may have more tokens.
             code, message = get_error(outcome)
             fields = {"type": "error", "sequence_number": sequence_number + 1, "code": code, "message": message}
-            failure = self._render_events([("response.failed", {"response": response})], sequence_number)
+            failure = self._render_events([("response.failed", {"response": self.build_result()})], sequence_number)
             return failure + render_error_frames(code, message, fields)
-        final_text = self._state.final_text
-        text = self._state.get_text()
         status = _get_final_status(outcome)
-        events: list[_Event] = [
-            ("response.output_text.done", {**self._location, "text": text, "logprobs": []}),
-            ("response.content_part.done", {**self._location, "part": _build_part(text)}),
-            ("response.output_item.done", {"output_index": 0, "item": self._build_item(status, text)}),
-            (f"response.{status}", {"response": response}),
-        ]
-        if final_text:
-            events.insert(0, ("response.output_text.delta", {**self._location, "delta": final_text, "logprobs": []}))
+        events = self._list_closing_events(status)
+        events.append((f"response.{status}", {"response": self.build_result()}))
         return self._render_events(events, sequence_number) + DONE_FRAME
 
     def build_result(self) -> dict[str, object]:
@@ -70,12 +62,12 @@ class ResponseFormat:
         status = _get_final_status(outcome)
         item_status = "completed" if status == "completed" else "incomplete"
         response = self._build_response(status)
-        response["output"] = [self._build_item(item_status, state.get_text())]
+        response["output"] = self._build_output(item_status)
         response["usage"] = {
             "input_tokens": len(state.record.prompt_ids),
             "input_tokens_details": {"cached_tokens": outcome.cached_token_count, "cache_write_tokens": 0},
             "output_tokens": len(state.texts),
-            "output_tokens_details": {"reasoning_tokens": 0},
+            "output_tokens_details": {"reasoning_tokens": self._count_reasoning_tokens()},
             "total_tokens": len(state.record.prompt_ids) + len(state.texts),
         }
         if status == "completed":
@@ -87,7 +79,33 @@ class ResponseFormat:
             response["error"] = {"code": code, "message": message}
         return response
 
-    def _render_events(self, events: list[_Event], first_sequence_number: int) -> bytes:
+    def _list_creation_events(self) -> list[Event]:
+        initial_status = "queued" if self._presentation.background else "in_progress"
+        return [
+            ("response.created", {"response": self._build_response(initial_status)}),
+            ("response.in_progress", {"response": self._build_response("in_progress")}),
+        ]
+
+    def _list_opening_events(self) -> list[Event]:
+        return self._list_creation_events() + list_message_events(self._location, "in_progress", "", [])[0]
+
+    def _count_events(self) -> int:
+        """Return the number of events up to the last token's."""
+        return FIRST_TOKEN_SEQUENCE_NUMBER + len(self._state.texts)
+
+    def _list_closing_events(self, status: str) -> list[Event]:
+        events = list_message_events(self._location, status, self._state.get_text(), [])[1]
+        if final_text := self._state.final_text:
+            events.insert(0, ("response.output_text.delta", {**self._location, "delta": final_text, "logprobs": []}))
+        return events
+
+    def _build_output(self, status: str) -> list[dict[str, object]]:
+        return [build_message(self._item_id, status, self._state.get_text(), [])]
+
+    def _count_reasoning_tokens(self) -> int:
+        return 0
+
+    def _render_events(self, events: list[Event], first_sequence_number: int) -> bytes:
         return b"".join(
             b"event: %b\n" % name.encode() + render_data_frame({"type": name, "sequence_number": number, **fields})
             for number, (name, fields) in enumerate(events, first_sequence_number)
@@ -115,16 +133,34 @@ class ResponseFormat:
             "text": {"format": {"type": "text"}},
             "tools": [],
             "tool_choice": "auto",
-            "parallel_tool_calls": False,
+            "parallel_tool_calls": True,
+            "store": True,
+            **self._presentation.echoed_fields,
         }
 
-    def _build_item(self, status: str, text: str | None) -> dict[str, object]:
-        content = [] if text is None else [_build_part(text)]
-        return {"id": self._item_id, "type": "message", "role": "assistant", "status": status, "content": content}
+
+def build_message(item_id: object, status: str, text: str | None, logprobs: Sequence[object]) -> dict[str, object]:
+    content = [] if text is None else [_build_part(text, logprobs)]
+    return {"id": item_id, "type": "message", "role": "assistant", "status": status, "content": content}
 
 
-def _build_part(text: str) -> dict[str, object]:
-    return {"type": "output_text", "text": text, "annotations": [], "logprobs": []}
+def list_message_events(
+    location: dict[str, object], status: str, text: str, logprobs: Sequence[object]
+) -> tuple[list[Event], list[Event]]:
+    """Return the events that open a message, and those that close it with `status`."""
+    item_id, position = location["item_id"], {"output_index": location["output_index"]}
+    return [
+        ("response.output_item.added", {**position, "item": build_message(item_id, "in_progress", None, [])}),
+        ("response.content_part.added", {**location, "part": _build_part("", [])}),
+    ], [
+        ("response.output_text.done", {**location, "text": text, "logprobs": logprobs}),
+        ("response.content_part.done", {**location, "part": _build_part(text, logprobs)}),
+        ("response.output_item.done", {**position, "item": build_message(item_id, status, text, logprobs)}),
+    ]
+
+
+def _build_part(text: str, logprobs: Sequence[object]) -> dict[str, object]:
+    return {"type": "output_text", "text": text, "annotations": [], "logprobs": logprobs}
 
 
 def _get_final_status(outcome: Outcome) -> str:

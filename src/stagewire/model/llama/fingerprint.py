@@ -1,12 +1,15 @@
 """The model fingerprint: `transformers/STAGE_COUNT/FILES/COMPUTATION`, where the last two parts are hashes."""
 
 import hashlib
+from importlib.metadata import version
 
 from stagewire.model.llama.architecture import Architecture
 from stagewire.model.llama.files import GENERATION_CONFIG_FILE, OPTIONAL_TOKENIZER_FILES, ModelFiles
 
 # The results of the self-test for each weight format, so a change to the arithmetic separates old nodes from new ones.
 ARITHMETIC_DIGESTS = {"checkpoint": "3c5d739726065be4", "int8": "86efbfa9e9cdb367"}
+# Raise the number when the sampler selects other tokens. The masks of llguidance select tokens too.
+_SAMPLER_VERSION = f"2/{version('llguidance')}"
 _VERSION_0_2_ARITHMETIC_DIGEST = "faa0b0e5bedec32f"
 
 
@@ -19,7 +22,7 @@ class Fingerprints:
         self._files_hash = _hash_text(f"{files.identity}/{optional_files}")
 
     def compute_fingerprint(self, stage_layers: list[range], weight_format: str) -> str:
-        computation_hash = _hash_text(f"{stage_layers}/{ARITHMETIC_DIGESTS[weight_format]}")
+        computation_hash = _hash_text(f"{stage_layers}/{ARITHMETIC_DIGESTS[weight_format]}/{_SAMPLER_VERSION}")
         return f"transformers/{len(stage_layers)}/{self._files_hash}/{computation_hash[:12]}"
 
     def has_same_files(self, fingerprint: str) -> bool:

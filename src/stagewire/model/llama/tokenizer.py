@@ -1,13 +1,17 @@
-"""The model's own tokenizer and chat template, through the transformers library."""
+"""The model's own tokenizer and chat templates."""
 
-import os
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any
 
-from jinja2 import TemplateError
+import msgspec
 
-from stagewire.errors import UsageError
-from stagewire.model.llama.files import OPTIONAL_TOKENIZER_FILES, TOKENIZER_FILE, ModelFiles, require_file
+from stagewire.model.chat import ChatMessage, Conversation, InputError, JsonObject, OutputSyntax, Prompt, ToolChoice
+from stagewire.model.llama.chat_format import ChatFormat
+from stagewire.model.llama.chat_template import load_chat_templates
+from stagewire.model.llama.control_tokens import ChatEncoder
+from stagewire.model.llama.files import ModelFiles
+from stagewire.model.llama.grammar import GrammarBuilder
+from stagewire.model.llama.tool_syntax import GENERIC
+from stagewire.model.llama.vocabulary import create_grammar_tokenizer, load_encoder, read_eos_token_ids
 
 _REPLACEMENT_CHARACTER = "\ufffd"
 
@@ -20,50 +24,54 @@ class IncrementalDetokenizer:
         self._context_ids = context_ids
         self._context_length = len(decode_ids(context_ids))
         self._pending_ids: list[int] = []
+        self._pending_text = ""
 
     def decode_token(self, token_id: int) -> str:
         self._pending_ids.append(token_id)
         text = self._decode_ids(self._context_ids + self._pending_ids)[self._context_length :]
         if text.endswith(_REPLACEMENT_CHARACTER):  # A later token may complete the UTF-8 sequence.
+            self._pending_text = text
             return ""
         self._pending_ids.clear()
+        self._pending_text = ""
         return text
+
+    def get_pending_text(self) -> str:
+        return self._pending_text
 
 
 class TransformersTokenizer:
-    """Safe to call from several threads."""
+    """A `ChatTokenizer`. Safe to call from several threads."""
 
     def __init__(self, files: ModelFiles) -> None:
-        os.environ.setdefault("TRANSFORMERS_VERBOSITY", "error")  # Standard error is the event log.
-        from transformers import AutoTokenizer  # Takes seconds, and stage nodes do not need it.
-
-        directory = require_file(files, TOKENIZER_FILE).parent
-        for file_name in OPTIONAL_TOKENIZER_FILES:
-            files.find_file(file_name)
-        try:
-            self._tokenizer: Any = AutoTokenizer.from_pretrained(directory, trust_remote_code=False)
-        except Exception as error:  # The tokenizers library raises the base class.
-            raise UsageError(f"cannot load the tokenizer of the model {files.name!r}: {error}") from error
-        self._encoder = self._tokenizer.backend_tokenizer
-        self._encoder.no_truncation()
-        self._encoder.no_padding()
-        self._context_ids = self._encode_prompt("a", add_special_tokens=False)
+        self._encoder = encoder = load_encoder(files)
+        self.vocabulary_size: int = encoder.get_vocab_size()
+        self._context_ids = encoder.encode("a", add_special_tokens=False).ids
+        grammar_tokenizer = create_grammar_tokenizer(encoder, read_eos_token_ids(files))
+        self._grammar_builder = GrammarBuilder(grammar_tokenizer, GENERIC, ())
+        chat_encoder = ChatEncoder(encoder)
+        self._chat_formats = {
+            name: ChatFormat(template, encoder, chat_encoder, grammar_tokenizer)
+            for name, template in load_chat_templates(files).items()
+        }
 
     def encode_text(self, text: str) -> list[int]:
-        return self._encode_prompt(text, add_special_tokens=bool(text))
+        """A plain prompt has no template, so the control tokens that it spells out are control tokens."""
+        # Unlike encode, encode_batch_fast releases the GIL.
+        return list(self._encoder.encode_batch_fast([text], add_special_tokens=bool(text))[0].ids)
 
     def encode_chat(self, messages: Sequence[Mapping[str, str]]) -> list[int]:
-        if self._tokenizer.chat_template is None:
-            raise ValueError("the model has no chat template: use /v1/completions")
-        try:
-            text = self._tokenizer.apply_chat_template(list(messages), add_generation_prompt=True, tokenize=False)
-        except TemplateError as error:
-            raise ValueError(str(error)) from error
-        return self._encode_prompt(text, add_special_tokens=False)
+        return self.encode_conversation(Conversation(msgspec.convert(messages, list[ChatMessage]))).token_ids
+
+    def encode_conversation(self, conversation: Conversation) -> Prompt:
+        formats = self._chat_formats
+        chat_format = formats.get("tool_use" if conversation.tools and "tool_use" in formats else "default")
+        if chat_format is None:
+            raise InputError("messages", "the model has no chat template: use /v1/completions")
+        return chat_format.encode_conversation(conversation)
+
+    def build_json_grammar(self, schema: JsonObject) -> str:
+        return self._grammar_builder.build_grammar(ToolChoice(), schema, OutputSyntax())
 
     def create_detokenizer(self) -> IncrementalDetokenizer:
         return IncrementalDetokenizer(self._encoder.decode, self._context_ids)
-
-    def _encode_prompt(self, text: str, *, add_special_tokens: bool) -> list[int]:
-        # Unlike encode, encode_batch releases the GIL.
-        return list(self._encoder.encode_batch([text], add_special_tokens=add_special_tokens)[0].ids)

@@ -1,0 +1,33 @@
+"""The parsed output of a request that can have reasoning, tool calls or logprobs."""
+
+import hashlib
+from collections.abc import Iterator
+
+from stagewire.entry.requests.request_state import RequestState
+from stagewire.model.chat import OutputSyntax
+from stagewire.model.output_parser import Delta, OutputParser
+
+
+class Answer:
+    """Parses the tokens of `state` on demand, always from the first, so a resumed stream equals an unbroken one."""
+
+    def __init__(self, state: RequestState, syntax: OutputSyntax) -> None:
+        self.parser = OutputParser(syntax)
+        self.items = self.parser.items
+        self._state = state
+        self._token_count = 0
+        self._has_ended = False
+
+    def parse_tokens(self, token_count: int) -> Iterator[tuple[int, list[Delta]]]:
+        """Yield the index and the deltas of each token below `token_count` that has not been parsed."""
+        while (index := self._token_count) < token_count:
+            self._token_count += 1
+            yield index, self.parser.parse_token(self._state.token_ids[index], self._state.texts[index])
+
+    def parse_ending(self) -> list[Delta]:
+        """Call this after all tokens are parsed. A second call returns nothing."""
+        has_ended, self._has_ended = self._has_ended, True
+        return [] if has_ended else self.parser.parse_ending(self._state.final_text)
+
+    def derive_id(self, prefix: str, item_index: int) -> str:
+        return prefix + hashlib.sha256(f"{self._state.record.request_id}/{item_index}".encode()).hexdigest()[:24]

@@ -1,0 +1,127 @@
+"""Responses with reasoning, function calls or logprobs.
+
+A token's event follows the events that open and close items, so a sequence number is found by counting from token 0.
+"""
+
+from stagewire.api.formats.answer import Answer
+from stagewire.api.formats.responses import Event, ResponseFormat, build_message, list_message_events
+from stagewire.api.parsing import Presentation
+from stagewire.entry.requests.request_state import RequestState
+from stagewire.model.chat import OutputSyntax
+from stagewire.model.logprobs import describe_logprobs
+from stagewire.model.output_parser import Delta
+
+_ID_PREFIXES = {"reasoning": "rs_", "content": "msg_", "call": "fc_"}
+_EVENT_PREFIXES = {
+    "reasoning": "response.reasoning_text",
+    "content": "response.output_text",
+    "call": "response.function_call_arguments",
+}
+
+
+class StructuredResponseFormat(ResponseFormat):
+    _opening_event_count = 2
+
+    def __init__(
+        self,
+        state: RequestState,
+        presentation: Presentation,
+        last_event_id: int | None,
+        starting_after: int,
+        syntax: OutputSyntax,
+    ) -> None:
+        super().__init__(state, presentation, last_event_id, starting_after)
+        self._answer = Answer(state, syntax)
+        self._sequence_number = self._opening_event_count  # Of the next event.
+        self._open_count = 0  # Items that have been added.
+        self._logprobs: list[dict[str, object]] = []  # Of the content's tokens.
+        self._unsent_logprobs: list[dict[str, object]] = []  # Of tokens that may turn out to begin the content.
+        self._reasoning_token_count = 0
+
+    def render_token(self, index: int, text: str) -> bytes:
+        *item_events, token_event = events = self._parse_tokens(index + 1)
+        frames = self._render_events(item_events, self._sequence_number - len(events))
+        token_frame = self._render_events([token_event], self._sequence_number - 1)
+        return token_frame and b"%bid: %d\n%b" % (frames, index, token_frame)
+
+    def _list_opening_events(self) -> list[Event]:
+        return self._list_creation_events()
+
+    def _count_events(self) -> int:
+        self._parse_tokens(len(self._state.texts))
+        return self._sequence_number
+
+    def _list_closing_events(self, status: str) -> list[Event]:
+        events = self._list_delta_events(self._answer.parse_ending())
+        return events + (self._list_item_events(self._open_count - 1, status)[1] if self._open_count else [])
+
+    def _build_output(self, status: str) -> list[dict[str, object]]:
+        self._count_events()
+        self._list_closing_events(status)
+        last_index = self._open_count - 1
+        return [
+            self._build_item(index, "completed" if index < last_index else status) for index in range(last_index + 1)
+        ]
+
+    def _count_reasoning_tokens(self) -> int:
+        return self._reasoning_token_count
+
+    def _parse_tokens(self, token_count: int) -> list[Event]:
+        """Return the events of the last token that this call parsed. Each token has at least one."""
+        events: list[Event] = []
+        for index, deltas in self._answer.parse_tokens(token_count):
+            if self._state.logprobs[index]:
+                self._unsent_logprobs.append(describe_logprobs(self._state.logprobs[index]))
+            if self._open_count:
+                deltas = deltas or [(self._open_count - 1, "")]
+            events = self._list_delta_events(deltas) or self._list_creation_events()[1:]
+            self._sequence_number += len(events)
+            self._reasoning_token_count += self._open_count == 1 and self._answer.items[0].kind == "reasoning"
+        return events
+
+    def _list_delta_events(self, deltas: list[Delta]) -> list[Event]:
+        events: list[Event] = []
+        for item_index, text in deltas:
+            if item_index == self._open_count:
+                events += self._list_item_events(item_index - 1, "completed")[1] if item_index else []
+                events += self._list_item_events(item_index, "in_progress")[0]
+                self._open_count += 1
+            kind = self._answer.items[item_index].kind
+            fields = {**self._locate_item(item_index), "delta": text}
+            logprobs, self._unsent_logprobs = self._unsent_logprobs, []
+            if kind == "content":
+                fields["logprobs"] = logprobs
+                self._logprobs += logprobs
+            events.append((f"{_EVENT_PREFIXES[kind]}.delta", fields))
+        return events
+
+    def _list_item_events(self, index: int, status: str) -> tuple[list[Event], list[Event]]:
+        """Return the events that open an item, and those that close it with `status`."""
+        item, location = self._answer.items[index], self._locate_item(index)
+        if item.kind == "content":
+            return list_message_events(location, status, item.get_text(), self._logprobs)
+        fields = {"name": item.name, "arguments": item.get_text()} if item.kind == "call" else {"text": item.get_text()}
+        return [("response.output_item.added", {"output_index": index, "item": self._build_item(index, None)})], [
+            (f"{_EVENT_PREFIXES[item.kind]}.done", {**location, **fields}),
+            ("response.output_item.done", {"output_index": index, "item": self._build_item(index, status)}),
+        ]
+
+    def _locate_item(self, index: int) -> dict[str, object]:
+        location = {"item_id": self._derive_item_id(index), "output_index": index}
+        return location if self._answer.items[index].kind == "call" else {**location, "content_index": 0}
+
+    def _derive_item_id(self, index: int) -> str:
+        return self._answer.derive_id(_ID_PREFIXES[self._answer.items[index].kind], index)
+
+    def _build_item(self, index: int, status: str | None) -> dict[str, object]:
+        """A `status` of None gives the item before its first delta."""
+        item, item_id = self._answer.items[index], self._derive_item_id(index)
+        text = item.get_text() if status else ""
+        common_fields = {"id": item_id, "status": status or "in_progress"}
+        if item.kind == "content":
+            return build_message(item_id, status or "in_progress", text, self._logprobs)
+        if item.kind == "reasoning":
+            content = [{"type": "reasoning_text", "text": text}]
+            return {**common_fields, "type": "reasoning", "summary": [], "content": content}
+        call_id = self._answer.derive_id("call_", index)
+        return {**common_fields, "type": "function_call", "call_id": call_id, "name": item.name, "arguments": text}

@@ -1,0 +1,106 @@
+"""Encodes the prompt of a request, and checks it against the model's context."""
+
+from stagewire.api.conversation import read_conversation, read_response_schema
+from stagewire.api.errors import InvalidRequestError
+from stagewire.api.fields import Endpoint, RequestFields, create_unsupported_error
+from stagewire.model.chat import ChatTokenizer, Conversation, InputError, Prompt
+from stagewire.model.interface import Tokenizer
+
+PROMPT_FIELDS: dict[Endpoint, str] = {"chat": "messages", "responses": "input", "completions": "prompt"}
+UNSUPPORTED_BY_MODEL = "by this model"
+
+_CHAT_FIELDS = ("instructions", "tools", "chat_template_kwargs", "enable_thinking")
+_SLICE_CHARACTERS = 8192
+_MAX_EXTRA_TOKENS_PER_SLICE = 32  # Special tokens, and the pieces of a word that the slice boundary splits.
+_MAX_UNCHECKED_CHARACTERS_PER_TOKEN = 8
+_FIELD_SYNONYMS = {
+    "messages": ("input",),
+    "response_format": ("text",),
+    "reasoning_effort": ("reasoning", "enable_thinking"),
+}
+
+
+def encode_prompt(
+    fields: RequestFields, endpoint: Endpoint, tokenizer: Tokenizer, context_tokens: int, created_at: float | None
+) -> Prompt:
+    name = PROMPT_FIELDS[endpoint]
+    try:
+        if endpoint == "completions":
+            prompt = _encode_text(fields, tokenizer, context_tokens)
+        else:
+            conversation = read_conversation(fields, name, created_at)
+            _check_prompt_text(name, _join_conversation(conversation), tokenizer, context_tokens)
+            prompt = _encode_conversation(conversation, tokenizer)
+    except RecursionError:
+        raise InvalidRequestError(None, "The body is nested too deeply.", "invalid_json") from None
+    except ValueError as error:
+        input_name = error.name if isinstance(error, InputError) else name
+        name = next((item for item in (input_name, *_FIELD_SYNONYMS.get(input_name, ())) if item in fields), name)
+        raise create_unsupported_error(name, f"{UNSUPPORTED_BY_MODEL}: {error}") from None
+    if not prompt.token_ids:
+        raise InvalidRequestError(name, f"`{name}` encodes to no tokens.", "empty_prompt")
+    _check_prompt_length(name, len(prompt.token_ids), context_tokens)
+    return prompt
+
+
+def create_context_error(name: str, context_tokens: int, detail: str) -> InvalidRequestError:
+    """LiteLLM recognizes the first sentence, which is OpenAI's, and LangChain recognizes the code."""
+    message = f"This model's maximum context length is {context_tokens} tokens, including the output. {detail}"
+    return InvalidRequestError(name, message, "context_length_exceeded")
+
+
+def _encode_text(fields: RequestFields, tokenizer: Tokenizer, context_tokens: int) -> Prompt:
+    reason = "with `prompt`: use /v1/chat/completions"
+    fields.refuse_fields(_CHAT_FIELDS, reason)
+    for name in ("reasoning", "reasoning_effort", "tool_choice"):
+        if name in fields and fields.read_value(name) not in ("none", "auto"):
+            raise create_unsupported_error(name, reason)
+    value = fields.read_value("prompt")
+    text = value if isinstance(value, str) else value[0]
+    _check_prompt_text("prompt", text, tokenizer, context_tokens)
+    if (schema := read_response_schema(fields)) is None:
+        return Prompt(tokenizer.encode_text(text))
+    if not isinstance(tokenizer, ChatTokenizer):
+        raise InputError("response_format", "it writes only plain text")
+    return Prompt(tokenizer.encode_text(text), tokenizer.build_json_grammar(schema))
+
+
+def _encode_conversation(conversation: Conversation, tokenizer: Tokenizer) -> Prompt:
+    if isinstance(tokenizer, ChatTokenizer):
+        return tokenizer.encode_conversation(conversation)
+    if conversation.tools:
+        raise InputError("tools", "it writes only plain text")
+    if conversation.response_schema is not None:
+        raise InputError("response_format", "it writes only plain text")
+    if conversation.reasoning_effort not in (None, "none"):
+        raise InputError("reasoning_effort", "it has no reasoning")
+    if conversation.template_variables not in ({}, {"enable_thinking": False}):
+        raise InputError("chat_template_kwargs", "it has no chat template")
+    if any(message.tool_calls or message.role == "tool" for message in conversation.messages):
+        raise InputError("messages", "it reads neither tool calls nor their results")
+    return Prompt(tokenizer.encode_chat([message.flatten() for message in conversation.messages]))
+
+
+def _join_conversation(conversation: Conversation) -> str:
+    """Return the client's text that is certain to be in the prompt. Templates may omit earlier reasoning."""
+    texts = [text for message in conversation.messages for text in (message.name, message.content) if text]
+    texts += (f"{call.name} {call.arguments}" for message in conversation.messages for call in message.tool_calls)
+    return " ".join(texts)
+
+
+def _check_prompt_text(name: str, text: str, tokenizer: Tokenizer, context_tokens: int) -> None:
+    """Refuse empty text, and refuse oversized text after tokenizing only about one context of it."""
+    if not text or text.isspace():
+        raise InvalidRequestError(name, f"`{name}` is empty.", "empty_prompt")
+    if len(text) <= _MAX_UNCHECKED_CHARACTERS_PER_TOKEN * context_tokens:
+        return
+    min_token_count = 0
+    for start in range(0, len(text), _SLICE_CHARACTERS):
+        slice_ids = tokenizer.encode_text(text[start : start + _SLICE_CHARACTERS])
+        min_token_count += max(0, len(slice_ids) - _MAX_EXTRA_TOKENS_PER_SLICE)
+        _check_prompt_length(name, min_token_count, context_tokens)
+
+
+def _check_prompt_length(name: str, token_count: int, context_tokens: int) -> None:
+    if token_count >= context_tokens:
+        raise create_context_error(name, context_tokens, f"`{name}` has at least {token_count} tokens.")

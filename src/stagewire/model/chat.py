@@ -1,0 +1,94 @@
+"""A conversation with tools, and the optional part of a tokenizer that turns it into a prompt."""
+
+from typing import Any, Literal, Protocol, runtime_checkable
+
+import msgspec
+
+from stagewire.model.interface import Tokenizer
+
+JsonObject = dict[str, Any]
+InputName = Literal["messages", "tools", "response_format", "chat_template_kwargs", "reasoning_effort"]
+
+
+class InputError(ValueError):
+    """The model cannot honour the input `name`."""
+
+    def __init__(self, name: InputName, message: str) -> None:
+        super().__init__(message)
+        self.name = name
+
+
+class ToolCall(msgspec.Struct, frozen=True):
+    call_id: str
+    name: str
+    arguments: str  # JSON, unless the call was truncated.
+
+
+class ChatMessage(msgspec.Struct, frozen=True):
+    role: Literal["system", "user", "assistant", "tool"]
+    content: str
+    name: str = ""
+    reasoning: str = ""
+    tool_calls: tuple[ToolCall, ...] = ()
+    tool_call_id: str = ""  # Of a tool result.
+
+    def flatten(self) -> dict[str, str]:
+        """Return the message for a chat format that has only roles and content."""
+        return {"role": self.role, "content": f"{self.name}: {self.content}" if self.name else self.content}
+
+
+class Tool(msgspec.Struct, frozen=True):
+    name: str
+    description: str
+    parameters: JsonObject  # A JSON schema.
+    is_strict: bool = False  # An unsupported schema is an error. Otherwise it admits any object.
+
+
+class ToolChoice(msgspec.Struct, frozen=True):
+    tools: tuple[Tool, ...] = ()  # Those that the answer may call.
+    is_required: bool = False
+    is_parallel: bool = True
+
+
+class Conversation(msgspec.Struct, frozen=True):
+    messages: list[ChatMessage]
+    tools: tuple[Tool, ...] = ()  # Those that the prompt describes.
+    tool_choice: ToolChoice = ToolChoice()
+    response_schema: JsonObject | None = None
+    template_variables: JsonObject = {}
+    reasoning_effort: str | None = None
+    created_at: float | None = None  # Unix seconds, for templates that print the date. None is now.
+
+
+class Marker(msgspec.Struct, frozen=True, array_like=True):
+    """A control token that begins or ends a section of the output."""
+
+    token_id: int
+    text: str  # As the detokenizer returns it, so empty for a special token.
+
+
+class OutputSyntax(msgspec.Struct, frozen=True, omit_defaults=True):
+    """How to split one request's output into reasoning, content and tool calls. It is stored with the request."""
+
+    reasoning_start: Marker | None = None  # None with a `reasoning_end` means that the prompt began the reasoning.
+    reasoning_end: Marker | None = None
+    call_start: Marker | None = None
+    call_headers: tuple[str, ...] = ()  # An answer that begins with one of these is a call, with no marker.
+
+
+class Prompt(msgspec.Struct, frozen=True):
+    token_ids: list[int]
+    grammar: str = ""
+    syntax: OutputSyntax | None = None  # None means that all of the output is content.
+
+
+@runtime_checkable
+class ChatTokenizer(Tokenizer, Protocol):
+    """The tokenizer of a backend whose sampler honours every field of `SamplingParams`. Methods raise `InputError`."""
+
+    @property
+    def vocabulary_size(self) -> int: ...
+
+    def encode_conversation(self, conversation: Conversation) -> Prompt: ...
+
+    def build_json_grammar(self, schema: JsonObject) -> str: ...

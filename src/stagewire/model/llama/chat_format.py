@@ -1,0 +1,113 @@
+"""Turns a conversation into the prompt, the grammar and the output syntax of one chat template."""
+
+import hashlib
+
+import msgspec
+from llguidance import LLTokenizer
+from tokenizers import Tokenizer
+
+from stagewire.model.chat import ChatMessage, Conversation, InputError, JsonObject, Marker, OutputSyntax, Prompt
+from stagewire.model.llama.chat_template import ChatTemplate
+from stagewire.model.llama.control_tokens import ChatEncoder
+from stagewire.model.llama.grammar import GrammarBuilder
+from stagewire.model.llama.tool_syntax import GENERIC, describe_tool, detect_tool_syntax, inline_tools
+from stagewire.model.output_parser import format_call_header
+
+_REASONING_START, _REASONING_END = "<think>", "</think>"
+
+
+class ChatFormat:
+    def __init__(
+        self, template: ChatTemplate, encoder: Tokenizer, chat_encoder: ChatEncoder, grammar_tokenizer: LLTokenizer
+    ) -> None:
+        self._template = template
+        self._chat_encoder = chat_encoder
+        token_ids = chat_encoder.token_ids
+        self._tool_syntax = detect_tool_syntax(template, token_ids)
+        call_token_ids = [token_ids[text] for text in self._tool_syntax.control_tokens]
+        self._grammar_builder = GrammarBuilder(grammar_tokenizer, self._tool_syntax, call_token_ids)
+
+        def create_marker(token_id: int) -> Marker:
+            return Marker(token_id, encoder.decode([token_id]))
+
+        self._call_start = create_marker(call_token_ids[0]) if call_token_ids else None
+        self._reasoning_markers = None
+        if "think>" in template.source and {_REASONING_START, _REASONING_END} <= token_ids.keys():
+            self._reasoning_markers = [create_marker(token_ids[text]) for text in (_REASONING_START, _REASONING_END)]
+        question = {"role": "user", "content": "question"}
+        self._has_names = "probe-name" in template.probe_chat([{**question, "name": "probe-name"}])
+        self._has_system_role = "probe-text" in template.probe_chat(
+            [{"role": "system", "content": "probe-text"}, question]
+        )
+
+    def encode_conversation(self, conversation: Conversation) -> Prompt:
+        messages, tools, choice = conversation.messages, conversation.tools, conversation.tool_choice
+        if self._tool_syntax is GENERIC:
+            messages, tools = inline_tools(messages, tools, self._has_system_role), ()
+        escape_value = self._chat_encoder.escape_value
+        text = self._template.render_chat(
+            escape_value(list(map(self._describe_message, messages))),
+            escape_value(list(map(describe_tool, tools))) or None,
+            escape_value(self._select_variables(conversation)),
+            conversation.created_at,
+        )
+        token_ids = self._chat_encoder.encode_text(text)
+        syntax = self._select_syntax(conversation, text.rstrip())
+        grammar = ""
+        if choice.tools or conversation.response_schema is not None:
+            grammar = self._grammar_builder.build_grammar(choice, conversation.response_schema, syntax)
+        return Prompt(token_ids, grammar, None if syntax == OutputSyntax() else syntax)
+
+    def _describe_message(self, message: ChatMessage) -> JsonObject:
+        description: JsonObject = message.flatten()
+        if message.name and (self._has_names or message.role == "tool"):
+            description |= {"content": message.content, "name": message.name}
+        if message.reasoning:
+            description["reasoning_content"] = message.reasoning
+        if message.role == "tool":
+            description["tool_call_id"] = self._convert_call_id(message.tool_call_id)
+        if message.tool_calls:
+            description["tool_calls"] = [
+                {
+                    "id": self._convert_call_id(call.call_id),
+                    "type": "function",
+                    "function": {"name": call.name, "arguments": _decode_arguments(call.arguments)},
+                }
+                for call in message.tool_calls
+            ]
+        return description
+
+    def _convert_call_id(self, call_id: str) -> str:
+        length = self._tool_syntax.call_id_length
+        if length is None or (len(call_id) == length and call_id.isalnum()):
+            return call_id
+        return hashlib.sha256(call_id.encode()).hexdigest()[:length]
+
+    def _select_variables(self, conversation: Conversation) -> JsonObject:
+        effort, names = conversation.reasoning_effort, self._template.variable_names
+        variables: JsonObject = {}
+        if effort is not None and "reasoning_effort" in names:
+            variables["reasoning_effort"] = effort
+        elif effort in ("none", "medium") and "enable_thinking" in names:
+            variables["enable_thinking"] = effort == "medium"
+        elif effort not in (None, "medium" if self._reasoning_markers else "none"):
+            raise InputError("reasoning_effort", f"the model's chat template has no setting for the effort {effort!r}")
+        return variables | conversation.template_variables
+
+    def _select_syntax(self, conversation: Conversation, prompt_text: str) -> OutputSyntax:
+        start, end = self._reasoning_markers or (None, None)
+        if prompt_text.endswith(_REASONING_END):
+            start = end = None
+        elif prompt_text.endswith(_REASONING_START):
+            start = None
+        tools, syntax = conversation.tool_choice.tools, self._tool_syntax
+        headers = [format_call_header(tool.name, syntax.arguments_key) for tool in tools if syntax.is_marker_optional]
+        return OutputSyntax(start, end, self._call_start if tools else None, tuple(headers))
+
+
+def _decode_arguments(arguments: str) -> object:
+    """Templates expect an object. Text that is not one, such as a truncated call, is passed as a string."""
+    try:
+        return msgspec.json.decode(arguments or "{}", type=dict)
+    except msgspec.DecodeError:
+        return arguments

@@ -1,0 +1,99 @@
+"""The formats in which model families write tool calls, and a format for templates that have none."""
+
+import itertools
+import json
+from collections.abc import Mapping, Sequence
+
+import msgspec
+
+from stagewire.model.chat import ChatMessage, JsonObject, Tool
+from stagewire.model.llama.chat_template import ChatTemplate
+from stagewire.model.output_parser import format_call_header
+
+
+class ToolSyntax(msgspec.Struct, frozen=True):
+    """The rules are in Lark syntax. `call` is one JSON object, and `{0}` and `{1}` stand for `control_tokens`."""
+
+    signature: str  # What a template in this syntax writes directly before a call, ignoring spaces.
+    control_tokens: tuple[str, ...]  # The first begins the calls.
+    arguments_key: str
+    first_rule: str = "call"
+    next_rule: str | None = None  # None if an answer has at most one call.
+    last_rule: str = ""
+    call_ending: str = '"}"'
+    is_marker_optional: bool = False  # An answer may begin directly with a call.
+    call_id_length: int | None = None
+
+
+QWEN = ToolSyntax(
+    "<tool_call>\n",
+    ("<tool_call>", "</tool_call>"),
+    "arguments",
+    first_rule=r'"\n" call "\n" {1}',
+    next_rule=r'"\n" {0} "\n" call "\n" {1}',
+)
+MISTRAL = ToolSyntax(
+    "[TOOL_CALLS][",
+    ("[TOOL_CALLS]",),
+    "arguments",
+    first_rule='" "? "[" call',
+    next_rule='", " call',
+    last_rule='"]"',
+    call_ending=r'/(, "id": "[a-zA-Z0-9]{9}")?\}/',
+    call_id_length=9,
+)
+LLAMA = ToolSyntax("<|end_header_id|>\n\n", ("<|python_tag|>",), "parameters", is_marker_optional=True)
+GENERIC = ToolSyntax("", (), "arguments", next_rule=r'"\n" call', is_marker_optional=True)
+
+_GENERIC_INSTRUCTIONS = """You can call these functions:
+{tools}
+
+To call a function, answer with only this JSON object, one line for each call:
+{{"name": "FUNCTION_NAME", "arguments": {{"PARAMETER": VALUE}}}}
+If you need no function, or have its result, answer the user directly."""
+
+
+def describe_tool(tool: Tool) -> JsonObject:
+    function = {"name": tool.name, "description": tool.description, "parameters": tool.parameters}
+    return {"type": "function", "function": function}
+
+
+def detect_tool_syntax(template: ChatTemplate, control_token_ids: Mapping[str, int]) -> ToolSyntax:
+    """Render a conversation with a call, and return the syntax in which the template wrote it."""
+    call = {"id": "123456789", "type": "function", "function": {"name": "probe", "arguments": {}}}
+    messages: list[JsonObject] = [
+        {"role": "user", "content": "question"},
+        {"role": "assistant", "content": "", "tool_calls": [call]},
+        {"role": "tool", "content": "result", "tool_call_id": call["id"]},
+    ]
+    text = template.probe_chat(messages, [describe_tool(Tool("probe", "probe-description", {"type": "object"}))])
+    for syntax in (QWEN, MISTRAL, LLAMA):
+        expected_text = syntax.signature + format_call_header("probe", syntax.arguments_key)
+        is_match = "probe-description" in text and expected_text.replace(" ", "") in text.replace(" ", "")
+        if is_match and all(token in control_token_ids for token in syntax.control_tokens):
+            return syntax
+    return GENERIC
+
+
+def inline_tools(messages: Sequence[ChatMessage], tools: Sequence[Tool], has_system_role: bool) -> list[ChatMessage]:
+    """Return the conversation in the `GENERIC` syntax, with tools, calls and results as ordinary content."""
+    names = {call.call_id: call.name for message in messages for call in message.tool_calls}
+    inlined: list[ChatMessage] = []
+    for is_result, group in itertools.groupby(messages, lambda message: message.role == "tool"):
+        if is_result:
+            results = (f"Result of {names.get(item.tool_call_id, 'the function')}: {item.content}" for item in group)
+            inlined.append(ChatMessage("user", "\n".join(results)))
+        else:
+            inlined += map(_inline_calls, group)
+    if not tools:
+        return inlined
+    descriptions = (json.dumps(describe_tool(tool)["function"], ensure_ascii=False) for tool in tools)
+    instructions = _GENERIC_INSTRUCTIONS.format(tools="\n".join(descriptions))
+    if has_system_role and inlined[0].role != "system":
+        return [ChatMessage("system", instructions), *inlined]
+    return [msgspec.structs.replace(inlined[0], content=f"{inlined[0].content}\n\n{instructions}"), *inlined[1:]]
+
+
+def _inline_calls(message: ChatMessage) -> ChatMessage:
+    calls = [format_call_header(call.name, GENERIC.arguments_key) + call.arguments + "}" for call in message.tool_calls]
+    return msgspec.structs.replace(message, content="\n".join(filter(None, [message.content, *calls])), tool_calls=())

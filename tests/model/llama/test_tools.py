@@ -1,0 +1,159 @@
+"""Tool calls, JSON and reasoning, from the request through the sampler to the parsed output."""
+
+import json
+
+import pytest
+
+from stagewire.api.errors import ApiError
+
+pytestmark = pytest.mark.extended
+tiny_models = pytest.importorskip("tests.support.tiny_models")
+
+MESSAGES = [{"role": "user", "content": "Hello"}]
+SCHEMA = {
+    "type": "object",
+    "properties": {"city": {"$ref": "#/$defs/city"}},
+    "required": ["city"],
+    "additionalProperties": False,
+    "$defs": {"city": {"type": "string", "maxLength": 8}},
+}
+TOOLS = [{"type": "function", "name": "get_weather", "parameters": SCHEMA}, {"type": "function", "name": "get_time"}]
+JSON_FORMAT = {"type": "json_schema", "json_schema": {"name": "answer", "schema": SCHEMA}}
+ARGUMENTS = r'{"city": "}\" 波"}'
+WEATHER, TIME = f'{{"name": "get_weather", "arguments": {ARGUMENTS}}}', '{"name": "get_time", "arguments": {}}'
+CALLS = [("call", "get_weather", ARGUMENTS), ("call", "get_time", "{}")]
+QWEN_CALLS = f"<tool_call>\n{WEATHER}\n</tool_call>\n<tool_call>\n{TIME}\n</tool_call>"
+LLAMA_CALL = WEATHER.replace("arguments", "parameters")
+
+
+@pytest.fixture(scope="module")
+def models(tmp_path_factory):
+    return {family: tiny_models.TinyModel(tmp_path_factory.mktemp(family), family) for family in tiny_models.FAMILIES}
+
+
+def generate_items(model, preferred_text="", **fields):
+    request = model.parse_request(messages=MESSAGES, **fields)
+    output = model.generate(request, preferred_text)
+    assert output.finish_reason == "stop"
+    assert output == model.generate(request, preferred_text, is_recovering=True)
+    parser, _ = output.parse_output(request.presentation.syntax)
+    return [(item.kind, item.name, item.get_text()) for item in parser.items]
+
+
+@pytest.mark.parametrize(
+    ("family", "text", "expected"),
+    [
+        ("qwen", QWEN_CALLS, CALLS),
+        (
+            "qwen",
+            f"<think>\nHm\n</think>\n\nSure.{QWEN_CALLS}",
+            [("reasoning", "", "Hm\n"), ("content", "", "Sure."), *CALLS],
+        ),
+        ("qwen", f"<think>\n\n</think>\n\n{QWEN_CALLS}", CALLS),
+        ("qwen", WEATHER, [("content", "", WEATHER)]),
+        ("mistral", f'[TOOL_CALLS] [{WEATHER[:-1]}, "id": "abc123XYZ"}}, {TIME}]', CALLS),
+        ("mistral", f"Sure.[TOOL_CALLS][{WEATHER}]", [("content", "", "Sure."), CALLS[0]]),
+        ("llama", LLAMA_CALL, CALLS[:1]),
+        ("llama", f"<|python_tag|>{LLAMA_CALL}", CALLS[:1]),
+        ("llama", '{"name": "get_wine"}', [("content", "", '{"name": "get_wine"}')]),
+        ("llama", '{"name": "get_', [("content", "", '{"name": "get_')]),
+        ("plain", f"{WEATHER}\n{TIME}", CALLS),
+        ("plain", f"Use {TIME}", [("content", "", f"Use {TIME}")]),
+    ],
+)
+def test_output_in_the_syntax_of_a_family_is_parsed(models, family, text, expected):
+    assert generate_items(models[family], text, tools=TOOLS) == expected
+
+
+@pytest.mark.parametrize("family", tiny_models.FAMILIES)
+@pytest.mark.parametrize("seed", range(8))
+def test_forced_call_is_valid_for_any_logits(models, family, seed):
+    choice = {"type": "function", "function": {"name": "get_weather"}}
+    fields = {"tool_choice": choice, "seed": seed, "temperature": 1, "reasoning_effort": "none"}
+    [(kind, name, arguments)] = generate_items(models[family], tools=TOOLS, **fields)
+    assert (kind, name, list(json.loads(arguments))) == ("call", "get_weather", ["city"])
+
+
+@pytest.mark.parametrize(("family", "text"), [("qwen", QWEN_CALLS), ("plain", f"{WEATHER}\n{TIME}")])
+def test_parallel_calls_can_be_disabled(models, family, text):
+    assert generate_items(models[family], text, tools=TOOLS, tool_choice="required") == CALLS
+    assert generate_items(models[family], text, tools=TOOLS, parallel_tool_calls=False) == CALLS[:1]
+
+
+def test_allowed_tools_limit_the_calls_but_not_the_prompt(models):
+    choice = {"type": "allowed_tools", "mode": "required", "tools": [{"type": "function", "name": "get_time"}]}
+    assert generate_items(models["llama"], LLAMA_CALL, tools=TOOLS, tool_choice=choice)[0][1] == "get_time"
+    assert "get_weather" in models["llama"].decode_prompt(messages=MESSAGES, tools=TOOLS, tool_choice=choice)
+
+
+@pytest.mark.parametrize(("family", "call"), [("qwen", QWEN_CALLS), ("llama", LLAMA_CALL), ("plain", WEATHER)])
+def test_answer_is_either_a_call_or_in_the_response_format(models, family, call):
+    fields = {"tools": TOOLS, "response_format": JSON_FORMAT}
+    assert generate_items(models[family], call, **fields)[0] == CALLS[0]
+    assert generate_items(models[family], ARGUMENTS, **fields) == [("content", "", ARGUMENTS)]
+    fields["response_format"] = {"type": "json_object"}
+    assert generate_items(models[family], '{"name": "Ada"}', **fields) == [("content", "", '{"name": "Ada"}')]
+
+
+@pytest.mark.parametrize(("prefix", "variables"), [("<think>", {}), ("", {"open_reasoning": True})])
+def test_reasoning_precedes_a_json_answer(models, prefix, variables):
+    fields = {"response_format": JSON_FORMAT, "chat_template_kwargs": variables}
+    items = generate_items(models["qwen"], f"{prefix}Hm</think>\n\n{ARGUMENTS}", **fields)
+    assert items == [("reasoning", "", "Hm"), ("content", "", ARGUMENTS)]
+
+
+def test_marker_that_may_begin_a_stop_string_still_splits_the_output(models):
+    items = generate_items(models["qwen"], "<think>Hm</think>Yes", stop="k>!")
+    assert items == [("reasoning", "", "Hm"), ("content", "", "Yes")]
+
+
+@pytest.mark.parametrize("prompt", [{"messages": MESSAGES}, {"prompt": "Hello"}])
+def test_json_answer_is_valid_for_any_logits(models, prompt):
+    model = models["mistral"]
+    for seed in range(8):
+        output = model.generate(model.parse_request(**prompt, response_format=JSON_FORMAT, seed=seed))
+        assert list(json.loads(output.text)) == ["city"]
+
+
+@pytest.mark.parametrize("family", tiny_models.FAMILIES)
+def test_both_apis_give_one_prompt_for_calls_and_results(models, family):
+    call = {"name": "get_weather", "arguments": ARGUMENTS}
+    messages = [
+        {"role": "assistant", "content": "Sure.", "reasoning": "Hm", "tool_calls": [{"id": "c", "function": call}]},
+        {"role": "tool", "tool_call_id": "c", "content": "sunny"},
+    ]
+    items = [
+        {"type": "reasoning", "summary": [], "content": [{"type": "reasoning_text", "text": "Hm"}]},
+        {"type": "message", "role": "assistant", "id": "m", "content": [{"type": "output_text", "text": "Sure."}]},
+        {"type": "function_call", "call_id": "c", "status": "completed", **call},
+        {"type": "function_call_output", "call_id": "c", "output": "sunny"},
+    ]
+    prompt = models[family].decode_prompt(messages=MESSAGES + messages, tools=TOOLS)
+    assert prompt == models[family].decode_prompt(input=MESSAGES + items, tools=TOOLS)
+    assert ARGUMENTS in prompt and "sunny" in prompt and "get_time" in prompt
+
+
+@pytest.mark.parametrize(
+    ("schema", "expected_message"),
+    [
+        ({"properties": {"a": {"type": "array", "uniqueItems": True}}}, "uniqueItems"),
+        ({"$ref": "#/$defs/absent"}, "absent"),
+        ({"description": "x" * 2**16}, "longer than"),
+    ],
+)
+def test_unsupported_schema_is_refused_unless_a_tool_is_not_strict(models, schema, expected_message):
+    model, tool = models["qwen"], {"type": "function", "name": "f", "parameters": schema}
+    formats = {"text": {"format": {"type": "json_schema", "schema": schema}}, "tools": [{**tool, "strict": True}]}
+    for name, value in formats.items():
+        with pytest.raises(ApiError, match=expected_message) as raised:
+            model.parse_request(input="Hello", **{name: value})
+        assert (raised.value.status, raised.value.parameter) == (400, name)
+    if "description" not in schema:
+        assert model.parse_request(input="Hello", tools=[tool]).sampling.grammar
+
+
+@pytest.mark.parametrize("depth", [200, 900])
+def test_deeply_nested_schema_is_refused(models, depth):
+    schema = json.loads('{"items": ' * depth + "{}" + "}" * depth)
+    with pytest.raises(ApiError):
+        models["qwen"].parse_request(input="Hello", tools=[{**TOOLS[0], "parameters": schema, "strict": True}])
