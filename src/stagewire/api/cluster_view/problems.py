@@ -132,9 +132,16 @@ def _find_pipeline_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
     unexplained_pipelines = [pipeline for pipeline in snapshot.pipelines if suspect_ids.isdisjoint(pipeline.stages)]
     for state, remedy in _PIPELINE_REMEDIES.items():
         if pipelines := [pipeline for pipeline in unexplained_pipelines if pipeline.state == state]:
-            reasons = format_list([f"pipeline {item.pipeline}: {item.reason}" for item in pipelines], "; ")
             replacement = _describe_replacement(snapshot) if state == "blocked" else ""
-            yield Problem("warning", f"Not ready: {reasons}.", remedy + replacement)
+            yield Problem("warning", f"Not ready: {_format_reasons(pipelines)}.", remedy + replacement)
+
+
+def _format_reasons(pipelines: Sequence[PipelineSummary]) -> str:
+    """State each distinct reason once, after the pipelines that have it."""
+    labels_by_reason: dict[str | None, list[str]] = {}
+    for pipeline in pipelines:
+        labels_by_reason.setdefault(pipeline.reason, []).append(f"pipeline {pipeline.pipeline}")
+    return format_list([f"{format_list(labels)}: {reason}" for reason, labels in labels_by_reason.items()], "; ")
 
 
 def _find_member_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
