@@ -12,6 +12,10 @@ from tests.support.entry import EntryCluster
 LONG_OUTPUT = SamplingParams(max_tokens=400, ignore_eos=True)
 
 
+def get_position_count(stage):
+    return stage.node.get_statistics()["positions_processed_total"]
+
+
 def get_longest_gap_s(client):
     return max(later - earlier for earlier, later in itertools.pairwise(client.stream.token_times))
 
@@ -58,11 +62,15 @@ def test_drain_leaves_the_kv_blocks_to_the_next_driver():
         states = [cluster.accept_request(entry, str(index), prompt_length=2000, max_tokens=300) for index in range(4)]
         cluster.wait_until(lambda: all(state.texts for state in states))
         cluster.world.run_for(1.5)
+        pipeline = cluster.find_request(entry, "0").pipeline
         entry.drain()
-        cluster.wait_until(lambda: len(cluster.world.get_events("request_finished")) == len(states))
-        assert len(cluster.world.get_events("request_taken_over")) == len(states)
-        position_count = sum(stage.node.get_statistics()["positions_processed_total"] for stage in cluster.stages)
-        assert position_count / cluster.config.model.stage_count < len(states) * (2300 + 100)
+        cluster.world.run_for(0.2)
+        cluster.find_holder(pipeline, 1).process.kill()  # Only the copies on the standby remain.
+        position_counts = {stage: get_position_count(stage) for stage in cluster.stages}
+        cluster.world.run_for(10)
+        for state in states:
+            cluster.verify_request(cluster.entries[0], state.record.request_id)
+        assert max(get_position_count(stage) - count for stage, count in position_counts.items()) < len(states) * 300
 
 
 @pytest.mark.parametrize("has_same_disk", [False, True])

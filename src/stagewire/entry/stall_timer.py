@@ -1,10 +1,19 @@
 """Measures how long a request has had no usable pipeline since its last new token (I9)."""
 
+from msgspec.structs import replace
+
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.transport.interface import Clock
 
 STALL_MARGIN_S = 0.5  # The timer can start before the fault, at a late heartbeat.
 MAX_OPEN_INTERVAL_S = 0.5  # A longer time without `record_interval` means that the node was suspended.
+
+
+def advance_checkpoint(checkpoint: Checkpoint, age_s: float) -> Checkpoint:
+    """Add the time since another node read its timer, if that timer was running."""
+    if not checkpoint.is_stalled:
+        return checkpoint
+    return replace(checkpoint, stalled_s=checkpoint.stalled_s + min(age_s, MAX_OPEN_INTERVAL_S))
 
 
 class StallTimer:

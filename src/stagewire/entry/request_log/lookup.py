@@ -21,6 +21,7 @@ from stagewire.entry.request_log.copies import (
 )
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import DriverStatus, LookupReply
+from stagewire.entry.stall_timer import advance_checkpoint
 
 STRAGGLER_TIMEOUT_S = 0.1  # For further replies, once the answer no longer depends on them.
 LOOKUP_TIMEOUT_S = 1.0  # Plus two round trips.
@@ -103,10 +104,10 @@ class Lookup:
         )
 
     def _get_reply_deadline(self) -> float:
-        """Allow the pending stores their own round trip, plus as long again as the other stores took."""
+        """Allow the pending stores twice their round trip, or twice the time that the other stores took."""
         round_trip_s = self._context.stores.get_max_round_trip_s(self._pending_stores)
         elapsed_s = self._context.clock.now() - self._started_at
-        return self._started_at + max(round_trip_s, elapsed_s) + elapsed_s
+        return self._started_at + 2 * max(round_trip_s, elapsed_s)
 
     def _has_enough_replies(self, mode: LookupMode, is_found: bool) -> bool:
         responsive_stores = {self._context.log.store_id, *self._context.stores.responsive_peers}
@@ -140,7 +141,7 @@ class Lookup:
     def _handle_reply(self, store_id: StoreId, reply: LookupReply | None) -> None:
         if reply is not None:
             self._replies[store_id] = reply
-            latency_s = self._context.stores.get_max_round_trip_s([store_id]) / 2
+            latency_s = self._context.stores.get_latency_s(store_id)
             self._reply_times[store_id] = max(self._context.clock.now() - latency_s, self._started_at)
         self._pending_stores.remove(store_id)
         self._has_changed.set()
@@ -164,9 +165,10 @@ class Lookup:
         first = next((reply.checkpoint for reply in replies if reply.checkpoint), Checkpoint())
         for reply in replies:
             if (checkpoint := reply.checkpoint) and reply.copy and len(reply.copy.token_ids) == token_count:
-                age_s = self._context.clock.now() - self._reply_times[reply.store_id] if checkpoint.is_stalled else 0.0
-                stalled_s = checkpoint.stalled_s + min(age_s, LOOKUP_TIMEOUT_S)  # A longer time is a suspension.
-                return replace(first, stalled_s=stalled_s, is_stalled=checkpoint.is_stalled)
+                checkpoint = advance_checkpoint(
+                    checkpoint, self._context.clock.now() - self._reply_times[reply.store_id]
+                )
+                return replace(first, stalled_s=checkpoint.stalled_s, is_stalled=checkpoint.is_stalled)
         return replace(first, stalled_s=0.0, is_stalled=False)
 
 

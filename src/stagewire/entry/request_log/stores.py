@@ -124,6 +124,10 @@ class StoreDirectory:
         peer = self.responsive_peers.get(store_id)
         return self._site if peer is None else peer.site
 
+    def get_latency_s(self, store_id: StoreId) -> float:
+        """Return the time that a message from the store takes, or 0 if that is unknown."""
+        return self.get_max_round_trip_s([store_id]) / 2
+
     def get_max_round_trip_s(self, store_ids: Iterable[StoreId]) -> float:
         peers = filter(None, map(self.responsive_peers.get, store_ids))
         return max((peer.round_trip_s for peer in peers), default=0.0)

@@ -252,6 +252,8 @@ class Driver:
         self.recorded_on = merge_store_sets(self.recorded_on, recorded_on)
         self.state.recorded_on = list(self.recorded_on)
         if not was_accepted and len(self.recorded_on) >= QUORUM_SIZE:
+            if self._is_new_request:
+                self._stall_timer.restore(Checkpoint(is_stalled=self._stall_timer.is_running))
             self._is_heartbeat_due = True
             self._table.announce_acceptance(self)
 

@@ -48,6 +48,7 @@ from stagewire.entry.requests.driver_table import DriverTable
 from stagewire.entry.requests.replicas import Replica, ReplicaTable
 from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.routing.dispatcher import Dispatcher
+from stagewire.entry.stall_timer import advance_checkpoint
 
 MAX_FETCH_BYTES = 256 * 1024
 MAX_LOOKUP_BYTES = 8 * 2**20
@@ -203,6 +204,10 @@ class LogActor(Actor):
         return merge_copies(copy, progress, self._clock.get_unix_time())
 
     def _handle_progress(self, sender: ActorAddress, batch: ProgressBatch) -> None:
+        if peer := self.stores.peers.get(sender.node_id):
+            latency_s = self.stores.get_latency_s(peer.store_id)
+            for progress in batch.items:
+                progress.checkpoint = advance_checkpoint(progress.checkpoint, latency_s)
         incomplete_ids = [
             progress.request_id
             for progress in batch.items
