@@ -141,6 +141,13 @@ def test_death_without_a_fault_is_false():
     assert (summary.false_death_count, summary.death_detection.max_ms) == (2, 6000)
 
 
+def test_only_a_recorded_fault_lowers_the_roofline():
+    history = build_history(build_stream(), outage=range(100, 200))
+    full_bound = build_report(history).bounds_tokens_per_s["compute"]
+    history.faults = [FaultRecord(100.0, "kill", "b")]
+    assert build_report(history).bounds_tokens_per_s["compute"] == pytest.approx(full_bound / 2)
+
+
 def test_roofline_bounds():
     hardware = Hardware(core_count=8, link_bytes_per_s=65536 * 1000, floor_cpu_s_per_hop=100e-6)
     assert compute_bounds(Config(), hardware, 60, 900, 0) == {"compute": 12_000, "link": 60_000, "cores": 10_000}

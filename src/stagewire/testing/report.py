@@ -123,9 +123,11 @@ def build_report(history: History, events: Sequence[Event] = ()) -> Report:
     ready_pipelines = float(np.mean(ready_counts)) if ready_counts else 0.0
     bounds = {}
     if token_count and ready_pipelines:
+        # A pipeline that becomes unready with no fault is a loss, and must not lower the roofline.
+        pipeline_count = ready_pipelines if history.faults else max(ready_counts)
         stream_count = sum(run.workload.stream_count or 0 for run in history.starts)
         hardware = history.starts[0].hardware
-        bounds = compute_bounds(history.config, hardware, ready_pipelines, stream_count, prefill_count / token_count)
+        bounds = compute_bounds(history.config, hardware, pipeline_count, stream_count, prefill_count / token_count)
     hop_count = (token_count + prefill_count) * history.config.model.stage_count
     samples = history.resource_samples
     return Report(
