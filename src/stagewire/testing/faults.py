@@ -93,7 +93,12 @@ class FaultInjector:
         record = self.record_fault("load-hang", [node])
         node.kill()
         loading_node = self.cluster.start_node(node.spec, config=self.backend_faults.hanging_load_config)
-        return ActiveFault(record, lambda: self._replace_node(loading_node))
+
+        def replace_node() -> None:
+            record.node = [*record.nodes, *filter(None, [loading_node.node_id])]
+            self._replace_node(loading_node)
+
+        return ActiveFault(record, replace_node)
 
     def send_failing_request(self) -> ActiveFault:
         """Send a prompt that is longer than any in `chat`, while sequences of that length fail on every stage."""

@@ -133,7 +133,7 @@ def build_report(history: History, events: Sequence[Event] = ()) -> Report:
     return Report(
         workload=history.starts[0].workload.name,
         window_s=end - start,
-        outcomes=dict(Counter[str](stream.outcome for stream in history.streams)),
+        outcomes=dict(Counter(map(_describe_outcome, history.streams))),
         error_codes=dict(Counter(stream.error_code for stream in history.streams if stream.error_code)),
         rejected_share=len(rejected) / max(1, len(sent)),
         time_to_rejection=summarize_durations(stream.ended_at - stream.sent_at for stream in rejected),
@@ -160,6 +160,10 @@ def build_report(history: History, events: Sequence[Event] = ()) -> Report:
         max_worker_utilization=max((run.max_worker_utilization for run in history.ends), default=0.0),
         events=_summarize_events(history, events, attribution) if events else None,
     )
+
+
+def _describe_outcome(stream: StreamRecord) -> str:
+    return "cancelled" if stream.is_successful and stream.outcome == "failed" else stream.outcome
 
 
 def _select_times(stream: StreamRecord, start: float, end: float) -> list[float]:
