@@ -68,6 +68,29 @@ def test_retention_does_not_depend_on_a_wall_clock(offset_s, step_time):
         assert not cluster.count_copies()
 
 
+def test_store_that_boots_with_its_clock_ahead_fetches_what_it_expired():
+    with EntryCluster().start() as cluster:
+        request_ids = cluster.complete_requests(3)
+        cluster.world.run_for(3)
+        cluster.start_callbacks.append(lambda machine: setattr(machine.process.clock, "unix_offset_s", 2 * HOUR_S))
+        for entry in cluster.entries:
+            cluster.restart_entry(entry)
+            cluster.world.run_for(3)
+        assert cluster.count_copies() == dict.fromkeys(request_ids, 3)
+
+
+def test_failed_read_fails_a_sync_and_not_the_actor():
+    with EntryCluster().start() as cluster:
+        disk = cluster.entries[0].disk
+        disk.fsync_latency_s, disk.failing_fsync_count = 0.4, 20  # Reads then share their groups with failing writes.
+        for index in range(20):
+            cluster.accept_request(cluster.entries[1], str(index))
+            cluster.world.run_for(0.3)
+        disk.fsync_latency_s, disk.failing_fsync_count = 0.002, 0
+        cluster.world.run_for(5)
+        assert set(cluster.count_copies().values()) == {3}
+
+
 def test_repaired_copy_expires_with_the_original():
     with EntryCluster(retention_s=30).start(entry_count=2) as cluster:
         (request_id,) = cluster.complete_requests(1)

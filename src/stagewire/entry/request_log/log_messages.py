@@ -97,7 +97,7 @@ class SyncRequest(Message, tag="sync_request"):
 class SyncReply(Message, tag="sync_reply"):
     status: StoreStatus
     roster: dict[StoreId, int]
-    summaries: str  # A JSON array that only `RequestLog` reads.
+    summaries: str | None  # A JSON array that only `RequestLog` reads, or None if the sender's disk failed.
     cursor: ChangeCursor
     has_more: bool
     addresses: dict[StoreId, str]  # Where each store last ran. Only in the first reply to a peer.
@@ -112,5 +112,5 @@ class FetchCopies(Message, tag="fetch_copies"):
 
 
 class FetchReply(Message, tag="fetch_reply"):
-    copies: list[RequestCopy]
+    copies: list[RequestCopy] | None  # None if the sender's disk failed.
     remaining_ids: list[str]  # Omitted to bound the size of the reply.

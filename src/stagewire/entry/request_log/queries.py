@@ -124,15 +124,16 @@ def list_changes(
 
 
 def find_outdated_requests(
-    connection: sqlite3.Connection, summaries: str, base_change_number: int
+    connection: sqlite3.Connection, summaries: str, base_change_number: int, policy: RetentionPolicy, now: float
 ) -> tuple[list[str], list[StoreSet]]:
     """Merge the holders in a result of `list_changes`. Return the missing or outdated ids, and the merged holders."""
     rows = connection.execute(
         "SELECT key, json_extract(value, '$[0]'), json_extract(value, '$[1]') AS other_holders, holders, "
         "coalesce(precedence < json_extract(value, '$[2]'), TRUE) AS is_outdated "
         "FROM json_each(?) LEFT JOIN requests ON request_id = json_extract(value, '$[0]') "
+        f"AND NOT coalesce(kind = {RowKind.STORED} AND finished_at <= ?, FALSE) "
         "WHERE is_outdated OR holders != other_holders",
-        (summaries,),
+        (summaries, now - policy.retention_s),
     ).fetchall()
     outdated_ids, holder_sets = [], []
     for index, request_id, other_holders, holders, is_outdated in rows:

@@ -36,6 +36,7 @@ class RequestLog:
     def __init__(self, disk: Disk, environment: Environment, retention_s: float) -> None:
         self.store_id: StoreId = ""
         self.is_new = False  # This process created the store, so the store has lost nothing.
+        self.has_long_downtime = False  # Or its wall clock is wrong, and it expires requests too early.
         self.is_writable = False
         self.has_erased_content = False  # The write-ahead log may still contain it.
         self.damaged_ids: dict[str, None] = {}
@@ -69,6 +70,8 @@ class RequestLog:
             )
         self._clock = StoreClock(self._environment.clock, self.pop_metadata("clock", ClockState))
         self._policy = RetentionPolicy(self._policy.retention_s, self._clock.now())
+        downtime_s = self._clock.now() - self._clock.saved_state.store_time
+        self.has_long_downtime = downtime_s > self._policy.retention_s / 2
         runs = self.pop_metadata("runs", list[ChangeCursor])[-MAX_RUN_COUNT:]
         self.last_change_number = max([last_change_number, *(run.change_number for run in runs)])
         self._runs = [*runs, self.get_cursor()]
@@ -173,7 +176,12 @@ class RequestLog:
         self._check_writable()
         base_change_number = self._allocate_change_numbers(PAGE_ROW_COUNT)
         request_ids, holder_sets = await self._write(
-            queries.find_outdated_requests, summaries, base_change_number, durable=False
+            queries.find_outdated_requests,
+            summaries,
+            base_change_number,
+            self._policy,
+            self._clock.now(),
+            durable=False,
         )
         self.holder_sets |= dict.fromkeys(holder_sets, base_change_number + PAGE_ROW_COUNT)
         return request_ids

@@ -26,6 +26,7 @@ from stagewire.membership import MemberRecord
 from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.transport.interface import NodeId
 
+MAX_FETCH_BYTES = 256 * 1024
 SYNC_INTERVAL_S = 0.5
 FAST_SYNC_INTERVAL_S = 0.02  # While the peer drains or repairs.
 REPLACEMENT_TIMEOUT_S = 6.0  # The longest `Peer.timeout_s`: by then every peer has noticed a stopped store.
@@ -44,7 +45,8 @@ class Synchronizer:
 
     def start(self) -> None:
         self._started_at = self._context.clock.now()
-        self._cursors = self._log.pop_metadata("cursors", dict[StoreId, ChangeCursor])
+        if not self._log.has_long_downtime:  # Otherwise it reads the feeds again, and fetches what it expired early.
+            self._cursors = self._log.pop_metadata("cursors", dict[StoreId, ChangeCursor])
         self._stores.addresses = self._log.pop_metadata("addresses", dict[StoreId, str])
         self._stores.addresses[self._log.store_id] = self._membership.local_record.address
         self._stores.roster.merge_versions(self._log.pop_metadata("roster", dict[StoreId, int]))
@@ -72,8 +74,19 @@ class Synchronizer:
                 peer.sync_requested.set()
         is_first_sync = request.cursor.run_id != self._context.environment.node_id
         roster = self._stores.roster.get_versions(self._stores.roster.versions if is_first_sync else request.roster)
-        changes = await self._log.list_changes(request.store_id, change_number)
-        return SyncReply(status, roster, *changes, self._stores.addresses if is_first_sync else {})
+        reply = SyncReply(status, roster, None, request.cursor, False, self._stores.addresses if is_first_sync else {})
+        with suppress(DiskError):
+            reply.summaries, reply.cursor, reply.has_more = await self._log.list_changes(
+                request.store_id, change_number
+            )
+        return reply
+
+    async def answer_fetch(self, request: FetchCopies) -> FetchReply:
+        try:
+            result = await self._log.read_copies(request.request_ids, MAX_FETCH_BYTES)
+        except DiskError:
+            return FetchReply(None, request.request_ids)
+        return FetchReply(result.copies, result.unread_ids)
 
     async def save_metadata(self) -> None:
         """Persist the roster, cursors and addresses if they changed, and forget the stores that were retired."""
@@ -172,7 +185,7 @@ class Synchronizer:
         self._merge_roster(reply.roster)
         if reply.addresses:
             stores.addresses = reply.addresses | stores.addresses
-        if stores.is_draining:
+        if stores.is_draining or reply.summaries is None:
             return False
         request_ids = await self._log.find_outdated_requests(reply.summaries)
         while request_ids:
@@ -188,6 +201,8 @@ class Synchronizer:
     async def _fetch_copies(self, peer: Peer, request_ids: list[str]) -> list[str]:
         request = FetchCopies(request_ids)
         reply = await self._actor.call(peer.address, request, FetchReply, 2 * peer.timeout_s, FETCH_LANE)
+        if reply.copies is None:
+            raise DiskError(f"store {peer.store_id} cannot read its request log")
         await self._context.write_copies(reply.copies)
         self.fetched_copy_count += len(reply.copies)
         return reply.remaining_ids

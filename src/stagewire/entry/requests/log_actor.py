@@ -25,7 +25,6 @@ from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import (
     LOG_ACTOR_ID,
     FetchCopies,
-    FetchReply,
     LookupReplies,
     LookupReply,
     LookupRequests,
@@ -50,7 +49,6 @@ from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.routing.dispatcher import Dispatcher
 from stagewire.entry.stall_timer import advance_checkpoint
 
-MAX_FETCH_BYTES = 256 * 1024
 MAX_LOOKUP_BYTES = 8 * 2**20
 TICK_INTERVAL_S = 0.25
 STARTUP_SYNC_TIMEOUT_S = 10.0  # Then a restarted node serves unfinished requests once any other holder has answered.
@@ -127,8 +125,7 @@ class LogActor(Actor):
             case SyncRequest():
                 return await self.synchronizer.answer_sync(sender.node_id, message, self.repairer.get_status())
             case _:
-                result = await self.log.read_copies(message.request_ids, MAX_FETCH_BYTES)
-                return FetchReply(result.copies, result.unread_ids)
+                return await self.synchronizer.answer_fetch(message)
 
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         peer = self.stores.peers.get(address.node_id)
