@@ -255,9 +255,10 @@ class FaultInjector:
             return None
         self._disk_lost_at = self._world.now
         target.process.kill()
-        earlier_values, value = set(_read_stored_values(target.disk)), self._random.choice(values)
-        target.disk.flip_bit(value, self._random.randrange(len(value)))
-        self._damaged_values |= set(_read_stored_values(target.disk)) - earlier_values
+        value = self._random.choice(values)
+        index = self._random.randrange(len(value))
+        target.disk.flip_bit(value, index)
+        self._damaged_values.add(value[:index] + bytes([value[index] ^ 1]) + value[index + 1 :])
         return self._plan_replacement(target)
 
     def _can_lose_copies(self, target: EntryMachine) -> bool:
