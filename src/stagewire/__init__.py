@@ -1,3 +1,3 @@
 """Serve one language model as a pipeline of stages on machines that fail."""
 
-__version__ = "0.2.0"
+__version__ = "0.3.0"

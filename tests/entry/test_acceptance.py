@@ -150,7 +150,8 @@ def test_outcome_that_no_disk_recorded_is_recomputed_after_the_driver_dies():
 def test_overload_is_refused_before_recording_and_a_retry_of_an_accepted_request_is_not():
     with EntryCluster(max_streams_per_pipeline=3).start() as cluster:
         for index in range(3):
-            cluster.accept_request(cluster.entries[0], f"request-{index}", is_idempotent=True, max_tokens=400)
+            state = cluster.accept_request(cluster.entries[0], f"request-{index}", is_idempotent=True, max_tokens=400)
+            state.subscribe(lambda: None)
         cluster.world.run_for(2)
         for entry in cluster.entries:
             with pytest.raises(OverloadedError):

@@ -1,5 +1,7 @@
 """Each scenario passes on the product, and fails the expected check once one safety mechanism is removed."""
 
+import copy
+
 import pytest
 
 from stagewire.pipeline.execution.worker import Worker
@@ -34,14 +36,14 @@ def replace_stage_within_its_lease(cluster, monkeypatch):
 
 def duplicate_activations(cluster, monkeypatch):
     """The transport never duplicates a frame, so the fault is injected above it."""
-    worker, accept_activation = cluster.find_holder(0, 1).node.stage.worker, Worker.accept_activation
+    worker, accept_batch = cluster.find_holder(0, 1).node.stage.worker, Worker.accept_batch
 
-    def accept_twice(self, sender, activation, payload):
+    def accept_twice(self, sender, batch, payload):
         if self is worker:
-            accept_activation(self, sender, activation, memoryview(bytearray(payload)))
-        accept_activation(self, sender, activation, payload)
+            accept_batch(self, sender, copy.copy(batch), memoryview(bytearray(payload or b"")))
+        accept_batch(self, sender, batch, payload)
 
-    monkeypatch.setattr(Worker, "accept_activation", accept_twice)
+    monkeypatch.setattr(Worker, "accept_batch", accept_twice)
 
 
 def kill_serving_entry(cluster, monkeypatch):

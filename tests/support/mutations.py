@@ -4,7 +4,7 @@ from stagewire.entry.request_log import replication
 from stagewire.entry.request_log.log_messages import StoreCopies, StoreReplies, StoreReply
 from stagewire.entry.requests import request_state
 from stagewire.entry.requests.log_actor import LogActor
-from stagewire.pipeline.execution.worker import Worker
+from stagewire.pipeline.execution.sequence import NOT_STARTED, Sequence
 from stagewire.pipeline.wiring import coordinator
 from stagewire.pipeline.wiring.fence import Fence
 
@@ -21,7 +21,7 @@ def remove_lease_wait(monkeypatch):
 
 
 def remove_position_check(monkeypatch):
-    monkeypatch.setattr(Worker, "_check_position", lambda *arguments: True)
+    monkeypatch.setattr(Sequence, "is_next_position", lambda self, position: self.next_position != NOT_STARTED)
 
 
 def remove_second_copy(monkeypatch):

@@ -94,6 +94,7 @@ class EntryService:
                 return await self._resume_from_lookup(record.request_id, record.principal, result)
         if record.request_id not in self._drivers:
             await self._wait_for_writable_stores()
+            await self._dispatcher.reserve_capacity(record, len(self._stores.responsive_peers) + 1)
         if driver := self._drivers.get(record.request_id):
             return await self._attach_client(driver, record.principal)
         self._check_serving()

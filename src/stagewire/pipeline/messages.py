@@ -1,4 +1,4 @@
-"""The messages between the stages of a pipeline, and between its first stage and entry nodes."""
+"""The messages between entry nodes and the first stage of a pipeline, and the values that other messages share."""
 
 import enum
 import struct
@@ -8,20 +8,21 @@ import msgspec
 
 from stagewire.actor import ActorAddress, Message
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
+from stagewire.pipeline.cost import PipelineCost
 from stagewire.transport.interface import NodeId
 
 DECODE_LANE = 1
-PREFILL_LANES = range(16, 24)  # Chunks are striped over these, so they can arrive out of order.
+BULK_LANES = range(16, 24)  # Prompt chunks and KV blocks are striped over these.
 TOKEN_ID_BYTES = 4
-MAX_URGENT_POSITIONS = 3 * BLOCK_POSITIONS  # An interrupted stream's replay of at most this many precedes all work.
+MAX_RUNNING_ATTEMPTS = 512  # On one pipeline.
+NOTICEABLE_DELAY_S = 0.1  # A user does not notice a shorter pause in a stream, so none is worth a reaction.
+MAX_TOKEN_WAIT_S = 20.0  # As planned. The rest of the promised 30 s is for wrong estimates and for a failover.
+
+Location = tuple[NodeId, ...]  # For each stage index, a node that stores a request's KV blocks of that stage.
 
 
 def pack_token_ids(token_ids: Sequence[int]) -> bytes:
     return struct.pack(f"<{len(token_ids)}I", *token_ids)
-
-
-def unpack_token_ids(packed: bytes, start: int, count: int) -> tuple[int, ...]:
-    return struct.unpack_from(f"<{count}I", packed, start * TOKEN_ID_BYTES)
 
 
 def count_blocks(position_count: int) -> int:
@@ -34,31 +35,35 @@ class EpochMessage(Message):
 
 
 class RingReport(msgspec.Struct, array_like=True):
-    """What the stages add to a heartbeat for the scheduler."""
+    """The scheduler's part of a heartbeat. Stage 0 sets the first three fields, and every stage updates the others."""
 
-    kv_capacity: int  # In blocks: the smallest of the stages so far.
-    is_computing: bool = False  # A stage is in a forward pass that has not timed out.
+    queue_delay_s: float  # For which bulk bytes may delay a token on each link.
+    copy_interval_s: float
+    copies_rows: bool  # Whether standbys also get the KV rows of an incomplete block.
+    cost: PipelineCost
+    sampling_fields: list[str] | None = None  # Those that every stage so far knows. Only until the first return.
+    sent_counts: tuple[int, int] = (0, 0)  # By the previous stage in this epoch, on the decode and the bulk lanes.
+    link_delay_s: float = 0.0  # Within which those frames should arrive.
+    are_links_verified: bool = True  # Each stage has received a frame on both kinds of lane.
+    is_stalled: bool = False  # A forward pass or a frame is overdue.
+    blocked_link: tuple[NodeId, NodeId] | None = None
+    failures: dict[int, str] = msgspec.field(default_factory=dict)  # By stage index.
     uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # A stage's KV copy is incomplete.
-
-
-# Sequences, between stages
 
 
 class EndReason(enum.StrEnum):
     NOT_READY = "not_ready"
     EXPIRED = "expired"
+    PREEMPTED = "preempted"
     GAP = "gap"
     UNKNOWN_ATTEMPT = "unknown_attempt"
-    MODEL_ERROR = "model_error"
+    MODEL_ERROR = "model_error"  # The attempt's pass failed or hung with no other sequence in it.
+    BATCH_ERROR = "batch_error"  # It failed or hung with other sequences, any of which may be the cause.
     STALLED = "stalled"
-    DECLINED = "declined"  # The backlog exceeded `OpenAttempt.max_backlog_positions`.
 
 
 class SequenceSpec(msgspec.Struct, array_like=True):
-    """`packed_token_ids` holds the prompt, then the output tokens of earlier attempts.
-
-    `copy_targets` and `fetch_sources` list the stages of another pipeline. An empty list means each stage's successor.
-    """
+    """`packed_token_ids` holds the prompt, then the output tokens of earlier attempts."""
 
     request_id: str
     attempt_id: str
@@ -66,10 +71,9 @@ class SequenceSpec(msgspec.Struct, array_like=True):
     prompt_count: int
     sampling: SamplingParams
     cache_namespace: str
-    copy_targets: list[ActorAddress] | None = None
-    fetch_sources: list[ActorAddress] | None = None
-    is_resumed: bool = False  # The request had an earlier attempt.
-    waited_s: float = 0.0  # For the next token, before this attempt.
+    copy_targets: list[Location] = msgspec.field(default_factory=list)
+    block_sources: list[Location] = msgspec.field(default_factory=list)
+    is_isolated: bool = False  # It shares no forward pass until its first token.
 
     @property
     def max_block_count(self) -> int:
@@ -79,94 +83,50 @@ class SequenceSpec(msgspec.Struct, array_like=True):
     def input_count(self) -> int:
         return len(self.packed_token_ids) // TOKEN_ID_BYTES
 
-    def is_short_replay(self, reused_block_count: int) -> bool:
-        """The result is the same for every chunk of an attempt, so its chunks stay in order."""
-        return self.is_resumed and self.input_count - reused_block_count * BLOCK_POSITIONS <= MAX_URGENT_POSITIONS
 
+class Deadline(msgspec.Struct, array_like=True):
+    """When an attempt's first token is due. It travels as remaining time, because clocks differ."""
 
-class OpenSequence(EpochMessage, tag="open_sequence"):
-    spec: SequenceSpec
-
-
-class SequenceOpened(EpochMessage, tag="sequence_opened"):
-    attempt_id: str
-    block_count: int  # Pinned on the sender.
-
-
-class FetchAdvanced(EpochMessage, tag="fetch_advanced"):
-    """The sender is still rebuilding the sequence's blocks, and has not yet sent `SequenceOpened`."""
-
-    attempt_id: str
-
-
-class RestoreSequence(EpochMessage, tag="restore_sequence"):
-    """Lets all stages rebuild their state at once. Every activation carries the same information."""
-
-    attempt_id: str
-    block_count: int
-
-
-class SetCopyTargets(EpochMessage, tag="set_copy_targets"):
-    attempt_id: str
-    copy_targets: list[ActorAddress]
-
-
-class CloseSequence(EpochMessage, tag="close_sequence"):
-    attempt_id: str
-    is_finished: bool  # The request will have no further attempt.
-
-
-class SequenceFailed(EpochMessage, tag="sequence_failed"):
-    attempt_id: str
-    reason: EndReason
-
-
-class Activation(EpochMessage, tag="activation", gc=False):
-    """Tags a payload of one activation for each of `token_ids`, from `position` on."""
-
-    request_id: str
-    attempt_id: str
-    position: int
-    token_ids: tuple[int, ...]
-    reused_block_count: int  # The attempt continues after this many KV blocks.
-    lane: int  # For every hop.
-
-
-class ChunkProcessed(EpochMessage, tag="chunk_processed"):
-    attempt_id: str
-    next_position: int
-
-
-class TokenSampled(EpochMessage, tag="token_sampled", gc=False):
-    attempt_id: str
-    next_position: int
-    token_id: int | None  # None is the end of the sequence.
-
-
-# Attempts, between an entry node and the first stage
+    remaining_s: float
+    allowed_s: float  # From the request's previous token, or from its arrival.
+    token_interval_s: float | None = None  # For the later tokens. None derives it from the measured token time.
 
 
 class OpenAttempt(EpochMessage, tag="open_attempt"):
     fingerprint: str
     spec: SequenceSpec
     token_limit: int
-    max_backlog_positions: int | None = None  # Lets only one of several entry nodes fill the same short queue.
+    number: int  # Increases with each attempt of the sender.
+    deadline: Deadline
+    prefix_hashes: list[int]  # Announced to every entry node once the pipeline has the prompt's blocks.
+
+
+class ReserveBlocks(Message, tag="reserve_blocks"):
+    """Holds KV capacity for a request that is about to be accepted."""
+
+    request_id: str
+    block_count: int
+
+
+class BlocksReserved(Message, tag="blocks_reserved"):
+    is_granted: bool
 
 
 class Credits(Message, tag="credits"):
     """Renews each listed attempt, and lets it run until it has produced that many output tokens."""
 
     token_limits: dict[str, int]
+    preemptible_ids: list[str]  # These attempts have no client.
 
 
-class SetStandby(Message, tag="set_standby"):
+class SetStandbys(Message, tag="set_standbys"):
     attempt_id: str
-    copy_targets: list[ActorAddress]
+    copy_targets: list[Location]
 
 
 class CloseAttempt(Message, tag="close_attempt"):
     attempt_id: str
-    is_finished: bool
+    is_finished: bool  # The request will have no further attempt.
 
 
 class PrefixReused(Message, tag="prefix_reused"):
@@ -174,33 +134,48 @@ class PrefixReused(Message, tag="prefix_reused"):
     position_count: int
 
 
-class Tokens(Message, tag="tokens"):
-    tokens: list[tuple[str, int, int | None]]  # Attempt id, token index, token id.
+Token = tuple[str, int, int | None, bytes]  # Attempt id, token index, token id or None at the end, log probabilities.
+
+
+class Tokens(Message, tag="tokens", gc=False):
+    """Proves that the pipeline has just finished a micro-batch, even if it holds no token."""
+
+    tokens: list[Token]
 
 
 class AttemptEnded(Message, tag="attempt_ended"):
     attempt_id: str
     reason: EndReason
-    backlog_positions: int = 0  # If the attempt was declined.
+
+
+class Prefill(msgspec.Struct, array_like=True, gc=False):
+    """An attempt that has no token yet."""
+
+    attempt_id: str
+    due_in_s: float
+    position_count: int  # That remain.
+    is_waiting_for_kv: bool
 
 
 class PipelineStatus(EpochMessage, tag="pipeline_status"):
     is_ready: bool = False
     is_draining: bool = False
-    interval_s: float = 0.0  # Until the next status is due.
-    ring_time_s: float = 0.0
-    slowdown: float = 1.0  # Measured token time divided by `predict_token_time`.
-    backlog_positions: int = 0  # Whose prefill has not finished.
-    position_time_s: float = 0.0  # For the prefill of one position.
+    is_advancing: bool = False  # A heartbeat has just returned, and found nothing overdue.
+    interval_s: float = 0.0  # Until the next heartbeat.
+    cost: PipelineCost = msgspec.field(default_factory=PipelineCost)
+    free_block_count: int = 0  # Negative while attempts wait for KV capacity.
+    prefills: list[Prefill] = msgspec.field(default_factory=list)
     other_sequence_count: int = 0  # Attempts of entry nodes other than the recipient.
-    # The prefill positions that remain, for each of the recipient's attempts that is queued or advancing.
-    remaining_counts: dict[str, int] = msgspec.field(default_factory=dict)
+    attempt_number: int = -1  # Of the recipient's latest attempt that this status includes.
     blocked_link: tuple[NodeId, NodeId] | None = None
     refusal: str | None = None
     failures: dict[int, str] = msgspec.field(default_factory=dict)  # Why each of these stages cannot work.
-    longest_positions: int = 0  # The largest part of `backlog_positions` that belongs to one attempt.
-    position_margin_s: float = 0.0  # The uncertainty of `position_time_s`.
-    uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # As in `Heartbeat`.
+    uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # As in `RingReport`.
+    prefix_hashes: list[int] = msgspec.field(default_factory=list)  # Stored since the previous status.
+
+    @property
+    def ring_time_s(self) -> float:
+        return self.cost.ring_time_s
 
 
 class WiringAnnouncement(EpochMessage, tag="wiring_announcement"):
@@ -209,3 +184,4 @@ class WiringAnnouncement(EpochMessage, tag="wiring_announcement"):
     fingerprint: str
     site: str
     members: list[ActorAddress]
+    sampling_fields: frozenset[str] = frozenset()  # The fields of `SamplingParams` that every stage knows.

@@ -2,12 +2,12 @@
 
 from stagewire.actor import CONTROL_LANE
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.execution.sequence_table import SequenceTable
-from stagewire.pipeline.messages import DECODE_LANE, PREFILL_LANES
+from stagewire.pipeline.links.bulk import BulkLinks
+from stagewire.pipeline.messages import BULK_LANES, DECODE_LANE
 from stagewire.pipeline.names import StageName
 
 
-def open_neighbor_lanes(context: StageContext, table: SequenceTable, name: StageName, changed_stage: int) -> None:
+def open_neighbor_lanes(context: StageContext, links: BulkLinks, name: StageName, changed_stage: int) -> None:
     """Open the lanes from the holder of `name` to that of `changed_stage`, or to every stage if they are the same."""
     holders = context.resolve_holders(name.pipeline)
     for stage, holder in enumerate(holders):
@@ -16,7 +16,7 @@ def open_neighbor_lanes(context: StageContext, table: SequenceTable, name: Stage
         if 0 in (stage, name.stage) or abs(stage - name.stage) == 1:
             context.actor.open_lane(holder.node_id, CONTROL_LANE)
         if stage == name.stage + 1:
-            for lane in (DECODE_LANE, *PREFILL_LANES):
+            for lane in (DECODE_LANE, *BULK_LANES):
                 context.actor.open_lane(holder.node_id, lane)
-        if stage == (name.stage - 1) % len(holders) and table.manager.blocks:  # A new predecessor may fetch some.
-            table.transfer.open_lanes(holder.node_id)
+        if stage == (name.stage - 1) % len(holders):  # With no other pipeline, a new predecessor fetches from here.
+            links.get_link(holder.node_id)

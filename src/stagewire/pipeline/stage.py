@@ -8,14 +8,19 @@ from stagewire.actor import Actor, ActorAddress, ActorSystem, Message
 from stagewire.config import Config
 from stagewire.membership.records import MemberRecord
 from stagewire.model.interface import ModelBackend
-from stagewire.pipeline import messages
+from stagewire.pipeline import messages, stage_messages
 from stagewire.pipeline.context import StageContext
+from stagewire.pipeline.execution.health import StageHealth
+from stagewire.pipeline.execution.sequence_table import SequenceTable
+from stagewire.pipeline.execution.stage_report import StageReporter
 from stagewire.pipeline.execution.worker import Worker
+from stagewire.pipeline.head.attempt_table import AttemptTable
 from stagewire.pipeline.head.head import PipelineHead
-from stagewire.pipeline.kv_cache import block_messages
-from stagewire.pipeline.messages import Activation
+from stagewire.pipeline.links.bulk import BulkLinks
+from stagewire.pipeline.links.ring_links import RingLinks
 from stagewire.pipeline.names import DISPATCHER_ACTOR_ID, ENTRY_ROLE, STAGE_ACTOR_ID, StageName, parse_stage_name
 from stagewire.pipeline.neighbors import open_neighbor_lanes
+from stagewire.pipeline.stage_messages import Batch, BulkFrame, LinkProbe
 from stagewire.pipeline.wiring import messages as wiring_messages
 from stagewire.pipeline.wiring.fence import Fence
 from stagewire.pipeline.wiring.participant import WiringParticipant
@@ -27,45 +32,56 @@ DRAIN_POLL_INTERVAL_S = 0.02
 
 Handlers = dict[type[Message], Callable[[ActorAddress, Any], None]]
 
+_TABLE_HANDLERS: dict[type[Message], Callable[[AttemptTable, ActorAddress, Any], None]] = {
+    stage_messages.BatchFinished: AttemptTable.handle_batch,
+    stage_messages.SequenceOpened: AttemptTable.handle_opened,
+    stage_messages.SequenceFailed: AttemptTable.handle_failed,
+    messages.Credits: AttemptTable.grant_credits,
+    messages.CloseAttempt: AttemptTable.close_attempt,
+    messages.SetStandbys: AttemptTable.set_standbys,
+}
+
 
 class StageActor(Actor):
     message_types = (
-        Activation,
-        messages.TokenSampled,
-        messages.ChunkProcessed,
+        Batch,
+        BulkFrame,
+        LinkProbe,
+        *_TABLE_HANDLERS,
         wiring_messages.Prepare,
         wiring_messages.Prepared,
         wiring_messages.Refused,
         wiring_messages.Commit,
         wiring_messages.Heartbeat,
         wiring_messages.EpochLeft,
-        messages.OpenSequence,
-        messages.SequenceOpened,
-        messages.FetchAdvanced,
-        messages.CloseSequence,
-        messages.SequenceFailed,
         messages.OpenAttempt,
-        messages.Credits,
-        messages.CloseAttempt,
-        messages.SetStandby,
-        messages.SetCopyTargets,
-        messages.RestoreSequence,
-        block_messages.StoreBlocks,
-        block_messages.RequestBlocks,
+        messages.ReserveBlocks,
+        stage_messages.OpenSequence,
+        stage_messages.CloseSequence,
+        stage_messages.SetCopyTargets,
+        stage_messages.StageFailed,
+        stage_messages.FindBlocks,
+        stage_messages.BlocksFound,
+        stage_messages.FetchBlocks,
+        stage_messages.BulkAcknowledgement,
     )
 
     def __init__(self, system: ActorSystem, registry: Registry, backend: ModelBackend, config: Config) -> None:
         super().__init__(system, STAGE_ACTOR_ID)
         self.fence = Fence(system.environment)
-        self._context = StageContext(self, system.environment, system.membership, registry, backend, config, self.fence)
-        self.worker = Worker(self._context)
-        self.participant = WiringParticipant(self._context, self._handle_epoch_end)
-        self.head: PipelineHead | None = None
-        self._loaded_stage_index: int | None = None
-        self._is_retired = False
         self.failure: str | None = None  # Why this node cannot compute.
+        self.head: PipelineHead | None = None
+        context = StageContext(self, system.environment, system.membership, registry, backend, config, self.fence)
+        self._context = context
+        self._bulk_links = BulkLinks(context, lambda address: self.handle_loss(address, "timeout"))
+        self._ring_links = RingLinks(context, self._bulk_links)
+        self._table = SequenceTable(context, self._bulk_links)
+        self.worker = Worker(context, self._table, self._ring_links, lambda work: self._health.handle_error(work))
+        self._health: StageHealth = StageHealth(context, self.worker, self.set_failure)
+        self._reporter = StageReporter(self.worker, self._health, self._bulk_links, self._ring_links)
+        self.participant = WiringParticipant(context, self._handle_epoch_end)
         self._failure_callbacks: list[Callable[[], None]] = []
-        self.link_rates: dict[NodeId, float] = {}  # Bytes per second to each peer, as traffic has measured them.
+        self._is_retired = False
         self._dispatchers: dict[NodeId, ActorAddress] = {}
         self._handlers = self._build_handlers()
         for record in system.membership.get_members():
@@ -73,24 +89,21 @@ class StageActor(Actor):
         system.membership.subscribe(self._handle_member_change)
         registry.subscribe(self._handle_name_change)
 
+    @property
+    def link_rates(self) -> dict[NodeId, float]:
+        """Bytes per second to each peer, as traffic has measured them."""
+        return self._bulk_links.get_rates()
+
     async def load_model(self, stage_index: int) -> None:
         """Load the weights of `stage_index`. Call this before claiming a name, while holding none."""
-        if stage_index == self._loaded_stage_index:
-            return
-        backend = self._context.backend
-        if backend.is_blocking:
-            model = await asyncio.to_thread(backend.load_stage, stage_index)
-        else:
-            model = backend.load_stage(stage_index)
-        self.worker.set_model(model, stage_index)
-        self._loaded_stage_index = stage_index
+        await self._health.load_model(stage_index)
 
     async def release_streams(self) -> None:
         """Let entry nodes move every stream that has a standby. The pipeline gets no new one until a name changes."""
         self.participant.is_draining = True
         clock = self._context.environment.clock
         deadline = clock.now() + DRAIN_TIMEOUT_S
-        while self.worker.table.has_movable_sequences() and self.fence.check_lease() and clock.now() < deadline:
+        while self._table.has_movable_sequences() and self.fence.check_lease() and clock.now() < deadline:
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
     def cancel_release(self) -> None:
@@ -106,10 +119,16 @@ class StageActor(Actor):
         self._failure_callbacks.append(callback)
 
     def set_failure(self, failure: str | None) -> None:
-        if failure != self.failure:
-            self.failure = failure
-            for callback in self._failure_callbacks:
-                callback()
+        if failure == self.failure:
+            return
+        self.failure = self._reporter.failure = failure
+        self._context.environment.log.write_event("stage_failed" if failure else "stage_recovered", reason=failure)
+        if failure and (wiring := self.fence.wiring):
+            self.send(
+                wiring.members[0], stage_messages.StageFailed(wiring.pipeline, wiring.epoch, wiring.stage, failure)
+            )
+        for callback in self._failure_callbacks:
+            callback()
 
     def stop(self) -> None:
         self._retire()
@@ -117,13 +136,13 @@ class StageActor(Actor):
         super().stop()
 
     def get_statistics(self) -> dict[str, float]:
-        table = self.worker.table
+        manager = self._table.manager
         return {
-            "kv_cache_usage_perc": table.manager.reserved_count / table.manager.capacity,
-            "kv_blocks_stored": len(table.manager.blocks),
-            "kv_blocks_pinned": sum(block.pin_count != 0 for block in table.manager.blocks.values()),
-            "kv_blocks_above_budget": max(0, len(table.manager.blocks) - table.manager.capacity),
-            "kv_copied_bytes_total": table.transfer.copied_bytes,
+            "kv_cache_usage_perc": manager.reserved_count / manager.capacity,
+            "kv_blocks_stored": len(manager.blocks),
+            "kv_blocks_pinned": sum(block.pin_count != 0 for block in manager.blocks.values()),
+            "kv_blocks_above_budget": max(0, len(manager.blocks) - manager.capacity),
+            "kv_copied_bytes_total": self._table.sender.copied_bytes,
             "positions_processed_total": self.worker.processed_count,
             "activations_rejected_total": self.worker.rejected_count,
             "num_requests_running": len(self.worker.sequences),
@@ -131,18 +150,26 @@ class StageActor(Actor):
         }
 
     def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None:
-        if type(message) is Activation:
-            self.worker.accept_activation(sender, message, payload)
-        elif handler := self._handlers.get(type(message)):
+        message_type = type(message)
+        if message_type is Batch:
+            self._ring_links.record_arrival(message.epoch, False)
+            self.worker.accept_batch(sender, message, payload)
+        elif message_type is BulkFrame:
+            self._receive_bulk_frame(sender, message, payload)
+        elif table_handler := _TABLE_HANDLERS.get(message_type):
+            if self.head and self.head.table:
+                table_handler(self.head.table, sender, message)
+        elif handler := self._handlers.get(message_type):
             handler(sender, message)
-        elif type(message) is block_messages.StoreBlocks:
-            self.worker.table.store_blocks(sender, message, payload)
 
-    async def handle_call(self, sender: ActorAddress, message: Any) -> Message:
-        return self.worker.table.transfer.answer_request(sender, message)
+    async def handle_call(self, sender: ActorAddress, message: messages.ReserveBlocks) -> Message:
+        table = self.head.table if self.head else None
+        return messages.BlocksReserved(table is not None and table.reserve_blocks(message))
 
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
-        self.worker.table.handle_loss(address)
+        if address.actor_id == STAGE_ACTOR_ID:
+            self._bulk_links.restart_link(address.node_id)
+            self._table.handle_loss(address)
         self.participant.handle_loss(address)
         if self.head:
             self.head.handle_loss(address)
@@ -151,47 +178,55 @@ class StageActor(Actor):
         self._serve_name(self.participant.name)
 
     def _build_handlers(self) -> Handlers:
-        table = self.worker.table
+        table = self._table
         handlers: Handlers = {
             wiring_messages.Prepare: self.participant.handle_prepare,
             wiring_messages.Commit: self.participant.handle_commit,
             wiring_messages.Heartbeat: self._handle_heartbeat,
             wiring_messages.EpochLeft: self._handle_epoch_left,
-            messages.OpenSequence: table.open_sequence,
-            messages.CloseSequence: table.close_sequence,
-            messages.RestoreSequence: self.worker.restore_sequence,
-            messages.SetCopyTargets: table.set_copy_targets,
+            LinkProbe: lambda _, probe: self._ring_links.record_arrival(probe.epoch, False),
+            stage_messages.OpenSequence: table.open_sequence,
+            stage_messages.CloseSequence: self.worker.close_sequence,
+            stage_messages.SetCopyTargets: table.set_copy_targets,
+            stage_messages.FindBlocks: table.finder.answer_query,
+            stage_messages.BlocksFound: table.finder.handle_answer,
+            stage_messages.FetchBlocks: table.sender.answer_fetch,
+            stage_messages.BulkAcknowledgement: self._handle_acknowledgement,
         }
         if self.head:
-            coordinator, sequencer = self.head.coordinator, self.head.sequencer
             handlers |= {
-                wiring_messages.Prepared: coordinator.handle_prepared,
-                wiring_messages.Refused: coordinator.handle_refused,
-                messages.OpenAttempt: sequencer.open_attempt,
-                messages.Credits: sequencer.grant_credits,
-                messages.CloseAttempt: sequencer.close_attempt,
-                messages.SetStandby: sequencer.set_standby,
-                messages.SequenceOpened: sequencer.handle_opened,
-                messages.FetchAdvanced: sequencer.handle_fetch_progress,
-                messages.SequenceFailed: sequencer.handle_failed,
-                messages.ChunkProcessed: sequencer.handle_chunk,
-                messages.TokenSampled: sequencer.handle_token,
+                wiring_messages.Prepared: self.head.coordinator.handle_prepared,
+                wiring_messages.Refused: self.head.coordinator.handle_refused,
+                messages.OpenAttempt: self.head.open_attempt,
+                stage_messages.StageFailed: self.head.handle_stage_failure,
             }
         return handlers
+
+    def _receive_bulk_frame(self, sender: ActorAddress, frame: BulkFrame, frame_payload: memoryview | None) -> None:
+        if (wiring := self.fence.wiring) and sender == wiring.predecessor:
+            self._ring_links.record_bulk_progress()
+        for body, payload in self._bulk_links.receive_frame(sender, frame, frame_payload):
+            if isinstance(body, stage_messages.StoreBlocks):
+                self._table.store_blocks(sender, body, payload)
+                continue
+            self._ring_links.record_arrival(body.epoch, True)
+            if isinstance(body, Batch):
+                self.worker.accept_batch(sender, body, payload)
+
+    def _handle_acknowledgement(self, sender: ActorAddress, message: stage_messages.BulkAcknowledgement) -> None:
+        self._bulk_links.handle_acknowledgement(sender, message)
+        self._table.sender.handle_room(sender.node_id)
+        self._ring_links.send_probes()
 
     def _handle_heartbeat(self, sender: ActorAddress, heartbeat: wiring_messages.Heartbeat) -> None:
         wiring = self.fence.check_epoch(heartbeat)
         if wiring is None or sender != wiring.predecessor:
             return
         self.participant.accept_heartbeat(wiring, heartbeat)
-        heartbeat.report.is_computing |= self.worker.is_computing()
-        if request_ids := self.worker.table.transfer.list_uncopied_requests():
-            heartbeat.report.uncopied_request_ids = list(
-                dict.fromkeys(heartbeat.report.uncopied_request_ids + request_ids)
-            )
         if self.head:
             self.head.handle_heartbeat(wiring, heartbeat)
         else:
+            self._reporter.update_report(wiring, heartbeat.report, heartbeat.interval_s)
             self.participant.forward_heartbeat(wiring, heartbeat)
         self.worker.run_passes()
 
@@ -204,6 +239,7 @@ class StageActor(Actor):
         if self.head:
             self.head.handle_epoch_end()
         self.worker.discard_sequences()
+        self._ring_links.end_epoch()
 
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
         if new is not None and new.role == ENTRY_ROLE and new.is_live:
@@ -211,23 +247,26 @@ class StageActor(Actor):
         elif old is not None:
             self._dispatchers.pop(old.node_id, None)
             if new is None:
-                self.demonitor(
-                    ActorAddress(old.node_id, DISPATCHER_ACTOR_ID if old.role == ENTRY_ROLE else STAGE_ACTOR_ID)
-                )
+                actor_id = DISPATCHER_ACTOR_ID if old.role == ENTRY_ROLE else STAGE_ACTOR_ID
+                self._table.handle_loss(address := ActorAddress(old.node_id, actor_id))
+                self._bulk_links.remove_peer(old.node_id)
+                self.demonitor(address)
+                if self.head:
+                    self.head.remove_entry(old.node_id)
 
     def _handle_name_change(self, changed_name: str) -> None:
         name, own_name = parse_stage_name(changed_name), self.participant.name
         if name is None or self._is_retired:
             return
         if self._context.registry.resolve_name(changed_name) == self.address:
-            if name != own_name and name.stage == self._loaded_stage_index:
+            if name != own_name and name.stage == self._health.stage_index:
                 self._serve_name(name)
         elif name == own_name:
             self._serve_name(None)
         elif self.head and own_name and name.pipeline == own_name.pipeline:
             self.head.coordinator.handle_name_change()
         if (own_name := self.participant.name) and name.pipeline == own_name.pipeline:
-            open_neighbor_lanes(self._context, self.worker.table, own_name, name.stage)
+            open_neighbor_lanes(self._context, self._bulk_links, own_name, name.stage)
 
     def _retire(self) -> None:
         self._is_retired = True
@@ -240,5 +279,5 @@ class StageActor(Actor):
             self.head.stop()
         self.participant.name, self.head = name, None
         if name is not None and name.stage == 0:
-            self.head = PipelineHead(self._context, self.participant, self.worker, name.pipeline, self._dispatchers)
+            self.head = PipelineHead(self._context, self.participant, self._reporter, name.pipeline, self._dispatchers)
         self._handlers = self._build_handlers()

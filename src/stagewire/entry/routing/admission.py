@@ -1,106 +1,109 @@
-"""Refuses new requests under overload, with max-min fair shares for each API key, then for each of its users."""
+"""Refuses a new request that could not start in time, or that exceeds its caller's fair share of a full cluster."""
 
-from collections.abc import Iterable
-from typing import NamedTuple, TypeVar
+import bisect
+from collections.abc import Sequence
+from operator import attrgetter
 
+from stagewire.config import EntryConfig
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import RequestRecord
+from stagewire.entry.routing.estimate import count_free_blocks, estimate_next_token
+from stagewire.entry.routing.fair_share import UsageTable
+from stagewire.entry.routing.pipeline_view import PipelineView
+from stagewire.entry.routing.stream import Demand
+from stagewire.pipeline.messages import MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S
 
-RESERVE_FRACTION = 0.1  # Of the capacity. Only callers below their fair share may use it.
+RESERVE_FRACTION = 0.1  # Of the streams. Only callers below their fair share may use it.
 MAX_PROMPT_TOKENS = 2**23  # In all the requests that one entry node drives: at most 320 MiB as Python integers.
-MAX_FIRST_TOKEN_TIME_S = 20.0  # As predicted. The rest of the promised 30 s is for errors and for a failover.
-MAX_QUEUE_TIME_S = 8.0  # A longer queue would add no throughput.
-MIN_QUEUE_TIME_S = 2.0  # With a shorter queue, a prompt of any length is admitted.
-MAX_ADMISSION_DELAY_S = 5.0  # How long a request waits, before its acceptance, for the prefill backlog to shrink.
-POLL_INTERVAL_S = 0.05
-RETRY_SPACING_S = 0.005  # Lets the previous delayed request become part of the load.
-
-Result = TypeVar("Result")
+MAX_DETACHED_PER_USER = 128  # On one entry node.
+READING_TOKEN_TIME_S = 1 / 6  # People read about six tokens each second.
+MAX_SLOWDOWN = 3  # For a model that is slower than that even alone: how much more other streams may slow it down.
+MAX_QUEUE_TIME_S = MAX_TOKEN_WAIT_S / 2  # A longer queue would add no throughput, and leave no time for a failover.
+MIN_QUEUE_TIME_S = MAX_TOKEN_WAIT_S / 10  # Behind a shorter queue, a prompt of any length is admitted.
 
 
-class ClusterLoad(NamedTuple):
-    stream_count: int
-    stream_limit: int
-    queue_time_s: float  # For which other prompts would delay the prefill of a new one.
-    prefill_time_s: float = 0.0  # Until the best pipeline would finish the new prompt, if it were sent now.
-
-    @property
-    def queue_limit_s(self) -> float:
-        return MAX_QUEUE_TIME_S if self.prefill_time_s <= MAX_FIRST_TOKEN_TIME_S else MIN_QUEUE_TIME_S
-
-    @property
-    def is_backlogged(self) -> bool:
-        return self.queue_time_s >= self.queue_limit_s * (1 - RESERVE_FRACTION)
-
-
-def compute_fair_share(capacity: float, other_counts: Iterable[int]) -> float:
-    """Return the max-min fair share of a caller with unlimited demand, if the others demand `other_counts`."""
-    counts = sorted(other_counts)
-    caller_count = len(counts) + 1
-    for count in counts:
-        if count * caller_count >= capacity:
-            break
-        capacity -= count
-        caller_count -= 1
-    return capacity / caller_count
+def compute_stream_limit(config: EntryConfig, view: PipelineView) -> int:
+    """Return the number of streams at which the pipeline's token time reaches the longest acceptable one."""
+    if config.max_streams_per_pipeline is not None:
+        return config.max_streams_per_pipeline
+    if view.stream_limit is None:
+        cost = view.status.cost
+        compute_s = cost.predict_round_trip() - cost.ring_time_s
+        default_s = max(READING_TOKEN_TIME_S, MAX_SLOWDOWN * compute_s, cost.predict_round_trip())
+        max_token_time_s = max(config.token_interval_target_s or default_s, cost.predict_round_trip())
+        counts = range(1, MAX_RUNNING_ATTEMPTS + 1)
+        view.stream_limit = max(1, bisect.bisect_right(counts, max_token_time_s, key=view.predict_token_time))
+    return view.stream_limit
 
 
 class AdmissionController:
-    """Counts the requests that this node drives. Shares apply to this node's part of the cluster's load."""
-
-    def __init__(self) -> None:
+    def __init__(self, config: EntryConfig, usage: UsageTable) -> None:
         self.refused_count = 0
-        self._request_count = 0
-        self._prompt_token_count = 0
-        self._user_counts: dict[str, dict[str, int]] = {}  # By principal, then by user.
+        self._config = config
+        self._usage = usage
 
-    def check_request(self, record: RequestRecord, load: ClusterLoad) -> None:
-        """Raise `OverloadedError` unless `record` may be added to `load`."""
-        if reason := self._find_refusal_reason(record, load):
-            self.refused_count += 1
-            raise OverloadedError("overloaded", reason)
+    def check_request(
+        self, record: RequestRecord, demand: Demand, views: Sequence[PipelineView], entry_count: int, now: float
+    ) -> None:
+        """Raise `OverloadedError` unless one of `views`, which is not empty, may take the request."""
+        self._check_memory(record)
+        stream_count = sum(view.status.other_sequence_count for view in views) + self._usage.total.stream_count
+        if not stream_count:
+            return
+        self._check_streams(record, stream_count, sum(compute_stream_limit(self._config, view) for view in views))
+        if not (views := [view for view in views if self.has_kv_capacity(view, demand)]):
+            raise self.create_kv_error(demand)
+        estimates = (estimate_next_token(view, demand, now, burst_factor=entry_count) for view in views)
+        estimate = min(estimates, key=attrgetter("total_s"))
+        target_s = self._config.first_token_target_s
+        limit_s = min(MAX_QUEUE_TIME_S, max(MAX_TOKEN_WAIT_S - estimate.service_s, MIN_QUEUE_TIME_S))
+        if target_s is not None:
+            limit_s = min(limit_s, max(target_s - estimate.service_s, target_s / 10))
+        if estimate.queue_s > limit_s:
+            reason = f"the prompt would wait {estimate.queue_s:.1f} s for others, over the limit of {limit_s:.1f} s"
+            raise self._create_error(reason, estimate.queue_s - limit_s)
 
-    def add_request(self, record: RequestRecord) -> None:
-        self._update_counts(record, 1)
+    def check_paused_request(self, record: RequestRecord, paused_s: float, paused_count: int) -> None:
+        """With no pipeline ready: `paused_s` is what one pipeline will need for the waiting requests and this one."""
+        self._check_memory(record)
+        limit = self._config.max_streams_per_pipeline or MAX_RUNNING_ATTEMPTS
+        if paused_count and (paused_s > MAX_TOKEN_WAIT_S or paused_count >= limit):
+            reason = f"no pipeline is ready, and {paused_count} requests wait that need {paused_s:.0f} s once one is"
+            raise self._create_error(reason, MAX_QUEUE_TIME_S)
 
-    def remove_request(self, record: RequestRecord) -> None:
-        self._update_counts(record, -1)
+    @staticmethod
+    def has_kv_capacity(view: PipelineView, demand: Demand) -> bool:
+        return min(demand.block_count, view.status.cost.kv_capacity) <= count_free_blocks(view)
 
-    def _find_refusal_reason(self, record: RequestRecord, load: ClusterLoad) -> str | None:
-        user_counts = self._user_counts.get(record.principal, {})
-        user_count = user_counts.get(record.user, 0)
-        token_limit = MAX_PROMPT_TOKENS * (1 - RESERVE_FRACTION) if user_count else MAX_PROMPT_TOKENS
-        if self._request_count and self._prompt_token_count + len(record.prompt_ids) > token_limit:
-            return f"this entry node already holds {self._prompt_token_count} prompt tokens of unfinished requests"
-        stream_count, capacity = max(load.stream_count, self._request_count), load.stream_limit
+    def create_kv_error(self, demand: Demand) -> OverloadedError:
+        return self._create_error(f"no pipeline has {demand.block_count} free KV blocks for the prompt and max_tokens")
+
+    def _check_memory(self, record: RequestRecord) -> None:
+        total, user = self._usage.total, self._usage.get_user_usage(record)
+        token_limit = MAX_PROMPT_TOKENS * (1 - RESERVE_FRACTION) if any(user) else MAX_PROMPT_TOKENS
+        if total.prompt_count and total.prompt_count + len(record.prompt_ids) > token_limit:
+            raise self._create_error(f"this entry node holds {total.prompt_count} prompt tokens of unfinished requests")
+        if user.detached_count >= MAX_DETACHED_PER_USER:
+            raise self._create_error(f"this user has {user.detached_count} unfinished requests without a client")
+
+    def _check_streams(self, record: RequestRecord, stream_count: int, capacity: int) -> None:
+        """Shares apply to this entry node's part of the cluster's streams."""
         if stream_count >= capacity:
-            return f"the cluster is at its limit of {capacity} streams"
-        if load.queue_time_s >= load.queue_limit_s:
-            return f"the prefill backlog is {load.queue_time_s:.1f} s, over the limit of {load.queue_limit_s:.1f} s"
-        if load.is_backlogged:  # Fair shares apply to the streams that the backlog allows.
-            capacity = min(capacity, int(stream_count * load.queue_limit_s / load.queue_time_s))
-        reserve = round(capacity * RESERVE_FRACTION)
-        if stream_count < capacity - reserve or not user_counts:
-            return None
-        local_fraction = self._request_count / stream_count
-        key_share = compute_fair_share(
-            (capacity - reserve) * local_fraction,
-            (sum(counts.values()) for counts in self._user_counts.values() if counts is not user_counts),
-        )
+            raise self._create_error(f"the cluster is at its limit of {capacity} streams")
+        reserve, usage = round(capacity * RESERVE_FRACTION), self._usage
+        key_count, user_count = usage.get_key_usage(record).stream_count, usage.get_user_usage(record).stream_count
+        if stream_count < capacity - reserve or not key_count:
+            return
+        local_fraction = usage.total.stream_count / stream_count
+        local_capacity = (capacity - reserve) * local_fraction
+        key_share, user_share = usage.compute_shares(record, local_capacity, attrgetter("stream_count"))
+        prefix = f"the cluster is near its limit of {capacity} streams"
         # Half of the reserve lets a key's light users in while its heavy users hold all of its share.
-        if sum(user_counts.values()) >= key_share + reserve / 2 * local_fraction:
-            return f"the cluster is near its limit of {capacity} streams, and this API key uses its fair share"
-        other_counts = (count for user, count in user_counts.items() if user != record.user)
-        if user_count and user_count + 1 > compute_fair_share(key_share, other_counts):
-            return f"the cluster is near its limit of {capacity} streams, and this user uses their fair share"
-        return None
+        if key_count >= key_share + reserve / 2 * local_fraction:
+            raise self._create_error(f"{prefix}, and this API key uses its fair share")
+        if user_count and user_count + 1 > user_share:
+            raise self._create_error(f"{prefix}, and this user uses their fair share")
 
-    def _update_counts(self, record: RequestRecord, increment: int) -> None:
-        self._request_count += increment
-        self._prompt_token_count += increment * len(record.prompt_ids)
-        user_counts = self._user_counts.setdefault(record.principal, {})
-        user_counts[record.user] = user_counts.get(record.user, 0) + increment
-        if not user_counts[record.user]:
-            del user_counts[record.user]
-            if not user_counts:
-                del self._user_counts[record.principal]
+    def _create_error(self, reason: str, retry_after_s: float = 1.0) -> OverloadedError:
+        self.refused_count += 1
+        return OverloadedError("overloaded", reason, max(1.0, retry_after_s))

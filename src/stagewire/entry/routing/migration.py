@@ -1,97 +1,120 @@
-"""Keeps a standby for each running stream, and moves streams off draining and slow pipelines."""
-
-import statistics
-from collections.abc import Iterable
+"""Keeps standbys for each running stream, and moves requests off draining and much slower pipelines."""
 
 from stagewire.entry.routing.attempts import AttemptTable
+from stagewire.entry.routing.estimate import estimate_next_token
+from stagewire.entry.routing.failover import ABANDON_FACTOR, FailoverPolicy
 from stagewire.entry.routing.pipeline_view import PipelineView
-from stagewire.entry.routing.router import Router
+from stagewire.entry.routing.reasons import AttemptReason
+from stagewire.entry.routing.router import Router, is_much_slower
 from stagewire.entry.routing.stream import Attempt
-from stagewire.model.interface import BLOCK_POSITIONS
 
-STANDBY_GRACE_S = 0.75  # A standby that is late by less keeps its copies.
-MIN_SLOW_DURATION_S = 2.0
-LONG_BACKLOG_S = 5.0  # A pipeline with a longer prefill backlog receives no stream from a slow one.
-DRAIN_LOAD_MARGIN = 6  # A drain avoids a standby whose stream count exceeds the mean by more.
+MIN_SLOW_DURATION_S = 1.0  # For which a pipeline or a prompt is much slower before a move, to outlast noise.
 
 
-class MigrationCheck:
-    """One pass over the running attempts, with the pipelines as they were at its start."""
-
-    def __init__(self, router: Router, table: AttemptTable, token_times: dict[PipelineView, float], now: float) -> None:
+class MigrationPolicy:
+    def __init__(self, router: Router, table: AttemptTable, failover: FailoverPolicy) -> None:
         self._router = router
         self._table = table
-        self._token_times = token_times
-        self._standbys: dict[int | None, PipelineView] = {
-            view.status.pipeline: view
-            for view in token_times
-            if view.is_ready
-            and not view.status.is_draining
-            and not (view.is_late and view.get_lateness(now) > STANDBY_GRACE_S)
-        }
+        self._failover = failover
+        self._slow_since: dict[PipelineView, float] = {}
 
-    def plan_moves(self, attempts: Iterable[Attempt], max_slow_count: float) -> int:
-        """Set each attempt's `move_reason`. Return the new moves off slow pipelines, at most one from each."""
-        best_s = min((self._token_times[view] for view in self._standbys.values()), default=float("inf"))
-        for view, token_time_s in self._token_times.items():
-            if self._router.is_much_slower(token_time_s, best_s):
-                self._assign_faster_standby(view)
-        slow_views: list[PipelineView] = []
-        new_move_count = 0
-        for attempt in attempts:
-            standby = self._update_standby(attempt)
-            if not self._is_much_faster(standby, attempt.view):
-                attempt.slow_since = None
-            elif attempt.slow_since is None:
-                attempt.slow_since = attempt.view.received_at
-            if standby is None or standby.is_late or not _is_copy_complete(attempt):
-                attempt.move_reason = None
-            elif attempt.view.status.is_draining:
-                attempt.move_reason = "drain"
-            elif (
-                attempt.slow_since is not None
-                and attempt.view.received_at - attempt.slow_since >= MIN_SLOW_DURATION_S
-                and standby.backlog_s <= LONG_BACKLOG_S
-                and attempt.view not in slow_views
-                and new_move_count < max_slow_count
-            ):
-                slow_views.append(attempt.view)
-                new_move_count += attempt.move_reason is None
-                attempt.move_reason = "slow_pipeline"
-        return new_move_count
+    def check_attempts(self, now: float) -> None:
+        views = [view for view in self._router.views.values() if view.attempt_ids and not view.is_late]
+        for view in views:
+            for attempt in self._table.list_attempts(view):
+                if attempt is attempt.stream.attempt:
+                    self._check_attempt(attempt, now)
+        self._rebalance_streams(views, now)
 
-    def _is_much_faster(self, standby: PipelineView | None, view: PipelineView) -> bool:
-        return standby is not None and self._router.is_much_slower(self._token_times[view], self._token_times[standby])
-
-    def _is_overloaded(self, standby: PipelineView) -> bool:
-        mean_count = statistics.fmean(view.sequence_count for view in self._standbys.values())
-        return standby.sequence_count > mean_count + DRAIN_LOAD_MARGIN
-
-    def _assign_faster_standby(self, view: PipelineView) -> None:
-        """Give one stream on the slow `view` a standby that is worth moving to, unless one has such a standby."""
-        streams = [attempt.stream for attempt in self._table.list_attempts(view) if attempt.has_token]
-        standbys = (self._standbys.get(stream.standby) for stream in streams)
-        if not streams or any(self._is_much_faster(standby, view) for standby in standbys):
+    def handle_token(self, attempt: Attempt) -> None:
+        """Move a stream just after a token, when it has the most time until the next one is due."""
+        if attempt.move_reason is None or not attempt.has_complete_copies:
             return
-        route = self._router.choose_route(streams[-1], position_count=BLOCK_POSITIONS)
-        if route and self._is_much_faster(route.view, view):
-            streams[-1].set_standby(route.view.status.pipeline)
+        views, target = self._router.list_alternatives(attempt.stream), attempt.move_target
+        if attempt.view.status.is_draining and views:
+            self._failover.replace_attempts([attempt], AttemptReason.DRAIN)
+        elif target in views and _is_much_faster(target, attempt.view):
+            self._failover.replace_attempts([attempt], AttemptReason.REBALANCE, target)
+        else:
+            attempt.move_reason = attempt.move_target = None
 
-    def _update_standby(self, attempt: Attempt) -> PipelineView | None:
-        stream = attempt.stream
-        standby = None if stream.standby == stream.pipeline else self._standbys.get(stream.standby)
-        if attempt.copy_targets is None or standby is None or not standby.can_serve(stream.spec.fingerprint):
-            standby, attempt.slow_since = self._router.choose_standby(attempt.view), None
-        elif attempt.view.status.is_draining and not attempt.has_changed_standby and self._is_overloaded(standby):
-            standby, attempt.has_changed_standby = self._router.choose_standby(attempt.view), True
-        stream.set_standby(standby.status.pipeline if standby else None)
-        self._table.set_copy_targets(attempt, standby.wiring.members if standby else [])
-        if _is_copy_complete(attempt):
-            stream.former_standby = None
-        return standby
+    def _check_attempt(self, attempt: Attempt, now: float) -> None:
+        stream, view = attempt.stream, attempt.view
+        if attempt.has_token or not stream.token_ids:
+            self._update_standbys(attempt, now)
+        if not attempt.has_token:
+            self._move_prefill(attempt, now)
+        elif view.status.is_draining:
+            attempt.move_reason = AttemptReason.DRAIN
+
+    def _update_standbys(self, attempt: Attempt, now: float, first: PipelineView | None = None) -> None:
+        stream, view = attempt.stream, attempt.view
+        # After a failover, the stream keeps whichever of its former standbys survive.
+        previous = attempt.standbys or {
+            other: other.location
+            for other in (self._router.views.values() if attempt.standbys_since < attempt.opened_at else ())
+            if other is not view and stream.demand.locations.get(other.location)
+        }
+        kept = [
+            other for other, location in previous.items() if _is_valid_standby(other, location == other.location, now)
+        ]
+        if first is not None:
+            kept = list(dict.fromkeys([first, *kept]))
+        self._table.set_standbys(attempt, self._router.choose_standbys(stream, view, kept))
+        if attempt.standbys_since > attempt.checked_standbys_since and attempt.has_complete_copies:
+            attempt.checked_standbys_since = attempt.standbys_since
+            stream.demand.locations = dict.fromkeys((*attempt.copy_targets, view.location), True)
+
+    def _move_prefill(self, attempt: Attempt, now: float) -> None:
+        """Move a prompt or a replay with the blocks that it has. Each move doubles the time until the next."""
+        stream, view = attempt.stream, attempt.view
+        is_draining = view.status.is_draining
+        if stream.hedge or not (is_draining or now - attempt.opened_at > MIN_SLOW_DURATION_S * 2**stream.move_count):
+            return
+        self._table.update_demand(stream)
+        remaining_s = estimate_next_token(view, stream.demand, now, attempt_id=attempt.attempt_id).total_s
+        if not is_draining and (remaining_s < MIN_SLOW_DURATION_S or now + remaining_s < stream.demand.due_at):
+            return
+        target = self._router.choose_pipeline(stream, self._router.list_alternatives(stream), now)
+        if target is None:
+            return
+        if is_draining:
+            self._failover.replace_attempts([attempt], AttemptReason.DRAIN, target)
+        elif is_much_slower(remaining_s, estimate_next_token(target, stream.demand, now).total_s):
+            stream.move_count += 1
+            self._failover.replace_attempts([attempt], AttemptReason.REBALANCE, target)
+
+    def _rebalance_streams(self, views: list[PipelineView], now: float) -> None:
+        """Prepare one move at a time from each slow pipeline, by making its target the stream's first standby."""
+        slow_since, self._slow_since = self._slow_since, {}
+        fastest: dict[str, PipelineView | None] = {}
+        for view in views:
+            if (fingerprint := view.wiring.fingerprint) not in fastest:
+                fastest[fingerprint] = min(self._router.list_usable(fingerprint), key=_get_next_time, default=None)
+            if (target := fastest[fingerprint]) is None or not _is_much_faster(target, view):
+                continue
+            self._slow_since[view] = slow_since.get(view, now)
+            attempts = [item for item in self._table.list_attempts(view) if item.has_token]
+            if now - self._slow_since[view] < MIN_SLOW_DURATION_S or any(item.move_reason for item in attempts):
+                continue
+            movable = [item for item in attempts if item.stream.sampling_fields <= target.wiring.sampling_fields]
+            if attempt := min(
+                movable, key=lambda item: (target not in item.standbys, item.stream.position_count), default=None
+            ):
+                attempt.move_reason, attempt.move_target = AttemptReason.REBALANCE, target
+                if target not in attempt.standbys:
+                    self._update_standbys(attempt, now, target)
 
 
-def _is_copy_complete(attempt: Attempt) -> bool:
-    status = attempt.view.status
-    is_current = attempt.view.received_at - attempt.copy_started_at > status.interval_s + 2 * status.ring_time_s
-    return is_current and attempt.stream.spec.request_id not in status.uncopied_request_ids
+def _get_next_time(view: PipelineView) -> float:
+    return view.predict_token_time(view.sequence_count + 1)
+
+
+def _is_much_faster(target: PipelineView, view: PipelineView) -> bool:
+    return is_much_slower(view.token_time_s, _get_next_time(target))
+
+
+def _is_valid_standby(view: PipelineView, has_same_members: bool, now: float) -> bool:
+    """A standby that is briefly silent keeps its copies."""
+    is_lost = view.is_late and now - view.progress_at > ABANDON_FACTOR / 2 * view.get_silence_timeout(now)
+    return has_same_members and view.is_ready and not view.status.is_draining and not is_lost

@@ -1,15 +1,22 @@
-"""An entry node's view of one pipeline, from the statuses that its first stage sends."""
+"""An entry node's view of one pipeline: its measured costs, its load, and how long it has shown no progress."""
 
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from stagewire.actor import ActorAddress
-from stagewire.pipeline.head.prefill_queue import OLDEST_TURN_PERIOD
-from stagewire.pipeline.messages import PipelineStatus, WiringAnnouncement
-from stagewire.pipeline.wiring.fence import LEASE_DURATION_S
+from stagewire.pipeline.messages import NOTICEABLE_DELAY_S, Location, PipelineStatus, WiringAnnouncement
 
-MIN_TOLERANCE_S = 0.25
-MAX_TOLERANCE_S = 3.0
-PEAK_LATENESS_DECAY = 0.997  # For each status: a half-life of 23 s under load.
+SILENCE_FACTOR = 2  # A pipeline is silent after this multiple of the longest silence that it has recently ended.
+PEAK_HALF_LIFE_S = 10.0
+
+
+class UnreportedAttempt(NamedTuple):
+    """The load of an attempt that the pipeline's latest status does not include."""
+
+    number: int
+    due_at: float
+    position_count: int
+    block_count: int
 
 
 @dataclass(slots=True, eq=False)
@@ -17,13 +24,18 @@ class PipelineView:
     head: ActorAddress
     status: PipelineStatus
     wiring: WiringAnnouncement
-    received_at: float
-    peak_lateness_s: float = 0.0
-    is_late: bool = False
+    received_at: float  # Of `status`.
+    progress_at: float  # Of the last token, finished micro-batch or heartbeat with nothing overdue.
+    location: Location = ()
+    is_late: bool = False  # It has been silent for longer than `get_silence_timeout` allows.
     attempt_ids: dict[str, None] = field(default_factory=dict)  # Of this entry node.
+    unreported: list[UnreportedAttempt] = field(default_factory=list)
+    attempts_since: float = 0.0  # When `attempt_ids` last became non-empty.
     standby_counter: int = 0
-    token_time_s: float = 0.0
-    typical_position_time_s: float = 0.0  # The median of all pipelines.
+    stream_limit: int | None = None  # As admission computed it for the current costs.
+    _peak_silence_s: float = 0.0  # Between two signs of progress, while this entry node had attempts here.
+    _peak_at: float = 0.0
+    _token_times: dict[int, float] = field(default_factory=dict)  # By stream count, for the current status.
 
     @property
     def is_ready(self) -> bool:
@@ -34,44 +46,18 @@ class PipelineView:
         return self.status.other_sequence_count + len(self.attempt_ids)
 
     @property
-    def tolerance_s(self) -> float:
-        """How late a status may be, by this pipeline's own history, before its streams are hedged."""
-        return min(max(MIN_TOLERANCE_S + 2 * self.status.ring_time_s, 1.5 * self.peak_lateness_s), MAX_TOLERANCE_S)
+    def token_time_s(self) -> float:
+        return self.predict_token_time(self.sequence_count)
 
     @property
-    def position_time_s(self) -> float:
-        """The expected prefill time of one position. An unmeasured pipeline is assumed to be like the others."""
-        return max(self.status.position_time_s, min(self.max_position_time_s, self.typical_position_time_s))
+    def heartbeat_time_s(self) -> float:
+        """The longest expected time between two heartbeats' statuses."""
+        return self.status.interval_s + self.status.ring_time_s
 
-    @property
-    def backlog_s(self) -> float:
-        return self.status.backlog_positions * self.position_time_s
-
-    @property
-    def max_position_time_s(self) -> float:
-        return self.status.position_time_s + self.status.position_margin_s
-
-    def count_preceding_positions(self, position_count: int, queued_count: float = 0) -> float:
-        """Return the positions of other attempts that run before a new prompt of `position_count` is finished.
-
-        `queued_count` positions reach the pipeline first. A short prompt overtakes a long one at a reduced rate.
-        """
-        backlog = self.status.backlog_positions + queued_count
-        overtaking_count = backlog - self.status.longest_positions + position_count
-        return min(backlog, OLDEST_TURN_PERIOD * overtaking_count - position_count)
-
-    def estimate_overtaking_delay(self, position_count: int) -> float:
-        """Return the time that a new prompt loses beside a much longer one. Waiting would not shorten it."""
-        shared_count = (OLDEST_TURN_PERIOD - 1) * position_count
-        return shared_count * self.max_position_time_s if self.status.longest_positions > shared_count else 0.0
-
-    def estimate_prefill_time(self, position_count: int) -> float:
-        return (self.count_preceding_positions(position_count) + position_count) * self.position_time_s
-
-    def add_backlog(self, position_count: int) -> None:
-        """Count a change until the next status includes it."""
-        self.status.backlog_positions += position_count
-        self.status.longest_positions = max(self.status.longest_positions, position_count)
+    def predict_token_time(self, stream_count: int) -> float:
+        if (time_s := self._token_times.get(stream_count)) is None:
+            time_s = self._token_times[stream_count] = self.status.cost.plan_decode(stream_count)[1]
+        return time_s
 
     def can_serve(self, fingerprint: str) -> bool:
         return self.is_ready and self.wiring.fingerprint == fingerprint
@@ -79,16 +65,45 @@ class PipelineView:
     def is_usable(self, fingerprint: str) -> bool:
         return not self.is_late and not self.status.is_draining and self.can_serve(fingerprint)
 
-    def get_lateness(self, now: float) -> float:
-        return now - self.received_at - self.status.interval_s
+    def get_silence_timeout(self, now: float) -> float:
+        """Return how long after `progress_at` the pipeline counts as silent (S6).
 
-    def has_expired(self, now: float) -> bool:
-        return now - self.received_at > LEASE_DURATION_S
+        Stage 0 reports finished micro-batches only to entry nodes that have attempts on it. Others hear heartbeats.
+        """
+        peak_s = self._get_peak_silence(now)
+        timeout_s = max(NOTICEABLE_DELAY_S, SILENCE_FACTOR * peak_s) + self.status.ring_time_s
+        if self.attempt_ids and self.attempts_since <= self.progress_at:
+            return timeout_s
+        return timeout_s + self.heartbeat_time_s
+
+    def record_progress(self, now: float) -> None:
+        silence_s = now - self.progress_at
+        if self.attempt_ids and self.attempts_since <= self.progress_at and silence_s > self._get_peak_silence(now):
+            # One long pause only doubles the timeout.
+            self._peak_silence_s, self._peak_at = min(silence_s, self.get_silence_timeout(now)), now
+        self.progress_at, self.is_late = now, False
 
     def record_status(self, status: PipelineStatus, now: float) -> None:
-        if status.epoch != self.status.epoch:
-            self.peak_lateness_s = 0.0
-        elif self.is_ready:
-            lateness_s = min(self.get_lateness(now), self.tolerance_s)  # One long pause raises the tolerance by half.
-            self.peak_lateness_s = max(self.peak_lateness_s * PEAK_LATENESS_DECAY, lateness_s)
-        self.status, self.received_at, self.is_late = status, now, False
+        is_new = not self.status.is_ready or status.epoch != self.status.epoch
+        self.status, self.received_at = status, now
+        if status.is_advancing or is_new:  # Only a heartbeat brings new costs.
+            self._token_times.clear()
+            self.stream_limit = None
+        self.unreported = [attempt for attempt in self.unreported if attempt.number > status.attempt_number]
+        if is_new:
+            self.progress_at, self.is_late, self._peak_silence_s, self._peak_at = now, False, 0.0, now
+            self.unreported.clear()
+        elif status.is_advancing:
+            self.record_progress(now)
+
+    def record_wiring(self, wiring: WiringAnnouncement) -> None:
+        self.wiring, self.location = wiring, tuple(member.node_id for member in wiring.members)
+
+    def _get_peak_silence(self, now: float) -> float:
+        """Until a micro-batch or a heartbeat can have gone round the ring, silence proves nothing."""
+        decay: float = 0.5 ** ((now - self._peak_at) / PEAK_HALF_LIFE_S)
+        cost = self.status.cost
+        batch_interval_s = self.token_time_s / max(1, min(self.sequence_count, cost.stage_count))
+        has_prefills_only = len(self.status.prefills) + len(self.unreported) >= self.sequence_count
+        expected_s = self.status.interval_s if has_prefills_only else min(batch_interval_s, self.status.interval_s)
+        return max(self._peak_silence_s * decay, expected_s)

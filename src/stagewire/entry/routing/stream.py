@@ -3,20 +3,23 @@
 import json
 import math
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal, Protocol
 
-from stagewire.actor import ActorAddress
+import msgspec
+
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.copies import STAGE_UNAVAILABLE
 from stagewire.entry.routing.pipeline_view import PipelineView
+from stagewire.entry.routing.reasons import AttemptReason
 from stagewire.entry.stall_timer import StallTimer
-from stagewire.model.interface import FinishReason
-from stagewire.pipeline.messages import pack_token_ids
+from stagewire.model.interface import FinishReason, SamplingParams
+from stagewire.pipeline.messages import EndReason, Location, count_blocks, pack_token_ids
 
 CACHE_BYPASS_FAILURE_COUNT = 2
 MAX_FAILURE_COUNT = 5  # Consecutive failed attempts on ready pipelines.
+MAX_LOCATION_COUNT = 5  # A pipeline, two standbys, and the most recent of those before them.
 
 
 class StreamListener(Protocol):
@@ -33,77 +36,131 @@ class StreamListener(Protocol):
 @dataclass(slots=True, eq=False)
 class Attempt:
     attempt_id: str
+    number: int
     stream: "Stream"
     view: PipelineView
-    reason: str
+    reason: AttemptReason
     token_limit: int
     opened_at: float
-    progress_at: float
-    copy_targets: list[ActorAddress] | None
-    previous_checkpoint: Checkpoint  # Where the blocks are if the pipeline declines this attempt.
-    move_reason: str | None = None  # If set, the stream moves to its standby after its next token.
-    copy_started_at: float = -math.inf  # When `copy_targets` last changed.
-    slow_since: float | None = None  # When its pipeline became much slower than its standby.
-    has_changed_standby: bool = False  # For a drain, which does that only once.
-    is_confirmed: bool = False  # The pipeline has reported it queued or advancing.
+    standbys: dict[PipelineView, Location] = field(default_factory=dict)
+    copy_targets: list[Location] = field(default_factory=list)
+    standbys_since: float = -math.inf
+    checked_standbys_since: float = -math.inf  # Of the standbys that were last seen to have complete copies.
+    move_reason: AttemptReason | None = None  # If set, the stream moves once its copies are complete.
+    move_target: PipelineView | None = None
     has_token: bool = False
-    remaining_count: int | None = None  # Prefill positions, as last reported.
+
+    @property
+    def is_confirmed(self) -> bool:
+        """Whether the pipeline has shown progress since it received the attempt."""
+        view = self.view
+        return self.has_token or (view.status.attempt_number >= self.number and view.progress_at > self.opened_at)
+
+    @property
+    def has_complete_copies(self) -> bool:
+        view = self.view
+        is_reported = view.received_at - self.standbys_since > view.heartbeat_time_s + view.status.ring_time_s
+        return self.has_token and is_reported and self.stream.record.request_id not in view.status.uncopied_request_ids
+
+
+@dataclass(slots=True)
+class Demand:
+    """What a request needs for its next token."""
+
+    position_count: int
+    block_count: int
+    due_at: float
+    stored_count: int = 0  # Positions whose KV state some node is believed to store.
+    # Where that state may be, most recent last. True means that each of those nodes had all of it.
+    locations: dict[Location, bool] = field(default_factory=dict)
+
+    def add_location(self, location: Location, *, is_complete: bool) -> None:
+        self.locations.pop(location, None)
+        self.locations[location] = is_complete
+        if len(self.locations) > MAX_LOCATION_COUNT:
+            del self.locations[next(iter(self.locations))]
+
+
+def get_cache_namespace(record: RequestRecord) -> str:
+    return record.cache_namespace or json.dumps([record.principal, record.user])
+
+
+def count_reserved_blocks(record: RequestRecord) -> int:
+    return count_blocks(len(record.prompt_ids) + record.sampling.max_tokens)
+
+
+def list_used_fields(sampling: SamplingParams) -> frozenset[str]:
+    """Return the fields that differ from their defaults. A stage that does not know one would ignore it."""
+    return frozenset(msgspec.to_builtins(sampling))
 
 
 class Stream:
     def __init__(
         self,
-        spec: RequestRecord,
+        record: RequestRecord,
         token_ids: Sequence[int],
         checkpoint: Checkpoint,
         stall_timer: StallTimer,
         listener: StreamListener,
         handle_stop: Callable[["Stream"], None],
+        now: float,
     ) -> None:
-        self.spec = spec
+        self.record = record
         self.token_ids = list(token_ids)
+        self.packed_prompt = pack_token_ids(record.prompt_ids)
+        self.cache_namespace = get_cache_namespace(record)
+        self.sampling_fields = list_used_fields(record.sampling)
+        self.stall_timer = stall_timer
+        self.demand = Demand(self.position_count, count_reserved_blocks(record), math.inf)
+        self.waiting_since = now - checkpoint.waited_s  # Its arrival, and then its latest token.
         self.attempt: Attempt | None = None
         self.hedge: Attempt | None = None
-        self.packed_prompt = pack_token_ids(spec.prompt_ids)
-        self.cache_namespace = spec.cache_namespace or json.dumps([spec.principal, spec.user])
         self.pipeline = checkpoint.pipeline
-        self.standby = checkpoint.standby
         self.cached_token_count = checkpoint.cached_token_count
-        self.reason = "takeover" if token_ids or checkpoint.pipeline is not None else "new"  # For the next attempt.
-        self.former_standby: int | None = None  # Set until `standby` has all blocks.
-        self.failure_count = 0
-        self.move_count = 0  # Away from a prefill backlog.
+        is_new = not token_ids and checkpoint.pipeline is None
+        self.reason = AttemptReason.NEW if is_new else AttemptReason.TAKEOVER  # For the next attempt.
+        self.failed_views: list[PipelineView] = []  # One for each failed attempt since the latest token.
+        self.is_isolated = False
+        self.hedge_count = 0
+        self.move_count = 0  # Before its next token.
+        self.detached_since: float | None = None  # Since when it has had no client.
+        self.is_parked = False  # It has no client, and waits for its turn.
         self.is_stopped = False
-        self.is_queued = False  # It has no attempt because the usable pipelines have a backlog.
-        self.waited_s = checkpoint.waited_s  # For the next token, with a usable pipeline.
-        self.stall_timer = stall_timer
         self.is_finished = False  # The request needs no further attempt on any entry node.
+        self._checkpoint = checkpoint
+        self._checked_at = now
         self._listener: StreamListener | None = listener
         self._handle_stop = handle_stop
 
     @property
     def status(self) -> Literal["queued", "running", "paused"]:
         if self.attempt is None:
-            return "queued" if self.is_queued else "paused"
+            return "queued" if self.is_parked else "paused"
         return "running" if self.token_ids else "queued"
 
     @property
     def position_count(self) -> int:
-        return len(self.spec.prompt_ids) + len(self.token_ids)
+        return len(self.record.prompt_ids) + len(self.token_ids)
 
     @property
-    def is_pending(self) -> bool:
-        """Whether it is still missing from the backlog that the pipelines report."""
-        return self.is_queued or not (self.token_ids or self.attempt is None or self.attempt.is_confirmed)
+    def needs_priority(self) -> bool:
+        return self.record.is_background or (self._listener is not None and self._listener.has_client)
 
     def get_checkpoint(self) -> Checkpoint:
-        return Checkpoint(
-            self.pipeline, self.standby, self.stall_timer.stalled_s, self.cached_token_count, self.waited_s
+        standby, former_pipelines = self._checkpoint.standby, self._checkpoint.former_pipelines
+        if self.attempt is not None and self.attempt.standbys:
+            standby, *others = (view.status.pipeline for view in self.attempt.standbys)
+            former_pipelines = tuple(others)
+        self._checkpoint = msgspec.structs.replace(
+            self._checkpoint,
+            pipeline=self.pipeline,
+            standby=standby,
+            stalled_s=self.stall_timer.stalled_s,
+            cached_token_count=self.cached_token_count,
+            waited_s=max(0.0, self._checked_at - self.waiting_since),
+            former_pipelines=former_pipelines,
         )
-
-    def set_standby(self, standby: int | None) -> None:
-        if standby != self.standby:
-            self.former_standby, self.standby = self.standby, standby
+        return self._checkpoint
 
     def stop(self, *, is_finished: bool = True) -> None:
         """Unless `is_finished`, stages keep the request's KV blocks for another stream."""
@@ -112,7 +169,7 @@ class Stream:
             self._listener = None  # A reference cycle would keep the prompt in memory until a full garbage collection.
             self._handle_stop(self)
 
-    def accept_token(self, index: int, token_id: int | None) -> None:
+    def accept_token(self, index: int, token_id: int | None, logprobs: bytes, now: float) -> None:
         """Append the next token, or compare an earlier one. `token_id` None is the end of the sequence."""
         if index < len(self.token_ids):
             if token_id != self.token_ids[index]:
@@ -121,26 +178,31 @@ class Stream:
             self._finish("stop")
         elif self._listener is not None:
             self.token_ids.append(token_id)
-            self.waited_s, self.failure_count = 0.0, 0
+            self.waiting_since = now
+            if self.is_isolated or self.move_count:
+                self.failed_views, self.is_isolated, self.move_count = [], False, 0
             self.stall_timer.reset()
-            self._listener.handle_token(token_id, b"")
+            self._listener.handle_token(token_id, logprobs)
             self.check_length()
 
     def check_length(self) -> None:
-        if len(self.token_ids) >= self.spec.sampling.max_tokens:
+        if len(self.token_ids) >= self.record.sampling.max_tokens:
             self._finish("length")
 
-    def record_failure(self, reason: str) -> None:
-        self.failure_count += 1
-        if self.failure_count == CACHE_BYPASS_FAILURE_COUNT:
-            self.cache_namespace = f"{self.cache_namespace}/{self.spec.request_id}/{len(self.token_ids)}"
-        if self.failure_count >= MAX_FAILURE_COUNT:
-            self._fail("generation_failed", f"{self.failure_count} attempts failed, the last with reason {reason}")
+    def record_failure(self, view: PipelineView, reason: EndReason) -> None:
+        """The next attempt shares no pass, so that its result shows whether this request was the cause."""
+        self.is_isolated = True
+        if reason is EndReason.BATCH_ERROR:
+            return
+        self.failed_views.append(view)
+        if len(self.failed_views) == CACHE_BYPASS_FAILURE_COUNT:
+            self.cache_namespace = json.dumps([self.cache_namespace, self.record.request_id, len(self.token_ids)])
+            self.demand.locations.clear()
+        if len(self.failed_views) >= MAX_FAILURE_COUNT:
+            self._fail("generation_failed", f"{MAX_FAILURE_COUNT} attempts failed, the last with reason {reason}")
 
-    def advance_timers(self, elapsed_s: float, is_stalled: bool) -> None:
-        if not is_stalled:
-            self.waited_s += elapsed_s
-        timer = self.stall_timer
+    def advance_timers(self, now: float, elapsed_s: float, is_stalled: bool) -> None:
+        timer, self._checked_at = self.stall_timer, now
         timer.record_interval(elapsed_s, is_stalled)
         if timer.has_expired:
             self._fail(STAGE_UNAVAILABLE, f"no pipeline had all of its stages available for {timer.timeout_s:g} s")

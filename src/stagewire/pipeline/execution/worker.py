@@ -1,209 +1,274 @@
-"""A stage's data path: check an activation, queue it, transform it and pass it on (I4, I5)."""
+"""A stage's data path: check a micro-batch, queue it, transform it and pass it on (I4, I5)."""
 
+import asyncio
 from collections import deque
+from collections.abc import Callable
 
 from stagewire.actor import ActorAddress
-from stagewire.model.interface import BLOCK_POSITIONS, SamplingState, StageModel
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.execution.device import Device, InlineDevice, ThreadDevice
-from stagewire.pipeline.execution.scheduler import Scheduler
-from stagewire.pipeline.execution.sequence import Sequence, WorkItem
+from stagewire.pipeline.cost import PassCost
+from stagewire.pipeline.execution.cost_model import record_pass
+from stagewire.pipeline.execution.device import create_device
+from stagewire.pipeline.execution.forward_pass import ForwardPass, LoadedModel, Work
+from stagewire.pipeline.execution.sequence import NOT_STARTED, Sequence
 from stagewire.pipeline.execution.sequence_table import SequenceTable
-from stagewire.pipeline.head.prefill_queue import compute_max_window
-from stagewire.pipeline.messages import (
-    Activation,
-    ChunkProcessed,
-    EndReason,
-    RestoreSequence,
-    SequenceFailed,
-    TokenSampled,
-)
+from stagewire.pipeline.execution.work_queue import WorkQueue
+from stagewire.pipeline.links.ring_links import RingLinks
+from stagewire.pipeline.messages import EndReason
+from stagewire.pipeline.stage_messages import Batch, BatchFinished, CloseSequence, SequenceFailed
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.transport.event_log import RateLimitedLog
 
-PASS_TIMEOUT_S = 15.0  # A longer forward pass no longer counts as progress.
-
 
 class Worker:
-    model: StageModel  # Set before the stage claims a name.
+    """`handle_error` receives each micro-batch whose pass raised, after its sequences have been closed."""
 
-    def __init__(self, context: StageContext) -> None:
-        self.table = SequenceTable(context)
-        self.sequences = self.table.sequences
+    def __init__(
+        self, context: StageContext, table: SequenceTable, links: RingLinks, handle_error: Callable[[Work], None]
+    ) -> None:
+        self.table = table
+        self.sequences = table.sequences
+        self.loaded: LoadedModel | None = None  # Set before the stage claims a name.
+        self.cost = PassCost()
+        self.reads_rows = False
+        self.running: ForwardPass | None = None
+        self.is_probing = False  # The running pass belongs to no request and no epoch.
+        self.longest_abandoned_pass_s = 0.0  # Of those that returned after all.
         self.processed_count = 0
         self.rejected_count = 0
-        self._context = context
         self._actor = context.actor
         self._fence = context.fence
         self._clock = context.environment.clock
+        self._links = links
+        self._handle_error = handle_error
         self._activation_bytes = context.backend.activation_bytes
-        self._window_positions = compute_max_window(self._activation_bytes)
-        self._is_last_stage = False
         self._log = RateLimitedLog(context.environment)
-        self._scheduler = Scheduler(context.config, self.sequences)
-        self._running: list[WorkItem] | None = None
-        self._pass_started_at = 0.0
-        self._outputs: deque[WorkItem] = deque()
-        spins = context.config.compute.mode == "spin"
-        self._device: Device
-        if spins or context.backend.is_blocking:
-            self._device = ThreadDevice(self._clock, self._compute_batch, self._handle_pass_end, spins=spins)
-        else:
-            self._device = InlineDevice(self._clock, self._compute_batch, self._handle_pass_end)
-
-    def set_model(self, model: StageModel, stage_index: int) -> None:
-        self.model = model
-        self._is_last_stage = stage_index == self._context.config.model.stage_count - 1
+        self._queue = WorkQueue()
+        self._outputs: deque[Work] = deque()
+        self._closed_sequences: list[Sequence] = []  # Their caches are freed once no pass runs.
+        self._probe: tuple[ForwardPass, asyncio.Future[float]] | None = None
+        self.device = create_device(self._clock, context.backend, context.config.compute, self._handle_pass_end)
 
     def stop(self) -> None:
-        self._device.close()
+        self.device.close()
         self._log.flush()
 
-    def is_computing(self) -> bool:
-        return self._running is not None and self._clock.now() - self._pass_started_at < PASS_TIMEOUT_S
+    def accept_batch(self, sender: ActorAddress, batch: Batch, payload: memoryview | None) -> None:
+        wiring = self._fence.check_epoch(batch)
+        if wiring is None or sender != wiring.predecessor:
+            self._reject_batch(batch, "stale_epoch" if wiring is None else "wrong_sender")
+            return
+        work = Work(batch, [], payload, 0, 0, 0, self._clock.now() + batch.due_in_s)
+        for attempt_id, position, count, token_id in batch.segments:
+            sequence = self.sequences.get(attempt_id)
+            if sequence is None or not sequence.is_next_position(position):
+                sequence = self._check_segment(wiring, attempt_id, position, count)
+                if sequence is None:
+                    continue
+            sequence.next_position = position + count
+            work.sequences.append(sequence)
+            work.context_count += position * count
+            if position >= sequence.input_count:
+                sequence.chain.token_ids.append(token_id)
+                work.token_count += 1
+            else:
+                work.position_count += count
+                if not batch.prefill_share:  # The chunks of one sequence must not overtake each other.
+                    work.due_at = max(work.due_at, sequence.due_at)
+        if len(work.sequences) < len(batch.segments):
+            self._keep_segments(work, work.sequences)
+        if work.position_count and not batch.prefill_share:
+            for sequence in work.sequences:
+                sequence.due_at = work.due_at
+        self._queue.add_work(work)
+        if self.running is None:
+            self.run_passes()
 
-    def restore_sequence(self, sender: ActorAddress, message: RestoreSequence) -> None:
-        sequence = self.sequences.get(message.attempt_id)
-        if sequence is not None and not sequence.is_started:
-            self.table.start_sequence(sequence, message.block_count)
-            if not self._context.backend.is_blocking:
-                sequence.restore_cache(self.model)
+    def close_sequence(self, sender: ActorAddress, message: CloseSequence) -> None:
+        self._remove_sequence(message.attempt_id, is_finished=message.is_finished)
+
+    def fail_sequence(self, attempt_id: str, reason: EndReason) -> None:
+        self._remove_sequence(attempt_id)
+        if wiring := self._fence.wiring:
+            self._actor.send(wiring.members[0], SequenceFailed(wiring.pipeline, wiring.epoch, attempt_id, reason))
 
     def discard_sequences(self) -> None:
         """Reject all unfinished work at the end of the epoch."""
-        for item in (*self._outputs, *(self._running or ()), *self._scheduler.take_all()):
-            self._reject_activation(item.activation, "stale_epoch")
+        running = self.running.works if self.running and not self.is_probing else ()
+        for work in (*self._outputs, *running, *self._queue.take_all()):
+            self._reject_batch(work.batch, "stale_epoch")
         self._outputs.clear()
+        for attempt_id in list(self.sequences):
+            self._remove_sequence(attempt_id)
+
+    def unload_model(self) -> None:
+        """Stop using the model, whose running pass may still change it, and end every sequence that it holds."""
+        running, self.running, self.loaded, self._probe = self.running, None, None, None
+        if running is not None:
+            self.device.abandon_pass()
+            for work in () if self.is_probing else running.works:
+                self._outputs.append(Work(_copy_without_segments(work.batch), [], None, 0, 0, 0))
+        self.is_probing = False
         for attempt_id, sequence in list(self.sequences.items()):
-            for activation, _ in sequence.early_chunks.values():
-                self._reject_activation(activation, "stale_epoch")
-            self.table.remove_sequence(attempt_id)
+            if running is None or not any(sequence in work.sequences for work in running.works):
+                self.fail_sequence(attempt_id, EndReason.EXPIRED)
+            else:
+                self.table.remove_sequence(attempt_id)
+        self._closed_sequences.clear()
+        self.run_passes()
 
-    def accept_activation(self, sender: ActorAddress, activation: Activation, payload: memoryview | None) -> None:
-        wiring = self._fence.check_epoch(activation)
-        sequence = self.sequences.get(activation.attempt_id)
-        if wiring is None:
-            self._reject_activation(activation, "stale_epoch")
-        elif sender != wiring.predecessor:
-            self._reject_activation(activation, "wrong_sender")
-        elif sequence is None:
-            self._reject_activation(activation, "unknown_attempt")
-            self._fail_sequence(wiring, activation.attempt_id, EndReason.UNKNOWN_ATTEMPT)
-        else:
-            if not sequence.is_started:
-                self.table.start_sequence(sequence, activation.reused_block_count)
-            if self._check_position(wiring, sequence, activation, payload):
-                self._queue_activation(sequence, activation, payload)
-                while sequence.next_position in sequence.early_chunks:
-                    self._queue_activation(sequence, *sequence.early_chunks.pop(sequence.next_position))
-                if self._running is None:
-                    self.run_passes()
+    async def run_probe(self, probe: ForwardPass) -> float:
+        """Run `probe` as the next pass, outside the fence, and return its duration."""
+        self._probe = probe, (future := asyncio.get_running_loop().create_future())
+        self.run_passes()
+        duration_s: float = await future
+        return duration_s
 
-    def _check_position(
-        self, wiring: Wiring, sequence: Sequence, activation: Activation, payload: memoryview | None
-    ) -> bool:
-        """Return whether `activation` is the sequence's next. Hold a prefill chunk that has overtaken another."""
-        position = activation.position
-        if position == sequence.next_position:
-            return True
-        if position < sequence.next_position or position in sequence.early_chunks:
-            self._reject_activation(activation, "duplicate")
-        elif position < min(sequence.input_count, sequence.next_position + self._window_positions):
-            sequence.early_chunks[position] = activation, payload
-        else:
-            self._reject_activation(activation, "gap")
-            self._fail_sequence(wiring, activation.attempt_id, EndReason.GAP)
-        return False
-
-    def _queue_activation(self, sequence: Sequence, activation: Activation, payload: memoryview | None) -> None:
-        sequence.next_position += len(activation.token_ids)
-        is_decode = activation.position >= sequence.input_count
-        self._scheduler.add_item(WorkItem(sequence, activation, payload, sequence.next_position, is_decode))
+    def free_cache(self, sequence: Sequence) -> None:
+        self._closed_sequences.append(sequence)
+        if self.running is None:
+            self._free_caches()
 
     def run_passes(self) -> None:
         """Release finished outputs and keep the device busy, while the lease holds. A lapsed lease discards nothing."""
-        while True:
-            started_at = self._clock.now()  # The device is free while the previous outputs are sent.
-            if self._outputs and not self._release_outputs():
-                return
-            if self._running is not None or not self._scheduler.has_work() or self._fence.check_lease() is None:
-                return
-            batch, duration_s = self._scheduler.take_batch()
-            self._running, self._pass_started_at = batch, started_at
-            if not self._device.start_pass(batch, started_at + duration_s, self._scheduler.has_work()):
-                return
-            self._collect_outputs(batch)
+        device, clock = self.device, self._clock
+        while self.running is None:
+            started_at = clock.now()  # The device is free while the previous outputs are sent.
+            if self._outputs and not device.is_concurrent:
+                self._release_outputs()
+            if (forward_pass := self._take_pass()) is None:
+                break
+            self.running, forward_pass.started_at = forward_pass, started_at
+            if device.start_pass(forward_pass, self._queue.work_count > 0):
+                self._collect_outputs(forward_pass)
+        if self._outputs:
+            self._release_outputs()
 
-    def _handle_pass_end(self) -> None:
-        if self._running is not None:
-            self._collect_outputs(self._running)
+    def _check_segment(self, wiring: Wiring, attempt_id: str, position: int, count: int) -> Sequence | None:
+        """Return the segment's sequence if the segment is its first, and else reject the segment."""
+        sequence = self.sequences.get(attempt_id)
+        if sequence is not None and sequence.next_position == NOT_STARTED:
+            self.table.start_sequence(sequence, position)
+            if position == sequence.next_position:
+                return sequence
+        if sequence is not None and position < sequence.next_position:
+            reason = "duplicate"
+        else:
+            reason = EndReason.UNKNOWN_ATTEMPT if sequence is None else EndReason.GAP
+            self.fail_sequence(attempt_id, reason)
+        self._count_rejection(wiring.pipeline, wiring.epoch, count, reason)
+        return None
+
+    def _keep_segments(self, work: Work, sequences: list[Sequence]) -> None:
+        """Remove the segments of all other sequences. Even an empty micro-batch goes on, to leave stage 0's window."""
+        attempt_ids = {sequence.spec.attempt_id for sequence in sequences}
+        segments, parts, offset = [], [], 0
+        for segment in work.batch.segments:
+            size = segment[2] * self._activation_bytes
+            if segment[0] in attempt_ids:
+                segments.append(segment)
+                parts.append(work.payload[offset : offset + size] if work.payload else b"")
+            offset += size
+        work.batch.segments, work.sequences = segments, sequences
+        work.payload = memoryview(bytearray().join(parts)) if work.payload and segments else None
+
+    def _take_pass(self) -> ForwardPass | None:
+        if self._probe is not None:
+            self.is_probing = True
+            return self._probe[0]
+        while self._queue.work_count and self.loaded is not None and self._fence.check_lease() is not None:
+            works = self._queue.take_works(self.cost)
+            token_count = position_count = context_count = 0
+            for work in works:
+                for sequence in work.sequences:
+                    if sequence.is_closed:
+                        self._keep_segments(work, [item for item in work.sequences if not item.is_closed])
+                        break
+                if not work.sequences:
+                    self._outputs.append(work)
+                    works = [other for other in works if other is not work]
+                    continue
+                token_count += work.token_count
+                position_count += work.position_count
+                context_count += work.context_count
+            if works:
+                return ForwardPass(self.loaded, works, token_count, position_count, context_count, self.reads_rows)
+        return None
+
+    def _handle_pass_end(self, forward_pass: ForwardPass) -> None:
+        if forward_pass is self.running:
+            self._collect_outputs(forward_pass)
             self.run_passes()
+        else:
+            duration_s = self._clock.now() - forward_pass.started_at
+            self.longest_abandoned_pass_s = max(self.longest_abandoned_pass_s, duration_s)
 
-    def _compute_batch(self, batch: list[WorkItem]) -> None:
-        """Run the model. This may be on the device's thread, so it touches only `batch`."""
-        model = self.model
-        for item in batch:
-            sequence = item.sequence
-            if sequence.is_closed:
-                continue
-            try:
-                cache = sequence.restore_cache(model) if sequence.cache is None else sequence.cache
-                if item.payload is None:
-                    item.payload = model.embed_tokens(item.activation.token_ids)
-                model.forward([cache], [len(item.activation.token_ids)], item.payload)
-                if self._is_last_stage and item.next_position >= sequence.input_count:
-                    spec, activation = sequence.spec, item.payload[-self._activation_bytes :]
-                    state = SamplingState(spec.sampling, [0] * item.next_position, spec.prompt_count)
-                    item.token_id = model.sample_tokens([state], [activation])[0].token_id
-            except Exception as error:
-                item.error = error
+    def _collect_outputs(self, forward_pass: ForwardPass) -> None:
+        self.running, duration_s = None, self._clock.now() - forward_pass.started_at
+        if self.is_probing:
+            self.is_probing = False
+            if self._probe is not None and self._probe[0] is forward_pass:
+                future, self._probe = self._probe[1], None
+                if not future.done():
+                    future.set_result(duration_s)
+        else:
+            has_error = False
+            for work in forward_pass.works:
+                if work.error is not None:
+                    has_error = True
+                    self._drop_failed_work(work)
+            if not has_error:
+                record_pass(self.cost, forward_pass, duration_s)
+            self._outputs.extend(forward_pass.works)
+        if self._closed_sequences:
+            self._free_caches()
 
-    def _collect_outputs(self, batch: list[WorkItem]) -> None:
-        self._running = None
-        self._scheduler.charge_pass(batch[0].is_decode, self._pass_started_at, self._clock.now())
-        self._outputs.extend(batch)
+    def _drop_failed_work(self, work: Work) -> None:
+        for sequence in work.sequences:
+            self._remove_sequence(sequence.spec.attempt_id)
+        self._handle_error(work)
+        self._keep_segments(work, [])
+        work.updates = work.tokens = None
 
-    def _release_outputs(self) -> bool:
-        """Return False if a lapsed lease holds outputs back."""
+    def _release_outputs(self) -> None:
         outputs = self._outputs
         while outputs:
-            item = outputs[0]
-            if not item.sequence.is_closed:
-                position_count = len(item.activation.token_ids)
-                wiring = self._fence.admit_output(position_count)
-                if wiring is None:
-                    return False
-                self.processed_count += position_count
-                self._send_output(wiring, item)
+            work = outputs[0]
+            batch, position_count = work.batch, work.token_count + work.position_count if work.sequences else 0
+            if self._fence.check_epoch(batch) is None:  # The epoch ended during the pass.
+                outputs.popleft()
+                continue
+            if (wiring := self._fence.admit_output(position_count)) is None:
+                return
             outputs.popleft()
-        return True
+            self.processed_count += position_count
+            if wiring.stage + 1 == len(wiring.members):
+                finished = BatchFinished(batch.pipeline, batch.epoch, batch.number, work.tokens or [])
+                self._actor.send(wiring.successor, finished)
+            else:
+                batch.due_in_s = work.due_at - self._clock.now()
+                self._links.send_batch(wiring, batch, work.payload)
+            for update in work.updates or ():
+                if not update.sequence.is_closed:
+                    self.table.store_update(update)
 
-    def _send_output(self, wiring: Wiring, item: WorkItem) -> None:
-        pipeline, epoch, attempt_id = wiring.pipeline, wiring.epoch, item.activation.attempt_id
-        if item.error is not None:
-            self._log.count_event("model_failed", error=type(item.error).__name__)
-            self._fail_sequence(wiring, attempt_id, EndReason.MODEL_ERROR)
-            return
-        if not self._is_last_stage:
-            self._actor.send(wiring.successor, item.activation, item.payload, item.activation.lane)
-        elif item.next_position >= item.sequence.input_count:
-            self._actor.send(
-                wiring.successor, TokenSampled(pipeline, epoch, attempt_id, item.next_position, item.token_id)
-            )
-        else:
-            self._actor.send(wiring.successor, ChunkProcessed(pipeline, epoch, attempt_id, item.next_position))
-        unsealed_token_ids = item.sequence.unsealed_token_ids
-        unsealed_token_ids += item.activation.token_ids
-        while len(unsealed_token_ids) >= BLOCK_POSITIONS:
-            self.table.seal_block(item.sequence)
+    def _remove_sequence(self, attempt_id: str, *, is_finished: bool = False) -> None:
+        if sequence := self.table.remove_sequence(attempt_id, is_finished=is_finished):
+            self.free_cache(sequence)
 
-    def _fail_sequence(self, wiring: Wiring, attempt_id: str, reason: EndReason) -> None:
-        self.table.remove_sequence(attempt_id)
-        self._actor.send(wiring.members[0], SequenceFailed(wiring.pipeline, wiring.epoch, attempt_id, reason))
+    def _free_caches(self) -> None:
+        while self._closed_sequences:
+            if (cache := self._closed_sequences.pop().cache) is not None:
+                cache.free()
 
-    def _reject_activation(self, activation: Activation, reason: str) -> None:
-        count = len(activation.token_ids)
-        self.rejected_count += count
-        self._log.count_event(
-            "activation_rejected", count, pipeline=activation.pipeline, epoch=activation.epoch, reason=reason
-        )
+    def _reject_batch(self, batch: Batch, reason: str) -> None:
+        self._count_rejection(batch.pipeline, batch.epoch, sum(segment[2] for segment in batch.segments), reason)
+
+    def _count_rejection(self, pipeline: int, epoch: int, count: int, reason: str) -> None:
+        if count:
+            self.rejected_count += count
+            self._log.count_event("activation_rejected", count, pipeline=pipeline, epoch=epoch, reason=str(reason))
+
+
+def _copy_without_segments(batch: Batch) -> Batch:
+    return Batch(batch.pipeline, batch.epoch, batch.number, [], batch.due_in_s, batch.prefill_share)

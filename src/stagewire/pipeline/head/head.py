@@ -1,23 +1,36 @@
-"""The duties of a pipeline's first stage: it paces heartbeats and reports their results to entry nodes."""
+"""The duties of a pipeline's first stage: it paces heartbeats, and reports their results to entry nodes."""
+
+import math
 
 import msgspec
 
 from stagewire.actor import ActorAddress
+from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.execution.worker import Worker
-from stagewire.pipeline.head.sequencer import Sequencer
-from stagewire.pipeline.messages import PipelineStatus, RingReport, WiringAnnouncement
-from stagewire.pipeline.timing import predict_token_time
+from stagewire.pipeline.cost import PipelineCost
+from stagewire.pipeline.execution.stage_report import StageReporter
+from stagewire.pipeline.head.attempt_table import AttemptTable
+from stagewire.pipeline.head.batcher import Batcher
+from stagewire.pipeline.messages import (
+    NOTICEABLE_DELAY_S,
+    AttemptEnded,
+    EndReason,
+    OpenAttempt,
+    PipelineStatus,
+    RingReport,
+    WiringAnnouncement,
+)
+from stagewire.pipeline.stage_messages import StageFailed
 from stagewire.pipeline.wiring.coordinator import WiringCoordinator
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.pipeline.wiring.messages import Heartbeat
 from stagewire.pipeline.wiring.participant import WiringParticipant
 from stagewire.transport.interface import NodeId, Timer
 
-BUSY_INTERVAL_S = 0.1
+BUSY_INTERVAL_S = NOTICEABLE_DELAY_S
 IDLE_INTERVAL_S = 0.5
-SMOOTHING_WEIGHT = 0.1
-IDLE_SMOOTHING_WEIGHT = 0.02  # Lets a pipeline that was slow attract a request again.
+MIN_INTERVAL_S = 0.005  # Between the first heartbeats of an epoch, and between two statuses.
+RING_TIME_WEIGHT = 1 / 8
 
 
 class PipelineHead:
@@ -25,101 +38,165 @@ class PipelineHead:
         self,
         context: StageContext,
         participant: WiringParticipant,
-        worker: Worker,
+        reporter: StageReporter,
         pipeline: int,
         dispatchers: dict[NodeId, ActorAddress],
     ) -> None:
-        self.coordinator = WiringCoordinator(context, participant, pipeline, self._start_heartbeats)
-        self.sequencer = Sequencer(context, worker, self._shorten_interval)
+        self.coordinator = WiringCoordinator(context, participant, pipeline, self._start_epoch)
+        self.table: AttemptTable | None = None  # From the first heartbeat of an epoch that returns.
         self._context = context
+        self._clock = context.environment.clock
+        self._reporter = reporter
         self._dispatchers = dispatchers
-        self._kv_capacity = worker.table.manager.capacity
+        self._announcement: WiringAnnouncement | None = None
         self._announced: set[NodeId] = set()
+        self._attempt_numbers: dict[NodeId, int] = {}
         self._status = PipelineStatus(pipeline, 0)
+        self._is_status_scheduled = False
+        self._published_at = self._committed_at = -math.inf
         self._interval_s = IDLE_INTERVAL_S
         self._timer: Timer = context.actor.call_later(IDLE_INTERVAL_S, self._handle_timer)
 
     def stop(self) -> None:
         self._timer.cancel()
+        self._dispatchers = {}
         self.coordinator.stop()
 
+    def open_attempt(self, entry: ActorAddress, request: OpenAttempt) -> None:
+        context, self._attempt_numbers[entry.node_id] = self._context, request.number
+        is_current = context.fence.check_epoch(request) and request.fingerprint == context.backend.fingerprint
+        if self.table is None or not is_current or not self._status.is_ready:
+            context.actor.send(entry, AttemptEnded(request.spec.attempt_id, EndReason.NOT_READY))
+            return
+        self.table.open_attempt(entry, request)
+        self._schedule_status()
+        if self._interval_s > BUSY_INTERVAL_S:
+            self._handle_timer()
+
     def handle_epoch_end(self) -> None:
-        self.sequencer.discard_attempts()
-        self._status.is_ready = False
+        self._set_unready()
+        self.table = self._announcement = None
+        self._status.failures, self._status.blocked_link = {}, None
         self._publish_status()
 
     def handle_loss(self, address: ActorAddress) -> None:
         self._announced.discard(address.node_id)
-        self.sequencer.expire_entry(address)
+        if self.table is not None:
+            self.table.end_attempts(address)
+
+    def remove_entry(self, node_id: NodeId) -> None:
+        self._attempt_numbers.pop(node_id, None)
+
+    def handle_stage_failure(self, sender: ActorAddress, message: StageFailed) -> None:
+        if self._context.fence.check_epoch(message):
+            self._status.failures[message.stage] = message.reason
+            self._set_unready()
+            self._publish_status()
 
     def handle_heartbeat(self, wiring: Wiring, heartbeat: Heartbeat) -> None:
-        """Process a heartbeat that has completed its lap."""
-        status, is_first_lap = self._status, not self.coordinator.has_completed_heartbeat
-        ring_time_s = self.coordinator.complete_heartbeat(heartbeat)
-        self.sequencer.kv_capacity = heartbeat.report.kv_capacity
-        self.sequencer.record_ring_time(ring_time_s)
-        status.ring_time_s += (ring_time_s - status.ring_time_s) * (SMOOTHING_WEIGHT if status.is_ready else 1.0)
-        status.ring_time_s = min(status.ring_time_s, 2 * ring_time_s)
-        status.is_ready = heartbeat.lease_count == len(wiring.members)
+        """Process a heartbeat that has passed every stage."""
+        status, report, is_first = self._status, heartbeat.report, self.table is None
+        round_trip_s, previous_s = self.coordinator.complete_heartbeat(heartbeat), status.cost.ring_time_s
+        status.cost = cost = report.cost
+        cost.activation_bytes = self._context.backend.activation_bytes
+        cost.row_copy_s = cost.slowest_link_s * self._context.backend.kv_bytes_per_token / cost.activation_bytes
+        # One late heartbeat does not make a ring slow, and one early one shows that it is not.
+        smoothed_s = previous_s + (min(round_trip_s, 4 * previous_s) - previous_s) * RING_TIME_WEIGHT
+        cost.ring_time_s = min(smoothed_s, 2 * round_trip_s) if status.is_ready else round_trip_s
+        if self.table is None:
+            self.table = self._create_table(wiring, report)
+        self.table.batcher.cost = cost
+        self.table.batcher.update_plan()
+        self.table.batcher.send_batches()
         status.is_draining, status.interval_s = heartbeat.is_draining, heartbeat.interval_s
-        status.uncopied_request_ids = heartbeat.report.uncopied_request_ids
-        if status.is_ready:
+        status.failures, status.blocked_link = report.failures, report.blocked_link
+        status.uncopied_request_ids = report.uncopied_request_ids
+        is_working = report.are_links_verified and not report.failures and report.blocked_link is None
+        if is_working and heartbeat.lease_count == len(wiring.members):
+            status.is_ready = True
             self.coordinator.clear_failures()
-        backlog, rate = self.sequencer.list_backlog(), self.sequencer.prefill_queue.rate
-        status.backlog_positions, status.longest_positions = sum(backlog), max(backlog, default=0)
-        status.position_time_s, status.position_margin_s = rate.position_time_s, rate.margin_s
-        if heartbeat.report.is_computing:
-            self.sequencer.record_progress()
-        self._update_slowdown()
-        self._publish_status()
-        if is_first_lap:  # The other stages get their leases on the second lap.
+        else:
+            self._set_unready()
+        self._publish_status(is_advancing=not report.is_stalled)
+        if is_first:  # The other stages get their leases from the second heartbeat.
             self._handle_timer()
 
-    def _start_heartbeats(self) -> None:
+    def _create_table(self, wiring: Wiring, report: RingReport) -> AttemptTable:
+        context, sampling_fields = self._context, frozenset(report.sampling_fields or ())
+        fingerprint, site = context.backend.fingerprint, context.membership.local_record.site
+        self._announcement = WiringAnnouncement(
+            wiring.pipeline, wiring.epoch, fingerprint, site, wiring.members, sampling_fields
+        )
+        self._announced.clear()
+        batcher = Batcher(self._clock, wiring, report.cost, self._reporter.worker.accept_batch)
+        return AttemptTable(context, wiring, batcher)
+
+    def _set_unready(self) -> None:
+        self._status.is_ready = False
+        if self.table is not None:
+            self.table.end_attempts()
+
+    def _start_epoch(self) -> None:
         if wiring := self._context.fence.wiring:
-            self._status = PipelineStatus(wiring.pipeline, wiring.epoch)
-            self._announced.clear()
-            self._handle_timer()
-
-    def _shorten_interval(self) -> None:
-        if self._interval_s > BUSY_INTERVAL_S:
+            self._status, self._committed_at = PipelineStatus(wiring.pipeline, wiring.epoch), self._clock.now()
             self._handle_timer()
 
     def _handle_timer(self) -> None:
-        self._interval_s = BUSY_INTERVAL_S if self.sequencer.attempts else IDLE_INTERVAL_S
+        interval_s = BUSY_INTERVAL_S if self.table and self.table.attempts else IDLE_INTERVAL_S
+        # The interval doubles from the start of an epoch, whose links are being verified and measured.
+        age_s = max(self._clock.now() - self._committed_at, self._status.ring_time_s, MIN_INTERVAL_S)
+        self._interval_s = min(interval_s, age_s)
         self._timer.cancel()
         self._timer = self._context.actor.call_later(self._interval_s, self._handle_timer)
         self.coordinator.check_progress()
-        self.sequencer.check_deadlines()
+        if self.table is not None:
+            self.table.check_deadlines()
         if wiring := self._context.fence.wiring:
-            self.coordinator.send_heartbeat(wiring, self._interval_s, RingReport(self._kv_capacity))
+            report = self._create_report()
+            self._reporter.update_report(wiring, report, self._interval_s)
+            self.coordinator.send_heartbeat(wiring, self._interval_s, report)
         else:
             self._publish_status()
 
-    def _update_slowdown(self) -> None:
-        status, measured_s = self._status, self.sequencer.take_mean_token_time()
-        if measured_s is not None:
-            predicted_s = predict_token_time(self._context.config, len(self.sequencer.attempts), status.ring_time_s)
-            sample = min(measured_s / predicted_s, 3 * status.slowdown)  # One pause does not make a pipeline slow.
-            status.slowdown += (sample - status.slowdown) * SMOOTHING_WEIGHT
-        elif not self.sequencer.attempts:
-            status.slowdown += (1.0 - status.slowdown) * IDLE_SMOOTHING_WEIGHT
+    def _create_report(self) -> RingReport:
+        stage_count = self._context.config.model.stage_count
+        if self.table is None:
+            queue_delay_s = NOTICEABLE_DELAY_S / stage_count
+            return RingReport(queue_delay_s, NOTICEABLE_DELAY_S, False, PipelineCost(), self._reporter.sampling_fields)
+        batcher, cost = self.table.batcher, self._status.cost
+        # Rows are copied one by one if a user would notice their replay, on top of the rest of a failover.
+        replay_s = cost.predict_round_trip(0, BLOCK_POSITIONS) - cost.predict_round_trip(0, 0)
+        copies_rows = replay_s > NOTICEABLE_DELAY_S / 4 and cost.row_copy_s < cost.predict_position_time()
+        copy_interval_s = min(NOTICEABLE_DELAY_S, batcher.token_time_s if copies_rows else math.inf) / 2
+        return RingReport(batcher.get_token_slack() / stage_count, copy_interval_s, copies_rows, PipelineCost())
 
-    def _publish_status(self) -> None:
-        context, status = self._context, self._status
-        status.blocked_link, status.refusal = self.coordinator.blocked_link, self.coordinator.refusal
-        attempt_counts, remaining_counts = self.sequencer.summarize_attempts(status.ring_time_s)
+    def _schedule_status(self) -> None:
+        if not self._is_status_scheduled:
+            self._is_status_scheduled = True
+            delay_s = max(0.0, self._published_at + MIN_INTERVAL_S - self._clock.now())
+            self._context.actor.call_later(delay_s, self._publish_scheduled_status)
+
+    def _publish_scheduled_status(self) -> None:
+        self._is_status_scheduled = False
+        self._publish_status()
+
+    def _publish_status(self, *, is_advancing: bool = False) -> None:
+        actor, table, self._published_at = self._context.actor, self.table, self._clock.now()
+        status = msgspec.structs.replace(
+            self._status,
+            is_advancing=is_advancing,
+            blocked_link=self._status.blocked_link or self.coordinator.blocked_link,
+            refusal=self.coordinator.refusal,
+        )
+        if table is not None:
+            status.prefills, status.free_block_count = table.list_prefills(), table.count_free_blocks()
+            status.prefix_hashes, table.prefix_hashes = table.prefix_hashes, []
         for node_id, dispatcher in self._dispatchers.items():
-            if node_id not in self._announced and (wiring := context.fence.wiring):
+            if node_id not in self._announced and self._announcement is not None:
                 self._announced.add(node_id)
-                context.actor.monitor(dispatcher)
-                fingerprint, site = context.backend.fingerprint, context.membership.local_record.site
-                context.actor.send(
-                    dispatcher, WiringAnnouncement(wiring.pipeline, wiring.epoch, fingerprint, site, wiring.members)
-                )
-            addressed_status = msgspec.structs.replace(
-                status,
-                other_sequence_count=len(self.sequencer.attempts) - attempt_counts[node_id],
-                remaining_counts=remaining_counts.get(node_id, {}),
-            )
-            context.actor.send(dispatcher, addressed_status)
+                actor.monitor(dispatcher)
+                actor.send(dispatcher, self._announcement)
+            status.attempt_number = self._attempt_numbers.get(node_id, -1)
+            if table is not None:
+                status.other_sequence_count = len(table.attempts) - table.outbox.attempt_counts[dispatcher]
+            actor.send(dispatcher, status)

@@ -1,29 +1,52 @@
-"""On the first stage: sends sampled tokens to entry nodes, several in one message when they come quickly."""
+"""On the first stage: sends sampled tokens, and other evidence of progress, to entry nodes."""
 
 import math
+from collections import Counter
 
 from stagewire.actor import Actor, ActorAddress
-from stagewire.pipeline.messages import Tokens
+from stagewire.pipeline.messages import NOTICEABLE_DELAY_S, Token, Tokens
 
-INTERVAL_PER_TOKEN_S = 0.001  # So tokens wait only while a pipeline produces more than 1,000 each second.
+INTERVAL_PER_TOKEN_S = 0.001  # So tokens share a message only while a pipeline produces more than 1,000 each second.
 MAX_INTERVAL_S = 0.015
+PROGRESS_INTERVAL_S = NOTICEABLE_DELAY_S / 4  # An entry node that has no token for this long gets an empty message.
 
 
 class TokenOutbox:
     def __init__(self, actor: Actor) -> None:
+        self.attempt_counts: Counter[ActorAddress] = Counter()  # By entry node.
         self._actor = actor
         self._clock = actor.system.environment.clock
-        self._pending: dict[ActorAddress, list[tuple[str, int, int | None]]] = {}
-        self._next_flush_at = -math.inf
+        self._pending: dict[ActorAddress, list[Token]] = {}
+        self._informed: set[ActorAddress] = set()  # In the current progress interval.
+        self._next_flush_at = self._next_progress_at = -math.inf
+        self._is_flush_scheduled = False
 
-    def add_token(self, entry: ActorAddress, attempt_id: str, index: int, token_id: int | None) -> None:
-        if not self._pending:
-            delay_s = self._next_flush_at - self._clock.now()
-            if delay_s > 0:
-                self._clock.call_later(delay_s, self.flush_tokens)
-            else:
-                self._clock.call_soon(self.flush_tokens)
-        self._pending.setdefault(entry, []).append((attempt_id, index, token_id))
+    def add_attempt(self, entry: ActorAddress) -> None:
+        self.attempt_counts[entry] += 1
+
+    def remove_attempt(self, entry: ActorAddress) -> None:
+        self.attempt_counts[entry] -= 1
+        if not self.attempt_counts[entry]:
+            del self.attempt_counts[entry]
+
+    def add_token(self, entry: ActorAddress, token: Token) -> None:
+        self._pending.setdefault(entry, []).append(token)
+
+    def report_progress(self, now: float) -> None:
+        """Send what a finished micro-batch has added."""
+        if now >= self._next_progress_at:
+            for entry in self.attempt_counts:
+                if entry not in self._informed:
+                    self._pending.setdefault(entry, [])
+            self._informed.clear()
+            self._next_progress_at = now + PROGRESS_INTERVAL_S
+        if not self._pending or self._is_flush_scheduled:
+            return
+        if now >= self._next_flush_at:
+            self.flush_tokens()
+        else:
+            self._is_flush_scheduled = True
+            self._clock.call_later(self._next_flush_at - now, self._handle_timer)
 
     def flush_tokens(self) -> None:
         pending, self._pending = self._pending, {}
@@ -31,4 +54,10 @@ class TokenOutbox:
             interval_s = min(sum(map(len, pending.values())) * INTERVAL_PER_TOKEN_S, MAX_INTERVAL_S)
             self._next_flush_at = self._clock.now() + interval_s
         for entry, tokens in pending.items():
+            if tokens:
+                self._informed.add(entry)
             self._actor.send(entry, Tokens(tokens))
+
+    def _handle_timer(self) -> None:
+        self._is_flush_scheduled = False
+        self.flush_tokens()

@@ -1,92 +1,126 @@
-"""Requests the blocks that an opening sequence lacks from another stage, and pins them as they arrive."""
+"""Fetches the blocks that an opening sequence lacks, from whichever live stage stores most of them (S7)."""
 
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from functools import partial
 
-from stagewire.actor import ActorAddress, CallError
+from stagewire.actor import ActorAddress
+from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.execution.sequence import Sequence
+from stagewire.pipeline.kv_cache.block_chain import BlockChain
+from stagewire.pipeline.kv_cache.block_finder import BlockFinder
 from stagewire.pipeline.kv_cache.block_manager import BlockManager
-from stagewire.pipeline.kv_cache.block_messages import BlocksFound, RequestBlocks
-from stagewire.pipeline.messages import FetchAdvanced
-from stagewire.pipeline.wiring.fence import Wiring
+from stagewire.pipeline.stage_messages import FetchBlocks
+from stagewire.transport.interface import Timer
 
-# Without a block for any fetch from one source. A KV row is no larger than an activation, so a replay is not faster.
-FETCH_TIMEOUT_S = 10.0
-CHECK_INTERVAL_S = 0.25
+SETUP_ROUND_TRIPS = 4  # A new connection takes three, and the question takes one.
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Fetch:
-    wiring: Wiring
-    source: ActorAddress
+    chain: BlockChain
     missing_keys: deque[bytes]
-    deadline: float
+    block_replay_s: float
+    ring_time_s: float
+    handle_end: Callable[[], None]
+    unanswered_count: int
+    progress_at: float
+    found_counts: dict[ActorAddress, int] = field(default_factory=dict)
+    source: ActorAddress | None = None
+    timer: Timer | None = None
+
+    @property
+    def deadline(self) -> float:
+        """Silence may last twice as long as the replay that an answer could still save."""
+        found_count = max(self.found_counts.values(), default=0) if self.source is None else 0
+        saved_s = (len(self.missing_keys) - found_count) * self.block_replay_s
+        return self.progress_at + 2 * saved_s + SETUP_ROUND_TRIPS * self.ring_time_s
 
 
 class BlockFetcher:
-    """Calls `handle_end` once for each fetch that is not cancelled, with however many blocks have arrived."""
-
-    def __init__(
-        self, context: StageContext, manager: BlockManager, handle_end: Callable[[Wiring, Sequence], None]
-    ) -> None:
+    def __init__(self, context: StageContext, manager: BlockManager, finder: BlockFinder) -> None:
         self._actor = context.actor
         self._clock = context.environment.clock
         self._manager = manager
-        self._handle_end = handle_end
-        self._fetches: dict[Sequence, _Fetch] = {}
-        self._is_check_scheduled = False
+        self._finder = finder
+        self._fetches: dict[BlockChain, _Fetch] = {}
 
-    def start_fetch(self, wiring: Wiring, sequence: Sequence, source: ActorAddress, keys: list[bytes]) -> None:
-        self._fetches[sequence] = _Fetch(wiring, source, deque(keys), self._clock.now() + FETCH_TIMEOUT_S)
-        request = RequestBlocks(sequence.spec.request_id, sequence.copy.get_key_before(len(sequence.blocks)), keys)
-        self._actor.spawn_task(self._request_blocks(sequence, source, request))
+    def start_fetch(
+        self,
+        chain: BlockChain,
+        keys: list[bytes],
+        sources: list[ActorAddress],
+        position_time_s: float,
+        ring_time_s: float,
+        handle_end: Callable[[], None],
+    ) -> None:
+        """Pin and append to `chain` as many of `keys` as arrive, then call `handle_end`, unless cancelled."""
+        block_replay_s = BLOCK_POSITIONS * position_time_s
+        if not sources or len(keys) * block_replay_s <= ring_time_s:
+            handle_end()
+            return
+        fetch = _Fetch(chain, deque(keys), block_replay_s, ring_time_s, handle_end, len(sources), self._clock.now())
+        self._fetches[chain] = fetch
+        for source in sources:
+            self._finder.find_blocks(source, chain.request_id, keys, partial(self._handle_count, fetch, source))
+        self._set_timer(fetch)
 
-    def cancel_fetch(self, sequence: Sequence) -> None:
-        self._fetches.pop(sequence, None)
+    def cancel_fetch(self, chain: BlockChain) -> None:
+        if fetch := self._fetches.pop(chain, None):
+            if fetch.timer is not None:
+                fetch.timer.cancel()
+            if fetch.source is not None and fetch.missing_keys:
+                self._actor.send(fetch.source, FetchBlocks(chain.request_id, b"", []))
 
-    def end_fetches(self, source: ActorAddress) -> None:
-        for sequence, fetch in list(self._fetches.items()):
-            if fetch.source == source:
-                self._end_fetch(sequence)
-
-    def pin_arrived_blocks(self) -> None:
-        for sequence, fetch in list(self._fetches.items()):
-            if blocks := self._manager.pin_prefix(fetch.missing_keys):
-                sequence.blocks += blocks
-                for _ in blocks:
-                    fetch.missing_keys.popleft()
-                self._record_progress(sequence, fetch)
+    def handle_blocks(self, sender: ActorAddress) -> None:
+        """Pin whatever has arrived. A source sends one request's blocks at a time, so any block is progress."""
+        for fetch in [fetch for fetch in self._fetches.values() if fetch.source == sender]:
+            fetch.progress_at = self._clock.now()
+            for block in self._manager.pin_prefix(fetch.missing_keys):
+                fetch.chain.blocks.append(block)
+                fetch.missing_keys.popleft()
             if not fetch.missing_keys:
-                self._end_fetch(sequence)
+                self._end_fetch(fetch)
 
-    def _record_progress(self, sequence: Sequence, fetch: _Fetch) -> None:
-        wiring, deadline = fetch.wiring, self._clock.now() + FETCH_TIMEOUT_S
-        self._actor.send(wiring.members[0], FetchAdvanced(wiring.pipeline, wiring.epoch, sequence.spec.attempt_id))
-        for other in self._fetches.values():  # The source sends one request's blocks at a time.
-            if other.source == fetch.source:
-                other.deadline = deadline
+    def handle_loss(self, address: ActorAddress) -> None:
+        for fetch in [fetch for fetch in self._fetches.values() if fetch.source == address]:
+            self._end_fetch(fetch)
 
-    async def _request_blocks(self, sequence: Sequence, source: ActorAddress, request: RequestBlocks) -> None:
-        try:
-            found_count = (await self._actor.call(source, request, BlocksFound, FETCH_TIMEOUT_S)).block_count
-        except CallError:
-            found_count = 0
-        if fetch := self._fetches.get(sequence):
-            for _ in range(min(len(request.keys) - found_count, len(fetch.missing_keys))):
-                fetch.missing_keys.pop()
-            self.pin_arrived_blocks()
-            if not self._is_check_scheduled:
-                self._check_deadlines()
+    def _handle_count(self, fetch: _Fetch, source: ActorAddress, block_count: int) -> None:
+        if self._fetches.get(fetch.chain) is not fetch or fetch.source is not None:
+            return
+        fetch.found_counts[source] = block_count
+        fetch.unanswered_count -= 1
+        if not fetch.unanswered_count or block_count == len(fetch.missing_keys):
+            self._request_blocks(fetch)
+        else:
+            self._set_timer(fetch)
 
-    def _check_deadlines(self) -> None:
-        for sequence, fetch in list(self._fetches.items()):
-            if fetch.deadline <= self._clock.now():
-                self._end_fetch(sequence)
-        self._is_check_scheduled = bool(self._fetches)
-        if self._fetches:
-            self._actor.call_later(CHECK_INTERVAL_S, self._check_deadlines)
+    def _request_blocks(self, fetch: _Fetch) -> None:
+        source = max(fetch.found_counts, key=fetch.found_counts.__getitem__, default=None)
+        if source is None or not fetch.found_counts[source]:
+            self._end_fetch(fetch)
+            return
+        chain, keys = fetch.chain, list(fetch.missing_keys)[: fetch.found_counts[source]]
+        fetch.source, fetch.missing_keys, fetch.progress_at = source, deque(keys), self._clock.now()
+        self._actor.send(source, FetchBlocks(chain.request_id, chain.last_key if chain.blocks else b"", keys))
+        self._set_timer(fetch)
 
-    def _end_fetch(self, sequence: Sequence) -> None:
-        self._handle_end(self._fetches.pop(sequence).wiring, sequence)
+    def _set_timer(self, fetch: _Fetch) -> None:
+        if fetch.timer is not None:
+            fetch.timer.cancel()
+        delay_s = max(0.0, fetch.deadline - self._clock.now())
+        fetch.timer = self._actor.call_later(delay_s, self._handle_timeout, fetch, fetch.progress_at)
+
+    def _handle_timeout(self, fetch: _Fetch, progress_at: float) -> None:
+        if fetch.progress_at > progress_at:
+            self._set_timer(fetch)
+        elif fetch.source is None:
+            self._request_blocks(fetch)
+        else:
+            self._end_fetch(fetch)
+
+    def _end_fetch(self, fetch: _Fetch) -> None:
+        self.cancel_fetch(fetch.chain)
+        fetch.handle_end()

@@ -1,24 +1,17 @@
 """Immutable KV blocks under a memory budget, addressed by a hash chain over their tokens (I6)."""
 
 import hashlib
+import itertools
 import json
-import os
 from collections import OrderedDict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
-from stagewire.actor import ActorAddress
-from stagewire.config import Config
-from stagewire.errors import UsageError
-from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, ModelBackend
-from stagewire.pipeline.messages import count_blocks
+from stagewire.model.interface import KvBlock
+from stagewire.pipeline.messages import TOKEN_ID_BYTES
 from stagewire.transport.interface import Clock
 
-BLOCK_OVERHEAD_BYTES = 384  # The key, the object headers and the table entries.
-DEFAULT_BUDGET_CONTEXTS = 16
-MIN_BUDGET_LIMIT_BYTES = 4 * 2**30
-MAX_BUDGET_LIMIT_BYTES = 8 * 2**30
-MAX_PREFIX_CACHE_BYTES = 256 * 2**20  # Under the default budget.
 RETENTION_S = 120.0
 
 
@@ -30,35 +23,20 @@ def compute_block_key(previous_key: bytes, packed_token_ids: bytes) -> bytes:
     return hashlib.sha256(previous_key + packed_token_ids).digest()
 
 
-def compute_budget_limit() -> int:
-    """Return the most bytes of a default budget: a quarter of the machine's memory, within fixed bounds."""
-    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return min(max(memory_bytes // 4, MIN_BUDGET_LIMIT_BYTES), MAX_BUDGET_LIMIT_BYTES)
-
-
-def compute_capacities(config: Config, backend: ModelBackend) -> tuple[int, int]:
-    """Return the most blocks to store in all, and the most to keep for finished requests."""
-    block_bytes = BLOCK_POSITIONS * backend.kv_bytes_per_token + BLOCK_OVERHEAD_BYTES
-    context_blocks = count_blocks(backend.max_context_tokens + config.model.max_output_tokens)
-    if config.stage.kv_budget_mib is None:
-        capacity = min(DEFAULT_BUDGET_CONTEXTS * context_blocks, compute_budget_limit() // block_bytes)
-        return max(capacity, context_blocks), min(capacity // 4, MAX_PREFIX_CACHE_BYTES // block_bytes)
-    capacity = int(config.stage.kv_budget_mib * 2**20) // block_bytes
-    if capacity < context_blocks:
-        raise UsageError(
-            f"[stage] kv_budget_mib is {config.stage.kv_budget_mib:g}, but one sequence of max_context_tokens = "
-            f"{backend.max_context_tokens} needs {context_blocks * block_bytes / 2**20:.3g}"
-        )
-    return capacity, capacity
-
-
 @dataclass(slots=True, eq=False)
 class Block:
     key: bytes
     data: KvBlock
     pin_count: int = 0
     request_id: str | None = None  # The live request for which the block is retained.
-    source: ActorAddress | None = None  # The stage that sent it for that request, and so holds it too.
+
+
+class RowCopy(NamedTuple):
+    """The rows of the incomplete block that follows `previous_key`."""
+
+    previous_key: bytes
+    packed_token_ids: bytes
+    rows: list[bytes]
 
 
 class BlockManager:
@@ -71,6 +49,7 @@ class BlockManager:
         self.capacity = capacity
         self.reserved_count = 0
         self.blocks: dict[bytes, Block] = {}
+        self.row_copies: dict[str, RowCopy] = {}  # By request id.
         self._clock = clock
         self._cache_capacity = cache_capacity
         self._cached: OrderedDict[bytes, None] = OrderedDict()
@@ -92,12 +71,20 @@ class BlockManager:
 
     def pin_prefix(self, keys: Iterable[bytes]) -> list[Block]:
         """Pin the blocks of `keys`, up to the first that is absent."""
-        pinned = []
-        for key in keys:
-            if key not in self.blocks:
-                break
-            pinned.append(self.pin_block(key, b""))
-        return pinned
+        return [self.pin_block(block.key, block.data) for block in self.find_prefix(keys)]
+
+    def find_prefix(self, keys: Iterable[bytes]) -> list[Block]:
+        """Return the blocks of `keys`, up to the first that is absent."""
+        return [self.blocks[key] for key in itertools.takewhile(self.blocks.__contains__, keys)]
+
+    def find_rows(self, request_id: str, previous_key: bytes, packed_token_ids: bytes) -> list[bytes]:
+        """Return the copied rows that follow the block `previous_key`, for as many of the tokens as have one."""
+        copy = self.row_copies.get(request_id)
+        if copy is None or copy.previous_key != previous_key:
+            return []
+        byte_count = min(len(packed_token_ids), len(copy.packed_token_ids))
+        is_match = packed_token_ids[:byte_count] == copy.packed_token_ids[:byte_count]
+        return copy.rows[: byte_count // TOKEN_ID_BYTES] if is_match else []
 
     def unpin_blocks(self, blocks: Sequence[Block], request_id: str) -> None:
         """Unpin `blocks`, and retain them for a later attempt of `request_id`."""
@@ -105,27 +92,31 @@ class BlockManager:
             block.pin_count -= 1
         self.retain_blocks(request_id, ((block.key, block.data) for block in blocks))
 
-    def retain_blocks(
-        self, request_id: str, entries: Iterable[tuple[bytes, KvBlock]], source: ActorAddress | None = None
-    ) -> None:
+    def retain_blocks(self, request_id: str, entries: Iterable[tuple[bytes, KvBlock]]) -> None:
         """Store each (key, data) until `release_request`, or for `RETENTION_S` after the request's last block."""
         now = self._clock.now()
         _, keys = self._retentions.pop(request_id, (now, {}))
         self._retentions[request_id] = now + RETENTION_S, keys
         for key, data in entries:
-            self._assign_block(self._insert_block(key, data), request_id, source)
+            self._assign_block(self._insert_block(key, data), request_id)
             keys[key] = None
         while self._retentions[oldest_id := next(iter(self._retentions))][0] < now:
             self.release_request(oldest_id)
         self._evict_blocks()
 
-    def release_request(self, request_id: str) -> None:
-        """Move the request's blocks to the prefix cache, its last block first in the eviction order."""
+    def release_request(self, request_id: str, *, is_copy: bool = False) -> None:
+        """Move the request's blocks to the prefix cache, its last block first in the eviction order.
+
+        A copy is evicted before all other blocks, because later prompts look for the stage that ran the request.
+        """
         _, keys = self._retentions.pop(request_id, (0.0, {}))
-        for key in reversed(keys):
+        self.row_copies.pop(request_id, None)
+        for key in keys if is_copy else reversed(keys):
             block = self.blocks.get(key)
             if block is not None and block.request_id == request_id:
                 self._assign_block(block, None)
+                if is_copy and key in self._cached:
+                    self._cached.move_to_end(key, last=False)
         self._evict_blocks()
 
     def _insert_block(self, key: bytes, data: KvBlock) -> Block:
@@ -134,9 +125,9 @@ class BlockManager:
             block = self.blocks[key] = Block(key, data)
         return block
 
-    def _assign_block(self, block: Block, request_id: str | None, source: ActorAddress | None = None) -> None:
+    def _assign_block(self, block: Block, request_id: str | None) -> None:
         self._cached.pop(block.key, None)
-        block.request_id, block.source = request_id, source
+        block.request_id = request_id
         if request_id is None and block.pin_count == 0:
             self._cached[block.key] = None
 
@@ -148,9 +139,10 @@ class BlockManager:
             request_id, (_, keys) = next(iter(self._retentions.items()))
             if not keys:
                 del self._retentions[request_id]
+                self.row_copies.pop(request_id, None)
                 continue
             block = self.blocks.get(keys.popitem()[0])  # Its last block first: a block is useless without its prefix.
             if block is not None and block.request_id == request_id:
-                block.request_id = block.source = None
+                block.request_id = None
                 if block.pin_count == 0:
                     del self.blocks[block.key]

@@ -1,64 +1,57 @@
-"""Verifies the KV blocks that other stages send, and lets the backend import each after its predecessor."""
+"""Verifies and stores the KV blocks and rows that other stages send."""
 
-from collections import OrderedDict
+from xxhash import xxh3_64_intdigest
 
-from stagewire.actor import ActorAddress
 from stagewire.model.interface import BlockImporter, KvBlock, ModelBackend
-from stagewire.pipeline.kv_cache.block_manager import BlockManager
-from stagewire.pipeline.kv_cache.block_messages import StoreBlocks
-from stagewire.pipeline.kv_cache.block_transfer import compute_checksum
+from stagewire.pipeline.kv_cache.block_manager import BlockManager, RowCopy
+from stagewire.pipeline.messages import TOKEN_ID_BYTES
+from stagewire.pipeline.stage_messages import BlockRange, RowRange, StoreBlocks
 
-MAX_EARLY_BLOCKS = 256  # A block that is dropped from this table only makes `create_cache` slower.
+
+def compute_checksum(previous_key: bytes, key: bytes, data: KvBlock) -> int:
+    return xxh3_64_intdigest(data, xxh3_64_intdigest(previous_key + key))
+
+
+def split_rows(data: bytes, row_count: int) -> list[bytes]:
+    size = len(data) // row_count
+    return [data[index * size : (index + 1) * size] for index in range(row_count)]
 
 
 class BlockReceiver:
     def __init__(self, backend: ModelBackend, manager: BlockManager) -> None:
         self._importer = backend if isinstance(backend, BlockImporter) else None
         self._manager = manager
-        # Blocks that overtook an earlier one of their sequence on another lane: previous key to key, and those keys.
-        self._early_successors: OrderedDict[bytes, bytes] = OrderedDict()
-        self._early_keys: set[bytes] = set()
 
-    def store_blocks(self, sender: ActorAddress, message: StoreBlocks, payload: memoryview) -> bool:
-        """Retain the blocks whose checksum is right, and return whether all were."""
-        for request_id in message.released_request_ids:
-            self._manager.release_request(request_id)
-        is_intact = True
+    def store_blocks(self, message: StoreBlocks, payload: memoryview) -> bool:
+        """Retain whatever has the right checksum, and return whether every block had."""
+        is_intact, offset = True, 0
         for block_range in message.ranges:
-            previous_key, entries = block_range.previous_key, []
-            previous = self._find_previous(previous_key)
-            for header in block_range.headers:
-                data, payload = payload[: header.byte_count], payload[header.byte_count :]
-                if header.checksum != compute_checksum(previous_key, header.key, data):
-                    is_intact = False
-                    break
-                block = self._importer.import_block(data, previous) if self._importer else bytes(data)
-                entries.append((header.key, block))
-                if previous is None:
-                    self._record_early_block(previous_key, header.key)
-                else:
-                    previous = block
-                previous_key = header.key
-            self._manager.retain_blocks(block_range.request_id, entries, sender)
-            if previous is not None:
-                self._import_successors(previous_key, previous)
+            is_intact &= self._store_range(block_range, payload[offset:])
+            offset += sum(header.byte_count for header in block_range.headers)
+        for row_range in message.row_ranges:
+            self._store_rows(row_range, payload[offset : offset + row_range.byte_count])
+            offset += row_range.byte_count
+        for request_id in message.released_request_ids:
+            self._manager.release_request(request_id, is_copy=True)
         return is_intact
 
-    def _find_previous(self, key: bytes) -> KvBlock | None:
-        if not key:
-            return b""
-        block = self._manager.blocks.get(key)
-        return None if block is None or key in self._early_keys else block.data
+    def _store_range(self, block_range: BlockRange, payload: memoryview) -> bool:
+        previous_key, entries = block_range.previous_key, []
+        previous_block = self._manager.blocks.get(previous_key)
+        previous = previous_block.data if previous_block else None if previous_key else b""
+        for header in block_range.headers:
+            data, payload = payload[: header.byte_count], payload[header.byte_count :]
+            if header.checksum != compute_checksum(previous_key, header.key, data):
+                break
+            previous = self._importer.import_block(data, previous) if self._importer else bytes(data)
+            entries.append((previous_key := header.key, previous))
+        self._manager.retain_blocks(block_range.request_id, entries)
+        return len(entries) == len(block_range.headers)
 
-    def _record_early_block(self, previous_key: bytes, key: bytes) -> None:
-        self._early_keys.add(self._early_successors.setdefault(previous_key, key))
-        if len(self._early_successors) > MAX_EARLY_BLOCKS:
-            self._early_keys.discard(self._early_successors.popitem(last=False)[1])
-
-    def _import_successors(self, key: bytes, previous: KvBlock) -> None:
-        while key := self._early_successors.pop(key, b""):
-            self._early_keys.discard(key)
-            block = self._manager.blocks.get(key)
-            if block is None or block.pin_count or self._importer is None:
-                return
-            previous = block.data = self._importer.import_block(memoryview(block.data), previous)
+    def _store_rows(self, row_range: RowRange, data: memoryview) -> None:
+        request_id, previous_key, token_ids = row_range.request_id, row_range.previous_key, row_range.packed_token_ids
+        rows = self._manager.find_rows(request_id, previous_key, token_ids)[: row_range.start_index]
+        if len(rows) == row_range.start_index and row_range.checksum == compute_checksum(previous_key, token_ids, data):
+            rows += split_rows(bytes(data), len(token_ids) // TOKEN_ID_BYTES - len(rows))
+            self._manager.row_copies[request_id] = RowCopy(previous_key, token_ids, rows)
+            self._manager.retain_blocks(request_id, ())

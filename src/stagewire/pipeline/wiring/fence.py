@@ -7,7 +7,6 @@ from stagewire.actor import ActorAddress
 from stagewire.pipeline.messages import EpochMessage
 from stagewire.transport.interface import Environment
 
-LEASE_DURATION_S = 5.0  # Only for entry/routing/pipeline_view.py. leases.py chooses the duration of a lease.
 PROGRESS_LOG_INTERVAL_S = 1.0
 
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from stagewire.actor import CONTROL_LANE, ActorAddress
 from stagewire.membership import MemberRecord
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.messages import DECODE_LANE, PREFILL_LANES
+from stagewire.pipeline.messages import BULK_LANES, DECODE_LANE
 from stagewire.pipeline.names import StageName
 from stagewire.pipeline.wiring.endorsements import EndorsementLog
 from stagewire.pipeline.wiring.fence import Wiring
@@ -51,7 +51,7 @@ class WiringParticipant:
         if len(path) < len(holders) and (successor := holders[len(path)]):
             self._add_peer(successor)
             self._actor.send(successor, Prepare(pipeline, epoch, prepare.fingerprint, path, records))
-            for lane in (DECODE_LANE, *PREFILL_LANES):
+            for lane in (DECODE_LANE, *BULK_LANES):
                 self._actor.open_lane(successor.node_id, lane)
 
     def _send_prepared(self, prepare: Prepare, records: list[MemberRecord]) -> None:

@@ -121,7 +121,7 @@ class SeededRun:
                 self._outages.append((started_at, self._world.now))
             for entry in self.cluster.entries:
                 for stream in entry.node.dispatcher.streams:
-                    self._generated_at.setdefault((stream.spec.request_id, len(stream.token_ids)), self._world.now)
+                    self._generated_at.setdefault((stream.record.request_id, len(stream.token_ids)), self._world.now)
 
     def _is_stage_outage(self) -> bool:
         """Return whether too few stages are alive for any pipeline, while nothing delays the entry nodes."""

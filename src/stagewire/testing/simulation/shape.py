@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from stagewire.config import ClusterConfig, ComputeConfig, Config, EntryConfig, ModelConfig, StageConfig
 from stagewire.membership.settings import PLAIN_SWIM_SETTINGS
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.kv_cache.block_manager import BLOCK_OVERHEAD_BYTES
+from stagewire.pipeline.kv_cache.budget import BLOCK_OVERHEAD_BYTES
 from stagewire.pipeline.messages import count_blocks
 from stagewire.testing.simulation.cluster import Placement
 

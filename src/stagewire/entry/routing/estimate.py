@@ -1,0 +1,73 @@
+"""When a request would get its next token on a pipeline. Admission, routing, hedging and moves all ask here (S3)."""
+
+from typing import NamedTuple
+
+from stagewire.entry.routing.pipeline_view import PipelineView
+from stagewire.entry.routing.stream import Demand
+from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.pipeline.messages import MAX_TOKEN_WAIT_S
+
+
+class Estimate(NamedTuple):
+    queue_s: float  # For the work with earlier deadlines, and for KV capacity.
+    service_s: float  # For the request's own fetch, replay and pass.
+    overtaken_s: float  # Of the work with later deadlines.
+
+    @property
+    def total_s(self) -> float:
+        return self.queue_s + self.service_s
+
+
+def count_free_blocks(view: PipelineView, burst_factor: int = 1) -> int:
+    return view.status.free_block_count - burst_factor * sum(attempt.block_count for attempt in view.unreported)
+
+
+def estimate_next_token(
+    view: PipelineView, demand: Demand, now: float, *, attempt_id: str | None = None, burst_factor: int = 1
+) -> Estimate:
+    """`attempt_id` is the request's attempt on `view`, if it has one.
+
+    Each attempt that the pipeline has not yet reported counts `burst_factor` times, for those of other entry nodes.
+    """
+    status, cost = view.status, view.status.cost
+    preceding_count = following_count = 0
+    own_count, has_capacity = None, demand.block_count <= count_free_blocks(view) or not view.sequence_count
+    for prefill in status.prefills:
+        if prefill.attempt_id == attempt_id:
+            own_count, has_capacity = prefill.position_count, not prefill.is_waiting_for_kv
+        elif view.received_at + prefill.due_in_s <= demand.due_at:
+            preceding_count += prefill.position_count
+        else:
+            following_count += prefill.position_count
+    for attempt in view.unreported:
+        if attempt.due_at <= demand.due_at:
+            preceding_count += burst_factor * attempt.position_count
+        else:
+            following_count += burst_factor * attempt.position_count
+    stream_count = max(0, view.sequence_count - len(status.prefills) - len(view.unreported))
+    position_time_s = cost.predict_position_time(stream_count, demand.position_count / 2)
+    if own_count is None:
+        own_count = demand.position_count - demand.stored_count
+        restore_s = _estimate_restore(view, demand, position_time_s)
+    else:
+        restore_s = 0.0
+    # The last chunk of a long input, or all of a short one, passes the stages one after another.
+    last_count = min(own_count, BLOCK_POSITIONS)
+    pass_s = cost.predict_round_trip(0, last_count) + view.predict_token_time(stream_count + 1) / 2
+    queue_s = preceding_count * position_time_s if own_count > last_count or demand.due_at > now + pass_s else 0.0
+    return Estimate(
+        queue_s + (0.0 if has_capacity else MAX_TOKEN_WAIT_S / 2),
+        restore_s + (own_count - last_count) * position_time_s + pass_s,
+        following_count * position_time_s,
+    )
+
+
+def _estimate_restore(view: PipelineView, demand: Demand, position_time_s: float) -> float:
+    """Return the time for the cheaper of fetching and replaying the stored positions that `view` lacks."""
+    is_complete = demand.locations.get(view.location)
+    if is_complete or not demand.stored_count:
+        return 0.0
+    cost, missing_count = view.status.cost, demand.stored_count / (1 if is_complete is None else 2)
+    # A fetch may need new connections, and its messages wait for busy stages as a token does.
+    fetch_s = missing_count * cost.row_copy_s + cost.predict_round_trip() / (1 if is_complete is None else 2)
+    return min(fetch_s, missing_count * position_time_s)

@@ -1,0 +1,135 @@
+"""Works out what a new or taken-over request demands, where its blocks are, and whether to admit it."""
+
+import contextlib
+from collections import OrderedDict
+from collections.abc import Collection
+
+from stagewire.actor import Actor, CallError
+from stagewire.config import EntryConfig
+from stagewire.entry.checkpoint import Checkpoint
+from stagewire.entry.records import RequestRecord
+from stagewire.entry.routing.admission import AdmissionController
+from stagewire.entry.routing.deadlines import compute_first_token_time
+from stagewire.entry.routing.estimate import count_free_blocks
+from stagewire.entry.routing.fair_share import Usage, UsageTable
+from stagewire.entry.routing.pipeline_view import PipelineView
+from stagewire.entry.routing.prefix_index import PrefixIndex, hash_prefixes
+from stagewire.entry.routing.router import Router
+from stagewire.entry.routing.stream import Demand, Stream, count_reserved_blocks, get_cache_namespace, list_used_fields
+from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.pipeline.cost import ASSUMED_LINK_BYTES_PER_S, PipelineCost
+from stagewire.pipeline.messages import MAX_TOKEN_WAIT_S, BlocksReserved, Location, ReserveBlocks, pack_token_ids
+
+MAX_RESERVATION_COUNT = 1024
+
+
+class Intake:
+    def __init__(
+        self, actor: Actor, router: Router, streams: Collection[Stream], config: EntryConfig, activation_bytes: int
+    ) -> None:
+        self._usage = UsageTable()
+        self.admission = AdmissionController(config, self._usage)
+        self._actor = actor
+        self._clock = actor.system.environment.clock
+        self._router = router
+        self._streams = streams
+        self._config = config
+        self._assumed_position_time_s = activation_bytes / ASSUMED_LINK_BYTES_PER_S
+        self._prefixes = PrefixIndex()
+        self._locations: dict[int, list[Location]] = {}  # By pipeline: its last two sets of members.
+        self._costs: dict[int, PipelineCost] = {}  # By pipeline: as it was last ready.
+        self._reservations: OrderedDict[str, PipelineView] = OrderedDict()  # By request id.
+        self._entry_count = 1
+
+    def record_wiring(self, view: PipelineView) -> None:
+        previous = self._locations.get(view.wiring.pipeline, [])
+        if view.location not in previous[-1:]:
+            self._locations[view.wiring.pipeline] = [*previous[-1:], view.location]
+
+    def record_status(self, view: PipelineView) -> None:
+        self._prefixes.record_prefixes(view.status.prefix_hashes, view.location)
+        if view.is_ready:
+            self._costs[view.status.pipeline] = view.status.cost
+
+    async def reserve_capacity(self, record: RequestRecord, entry_count: int) -> None:
+        """Where KV capacity is scarce, ask a pipeline for it: other entry nodes may be admitting requests too.
+
+        Raise `OverloadedError` if none grants it. Otherwise this returns without waiting.
+        """
+        block_count, views = count_reserved_blocks(record), self._list_views(record)
+        if not views or any(
+            count_free_blocks(view, entry_count) >= max(view.status.cost.kv_capacity / 2, entry_count * block_count)
+            for view in views
+        ):
+            return
+        demand = self._check_request(record, entry_count)
+        for view in sorted(views, key=count_free_blocks, reverse=True):
+            if not self.admission.has_kv_capacity(view, demand):
+                break
+            timeout_s = view.get_silence_timeout(self._clock.now()) + view.heartbeat_time_s
+            with contextlib.suppress(CallError):
+                request = ReserveBlocks(record.request_id, block_count)
+                if (await self._actor.call(view.head, request, BlocksReserved, timeout_s)).is_granted:
+                    self._reservations[record.request_id] = view
+                    if len(self._reservations) > MAX_RESERVATION_COUNT:
+                        self._reservations.popitem(last=False)
+                    return
+        if any(view.is_ready and not view.is_late for view in views):
+            raise self.admission.create_kv_error(demand)
+
+    def check_admission(self, record: RequestRecord, entry_count: int) -> None:
+        """Raise `OverloadedError` unless a stream may start for `record`, on one of `entry_count` entry nodes."""
+        self._check_request(record, entry_count)
+
+    def add_stream(self, stream: Stream, checkpoint: Checkpoint) -> PipelineView | None:
+        """Set the stream's demand, and return the pipeline that has reserved its KV capacity, if any."""
+        record, demand = stream.record, stream.demand
+        if not stream.token_ids:
+            demand = stream.demand = self._create_demand(record, stream.packed_prompt, stream.waiting_since)
+        else:
+            demand.due_at, demand.stored_count = stream.waiting_since, max(0, demand.position_count - BLOCK_POSITIONS)
+        for pipeline in (*checkpoint.former_pipelines, checkpoint.standby, checkpoint.pipeline):
+            locations = [] if pipeline is None else self._locations.get(pipeline, [])
+            for location in locations:
+                demand.add_location(location, is_complete=location is locations[-1])
+        if checkpoint.pipeline is not None and checkpoint.standby is None:  # Each stage copied to its successor.
+            for location in self._locations.get(checkpoint.pipeline, ()):
+                demand.add_location((*location[1:], *location[:1]), is_complete=True)
+        self.update_usage(stream)
+        return self._reservations.pop(record.request_id, None)
+
+    def update_usage(self, stream: Stream) -> None:
+        usage, is_detached, prompt_count = Usage(), stream.detached_since is not None, len(stream.record.prompt_ids)
+        if not stream.is_stopped:
+            waiting_count = 0 if stream.token_ids or is_detached else prompt_count - stream.demand.stored_count
+            usage = Usage(int(not is_detached), int(is_detached), waiting_count, prompt_count)
+        self._usage.set_usage(stream, stream.record, usage)
+
+    def _list_views(self, record: RequestRecord) -> list[PipelineView]:
+        return self._router.list_usable(record.fingerprint, list_used_fields(record.sampling))
+
+    def _check_request(self, record: RequestRecord, entry_count: int) -> Demand:
+        self._entry_count, now = entry_count, self._clock.now()
+        demand = self._create_demand(record, pack_token_ids(record.prompt_ids), now)
+        if record.request_id in self._reservations:
+            demand.block_count = 0
+        if views := self._list_views(record):
+            self.admission.check_request(record, demand, views, entry_count, now)
+            return demand
+        # The pipeline that returns may be the slowest, and may have lost every block.
+        paused = [stream for stream in self._streams if stream.detached_since is None]
+        times = (cost.predict_position_time(cost.stage_count) for cost in self._costs.values())
+        position_count = entry_count * sum(stream.position_count for stream in paused) + demand.position_count
+        paused_s = position_count * max(times, default=self._assumed_position_time_s)
+        self.admission.check_paused_request(record, paused_s, len(paused))
+        return demand
+
+    def _create_demand(self, record: RequestRecord, packed_prompt: bytes, arrived_at: float) -> Demand:
+        demand = Demand(len(record.prompt_ids), count_reserved_blocks(record), arrived_at + MAX_TOKEN_WAIT_S)
+        if prefix := self._prefixes.find_prefix(hash_prefixes(get_cache_namespace(record), packed_prompt)):
+            demand.locations[prefix[0]], demand.stored_count = True, prefix[1]
+        if views := self._list_views(record):
+            uncached_count = demand.position_count - demand.stored_count
+            arguments = uncached_count, views, self._usage, self._entry_count
+            demand.due_at = arrived_at + compute_first_token_time(self._config, record, *arguments)
+        return demand

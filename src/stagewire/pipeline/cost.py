@@ -1,0 +1,100 @@
+"""The measured costs of a pipeline, and what they predict. Stage 0 and entry nodes use the same formulas (S1)."""
+
+import msgspec
+
+from stagewire.transport.buffers import MAX_POOLED_BYTES
+
+ASSUMED_LINK_BYTES_PER_S = 16e6  # For a link that has no measurement.
+# Waking the receiver of a frame and dispatching it. This precedes the pass, so no pass time includes it.
+FRAME_OVERHEAD_S = 50e-6
+TOKEN_INTERVAL_FACTOR = 1.5  # The default token interval target, as a multiple of the token time without prefill.
+MAX_FIXED_COST_SHARE = 1 / 16  # A larger batch saves too little to repay the time for which it holds a stage.
+MIN_BATCHING_GAIN = 1.03
+
+
+class PassCost(msgspec.Struct, array_like=True, gc=False):
+    """The seconds that a forward pass takes, as a linear function of its micro-batch."""
+
+    fixed_s: float = 0.0
+    token_s: float = 0.0  # For each decoded token.
+    position_s: float = 0.0  # For each position of a prompt or a replay.
+    context_s: float = 0.0  # For each pair of a new position and an earlier position of its sequence.
+
+
+class PipelineCost(msgspec.Struct, array_like=True):
+    """Each stage adds its own costs as a heartbeat passes. `token_s` includes the present streams' mean context."""
+
+    stage_count: int = 0
+    total: PassCost = msgspec.field(default_factory=PassCost)
+    slowest: PassCost = msgspec.field(default_factory=PassCost)  # The largest value of each term.
+    total_link_s: float = 0.0  # For one activation to cross every link.
+    slowest_link_s: float = 0.0
+    row_copy_s: float = 0.0  # For one KV row to cross the slowest link.
+    ring_time_s: float = 0.0  # For a small message to pass every stage.
+    kv_capacity: int = 0  # In blocks: the smallest of the stages.
+    activation_bytes: int = 1
+
+    def add_stage(self, cost: PassCost, link_s: float, kv_capacity: int) -> None:
+        total, slowest = self.total, self.slowest
+        total.fixed_s += cost.fixed_s
+        total.token_s += cost.token_s
+        total.position_s += cost.position_s
+        total.context_s += cost.context_s
+        slowest.fixed_s = max(slowest.fixed_s, cost.fixed_s)
+        slowest.token_s = max(slowest.token_s, cost.token_s)
+        slowest.position_s = max(slowest.position_s, cost.position_s)
+        slowest.context_s = max(slowest.context_s, cost.context_s)
+        self.total_link_s += link_s
+        self.slowest_link_s = max(self.slowest_link_s, link_s)
+        self.kv_capacity = min(self.kv_capacity, kv_capacity) if self.stage_count else kv_capacity
+        self.stage_count += 1
+
+    def predict_round_trip(self, token_count: int = 1, position_count: int = 0) -> float:
+        """Return the seconds for one micro-batch to pass every stage of an otherwise idle pipeline."""
+        total = self.total
+        compute_s = total.fixed_s + token_count * total.token_s + position_count * total.position_s
+        return self.ring_time_s + compute_s + (token_count + position_count) * self.total_link_s
+
+    def predict_occupancy(self, token_count: int) -> float:
+        """Return the seconds for which a micro-batch of decode tokens occupies the slowest stage or link."""
+        slowest = self.slowest
+        pass_s = slowest.fixed_s + token_count * slowest.token_s
+        return FRAME_OVERHEAD_S + max(pass_s, token_count * self.slowest_link_s)
+
+    def plan_decode(self, stream_count: int) -> tuple[int, float]:
+        """Return the best size of a micro-batch for `stream_count` streams, and their token time without prefill.
+
+        Small batches keep every stage busy, and large ones pay the fixed cost less often.
+        """
+        stream_count, stage_count = max(1, stream_count), max(1, self.stage_count)
+        best_size, best_s = 1, max(self.predict_round_trip(), stream_count * self.predict_occupancy(1))
+        for batch_count in (4 * stage_count, 2 * stage_count, stage_count * 3 // 2, stage_count):
+            if (size := -(-stream_count // batch_count)) > best_size:
+                time_s = max(self.predict_round_trip(size), -(-stream_count // size) * self.predict_occupancy(size))
+                if time_s * MIN_BATCHING_GAIN < best_s:
+                    best_size, best_s = size, time_s
+        return best_size, best_s
+
+    def choose_chunk_size(self, backlog_count: int) -> int:
+        """Return the prompt positions of a micro-batch that finishes `backlog_count` positions soonest.
+
+        Each chunk pays the fixed cost, and the stages after the first are idle until the first chunk reaches them.
+        """
+        fixed_s = self.slowest.fixed_s + FRAME_OVERHEAD_S
+        fixed_count = fixed_s / max(self.slowest.position_s, self.slowest_link_s, fixed_s / backlog_count)
+        size: float = min(
+            (backlog_count * fixed_count / max(1, self.stage_count - 1)) ** 0.5, fixed_count / MAX_FIXED_COST_SHARE
+        )
+        # Powers of two fill the tiles of a model's kernels, and let frames reuse each other's buffers.
+        return max(1, min(1 << int(size * 2**0.5).bit_length() >> 1, MAX_POOLED_BYTES // self.activation_bytes))
+
+    def predict_position_time(self, stream_count: int = 0, context_count: float = 0.0) -> float:
+        """Return the seconds between two prompt positions, beside `stream_count` streams that decode on time."""
+        slowest = self.slowest
+        device_s = (slowest.position_s + context_count * slowest.context_s) * (1 + MAX_FIXED_COST_SHARE)
+        if stream_count:
+            batch_size, token_time_s = self.plan_decode(stream_count)
+            decode_share = -(-stream_count // batch_size) * self.predict_occupancy(batch_size) / token_time_s
+            device_s /= 1 - decode_share / TOKEN_INTERVAL_FACTOR
+        chunk_overhead_s = (slowest.fixed_s + FRAME_OVERHEAD_S) * self.activation_bytes / MAX_POOLED_BYTES
+        return max(device_s + chunk_overhead_s, self.slowest_link_s)

@@ -1,0 +1,44 @@
+"""Fits a stage's pass time to its own passes (S1)."""
+
+from stagewire.pipeline.cost import PassCost
+from stagewire.pipeline.execution.forward_pass import ForwardPass
+
+MIN_TERM_S = 1e-7  # A term of zero could never grow.
+MIN_SAMPLE_WEIGHT = 1 / 32
+MAX_SAMPLE_WEIGHT = 1 / 2
+AVERAGING_TIME_S = 2.0  # A long pass weighs more, so a slow model adapts in as few seconds as a fast one.
+MAX_SAMPLE_RATIO = 4.0  # To the prediction, so that one suspension of the process does not make a stage slow.
+
+
+def create_pass_cost(
+    one_position_s: float, chunk_s: float, chunk_size: int, one_token_s: float, max_context_count: int
+) -> PassCost:
+    """Return the cost for passes of one prompt position, `chunk_size` positions and one decoded token."""
+    position_s = min(max((chunk_s - one_position_s) / (chunk_size - 1), MIN_TERM_S), max(one_position_s, MIN_TERM_S))
+    fixed_s = max(min(one_position_s - position_s, one_token_s), MIN_TERM_S)
+    token_s = max(one_token_s - fixed_s, min(position_s, one_token_s) / 2, MIN_TERM_S)
+    # Short passes say nothing about attention. The first guess is that the longest context doubles a position's cost.
+    return PassCost(fixed_s, token_s, position_s, position_s / max_context_count)
+
+
+def predict_pass(cost: PassCost, forward_pass: ForwardPass) -> float:
+    return (
+        len(forward_pass.works) * cost.fixed_s
+        + forward_pass.token_count * cost.token_s
+        + forward_pass.position_count * cost.position_s
+        + forward_pass.context_count * cost.context_s
+    )
+
+
+def record_pass(cost: PassCost, forward_pass: ForwardPass, duration_s: float) -> None:
+    """Divide the relative error among the terms by their shares of the prediction.
+
+    This is the multiplicative update of non-negative least squares. It keeps each term positive, and has no scale.
+    """
+    predicted_s = predict_pass(cost, forward_pass)
+    weight = min(max(min(duration_s, predicted_s) / AVERAGING_TIME_S, MIN_SAMPLE_WEIGHT), MAX_SAMPLE_WEIGHT)
+    step = weight * (min(max(duration_s, MIN_TERM_S) / predicted_s, MAX_SAMPLE_RATIO) - 1) / predicted_s
+    cost.fixed_s *= 1 + step * len(forward_pass.works) * cost.fixed_s
+    cost.token_s *= 1 + step * forward_pass.token_count * cost.token_s
+    cost.position_s *= 1 + step * forward_pass.position_count * cost.position_s
+    cost.context_s *= 1 + step * forward_pass.context_count * cost.context_s

@@ -1,0 +1,117 @@
+"""One occupation of a stage's device, and the calls of the model that it makes."""
+
+import msgspec
+
+from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, SamplingState, StageModel
+from stagewire.pipeline.execution.sequence import Sequence
+from stagewire.pipeline.messages import Token
+from stagewire.pipeline.stage_messages import Batch
+
+
+class LoadedModel(msgspec.Struct):
+    model: StageModel
+    is_first: bool
+    is_last: bool
+    activation_bytes: int
+
+
+class StateUpdate(msgspec.Struct, gc=False):
+    """The KV state that a pass added to a sequence. It is stored only if the pass's output passes the fence."""
+
+    sequence: Sequence
+    blocks: list[KvBlock]
+    rows: bytes
+    row_count: int
+
+
+class Work(msgspec.Struct, eq=False, gc=False):
+    """A micro-batch on one stage. `sequences` corresponds to the segments of `batch`."""
+
+    batch: Batch
+    sequences: list[Sequence]
+    payload: memoryview | None  # None on the first stage, until it embeds the tokens.
+    token_count: int
+    position_count: int
+    context_count: int
+    due_at: float = 0.0
+    updates: list[StateUpdate] | None = None
+    tokens: list[Token] | None = None
+    error: Exception | None = None
+
+
+class ForwardPass(msgspec.Struct, eq=False, gc=False):
+    """Several prompt chunks run in one pass, so that their outputs are sent while the device decodes again."""
+
+    loaded: LoadedModel
+    works: list[Work]
+    token_count: int
+    position_count: int
+    context_count: int
+    reads_rows: bool = False
+    started_at: float = 0.0
+
+    def compute_outputs(self) -> None:
+        """Run the model. This may be on the device's thread."""
+        failed: set[Sequence] = set()
+        for work in self.works:
+            try:
+                if failed and not failed.isdisjoint(work.sequences):
+                    raise RuntimeError("an earlier chunk of the sequence failed")
+                self._compute_work(work)
+            except Exception as error:
+                work.error = error
+                failed.update(work.sequences)
+
+    def _compute_work(self, work: Work) -> None:
+        loaded, sequences, segments = self.loaded, work.sequences, work.batch.segments
+        model, caches, counts = loaded.model, [], []
+        for sequence, segment in zip(sequences, segments, strict=True):
+            caches.append(_restore_cache(model, sequence) if sequence.cache is None else sequence.cache)
+            counts.append(segment[2])
+        if (payload := work.payload) is None:
+            token_ids: list[int] = []
+            for sequence, (_, position, count, _) in zip(sequences, segments, strict=True):
+                token_ids += sequence.chain.token_ids[position : position + count]
+            payload = work.payload = model.embed_tokens(token_ids)
+        model.forward(caches, counts, payload)
+        for sequence, (_, position, count, _) in zip(sequences, segments, strict=True):
+            if self.reads_rows or position % BLOCK_POSITIONS + count >= BLOCK_POSITIONS:
+                work.updates = work.updates or []
+                work.updates.append(self._read_state(sequence, position, position + count))
+        if loaded.is_last:
+            self._sample_tokens(work, payload)
+
+    def _read_state(self, sequence: Sequence, start: int, end: int) -> StateUpdate:
+        cache = sequence.cache
+        assert cache is not None
+        blocks = [cache.read_block(index) for index in range(start // BLOCK_POSITIONS, end // BLOCK_POSITIONS)]
+        first_row = max(sequence.read_position, end - end % BLOCK_POSITIONS)
+        if not self.reads_rows or end < sequence.input_count or first_row == end:
+            return StateUpdate(sequence, blocks, b"", 0)
+        sequence.read_position = end
+        return StateUpdate(sequence, blocks, cache.read_rows(first_row, end), end - first_row)
+
+    def _sample_tokens(self, work: Work, payload: memoryview) -> None:
+        size, offset = self.loaded.activation_bytes, 0
+        attempt_ids, states, activations = [], [], []
+        for sequence, (attempt_id, position, count, _) in zip(work.sequences, work.batch.segments, strict=True):
+            offset += count * size
+            if position + count >= sequence.input_count:
+                if (state := sequence.sampling_state) is None:
+                    spec, token_ids = sequence.spec, sequence.chain.token_ids[: position + count].tolist()
+                    state = sequence.sampling_state = SamplingState(spec.sampling, token_ids, spec.prompt_count)
+                attempt_ids.append(attempt_id)
+                states.append(state)
+                activations.append(payload[offset - size : offset])
+        work.tokens = []
+        samples = self.loaded.model.sample_tokens(states, activations) if states else []
+        for attempt_id, state, sample in zip(attempt_ids, states, samples, strict=True):
+            work.tokens.append((attempt_id, state.token_index, sample.token_id, sample.logprobs))
+            if sample.token_id is not None:
+                state.token_ids.append(sample.token_id)
+
+
+def _restore_cache(model: StageModel, sequence: Sequence) -> KvCache:
+    chain = sequence.chain
+    sequence.cache = model.create_cache([block.data for block in chain.blocks], b"".join(chain.rows))
+    return sequence.cache

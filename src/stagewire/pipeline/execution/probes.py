@@ -1,0 +1,69 @@
+"""Known-good forward passes. They measure a model that has just been loaded, and show whether it still works."""
+
+import asyncio
+import concurrent.futures
+import threading
+from array import array
+
+from stagewire.model.interface import BLOCK_POSITIONS, ModelBackend, SamplingParams
+from stagewire.pipeline.cost import PassCost
+from stagewire.pipeline.execution.cost_model import create_pass_cost
+from stagewire.pipeline.execution.forward_pass import ForwardPass, LoadedModel, Work
+from stagewire.pipeline.execution.sequence import Sequence
+from stagewire.pipeline.execution.worker import Worker
+from stagewire.pipeline.kv_cache.block_chain import BlockChain
+from stagewire.pipeline.messages import NOTICEABLE_DELAY_S, SequenceSpec
+from stagewire.pipeline.stage_messages import Batch
+
+MAX_REPEAT_COUNT = 3  # The first run of a quick pass mostly measures cold caches.
+
+
+async def load_model(backend: ModelBackend, stage_index: int, stage_count: int) -> LoadedModel:
+    """A blocking backend loads on a daemon thread, so that a load that never ends cannot keep the process alive."""
+    future: concurrent.futures.Future[LoadedModel] = concurrent.futures.Future()
+    future.set_running_or_notify_cancel()
+
+    def load_stage() -> None:
+        try:
+            model = backend.load_stage(stage_index)
+        except Exception as error:
+            future.set_exception(error)
+        else:
+            is_first, is_last = stage_index == 0, stage_index == stage_count - 1
+            future.set_result(LoadedModel(model, is_first, is_last, backend.activation_bytes))
+
+    if not backend.is_blocking:
+        load_stage()
+        return future.result()
+    threading.Thread(target=load_stage, name="load-model", daemon=True).start()
+    return await asyncio.wrap_future(future)
+
+
+async def run_probe(worker: Worker, loaded: LoadedModel, position_count: int) -> float:
+    """Return the duration of a pass of that many prompt positions, or of one decoded token for 0. Raise its error."""
+    count = position_count or 1
+    spec = SequenceSpec("", "", b"", count, SamplingParams(max_tokens=1), "")
+    sequence = Sequence(spec, count + 1 if position_count else 0, BlockChain("", b"", array("I", [0] * count)))
+    payload = None if loaded.is_first else memoryview(bytearray(count * loaded.activation_bytes))
+    counts = int(not position_count), position_count, 0
+    work = Work(Batch(0, 0, 0, [("", 0, count, 0)]), [sequence], payload, *counts)
+    duration_s = await worker.run_probe(ForwardPass(loaded, [work], *counts))
+    worker.free_cache(sequence)
+    if work.error is not None:
+        raise work.error
+    return duration_s
+
+
+async def measure_cost(worker: Worker, loaded: LoadedModel, max_context_count: int) -> PassCost:
+    async def time_pass(position_count: int) -> float:
+        durations = [await run_probe(worker, loaded, position_count)]
+        while len(durations) < MAX_REPEAT_COUNT and sum(durations) < NOTICEABLE_DELAY_S / 10:
+            durations.append(await run_probe(worker, loaded, position_count))
+        return min(durations)
+
+    await run_probe(worker, loaded, 1)  # It may compile code or fault in the weights.
+    one_position_s, chunk_size = await time_pass(1), 4
+    chunk_s = await time_pass(chunk_size)
+    if chunk_s < 2 * one_position_s:  # The fixed cost hides that of a position.
+        chunk_s = await time_pass(chunk_size := BLOCK_POSITIONS)
+    return create_pass_cost(one_position_s, chunk_s, chunk_size, await time_pass(0), max_context_count)

@@ -1,0 +1,32 @@
+"""An attempt, as the first stage sees it."""
+
+from dataclasses import dataclass
+
+from stagewire.actor import ActorAddress
+from stagewire.pipeline.messages import OpenAttempt, SequenceSpec
+
+
+@dataclass(slots=True, eq=False)
+class HeadAttempt:
+    spec: SequenceSpec
+    request: OpenAttempt
+    entry: ActorAddress
+    token_limit: int
+    due_at: float  # When its next token is due.
+    opened_at: float
+    renewed_at: float
+    is_preemptible: bool = False
+    is_closed: bool = False
+    has_token: bool = False
+    unopened_count: int | None = None  # Stages that have not opened the sequence. None while it waits for KV.
+    stored_prefix: tuple[int, int] | None = None  # The blocks, then the rows, that each of the other stages has.
+    is_urgent: bool = False  # Its input travels on the decode lane.
+    sent_position: int = 0
+    processed_position: int = 0
+    next_token_id: int = 0  # Sampled, and not yet sent.
+    is_held: bool = False  # That token waits for credit.
+
+    @property
+    def remaining_count(self) -> int:
+        """The positions of its input that have not passed the last stage."""
+        return self.spec.input_count - self.processed_position

@@ -1,0 +1,237 @@
+"""The attempts of one epoch: reserves their KV capacity, opens them on every stage and returns their tokens."""
+
+from stagewire.actor import ActorAddress
+from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.pipeline.context import StageContext
+from stagewire.pipeline.head.attempt import HeadAttempt
+from stagewire.pipeline.head.batcher import DECODE_WINDOW_BYTES, Batcher
+from stagewire.pipeline.head.token_outbox import TokenOutbox
+from stagewire.pipeline.messages import (
+    MAX_RUNNING_ATTEMPTS,
+    MAX_TOKEN_WAIT_S,
+    AttemptEnded,
+    CloseAttempt,
+    Credits,
+    EndReason,
+    EpochMessage,
+    OpenAttempt,
+    Prefill,
+    PrefixReused,
+    ReserveBlocks,
+    SetStandbys,
+)
+from stagewire.pipeline.stage_messages import (
+    BatchFinished,
+    CloseSequence,
+    OpenSequence,
+    SequenceFailed,
+    SequenceOpened,
+    SetCopyTargets,
+)
+from stagewire.pipeline.wiring.fence import Wiring
+
+ENTRY_TIMEOUT_S = 5.0  # For an attempt without credits, and for a reservation without an attempt.
+LOST_BATCH_FACTOR = 20  # Multiples of the time that all work in flight needs, after which a micro-batch is lost.
+
+
+class AttemptTable:
+    def __init__(self, context: StageContext, wiring: Wiring, batcher: Batcher) -> None:
+        self.attempts: dict[str, HeadAttempt] = {}
+        self.batcher = batcher
+        self.outbox = TokenOutbox(context.actor)
+        self.prefix_hashes: list[int] = []  # Of the prompts that have finished since the previous status.
+        self._actor = context.actor
+        self._clock = context.environment.clock
+        self._wiring = wiring
+        self._max_running_count = min(DECODE_WINDOW_BYTES // context.backend.activation_bytes, MAX_RUNNING_ATTEMPTS)
+        self._waiting: list[HeadAttempt] = []  # For KV capacity, oldest first.
+        self._running_block_count = 0
+        self._reservations: dict[str, tuple[int, float]] = {}  # By request id: blocks, and the time of expiry.
+
+    def open_attempt(self, entry: ActorAddress, request: OpenAttempt) -> None:
+        spec, now = request.spec, self._clock.now()
+        attempt = HeadAttempt(spec, request, entry, request.token_limit, now + request.deadline.remaining_s, now, now)
+        self.attempts[spec.attempt_id] = attempt
+        self.outbox.add_attempt(entry)
+        self._reservations.pop(spec.request_id, None)
+        self._waiting.append(attempt)
+        self._start_waiting_attempts()
+
+    def reserve_blocks(self, request: ReserveBlocks) -> bool:
+        self._reservations.pop(request.request_id, None)
+        free_count = self.count_free_blocks()
+        if is_granted := request.block_count <= free_count or free_count == self.batcher.cost.kv_capacity:
+            self._reservations[request.request_id] = request.block_count, self._clock.now() + ENTRY_TIMEOUT_S
+        return is_granted
+
+    def count_free_blocks(self) -> int:
+        """Attempts without a client yield their blocks, so those count as free."""
+        used_count = sum(item.spec.max_block_count for item in self.attempts.values() if not item.is_preemptible)
+        return self.batcher.cost.kv_capacity - used_count - sum(count for count, _ in self._reservations.values())
+
+    def list_prefills(self) -> list[Prefill]:
+        now = self._clock.now()
+        return [
+            Prefill(attempt_id, attempt.due_at - now, attempt.remaining_count, attempt.unopened_count is None)
+            for attempt_id, attempt in self.attempts.items()
+            if not attempt.has_token
+        ]
+
+    def grant_credits(self, entry: ActorAddress, credits: Credits) -> None:
+        now, preemptible_ids = self._clock.now(), set(credits.preemptible_ids)
+        for attempt_id, token_limit in credits.token_limits.items():
+            attempt = self.attempts.get(attempt_id)
+            if attempt is None:
+                self.report_end(entry, attempt_id, EndReason.EXPIRED)
+                continue
+            attempt.renewed_at, attempt.is_preemptible = now, attempt_id in preemptible_ids
+            if token_limit > attempt.token_limit:
+                attempt.token_limit = token_limit
+                if attempt.is_held:
+                    attempt.is_held = False
+                    self.batcher.add_token(attempt, now)
+        self._start_waiting_attempts()
+        self.batcher.send_batches()
+
+    def close_attempt(self, entry: ActorAddress, message: CloseAttempt) -> None:
+        if attempt := self.attempts.get(message.attempt_id):
+            self._remove_attempt(attempt, is_finished=message.is_finished)
+            self._start_waiting_attempts()
+
+    def set_standbys(self, entry: ActorAddress, message: SetStandbys) -> None:
+        if attempt := self.attempts.get(message.attempt_id):
+            wiring, attempt.spec.copy_targets = self._wiring, message.copy_targets
+            self._broadcast(SetCopyTargets(wiring.pipeline, wiring.epoch, message.attempt_id, message.copy_targets))
+
+    def handle_opened(self, sender: ActorAddress, message: SequenceOpened) -> None:
+        attempt = self.attempts.get(message.attempt_id)
+        if attempt is None or not attempt.unopened_count:
+            return
+        block_count, row_count = attempt.stored_prefix or (message.block_count, message.row_count)
+        row_count = min(row_count, message.row_count) if block_count == message.block_count else 0
+        attempt.stored_prefix = min(block_count, message.block_count), row_count
+        attempt.unopened_count -= 1
+        if not attempt.unopened_count:
+            position = attempt.stored_prefix[0] * BLOCK_POSITIONS + row_count
+            attempt.sent_position = attempt.processed_position = position
+            if position:
+                self._actor.send(attempt.entry, PrefixReused(message.attempt_id, position))
+            self.batcher.add_prompt(attempt)
+            self.batcher.send_batches()
+
+    def handle_failed(self, sender: ActorAddress, message: SequenceFailed) -> None:
+        if attempt := self.attempts.get(message.attempt_id):
+            self._end_attempt(attempt, message.reason)
+            self._start_waiting_attempts()
+
+    def handle_batch(self, sender: ActorAddress, message: BatchFinished) -> None:
+        if message.epoch != self._wiring.epoch:
+            return
+        batcher, now = self.batcher, self._clock.now()
+        batcher.finish_batch(message.number)
+        for token in message.tokens:
+            attempt_id, index, token_id, _ = token
+            if (attempt := self.attempts.get(attempt_id)) is None:
+                continue
+            self.outbox.add_token(attempt.entry, token)
+            if not attempt.has_token:
+                attempt.has_token = True
+                self.prefix_hashes += attempt.request.prefix_hashes
+                self._change_stream_count(1)
+            if token_id is None or index + 1 >= attempt.spec.sampling.max_tokens:
+                self._remove_attempt(attempt, is_finished=True)
+                self._start_waiting_attempts()
+                continue
+            attempt.next_token_id, attempt.is_held = token_id, index + 1 >= attempt.token_limit
+            if not attempt.is_held:
+                batcher.add_token(attempt, now)
+        batcher.send_batches()
+        self.outbox.report_progress(now)
+
+    def check_deadlines(self) -> None:
+        now, batcher = self._clock.now(), self.batcher
+        self._reservations = {key: value for key, value in self._reservations.items() if value[1] > now}
+        for attempt in [item for item in self.attempts.values() if now - item.renewed_at > ENTRY_TIMEOUT_S]:
+            self._end_attempt(attempt, EndReason.EXPIRED)
+        if batcher.in_flight:
+            number, oldest = next(iter(batcher.in_flight.items()))
+            position_count = sum(sent.position_count for sent in batcher.in_flight.values())
+            work_s = batcher.token_time_s + batcher.cost.predict_round_trip(0, position_count)
+            if now - oldest.sent_at > MAX_TOKEN_WAIT_S + LOST_BATCH_FACTOR * work_s:
+                batcher.finish_batch(number)
+                for attempt in oldest.attempts:
+                    self._end_attempt(attempt, EndReason.STALLED)
+        self._start_waiting_attempts()
+
+    def end_attempts(self, entry: ActorAddress | None = None) -> None:
+        """Forget the attempts of `entry`, or all. The entry node learns of it from the loss or the next status."""
+        self.outbox.flush_tokens()
+        for attempt in [item for item in self.attempts.values() if entry in (None, item.entry)]:
+            self._remove_attempt(attempt)
+        self._start_waiting_attempts()
+
+    def report_end(self, entry: ActorAddress, attempt_id: str, reason: EndReason) -> None:
+        self.outbox.flush_tokens()
+        self._actor.send(entry, AttemptEnded(attempt_id, reason))
+
+    def _start_waiting_attempts(self) -> None:
+        while self._waiting:
+            attempt = next((item for item in self._waiting if not item.is_preemptible), self._waiting[0])
+            if not self._has_room(attempt):
+                if (victim := self._choose_victim(attempt)) is None:
+                    return
+                self._end_attempt(victim, EndReason.PREEMPTED)
+                continue
+            self._waiting.remove(attempt)
+            self._running_block_count += attempt.spec.max_block_count
+            wiring, cost = self._wiring, self.batcher.cost
+            attempt.unopened_count = len(wiring.members)
+            position_time_s = cost.predict_position_time(self.batcher.stream_count)
+            spec = attempt.spec
+            if cost.row_copy_s > position_time_s:  # A replay is faster than a fetch.
+                position_time_s = 0.0
+            self._broadcast(OpenSequence(wiring.pipeline, wiring.epoch, spec, position_time_s, cost.ring_time_s))
+
+    def _has_room(self, attempt: HeadAttempt) -> bool:
+        used_count = self._running_block_count
+        has_blocks = not used_count or used_count + attempt.spec.max_block_count <= self.batcher.cost.kv_capacity
+        return has_blocks and len(self.attempts) - len(self._waiting) < self._max_running_count
+
+    def _choose_victim(self, waiting: HeadAttempt) -> HeadAttempt | None:
+        """Attempts without a client yield at once. Others take turns only to keep the promise of a token in 30 s.
+
+        Admission reserves KV, so that happens only after a fault has taken capacity away.
+        """
+        if waiting.is_preemptible:
+            return None
+        running = [attempt for attempt in self.attempts.values() if attempt.unopened_count is not None]
+        victims = [attempt for attempt in running if attempt.is_preemptible]
+        if not victims and self._clock.now() - waiting.opened_at > MAX_TOKEN_WAIT_S / 2:
+            victims = [attempt for attempt in running if attempt.has_token]
+        return victims[0] if victims else None
+
+    def _end_attempt(self, attempt: HeadAttempt, reason: EndReason) -> None:
+        if not attempt.is_closed:
+            self._remove_attempt(attempt)
+            self.report_end(attempt.entry, attempt.spec.attempt_id, reason)
+
+    def _remove_attempt(self, attempt: HeadAttempt, *, is_finished: bool = False) -> None:
+        spec, wiring, attempt.is_closed = attempt.spec, self._wiring, True
+        del self.attempts[spec.attempt_id]
+        self.outbox.remove_attempt(attempt.entry)
+        self.batcher.remove_attempt(attempt)
+        if attempt.has_token:
+            self._change_stream_count(-1)
+        if attempt.unopened_count is None:
+            self._waiting.remove(attempt)
+        else:
+            self._running_block_count -= spec.max_block_count
+            self._broadcast(CloseSequence(wiring.pipeline, wiring.epoch, spec.attempt_id, is_finished))
+
+    def _change_stream_count(self, increment: int) -> None:
+        self.batcher.stream_count += increment
+        self.batcher.update_plan()
+
+    def _broadcast(self, message: EpochMessage) -> None:
+        for member in self._wiring.members:
+            self._actor.send(member, message)

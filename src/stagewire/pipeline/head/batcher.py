@@ -1,0 +1,188 @@
+"""Forms the micro-batches of a pipeline from measured costs, and bounds what is in flight (S2, S4)."""
+
+import bisect
+import math
+from collections import deque
+from collections.abc import Callable
+from operator import attrgetter
+from typing import NamedTuple
+
+from stagewire.actor import MAILBOX_CAPACITY_BYTES, ActorAddress
+from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.pipeline.cost import TOKEN_INTERVAL_FACTOR, PipelineCost
+from stagewire.pipeline.head.attempt import HeadAttempt
+from stagewire.pipeline.messages import NOTICEABLE_DELAY_S
+from stagewire.pipeline.stage_messages import Batch, Segment
+from stagewire.pipeline.wiring.fence import Wiring
+from stagewire.transport.interface import Clock
+
+# Together these stay below any one mailbox's capacity, so the ring cannot overflow or deadlock.
+DECODE_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES // 2
+PREFILL_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 8
+# What a standby can lack while its copy counts as complete. A replay this short delays other tokens very little.
+MAX_URGENT_POSITIONS = 3 * BLOCK_POSITIONS
+MIN_DECODE_SHARE = 1 / 4
+MAX_DECODE_SHARE = 9 / 10
+
+
+class SentBatch(NamedTuple):
+    sent_at: float
+    attempts: list[HeadAttempt]
+    segments: list[Segment]
+    position_count: int  # Of prompts and replays.
+
+
+class Batcher:
+    def __init__(
+        self,
+        clock: Clock,
+        wiring: Wiring,
+        cost: PipelineCost,
+        accept_batch: Callable[[ActorAddress, Batch, None], None],
+    ) -> None:
+        self.in_flight: dict[int, SentBatch] = {}  # By number, oldest first.
+        self.cost = cost
+        self.stream_count = 0  # Attempts that have had a token.
+        self.token_time_s = 0.0  # Without prefill.
+        self.token_interval_s = 0.0  # The target.
+        self._clock = clock
+        self._wiring = wiring
+        self._accept_batch = accept_batch
+        self._ready: deque[HeadAttempt] = deque()  # Each has a token to decode.
+        self._prompts: list[HeadAttempt] = []  # With unsent input, by deadline.
+        self._configured_interval_s: float | None = None
+        self._batch_count = 0
+        self._decode_batch_count = 0  # In flight.
+        self._position_count = 0  # In flight.
+        self._batch_size = self._chunk_size = self._window_positions = 1
+        self._max_batch_count: float = math.inf
+        self._prefill_share = 0.0
+        self._mixes_batches = False
+        self.update_plan()
+
+    def add_prompt(self, attempt: HeadAttempt) -> None:
+        self._configured_interval_s = attempt.request.deadline.token_interval_s
+        is_due = attempt.due_at <= self._clock.now() + self.token_interval_s
+        attempt.is_urgent = is_due and attempt.remaining_count <= MAX_URGENT_POSITIONS
+        bisect.insort(self._prompts, attempt, key=attrgetter("due_at"))
+        self.update_plan()
+
+    def add_token(self, attempt: HeadAttempt, now: float) -> None:
+        attempt.due_at = now + self.token_interval_s
+        self._ready.append(attempt)
+
+    def remove_attempt(self, attempt: HeadAttempt) -> None:
+        if attempt in self._prompts:
+            self._prompts.remove(attempt)
+        if attempt in self._ready:
+            self._ready.remove(attempt)
+
+    def finish_batch(self, number: int) -> None:
+        if (sent := self.in_flight.pop(number, None)) is None:
+            return
+        self._decode_batch_count -= not sent.position_count
+        if sent.position_count:
+            self._position_count -= sent.position_count
+            for attempt, (_, position, count, _) in zip(sent.attempts, sent.segments, strict=True):
+                attempt.processed_position = min(position + count, attempt.spec.input_count)
+
+    def send_batches(self) -> None:
+        if self._prompts:
+            self._send_chunks()
+        ready = self._ready
+        while ready and self._decode_batch_count < self._max_batch_count:
+            attempts: list[HeadAttempt] = []
+            segments: list[Segment] = []
+            self._take_tokens(attempts, segments)
+            self._start_batch(attempts, segments, 0, is_bulk=False)
+
+    def update_plan(self) -> None:
+        """Derive the sizes, the windows and the shares from the costs and the present load."""
+        cost, stream_count = self.cost, self.stream_count
+        self._batch_size, self.token_time_s = cost.plan_decode(stream_count)
+        # Tokens that wait here join one batch. That needs no limit if each travels alone.
+        self._max_batch_count = -(-stream_count // self._batch_size) if self._batch_size > 1 else math.inf
+        self.token_interval_s = self._configured_interval_s or TOKEN_INTERVAL_FACTOR * self.token_time_s
+        if self._prompts:
+            self._plan_prefill()
+
+    def get_token_slack(self) -> float:
+        """Return the seconds by which bulk work may delay a token in all."""
+        slack_s = self.token_interval_s - self.token_time_s
+        return max(slack_s, NOTICEABLE_DELAY_S / 4) if self.stream_count else NOTICEABLE_DELAY_S
+
+    def _plan_prefill(self) -> None:
+        cost, slowest, stream_count = self.cost, self.cost.slowest, self.stream_count
+        size = cost.choose_chunk_size(sum(attempt.remaining_count for attempt in self._prompts))
+        if stream_count:  # A token may wait for a whole chunk at a stage, and at every link.
+            size = min(size, max(1, int(self.get_token_slack() / max(slowest.position_s, cost.total_link_s))))
+        max_window = max(1, PREFILL_WINDOW_BYTES // cost.activation_bytes)
+        self._chunk_size = size = min(size, max(1, max_window // cost.stage_count))
+        # If the fixed cost dominates even a chunk, decode tokens join the chunks' passes.
+        self._mixes_batches = slowest.fixed_s > size * max(slowest.position_s, cost.slowest_link_s)
+        # The window is twice the bandwidth-delay product of the ring. Positions in flight cannot be overtaken.
+        waiting_s = cost.stage_count * cost.predict_occupancy(self._batch_size) if stream_count else 0.0
+        window = 2 * (cost.predict_round_trip(0, size) + waiting_s) / cost.predict_position_time()
+        self._window_positions = int(min(max(window, 2 * cost.stage_count * size), max_window))
+        self._prefill_share = 1 - self._compute_decode_share()
+
+    def _compute_decode_share(self) -> float:
+        """Decode gets the share that meets its target. If a prompt would then be late, both are late by one factor."""
+        position_time_s = self.cost.predict_position_time(self.stream_count)
+        finished_at, lateness = self._clock.now(), 1.0
+        for attempt in self._prompts:
+            finished_at += attempt.remaining_count * position_time_s
+            lateness = max(lateness, 1 + (finished_at - attempt.due_at) / attempt.request.deadline.allowed_s)
+        share = min(self.token_time_s / self.token_interval_s, MAX_DECODE_SHARE)
+        return max(share / math.sqrt(lateness), MIN_DECODE_SHARE)
+
+    def _send_chunks(self) -> None:
+        prompts, max_window = self._prompts, PREFILL_WINDOW_BYTES // self.cost.activation_bytes
+        for attempt in [attempt for attempt in prompts if attempt.is_urgent]:
+            while attempt in prompts and self._position_count < max_window:
+                self._send_chunk([attempt], is_bulk=False)
+        while self._position_count < self._window_positions and self._has_room_for_mixed_batch():
+            if not (candidates := [attempt for attempt in prompts[: self._chunk_size + 1] if not attempt.is_urgent]):
+                return
+            self._send_chunk(candidates, is_bulk=True)
+
+    def _has_room_for_mixed_batch(self) -> bool:
+        """A chunk that would add a pass to a full ring waits for the next tokens instead."""
+        is_full = self._mixes_batches and self.stream_count > 0 and len(self.in_flight) >= self.cost.stage_count
+        return not is_full or bool(self._ready)
+
+    def _send_chunk(self, candidates: list[HeadAttempt], *, is_bulk: bool) -> None:
+        attempts: list[HeadAttempt] = []
+        segments: list[Segment] = []
+        free_count, is_isolated = self._chunk_size, candidates[0].spec.is_isolated
+        for attempt in candidates:
+            if not free_count or (attempts and (is_isolated or attempt.spec.is_isolated)):
+                break
+            count = min(free_count, attempt.spec.input_count - attempt.sent_position)
+            attempts.append(attempt)
+            segments.append((attempt.spec.attempt_id, attempt.sent_position, count, 0))
+            attempt.sent_position += count
+            free_count -= count
+            if attempt.sent_position == attempt.spec.input_count:
+                self._prompts.remove(attempt)
+        if is_bulk and self._mixes_batches and not is_isolated:
+            self._take_tokens(attempts, segments)
+        self._start_batch(attempts, segments, self._chunk_size - free_count, is_bulk=is_bulk)
+
+    def _take_tokens(self, attempts: list[HeadAttempt], segments: list[Segment]) -> None:
+        for _ in range(min(self._batch_size, len(self._ready))):
+            attempts.append(attempt := self._ready.popleft())
+            segments.append((attempt.spec.attempt_id, attempt.sent_position, 1, attempt.next_token_id))
+            attempt.sent_position += 1
+
+    def _start_batch(
+        self, attempts: list[HeadAttempt], segments: list[Segment], position_count: int, *, is_bulk: bool
+    ) -> None:
+        number, now, wiring = self._batch_count, self._clock.now(), self._wiring
+        self._batch_count += 1
+        self._position_count += position_count
+        self._decode_batch_count += not position_count
+        self.in_flight[number] = SentBatch(now, attempts, segments, position_count)
+        share = self._prefill_share if is_bulk else 0.0
+        batch = Batch(wiring.pipeline, wiring.epoch, number, segments, attempts[0].due_at - now, share)
+        self._accept_batch(wiring.predecessor, batch, None)

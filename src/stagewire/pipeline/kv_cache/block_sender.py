@@ -1,0 +1,148 @@
+"""Sends KV blocks through the room that activations leave in each link's window: fetches first, then copies."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+
+from stagewire.actor import ActorAddress
+from stagewire.model.interface import BLOCK_POSITIONS, KvBlock
+from stagewire.pipeline.context import StageContext
+from stagewire.pipeline.kv_cache.block_chain import BlockChain
+from stagewire.pipeline.kv_cache.block_manager import Block, BlockManager
+from stagewire.pipeline.kv_cache.block_receiver import compute_checksum
+from stagewire.pipeline.links.bulk import BulkLinks
+from stagewire.pipeline.messages import NOTICEABLE_DELAY_S
+from stagewire.pipeline.stage_messages import BlockHeader, BlockRange, FetchBlocks, RowRange, StoreBlocks
+from stagewire.transport.interface import NodeId
+
+
+@dataclass(slots=True, eq=False)
+class Transfer:
+    """Sends `blocks` to `target`. An open sequence shares the list, and appends to it."""
+
+    request_id: str
+    blocks: list[Block]
+    target: NodeId
+    previous_key: bytes = b""  # Of the block before `blocks`, unless they start the sequence.
+    is_fetch: bool = False
+    row_source: BlockChain | None = None  # Its rows follow the blocks.
+    sent_count: int = 0
+    sent_row_count: int = 0
+
+    @property
+    def unsent_count(self) -> int:
+        return len(self.blocks) - self.sent_count
+
+    def get_priority(self) -> tuple[bool, int]:
+        """Return a key that is lowest for a fetch, and then for the fewest unsent blocks: only whole copies help."""
+        return not self.is_fetch, self.unsent_count
+
+
+class BlockSender:
+    def __init__(self, context: StageContext, manager: BlockManager, links: BulkLinks) -> None:
+        self.copied_bytes = 0
+        self.copy_interval_s = NOTICEABLE_DELAY_S  # Small copies wait this long for others to the same stage.
+        self._actor = context.actor
+        self._manager = manager
+        self._links = links
+        self._block_bytes = BLOCK_POSITIONS * context.backend.kv_bytes_per_token
+        self._pending: defaultdict[NodeId, dict[Transfer, None]] = defaultdict(dict)
+        self._releases: defaultdict[NodeId, list[str]] = defaultdict(list)
+        self._blocked_targets: set[NodeId] = set()  # Their links had no room.
+        self._is_flush_scheduled = False
+
+    def schedule_transfer(self, transfer: Transfer) -> None:
+        self._pending[transfer.target][transfer] = None
+        self._schedule_flush()
+
+    def cancel_transfer(self, transfer: Transfer) -> None:
+        self._pending.get(transfer.target, {}).pop(transfer, None)
+
+    def release_request(self, target: NodeId, request_id: str) -> None:
+        """Tell `target` that it need not retain the request's blocks."""
+        self._releases[target].append(request_id)
+        self._schedule_flush()
+
+    def cancel_release(self, target: NodeId, request_id: str) -> None:
+        if request_id in self._releases.get(target, ()):
+            self._releases[target].remove(request_id)
+
+    def answer_fetch(self, sender: ActorAddress, fetch: FetchBlocks) -> None:
+        transfers = self._pending[sender.node_id]
+        for transfer in [item for item in transfers if item.is_fetch and item.request_id == fetch.request_id]:
+            del transfers[transfer]
+        if blocks := self._manager.find_prefix(fetch.keys):
+            transfers[Transfer(fetch.request_id, blocks, sender.node_id, fetch.previous_key, is_fetch=True)] = None
+        self._flush_target(sender.node_id)
+
+    def handle_room(self, target: NodeId) -> None:
+        if target in self._blocked_targets:
+            self._flush_target(target)
+
+    def handle_loss(self, target: NodeId) -> None:
+        self._pending.pop(target, None)
+        self._releases.pop(target, None)
+        self._blocked_targets.discard(target)
+
+    def _schedule_flush(self) -> None:
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            self._actor.call_later(self.copy_interval_s, self._flush_targets)
+
+    def _flush_targets(self) -> None:
+        self._is_flush_scheduled = False
+        for target in list(self._pending | self._releases):
+            self._flush_target(target)
+
+    def _flush_target(self, target: NodeId) -> None:
+        link, transfers = self._links.get_link(target), self._pending[target]
+        while (transfers or target in self._releases) and link.has_room:
+            message = StoreBlocks([], [], self._releases.pop(target, []))
+            parts = self._fill_message(message, transfers, link.get_frame_bytes())
+            if parts or message.released_request_ids:
+                link.send_frame(message, memoryview(parts[0]) if len(parts) == 1 else b"".join(parts))
+        if transfers or target in self._releases:
+            self._blocked_targets.add(target)
+        else:
+            self._blocked_targets.discard(target)
+            del self._pending[target]
+
+    def _fill_message(self, message: StoreBlocks, transfers: dict[Transfer, None], free_bytes: int) -> list[KvBlock]:
+        """Add at least one block, and further ones up to `free_bytes`. Return the parts of the payload."""
+        blocks: list[KvBlock] = []
+        rows: list[KvBlock] = []
+        for transfer in sorted(transfers, key=Transfer.get_priority):
+            parts = _take_blocks(message, transfer, max(1, free_bytes // self._block_bytes))
+            blocks += parts
+            if not transfer.unsent_count:
+                del transfers[transfer]
+                rows += (row_parts := _take_rows(message, transfer))
+                parts += row_parts
+            byte_count = sum(map(len, parts))
+            self.copied_bytes += 0 if transfer.is_fetch else byte_count
+            if (free_bytes := free_bytes - byte_count) < self._block_bytes and (transfer.unsent_count or blocks):
+                break
+        return blocks + rows
+
+
+def _take_blocks(message: StoreBlocks, transfer: Transfer, max_count: int) -> list[KvBlock]:
+    start = transfer.sent_count
+    if not (blocks := transfer.blocks[start : start + max_count]):
+        return []
+    previous_key = transfer.blocks[start - 1].key if start else transfer.previous_key
+    message.ranges.append(block_range := BlockRange(transfer.request_id, previous_key, []))
+    for block in blocks:
+        checksum = compute_checksum(previous_key, block.key, block.data)
+        block_range.headers.append(BlockHeader(previous_key := block.key, len(block.data), checksum))
+    transfer.sent_count, transfer.sent_row_count = start + len(blocks), 0
+    return [block.data for block in blocks]
+
+
+def _take_rows(message: StoreBlocks, transfer: Transfer) -> list[KvBlock]:
+    chain, start = transfer.row_source, transfer.sent_row_count
+    if chain is None or len(chain.rows) <= start:
+        return []
+    data, token_ids = b"".join(chain.rows[start:]), chain.pack_unsealed_token_ids(len(chain.rows))
+    checksum = compute_checksum(chain.last_key, token_ids, data)
+    message.row_ranges.append(RowRange(chain.request_id, chain.last_key, start, token_ids, len(data), checksum))
+    transfer.sent_row_count = len(chain.rows)
+    return [data]

@@ -1,0 +1,62 @@
+"""How many KV blocks a stage stores."""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+from stagewire.config import Config
+from stagewire.errors import UsageError
+from stagewire.model.interface import BLOCK_POSITIONS, ModelBackend
+from stagewire.pipeline.messages import count_blocks
+
+BLOCK_OVERHEAD_BYTES = 384  # The key, the object headers and the table entries.
+DEFAULT_BUDGET_CONTEXTS = 16
+MIN_BUDGET_LIMIT_BYTES = 4 * 2**30
+MAX_BUDGET_LIMIT_BYTES = 8 * 2**30
+MAX_PREFIX_CACHE_BYTES = 256 * 2**20  # Under the default budget.
+
+
+def read_memory_limit(root: Path = Path("/")) -> int:
+    """Return the bytes of memory that this process may use: the machine's, or less if a cgroup limits it."""
+    return min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *_read_cgroup_limits(root)])
+
+
+def compute_budget_limit(memory_bytes: int) -> int:
+    """Return the most bytes of a default budget: a quarter of the memory within fixed bounds, and at most half."""
+    return min(max(memory_bytes // 4, MIN_BUDGET_LIMIT_BYTES), MAX_BUDGET_LIMIT_BYTES, memory_bytes // 2)
+
+
+def compute_capacities(config: Config, backend: ModelBackend) -> tuple[int, int]:
+    """Return the most blocks to store in all, and the most to keep for finished requests."""
+    block_bytes = BLOCK_POSITIONS * backend.kv_bytes_per_token + BLOCK_OVERHEAD_BYTES
+    context_blocks = count_blocks(backend.max_context_tokens + config.model.max_output_tokens)
+    if config.stage.kv_budget_mib is None:
+        limit_bytes = compute_budget_limit(read_memory_limit())
+        capacity = min(DEFAULT_BUDGET_CONTEXTS * context_blocks, limit_bytes // block_bytes)
+        return max(capacity, context_blocks), min(capacity // 2, MAX_PREFIX_CACHE_BYTES // block_bytes)
+    capacity = int(config.stage.kv_budget_mib * 2**20) // block_bytes
+    if capacity < context_blocks:
+        raise UsageError(
+            f"[stage] kv_budget_mib is {config.stage.kv_budget_mib:g}, but one sequence of max_context_tokens = "
+            f"{backend.max_context_tokens} needs {context_blocks * block_bytes / 2**20:.3g}"
+        )
+    return capacity, capacity
+
+
+def _read_cgroup_limits(root: Path) -> Iterator[int]:
+    """Yield the limit of this process's cgroup and of each of its ancestors, in both versions of the hierarchy."""
+    for line in _read_text(root / "proc/self/cgroup").splitlines():
+        _, controllers, path = line.split(":", 2)
+        if not controllers or "memory" in controllers.split(","):
+            directory, name = ("memory", "memory.limit_in_bytes") if controllers else ("", "memory.max")
+            group = Path(path.lstrip("/"))
+            for ancestor in (group, *group.parents):
+                if (text := _read_text(root / "sys/fs/cgroup" / directory / ancestor / name).strip()).isdigit():
+                    yield int(text)
+
+
+def _read_text(path: Path) -> str:
+    try:
+        return path.read_text()
+    except OSError:
+        return ""

@@ -1,0 +1,113 @@
+"""The links of a stage to its neighbours in the ring. Heartbeats may pass where activations do not (S6)."""
+
+from dataclasses import dataclass
+
+from stagewire.pipeline.context import StageContext
+from stagewire.pipeline.links.bulk import MAX_FRAME_BYTES, BulkLink, BulkLinks
+from stagewire.pipeline.messages import DECODE_LANE, NOTICEABLE_DELAY_S, RingReport
+from stagewire.pipeline.stage_messages import Batch, LinkProbe
+from stagewire.pipeline.wiring.fence import Wiring
+
+RATE_PROBE_FRAMES = 12  # Enough for the window to double twice, and then to fill.
+RATE_PROBE_POSITIONS = 4  # In each frame.
+OVERDUE_DELAY_FACTOR = 4  # Multiples of the time within which a frame should arrive.
+BLOCKED_DELAY_FACTOR = 20  # Covers several retransmissions on a lossy link.
+MIN_BLOCKED_TIME_S = 2.0
+
+
+@dataclass(slots=True)
+class _InboundLane:
+    received_count: int = 0
+    checked_count: int = -1  # `received_count` at the previous heartbeat, if frames were then missing.
+    waited_s: float = 0.0
+
+
+class RingLinks:
+    """Each stage counts the frames that it sends in an epoch, and its successor compares the count with its own."""
+
+    def __init__(self, context: StageContext, bulk_links: BulkLinks) -> None:
+        self._context = context
+        self._actor = context.actor
+        self._clock = context.environment.clock
+        self._bulk_links = bulk_links
+        self._activation_bytes = context.backend.activation_bytes
+        self._link: BulkLink | None = None  # To the successor. The last stage sends only small messages.
+        self._probe: LinkProbe | None = None
+        self._unsent_probe_count = 0
+        self._decode_count = self._bulk_count = 0
+        self._decode_frame_bytes = 0
+        self._inbound_epoch = 0
+        self._inbound = _InboundLane(), _InboundLane()  # The decode lane, then the bulk lanes.
+        self._checked_at = 0.0
+
+    def end_epoch(self) -> None:
+        if self._link is not None:
+            self._link.discard_queue()
+        self._link, self._unsent_probe_count = None, 0
+
+    def send_batch(self, wiring: Wiring, batch: Batch, payload: memoryview | None) -> None:
+        if batch.prefill_share:
+            assert self._link is not None
+            self._bulk_count += 1
+            self._link.send_frame(batch, payload)
+        else:
+            self._decode_count += 1
+            self._decode_frame_bytes = len(payload) if payload else 0
+            self._actor.send(wiring.successor, batch, payload, DECODE_LANE)
+
+    def send_probes(self) -> None:
+        """Measure a new link with whatever room the window has."""
+        while self._unsent_probe_count and self._link and self._probe and self._link.has_room:
+            self._unsent_probe_count -= 1
+            self._bulk_count += 1
+            size = self._activation_bytes
+            self._link.send_frame(self._probe, bytes(max(size, min(RATE_PROBE_POSITIONS * size, MAX_FRAME_BYTES))))
+
+    def record_arrival(self, epoch: int, is_bulk: bool) -> None:
+        """A probe can overtake the commit of its epoch."""
+        inbound = self._inbound if epoch == self._inbound_epoch else self._get_inbound(epoch)
+        if inbound is not None:
+            inbound[is_bulk].received_count += 1
+
+    def record_bulk_progress(self) -> None:
+        """KV blocks from the predecessor share the window with the activations that follow them."""
+        self._inbound[1].waited_s = 0.0
+
+    def get_activation_time(self) -> float:
+        return self._activation_bytes * self._link.window.get_byte_time(self._clock.now()) if self._link else 0.0
+
+    def check_inbound(self, wiring: Wiring, report: RingReport, interval_s: float) -> None:
+        """Add the state of the link from the predecessor to `report`."""
+        now = self._clock.now()
+        elapsed_s, self._checked_at = min(now - self._checked_at, 2 * interval_s), now  # Less any suspension.
+        for lane, sent_count in zip(self._get_inbound(wiring.epoch) or self._inbound, report.sent_counts, strict=True):
+            report.are_links_verified &= lane.received_count > 0
+            lane.waited_s = lane.waited_s + elapsed_s if lane.received_count == lane.checked_count else 0.0
+            lane.checked_count = lane.received_count if lane.received_count < sent_count else -1
+            report.is_stalled |= lane.waited_s > max(NOTICEABLE_DELAY_S / 2, OVERDUE_DELAY_FACTOR * report.link_delay_s)
+            if lane.waited_s > max(MIN_BLOCKED_TIME_S, BLOCKED_DELAY_FACTOR * report.link_delay_s):
+                report.blocked_link = wiring.predecessor.node_id, wiring.members[wiring.stage].node_id
+
+    def report_outbound(self, wiring: Wiring, report: RingReport) -> None:
+        if self._link is None and wiring.stage + 1 < len(wiring.members):  # The first heartbeat of the epoch.
+            self._verify_successor(wiring)
+        if (link := self._link) is not None:
+            report.sent_counts = self._decode_count, self._bulk_count
+            round_trip_s = self._context.membership.get_round_trip_s(link.address.node_id) or 0.0
+            transfer_s = self._decode_frame_bytes * link.window.get_byte_time(self._clock.now())
+            report.link_delay_s = max(link.window.base_delay_s or 0.0, round_trip_s) + transfer_s
+
+    def _verify_successor(self, wiring: Wiring) -> None:
+        link = self._link = self._bulk_links.get_link(wiring.successor.node_id)
+        self._bulk_links.connect_link(link)
+        payload, self._probe = bytes(self._activation_bytes), LinkProbe(wiring.pipeline, wiring.epoch, True)
+        self._decode_count = self._bulk_count = 1
+        self._unsent_probe_count = 0 if link.window.is_measured else RATE_PROBE_FRAMES
+        self._actor.send(wiring.successor, LinkProbe(wiring.pipeline, wiring.epoch, False), payload, DECODE_LANE)
+        link.send_frame(self._probe, payload)
+
+    def _get_inbound(self, epoch: int) -> tuple[_InboundLane, _InboundLane] | None:
+        """The epochs that one stage prepares only increase."""
+        if epoch > self._inbound_epoch:
+            self._inbound_epoch, self._inbound = epoch, (_InboundLane(), _InboundLane())
+        return self._inbound if epoch == self._inbound_epoch else None

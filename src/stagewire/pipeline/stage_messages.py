@@ -1,0 +1,136 @@
+"""The messages that carry sequences, activations and KV blocks between stages."""
+
+import msgspec
+
+from stagewire.actor import Message
+from stagewire.pipeline.messages import EndReason, EpochMessage, Location, SequenceSpec, Token
+
+# Attempt id, first position, number of positions, and the token id of a decoded position (else 0).
+Segment = tuple[str, int, int, int]
+
+
+class OpenSequence(EpochMessage, tag="open_sequence"):
+    spec: SequenceSpec
+    position_time_s: float  # For the replay of one position, which is the alternative to fetching its KV row.
+    ring_time_s: float
+
+
+class SequenceOpened(EpochMessage, tag="sequence_opened"):
+    attempt_id: str
+    block_count: int  # Pinned on the sender.
+    row_count: int  # After those blocks.
+
+
+class SetCopyTargets(EpochMessage, tag="set_copy_targets"):
+    attempt_id: str
+    copy_targets: list[Location]
+
+
+class CloseSequence(EpochMessage, tag="close_sequence"):
+    attempt_id: str
+    is_finished: bool  # The request will have no further attempt.
+
+
+class SequenceFailed(EpochMessage, tag="sequence_failed"):
+    attempt_id: str
+    reason: EndReason
+
+
+class StageFailed(EpochMessage, tag="stage_failed"):
+    """Spares the first stage the wait for a heartbeat."""
+
+    stage: int
+    reason: str
+
+
+class Batch(EpochMessage, tag="batch", gc=False):
+    """A micro-batch. It tags a payload of one activation for each position of `segments`, in their order."""
+
+    number: int
+    segments: list[Segment]
+    due_in_s: float = 0.0  # Orders the batches on the decode lane.
+    prefill_share: float = 0.0  # Positive on the bulk lanes: their share of a stage's time while both kinds wait.
+
+
+class BatchFinished(EpochMessage, tag="batch_finished", gc=False):
+    number: int
+    tokens: list[Token]
+
+
+class LinkProbe(EpochMessage, tag="link_probe"):
+    """Tags a payload as large as activations. It proves that a lane works, and measures its rate."""
+
+    is_bulk: bool
+
+
+class BlockHeader(msgspec.Struct, array_like=True, gc=False):
+    key: bytes
+    byte_count: int
+    checksum: int
+
+
+class BlockRange(msgspec.Struct, array_like=True):
+    """Consecutive blocks of one request. `previous_key` is that of the block before them, or empty."""
+
+    request_id: str
+    previous_key: bytes
+    headers: list[BlockHeader]
+
+
+class RowRange(msgspec.Struct, array_like=True, gc=False):
+    """The rows from `start_index` on of the incomplete block that follows `previous_key`."""
+
+    request_id: str
+    previous_key: bytes
+    start_index: int
+    packed_token_ids: bytes  # From the start of the block.
+    byte_count: int
+    checksum: int
+
+
+class StoreBlocks(Message, tag="store_blocks"):
+    """Tags a payload that holds the blocks of `ranges` and then the rows of `row_ranges`."""
+
+    ranges: list[BlockRange]
+    row_ranges: list[RowRange]
+    released_request_ids: list[str]
+
+
+class FindBlocks(Message, tag="find_blocks"):
+    """The recipient retains the blocks that it finds for the request."""
+
+    query_id: int
+    request_id: str
+    keys: list[bytes]
+
+
+class BlocksFound(Message, tag="blocks_found"):
+    query_id: int
+    block_count: int  # The sender has this many of the first keys.
+
+
+class FetchBlocks(Message, tag="fetch_blocks"):
+    """Asks for `StoreBlocks` messages. It replaces the sender's earlier fetch for the request, so no keys cancel it."""
+
+    request_id: str
+    previous_key: bytes
+    keys: list[bytes]
+
+
+BulkBody = Batch | StoreBlocks | LinkProbe
+
+
+class BulkFrame(Message, tag="bulk_frame"):
+    """Frames of one session are numbered from 0. A sender starts a higher session after a possible loss."""
+
+    session: int
+    number: int
+    needs_acknowledgement: bool
+    body: BulkBody
+
+
+class BulkAcknowledgement(Message, tag="bulk_acknowledgement", gc=False):
+    """The sender has received every frame of `session` up to `number`."""
+
+    session: int
+    number: int
