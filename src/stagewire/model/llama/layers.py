@@ -59,7 +59,7 @@ class _Network:
         for index, ((kernel, panels, biases), outputs) in enumerate(products):
             arguments = Multiplication(
                 weights=panels,
-                panel_bytes=panels.shape[1],
+                panel_size=panels.shape[1],
                 biases=biases,
                 inputs=inputs,
                 input_scales=self._scales,

@@ -26,7 +26,7 @@ class TensorSource(Protocol):
 
 class PackedMatrix(NamedTuple):
     kernel: Callable[[Any, Any], None]
-    panels: Array  # One row of bytes for each panel.
+    panels: Array  # One row for each panel.
     biases: Array
 
 
@@ -58,8 +58,9 @@ class WeightLoader:
         if dtype.name not in _FLOAT_KERNELS:
             dtype = np.dtype(np.float32)
         pack_panel = _pack_int8_panel if self.is_quantized else _pack_float_panel
-        panel_bytes = len(pack_panel(np.zeros((PANEL_LANES, pad_size(input_size)), dtype)))
-        panels = self._allocate_panels(pad_size(output_size) // PANEL_LANES, panel_bytes)
+        zeros = pack_panel(np.zeros((PANEL_LANES, pad_size(input_size)), dtype))
+        panel_count = pad_size(output_size) // PANEL_LANES
+        panels = self._allocate_bytes(panel_count * zeros.nbytes).view(zeros.dtype).reshape(panel_count, -1)
         for rows in _split_rows(output_size, input_size):
             weights = self._tensors.load_tensor(f"{name}.weight", output_size, input_size, rows=rows)
             padded = np.zeros((pad_size(len(weights)), pad_size(input_size)), dtype)
@@ -71,13 +72,12 @@ class WeightLoader:
             biases[:output_size] = self.load_vector(f"{name}.bias", output_size)
         return PackedMatrix(matmul.multiply_int8 if self.is_quantized else _FLOAT_KERNELS[dtype.name], panels, biases)
 
-    def _allocate_panels(self, panel_count: int, panel_bytes: int) -> Array:
-        byte_count = panel_count * panel_bytes
+    def _allocate_bytes(self, byte_count: int) -> Array:
         if len(self._free_memory) < byte_count:
             slab_bytes = max(byte_count, _SLAB_BYTES)
             self._free_memory = np.ndarray(slab_bytes, np.uint8, *map_huge_pages(slab_bytes))
-        panels, self._free_memory = self._free_memory[:byte_count], self._free_memory[byte_count:]
-        return panels.reshape(panel_count, panel_bytes)
+        allocation, self._free_memory = self._free_memory[:byte_count], self._free_memory[byte_count:]
+        return allocation
 
 
 def _split_rows(row_count: int, row_size: int) -> list[slice]:
@@ -86,7 +86,7 @@ def _split_rows(row_count: int, row_size: int) -> list[slice]:
 
 
 def _pack_float_panel(weights: Array) -> Array:
-    return weights.view(f"u{weights.itemsize}").T.ravel().view(np.uint8)
+    return weights.view(f"u{weights.itemsize}").T.ravel()
 
 
 def _pack_int8_panel(weights: Array) -> Array:

@@ -22,7 +22,7 @@ from stagewire.model.llama.kernels.intrinsics import (
     load_vector,
     mask_lanes,
     multiply_add,
-    prefetch_line,
+    prefetch_elements,
     select_larger,
     store_tile,
 )
@@ -30,6 +30,7 @@ from stagewire.model.llama.kernels.matmul import PANEL_LANES, TILE_ROWS
 from stagewire.model.llama.kernels.program import Task
 from stagewire.model.llama.kernels.rows import LANES, compute_exp, normalize_values, quantize_values, sum_lanes
 
+_PAIR_LANES = 2 * LANES
 _TILE_SCORES = TILE_ROWS * LANES
 _SCORES_OFFSET = TILE_ROWS * PANEL_LANES + LANES  # A thread's scratch has one tile, its rows' totals and the scores.
 
@@ -125,12 +126,11 @@ def _compute_scores(
     for block_index in range(block_count):
         values, keys, scales = _locate_head(heads, segment, kv_head, block_index)
         _, next_keys, next_scales = _locate_head(heads, segment, kv_head, min(block_index + 1, block_count - 1))
-        prefetch_line(next_scales)
-        prefetch_line(next_scales + LANES)
+        prefetch_elements(next_scales, _PAIR_LANES)
         sums = zeros
         for pair in range(heads.size // 2):
-            prefetch_line(next_keys + pair * 2 * LANES)
-            prefetch_line(values + pair * 2 * LANES)
+            prefetch_elements(next_keys + pair * _PAIR_LANES, _PAIR_LANES)
+            prefetch_elements(values + pair * _PAIR_LANES, _PAIR_LANES)
             for index in (2 * pair, 2 * pair + 1):
                 key = convert_to_float(load_vector(keys + index * LANES, LANES))
                 sums = multiply_add(load_column(queries + index, heads.size, sums), key, sums)

@@ -24,6 +24,7 @@ HAS_AVX512 = "+avx512bw" in _FEATURES
 HAS_FLOAT16 = "+f16c" in _FEATURES or not TARGET[0].startswith("x86")
 BFLOAT16, FLOAT16 = types.Integer("bfloat16", 16, False), types.Integer("binary16", 16, False)  # For storage only.
 
+_CACHE_LINE_BYTES = 64
 _I8, _I16, _I32, _F32 = ir.IntType(8), ir.IntType(16), ir.IntType(32), ir.FloatType()
 
 
@@ -256,12 +257,13 @@ def cast_pointer(pointer: Any, element_type: Any) -> _Lowering:
 
 
 @_define
-def prefetch_line(pointer: Any) -> _Lowering:
-    """Start reading a cache line. The address may be invalid."""
+def prefetch_elements(pointer: Any, count: Any) -> _Lowering:
+    """Start reading the cache lines of a constant number of elements. The address may be invalid."""
 
-    def emit(builder: Any, address: Any) -> None:
-        address = builder.bitcast(address, _I8.as_pointer())
-        _call_llvm(builder, "prefetch.p0", ir.VoidType(), address, _I32(0), _I32(3), _I32(1))
+    def emit(builder: Any, address: Any, _: Any) -> None:
+        for offset in range(0, count.literal_value * pointer.dtype.bitwidth // 8, _CACHE_LINE_BYTES):
+            line = builder.gep(builder.bitcast(address, _I8.as_pointer()), [_I32(offset)])
+            _call_llvm(builder, "prefetch.p0", ir.VoidType(), line, _I32(0), _I32(3), _I32(1))
 
     return types.none, emit
 

@@ -23,7 +23,7 @@ from stagewire.model.llama.kernels.intrinsics import (
     load_vector,
     multiply_add,
     multiply_add_pairs,
-    prefetch_line,
+    prefetch_elements,
     reinterpret_bits,
     store_tile,
 )
@@ -36,15 +36,14 @@ GROUP_SIZE = 64  # Every dimension is padded to a multiple of this.
 
 _PAIR_LANES = 2 * PANEL_LANES
 _GROUP_BYTES = (GROUP_SIZE + 2) * PANEL_LANES
-_LINE_BYTES = 64
-_PREFETCH_BYTES = 4096  # More than the product of one core's memory bandwidth and the memory's latency.
+_PREFETCH_WEIGHTS = 4096  # More bytes than the product of one core's memory bandwidth and the memory's latency.
 
 
 class Multiplication(NamedTuple):
     """The input buffers have `TILE_ROWS` spare rows, which a tile may read."""
 
     weights: BytePointer
-    panel_bytes: int
+    panel_size: int  # In elements of the weights' type.
     biases: Float32Pointer
     inputs: BytePointer  # int16 for int8 weights, and otherwise float32.
     input_scales: Float32Pointer
@@ -57,16 +56,10 @@ class Multiplication(NamedTuple):
 
 
 @inline
-def _prefetch_lines(address: Pointer, byte_count: int) -> None:
-    for offset in range(0, byte_count, _LINE_BYTES):
-        prefetch_line(address + offset)
-
-
-@inline
 def _sum_float_products(sums: Tile, step: Multiplication, panel: Pointer, row: int, ahead: Pointer, rate: int) -> Tile:
     inputs = cast_pointer(step.inputs, np.float32) + row * step.input_size
     for index in range(step.input_size):
-        _prefetch_lines(ahead + index * rate, 2 * PANEL_LANES)
+        prefetch_elements(ahead + index * rate, PANEL_LANES)
         weights = convert_to_float(load_vector(panel + index * PANEL_LANES, PANEL_LANES))
         sums = multiply_add(load_column(inputs + index, step.input_size, sums), weights, sums)
     return sums
@@ -80,10 +73,10 @@ def _sum_int8_products(sums: Tile, step: Multiplication, panel: Pointer, row: in
     for _ in range(step.input_size // GROUP_SIZE):
         integers = zeros
         for index in range(GROUP_SIZE // 2):
-            _prefetch_lines(ahead + index * 2 * rate, _PAIR_LANES)
+            prefetch_elements(ahead + index * 2 * rate, _PAIR_LANES)
             weights = load_vector(panel + index * _PAIR_LANES, _PAIR_LANES)
             integers = multiply_add_pairs(load_column(pairs + index, pair_count, sums), weights, integers)
-        _prefetch_lines(ahead + GROUP_SIZE * rate, _PAIR_LANES)
+        prefetch_elements(ahead + GROUP_SIZE * rate, _PAIR_LANES)
         scales = load_vector(cast_pointer(panel + GROUP_SIZE * PANEL_LANES, BFLOAT16), PANEL_LANES)
         sums = multiply_add(convert_to_float(integers), convert_to_float(scales), sums)
         pairs, panel, ahead = pairs + GROUP_SIZE // 2, panel + _GROUP_BYTES, ahead + (GROUP_SIZE + 2) * rate
@@ -92,13 +85,13 @@ def _sum_int8_products(sums: Tile, step: Multiplication, panel: Pointer, row: in
 
 @inline
 def _multiply_panel(step: Multiplication, task: Task, sum_products: Pointer, weight_type: Pointer) -> None:
-    start = step.weights + task.number * step.panel_bytes
-    panel, results = cast_pointer(start, weight_type), step.scratch + task.thread_index * step.scratch_size
-    # One tile prefetches just ahead of itself. Several share the prefetching of the next panel, at `rate` bytes per
+    panel = cast_pointer(step.weights, weight_type) + task.number * step.panel_size
+    results = step.scratch + task.thread_index * step.scratch_size
+    # One tile prefetches just ahead of itself. Several share the prefetching of the next panel, at `rate` weights per
     # input, so that memory is busy while they compute.
     tile_count = -(-task.row_count // TILE_ROWS)
-    ahead = start + (_PREFETCH_BYTES if tile_count == 1 else step.panel_bytes)
-    rate = -(-(step.panel_bytes // step.input_size // PANEL_LANES * PANEL_LANES) // tile_count)
+    ahead = panel + (_PREFETCH_WEIGHTS if tile_count == 1 else step.panel_size)
+    rate = -(-PANEL_LANES // tile_count)
     for row in range(0, task.row_count, TILE_ROWS):
         row_count = min(TILE_ROWS, task.row_count - row)
         if row_count == 1:
@@ -109,7 +102,7 @@ def _multiply_panel(step: Multiplication, task: Task, sum_products: Pointer, wei
             store_tile(results, sum_products(create_tile(4, PANEL_LANES), step, panel, row, ahead, rate))
         else:
             store_tile(results, sum_products(create_tile(TILE_ROWS, PANEL_LANES), step, panel, row, ahead, rate))
-        ahead = ahead + step.panel_bytes // tile_count
+        ahead = ahead + step.panel_size // tile_count
         biases = load_vector(step.biases + task.number * PANEL_LANES, PANEL_LANES)
         for index in range(row_count):
             outputs = step.outputs + ((row + index) * step.output_size + task.number * PANEL_LANES)
