@@ -16,7 +16,7 @@ import numba
 import numpy as np
 from numba import types
 
-from stagewire.model.llama.kernels.compiler import BytePointer, Int64Pointer, compile_function
+from stagewire.model.llama.kernels.compiler import BytePointer, Int64Pointer, compile_function, inline
 from stagewire.model.llama.kernels.intrinsics import Pointer, add_atomically, call_function, load_atomically
 
 _CLAIMS_PER_THREAD = 4  # More claims balance the threads better, and fewer keep their reads sequential.
@@ -104,6 +104,12 @@ def _get_worker_queue(thread_index: int) -> queue.SimpleQueue[_Job]:
     return jobs
 
 
+@inline
+def _wait_until_reached(counter: Pointer, value: int) -> None:
+    while load_atomically(counter) < value:
+        _yield_core()
+
+
 def _run_steps(
     steps: Annotated[Pointer, _Step],
     step_count: int,
@@ -118,8 +124,8 @@ def _run_steps(
     earlier_task_count = 0
     for step_index in range(step_count):
         step = steps[step_index]
-        while not step.is_independent and load_atomically(finished_counter) < earlier_task_count:
-            _yield_core()
+        if not step.is_independent:
+            _wait_until_reached(finished_counter, earlier_task_count)
         task_count = step.fixed_tasks + step.tasks_per_row * row_count + step.tasks_per_segment * segment_count
         claim_size = max(1, task_count // (thread_count * _CLAIMS_PER_THREAD))
         while True:
@@ -131,5 +137,5 @@ def _run_steps(
                 call_function(step.kernel, step.arguments, Task(number, thread_index, row_count, segment_count))
             add_atomically(finished_counter, stop - start)
         earlier_task_count += task_count
-    while thread_index == 0 and load_atomically(finished_counter) < earlier_task_count:
-        _yield_core()
+    if thread_index == 0:
+        _wait_until_reached(finished_counter, earlier_task_count)
