@@ -1,7 +1,8 @@
 """Runs a list of kernels in one compiled call, without the GIL, on any number of threads.
 
-Each step is divided into tasks, which the threads claim from a shared counter. A thread waits only for tasks that
-another has claimed, so a worker that gets no core delays nobody. Between runs the workers sleep.
+Each step is divided into tasks. A thread claims those of its own range in order, which keeps its reads sequential, and
+then what is left of the others'. It waits only for tasks that another has claimed, so a worker that gets no core delays
+nobody. It yields its core while it waits, and between runs the workers sleep, so many stages can share a machine.
 """
 
 import ctypes
@@ -19,7 +20,6 @@ from numba import types
 from stagewire.model.llama.kernels.compiler import BytePointer, Int64Pointer, compile_function, inline
 from stagewire.model.llama.kernels.intrinsics import Pointer, add_atomically, call_function, load_atomically
 
-_CLAIMS_PER_THREAD = 4  # More claims balance the threads better, and fewer keep their reads sequential.
 _yield_core = types.ExternalFunction("sched_yield", types.int32())
 _Job = tuple[Callable[..., None], tuple[Any, ...], object]  # A function, its arguments, and the memory that they name.
 
@@ -77,7 +77,7 @@ class Program:
 
     def run_steps(self, row_count: int, segment_count: int = 0) -> None:
         # A late worker may read the counters after this call has returned, so each run has its own.
-        counters = (ctypes.c_int64 * (len(self._steps) + 1))()
+        counters = (ctypes.c_int64 * (len(self._steps) * self._thread_count + 1))()
         arguments = self._steps_address, len(self._steps), counters, row_count, segment_count, self._thread_count
         for thread_index in range(1, self._thread_count):
             _get_worker_queue(thread_index).put((self._run_steps, (*arguments, thread_index), self._steps))
@@ -119,23 +119,25 @@ def _run_steps(
     thread_count: int,
     thread_index: int,
 ) -> None:
-    """`counters` has the number of claimed tasks of each step, and then the number of finished tasks of all steps."""
-    finished_counter = counters + step_count
+    """`counters` has the claimed tasks of each thread's range in each step, then the finished tasks of all steps."""
+    finished_counter = counters + step_count * thread_count
     earlier_task_count = 0
     for step_index in range(step_count):
         step = steps[step_index]
         if not step.is_independent:
             _wait_until_reached(finished_counter, earlier_task_count)
         task_count = step.fixed_tasks + step.tasks_per_row * row_count + step.tasks_per_segment * segment_count
-        claim_size = max(1, task_count // (thread_count * _CLAIMS_PER_THREAD))
-        while True:
-            start = add_atomically(counters + step_index, claim_size)
-            if start >= task_count:
-                break
-            stop = min(start + claim_size, task_count)
-            for number in range(start, stop):
-                call_function(step.kernel, step.arguments, Task(number, thread_index, row_count, segment_count))
-            add_atomically(finished_counter, stop - start)
+        for offset in range(thread_count):
+            owner = (thread_index + offset) % thread_count
+            start, stop = task_count * owner // thread_count, task_count * (owner + 1) // thread_count
+            claimed_counter, finished_count = counters + (owner * step_count + step_index), 0
+            while start + load_atomically(claimed_counter) < stop:
+                number = start + add_atomically(claimed_counter, 1)
+                if number < stop:
+                    call_function(step.kernel, step.arguments, Task(number, thread_index, row_count, segment_count))
+                    finished_count += 1
+            if finished_count:
+                add_atomically(finished_counter, finished_count)
         earlier_task_count += task_count
     if thread_index == 0:
         _wait_until_reached(finished_counter, earlier_task_count)
