@@ -4,13 +4,15 @@ import decimal
 import itertools
 import math
 from fractions import Fraction
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from stagewire.errors import UsageError
-from stagewire.model.llama.arithmetic import Array
+
+Array = NDArray[Any]
 
 ROPE_TYPES = ("default", "linear", "llama3")
 ACTIVATION_TYPE = np.dtype("<f4")

@@ -5,7 +5,6 @@ from stagewire.errors import UsageError
 from stagewire.model.block_pool import create_block
 from stagewire.model.interface import KvBlock, StageModel
 from stagewire.model.llama.architecture import ACTIVATION_TYPE, parse_architecture
-from stagewire.model.llama.checkpoint import Checkpoint
 from stagewire.model.llama.files import CONFIG_FILE, open_model_files, read_json_file, require_file
 from stagewire.model.llama.fingerprint import Fingerprints
 from stagewire.model.llama.kv_cache import KvLayout
@@ -38,7 +37,8 @@ class TransformersBackend:
         return TransformersTokenizer(self._files)
 
     def load_stage(self, stage_index: int) -> StageModel:
-        # These import numba, which entry nodes do not need.
+        # These import numba and safetensors, which entry nodes do not need.
+        from stagewire.model.llama.checkpoint import Checkpoint
         from stagewire.model.llama.sampling import load_sampler
         from stagewire.model.llama.self_test import check_arithmetic
         from stagewire.model.llama.stage import LlamaStage

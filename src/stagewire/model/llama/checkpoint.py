@@ -5,7 +5,7 @@ import msgspec
 from safetensors import SafetensorError, safe_open
 
 from stagewire.errors import UsageError
-from stagewire.model.llama.arithmetic import Array
+from stagewire.model.llama.architecture import Array
 from stagewire.model.llama.files import WEIGHT_INDEX_FILE, WEIGHTS_FILE, ModelFiles, read_json_file, require_file
 
 _WEIGHT_TYPES = ("F32", "F16", "BF16")

@@ -7,8 +7,7 @@ import numpy as np
 
 from stagewire.model.block_pool import allocate_block
 from stagewire.model.interface import BLOCK_POSITIONS, KvBlock
-from stagewire.model.llama.architecture import Architecture
-from stagewire.model.llama.arithmetic import Array
+from stagewire.model.llama.architecture import Architecture, Array
 
 _ROW_AXES = {"values": (1, 0, 2), "keys": (2, 0, 1), "scales": (2, 0, 1)}
 

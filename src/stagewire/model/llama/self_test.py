@@ -7,10 +7,11 @@ import ml_dtypes
 import numpy as np
 
 from stagewire.errors import UsageError
-from stagewire.model.llama.architecture import Architecture, RopeParameters
-from stagewire.model.llama.arithmetic import Array
+from stagewire.model.interface import SamplingParams
+from stagewire.model.llama.architecture import Architecture, Array, RopeParameters
 from stagewire.model.llama.fingerprint import ARITHMETIC_DIGESTS
 from stagewire.model.llama.kernels.intrinsics import TARGET
+from stagewire.model.llama.sampling import select_token
 from stagewire.model.llama.stage import LlamaStage
 
 _ARCHITECTURE = Architecture(
@@ -27,6 +28,7 @@ _ARCHITECTURE = Architecture(
     attention_bias=True,
 )
 _CHUNK_SIZES = (23, 1, 2, 4, 3)  # They use every tile shape, and cross a block's end.
+_SAMPLING = SamplingParams(max_tokens=8, temperature=0.8, top_p=0.9)
 _TENSOR_TYPES = (np.float32, np.float16, ml_dtypes.bfloat16)
 
 
@@ -52,7 +54,7 @@ def check_arithmetic(weight_format: str) -> None:
 
 
 def compute_arithmetic_digest(weight_format: str) -> str:
-    """Hash the activations, logits and KV rows of a small model."""
+    """Hash the activations, logits, tokens and KV rows of a small model."""
     layers = range(_ARCHITECTURE.num_hidden_layers)
     stage = LlamaStage(_ARCHITECTURE, PseudorandomTensors(), layers, None, weight_format)
     cache, digest = stage.create_cache(()), hashlib.sha256()
@@ -62,5 +64,6 @@ def compute_arithmetic_digest(weight_format: str) -> str:
         digest.update(activations)
         for logits in stage.compute_logits([activations[-4 * _ARCHITECTURE.hidden_size :]]):
             digest.update(logits.tobytes())
+            digest.update(bytes(select_token(logits, _SAMPLING, token_index) for token_index in range(8)))
     digest.update(cache.read_block(0))
     return digest.hexdigest()[:16]

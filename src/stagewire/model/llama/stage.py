@@ -5,9 +5,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, Sample, SamplingState
-from stagewire.model.llama.architecture import ACTIVATION_TYPE, Architecture
-from stagewire.model.llama.arithmetic import Array
-from stagewire.model.llama.kernels.program import get_default_thread_count
+from stagewire.model.llama.architecture import ACTIVATION_TYPE, Architecture, Array
 from stagewire.model.llama.kv_cache import KvLayout, LlamaCache
 from stagewire.model.llama.layers import MAX_BATCH_ROWS, MAX_LOGIT_ROWS, Decoder, OutputHead
 from stagewire.model.llama.sampling import TokenSampler
@@ -17,7 +15,10 @@ _TIED_NAMES = ["model.embed_tokens", "lm_head"]
 
 
 class LlamaStage:
-    """`forward`, `compute_logits` and `sample_tokens` share buffers, so only one thread at a time may call them."""
+    """`forward`, `compute_logits` and `sample_tokens` share buffers, so only one thread at a time may call them.
+
+    Without `thread_count`, a pass uses as many of the process's cores as its size repays.
+    """
 
     def __init__(
         self,
@@ -32,10 +33,7 @@ class LlamaStage:
         self._max_positions = architecture.max_context_tokens
         self._layout = KvLayout(architecture, len(layer_indexes))
         self._sampler = sampler
-        loader, thread_count = (
-            WeightLoader(tensors, weight_format == "int8"),
-            thread_count or get_default_thread_count(),
-        )
+        loader = WeightLoader(tensors, is_quantized=weight_format == "int8")
         self._decoder = Decoder(architecture, loader, thread_count, layer_indexes)
         # With tied weights, a checkpoint may omit either matrix.
         names = [name for name in _TIED_NAMES if tensors.has_tensor(f"{name}.weight")]
@@ -54,13 +52,9 @@ class LlamaStage:
     def forward(self, caches: Sequence[KvCache], position_counts: Sequence[int], activations: memoryview) -> None:
         hidden = np.frombuffer(activations, ACTIVATION_TYPE).reshape(sum(position_counts), self._hidden_size)
         llama_caches = [cache for cache in caches if isinstance(cache, LlamaCache)]
-        decoder = self._decoder
         for segments, positions in self._split_batch(llama_caches, position_counts):
-            inputs, hidden = hidden[: len(positions)], hidden[len(positions) :]
-            decoder.segments[: len(segments)], decoder.positions[: len(positions)] = segments, positions
-            outputs = decoder.write_inputs(inputs)
-            decoder.program.run_steps(len(positions), len(segments))
-            inputs[:] = outputs
+            self._decoder.transform_rows(hidden[: len(positions)], segments, positions)
+            hidden = hidden[len(positions) :]
         for cache, position_count in zip(llama_caches, position_counts, strict=True):
             cache.row_count += position_count
 

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple, Protocol
 import numpy as np
 
 from stagewire.model.block_pool import map_huge_pages
-from stagewire.model.llama.arithmetic import Array
+from stagewire.model.llama.architecture import Array
 from stagewire.model.llama.kernels import matmul
 from stagewire.model.llama.kernels.intrinsics import HAS_FLOAT16
 from stagewire.model.llama.kernels.matmul import GROUP_SIZE, PANEL_LANES

@@ -13,7 +13,6 @@ import threading
 from collections.abc import Callable
 from typing import Annotated, Any, NamedTuple
 
-import numba
 import numpy as np
 from numba import types
 
@@ -40,16 +39,10 @@ class _Step(NamedTuple):
     is_independent: int
 
 
-def get_default_thread_count() -> int:
-    """Return `NUMBA_NUM_THREADS`, which defaults to the number of cores in the affinity mask."""
-    return int(numba.config.NUMBA_NUM_THREADS)
-
-
 class Program:
     """Only one thread at a time may call `run_steps`."""
 
-    def __init__(self, thread_count: int) -> None:
-        self._thread_count = thread_count
+    def __init__(self) -> None:
         self._steps = np.empty((0, len(_Step._fields)), np.int64)
         self._steps_address = 0
         self._referenced: list[object] = []
@@ -75,11 +68,11 @@ class Program:
         )
         self._steps_address = self._steps.ctypes.data
 
-    def run_steps(self, row_count: int, segment_count: int = 0) -> None:
+    def run_steps(self, row_count: int, segment_count: int, thread_count: int) -> None:
         # A late worker may read the counters after this call has returned, so each run has its own.
-        counters = (ctypes.c_int64 * (len(self._steps) * self._thread_count + 1))()
-        arguments = self._steps_address, len(self._steps), counters, row_count, segment_count, self._thread_count
-        for thread_index in range(1, self._thread_count):
+        counters = (ctypes.c_int64 * (len(self._steps) * thread_count + 1))()
+        arguments = self._steps_address, len(self._steps), counters, row_count, segment_count, thread_count
+        for thread_index in range(1, thread_count):
             _get_worker_queue(thread_index).put((self._run_steps, (*arguments, thread_index), self._steps))
         self._run_steps(*arguments, 0)
 
