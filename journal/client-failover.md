@@ -35,4 +35,5 @@ The run had no other reconnection, so no false detection. Most of the gap was re
 
 To deliver events without an id exactly once, the first version held all of them until the next token. That withheld
 `response.created` from a Responses client behind the proxy, which then had no id with which to cancel a paused request.
-The opening events are now delivered at once, and deduplicated by name.
+The opening events are now delivered at once. Deduplicating them by name dropped the second item of a response with tool
+calls, so they are deduplicated by sequence number. [silent-entry-node.md](silent-entry-node.md) replaces the fixed timeouts.

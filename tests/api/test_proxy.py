@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import socket
+import subprocess
 from urllib.parse import urlsplit
 
 import pytest
@@ -96,6 +97,8 @@ async def test_sigterm_lets_running_requests_finish(api):
             await (await session.get("/live")).read()  # An idle connection must not delay the exit.
             process.terminate()
             await wait_until(lambda: not is_listening(url))
+            with pytest.raises(subprocess.TimeoutExpired):
+                await asyncio.to_thread(process.wait, 1)
             for state in states:
                 state.append_token(1)
                 state.set_outcome(Outcome("completed", "stop"))
