@@ -32,6 +32,17 @@ async def test_cache_namespaces_differ_unless_key_and_scope_are_equal(api):
     assert await get_namespace(user="b", cache_salt="a") == namespaces[3]
 
 
+async def test_store_and_background_reach_the_record(api):
+    for fields, expected in [
+        ({}, (True, False)),
+        ({"store": False}, (False, False)),
+        ({"background": True}, (True, True)),
+    ]:
+        await api.session.post("/v1/responses", json={"input": "Hello", "max_output_tokens": 1, **fields})
+        record = (await api.service.submissions.get()).record
+        assert (record.is_stored, record.is_background) == expected
+
+
 async def test_revoked_key_finishes_its_open_stream_and_can_do_nothing_else(api):
     api.service.is_automatic = False
     response = await api.session.post("/v1/completions", json=BODY)

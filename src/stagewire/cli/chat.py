@@ -26,10 +26,12 @@ def run_chat(
     system: Annotated[str | None, typer.Option(help="The system prompt.")] = None,
     max_tokens: Annotated[int | None, typer.Option(min=1, help="The token limit of each answer.")] = None,
     temperature: Annotated[float, typer.Option(min=0, max=2, help="0 selects greedy decoding.")] = 0.0,
-    seed: Annotated[int, typer.Option(help="The sampling seed.")] = 0,
+    seed: Annotated[int | None, typer.Option(help="The sampling seed. Default: a new one for each answer.")] = None,
 ) -> None:
     """Chat with a running cluster. The API key is read from STAGEWIRE_API_KEY."""
-    options = GenerationOptions(temperature=temperature, seed=seed)
+    options = GenerationOptions(temperature=temperature)
+    if seed is not None:
+        options["seed"] = seed
     if max_tokens is not None:
         options["max_tokens"] = max_tokens
     initial_messages = [{"role": "system", "content": system}] if system else []
