@@ -23,6 +23,7 @@ from stagewire.actor import ActorSystem
 from stagewire.config import Config, EntryConfig
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import RequestNotFoundError
+from stagewire.entry.models import ServedModel
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.request_log.copies import RequestCopy, encode_record
 from stagewire.entry.request_log.disk import DATABASE_NAME, open_disk
@@ -79,7 +80,7 @@ async def open_service(data_directory, seeds=()):
     async with open_environment("127.0.0.1:0") as environment:
         membership = Membership(environment, role="entry", seeds=seeds)
         system, backend, disk = ActorSystem(membership), create_backend(CONFIG.model), open_disk(data_directory)
-        service = EntryService(system, ManualDispatcher(), backend, backend.load_tokenizer(), disk, CONFIG)
+        service = EntryService(system, ManualDispatcher(), [ServedModel.load(CONFIG, backend)], disk, CONFIG)
         membership.start()
         await service.start()
         gc.freeze()

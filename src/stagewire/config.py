@@ -66,9 +66,10 @@ class Config(msgspec.Struct, frozen=True):
     compute: ComputeConfig = ComputeConfig()
     entry: EntryConfig = EntryConfig()
     stage: StageConfig = StageConfig()
+    previous_model: ModelConfig | None = None  # Entry nodes serve it too, while `model` replaces it.
 
 
-_SECTION_TYPES = {field.name: field.type for field in msgspec.structs.fields(Config)}
+_SECTION_TYPES = {field.name: field.type for field in msgspec.structs.fields(Config)} | {"previous_model": ModelConfig}
 _KEY_TYPES = {
     f"{section}.{field.name}": field.type
     for section, section_type in _SECTION_TYPES.items()
@@ -100,14 +101,20 @@ def parse_config(text: str) -> Config:
         document = tomllib.loads(text)
     except (ValueError, RecursionError) as error:
         raise UsageError(f"invalid TOML: {error}") from error
-    return Config(**{section: _parse_section(section, table) for section, table in document.items()})
+    config = Config(**{section: _parse_section(section, table) for section, table in document.items()})
+    if config.previous_model and config.previous_model.stage_count != config.model.stage_count:
+        raise UsageError(
+            f"previous_model.stage_count = {config.previous_model.stage_count} differs from "
+            f"model.stage_count = {config.model.stage_count}: a model change keeps the number of stages"
+        )
+    return config
 
 
 def format_config(config: Config) -> str:
     """Return the TOML document for which `parse_config` returns `config`."""
     sections = []
     for section, table in msgspec.to_builtins(config).items():
-        lines = [f"{key} = {_format_value(value)}\n" for key, value in table.items() if value is not None]
+        lines = [f"{key} = {_format_value(value)}\n" for key, value in (table or {}).items() if value is not None]
         if lines:
             sections.append(f"[{section}]\n{''.join(lines)}")
     return "\n".join(sections)
@@ -136,7 +143,10 @@ def _parse_value(key: str, value: object) -> Any:
 
 
 def _describe_unknown_key(key: str, candidates: Iterable[str]) -> str:
-    known_keys = {known.rpartition(".")[2]: known for known in candidates}
+    section = key.partition(".")[0]
+    known_keys: dict[str, str] = {}
+    for known in sorted(candidates, key=lambda known: not known.startswith(f"{section}.")):  # Its own section first.
+        known_keys.setdefault(known.rpartition(".")[2], known)
     matches = difflib.get_close_matches(key.rpartition(".")[2].lower(), known_keys, n=1)
     suggestion = f"; did you mean {known_keys[matches[0]]!r}?" if matches else ""
     return f"unknown key {key!r:.80}{suggestion}"

@@ -14,7 +14,7 @@ def test_empty_file_gives_the_defaults():
 
 @pytest.mark.parametrize("name", ['C:\\models\\"波"', "line\nbreak \U0001f600", "\x7f"])
 def test_formatted_config_parses_to_itself(name):
-    config = Config(model=ModelConfig(name=name), stage=StageConfig(kv_budget_mib=1e-05))
+    config = Config(model=ModelConfig(name=name), stage=StageConfig(kv_budget_mib=1e-05), previous_model=ModelConfig())
     assert parse_config(format_config(config)) == config
 
 
@@ -22,6 +22,8 @@ def test_formatted_config_parses_to_itself(name):
     ("text", "expected_message"),
     [
         ("[model]\nstage_cuont = 2", "unknown key 'model.stage_cuont'; did you mean 'model.stage_count'?"),
+        ("[previous_model]\nnmae = 2", "did you mean 'previous_model.name'?"),
+        ("[previous_model]\nstage_count = 2", "previous_model.stage_count = 2 differs from model.stage_count = 8"),
         ("[modle]", "unknown key 'modle'; did you mean 'model'?"),
         ("delay_ms = 1", "did you mean 'compute.delay_ms'?"),
         ("model = 3", "model must be a table"),

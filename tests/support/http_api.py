@@ -16,6 +16,7 @@ from stagewire.api.parsing import parse_generation_request
 from stagewire.api.server import serve_api
 from stagewire.config import Config, ModelConfig
 from stagewire.entry.errors import RequestNotFoundError
+from stagewire.entry.models import ServedModel
 from stagewire.entry.records import Outcome
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.launcher.local_cluster import LocalCluster
@@ -97,7 +98,7 @@ class ScriptedService:
 
 
 @contextlib.asynccontextmanager
-async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0.1:0", certificate=None):
+async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0.1:0", certificate=None, models=None):
     """`api_keys` are `ApiKey` objects or tokens."""
     service, events = ScriptedService(), []
     environment = SimpleNamespace(
@@ -106,12 +107,13 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
         log=SimpleNamespace(write_event=lambda event, **fields: events.append({"event": event, **fields})),
     )
     topic = SimpleNamespace(get_peer_reports=dict, send_report=lambda: None)
+    service.ranked_models = models = models or [ServedModel(MODEL.backend, MODEL.tokenizer, CONFIG)]
     context = ApiContext(
         service=service,
         dispatcher=SimpleNamespace(describe_pipelines=list, recent_failovers=[]),
         membership=SimpleNamespace(environment=environment, get_members=list, subscribe=lambda callback: None),
-        backend=MODEL.backend,
-        tokenizer=MODEL.tokenizer,
+        models=models,
+        rank_models=lambda position_count: service.ranked_models,
         config=CONFIG,
         authenticator=Authenticator([ApiKey(key) if isinstance(key, str) else key for key in api_keys]),
         exchange=SimpleNamespace(register_topic=lambda *arguments: topic),

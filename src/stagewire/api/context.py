@@ -1,15 +1,15 @@
 """The parts of an entry node that the HTTP API serves."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from stagewire.api.authentication import Authenticator
 from stagewire.api.peer_exchange import PeerExchange
 from stagewire.config import Config
+from stagewire.entry.models import ServedModel
 from stagewire.entry.routing.dispatcher import Dispatcher
 from stagewire.entry.service import EntryService
 from stagewire.membership import Membership
-from stagewire.model.interface import ModelBackend, Tokenizer
 
 
 @dataclass(frozen=True)
@@ -17,8 +17,8 @@ class ApiContext:
     service: EntryService
     dispatcher: Dispatcher
     membership: Membership
-    backend: ModelBackend
-    tokenizer: Tokenizer
+    models: Sequence[ServedModel]  # That of `[model]`, then that of `[previous_model]`, if any.
+    rank_models: Callable[[int], Sequence[ServedModel]]  # As `ModelSelector.rank_models`.
     config: Config
     authenticator: Authenticator
     exchange: PeerExchange

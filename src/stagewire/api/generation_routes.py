@@ -31,6 +31,7 @@ from stagewire.entry.records import RequestRecord
 from stagewire.entry.requests.request_state import RequestState
 
 _REQUEST_ID_PATTERN = re.compile(f"({'|'.join(REQUEST_ID_PREFIXES.values())})[0-9a-f]{{{2 * REQUEST_ID_BYTES}}}")
+_BYTES_PER_TOKEN = 4  # Estimates the length of a prompt before its model, and so its tokenizer, is chosen.
 
 T = TypeVar("T")
 
@@ -68,7 +69,7 @@ class GenerationRoutes:
         is_resume = last_event_id is not None
         if is_resume and not is_idempotent:
             raise InvalidRequestError("Last-Event-ID", "A POST with `Last-Event-ID` requires `Idempotency-Key`.")
-        parsed, record = await self._read_record(request, endpoint, caller)
+        parsed, record = await self._read_record(request, endpoint, caller, is_resume)
         check_quota = functools.partial(self._quotas.admit_request, record)
         state = await _shield_call(
             self._service.submit_request(
@@ -88,11 +89,12 @@ class GenerationRoutes:
         return _create_response(state, output_format.build_result())
 
     async def _read_record(
-        self, request: web.Request, endpoint: Endpoint, caller: Caller
+        self, request: web.Request, endpoint: Endpoint, caller: Caller, is_resume: bool
     ) -> tuple[ParsedRequest, RequestRecord]:
-        idempotency_key = request.headers.get("Idempotency-Key")
+        context, idempotency_key = self._context, request.headers.get("Idempotency-Key")
         async with self._body_reader.read_body(request) as body:
-            parse_body = functools.partial(create_record, self._context, caller, endpoint, idempotency_key, body)
+            models = context.models if is_resume else context.rank_models(len(body) // _BYTES_PER_TOKEN)
+            parse_body = functools.partial(create_record, context, caller, endpoint, idempotency_key, body, models)
             if len(body) <= SMALL_BODY_BYTES:
                 return parse_body()
             return await asyncio.get_running_loop().run_in_executor(self._parser_executor, parse_body)

@@ -47,12 +47,13 @@ class NodeRoutes:
 
     async def _list_models(self, request: web.Request) -> web.Response:
         self._authenticator.identify_caller(request)
-        model_ids = dict.fromkeys([self._context.backend.model_id, *self._context.config.model.aliases])
+        model_ids = dict.fromkeys(model_id for model in self._context.models for model_id in model.ids)
         return _create_response({"object": "list", "data": [self._describe_model(model_id) for model_id in model_ids]})
 
     async def _get_model(self, request: web.Request) -> web.Response:
         self._authenticator.identify_caller(request)
-        check_model_id(request.match_info["id"], self._context.backend, self._context.config.model.aliases)
+        models = self._context.models
+        check_model_id(request.match_info["id"], models[0].backend, sum((model.ids for model in models), ()))
         return _create_response(self._describe_model(request.match_info["id"]))
 
     async def _get_cluster(self, request: web.Request) -> web.Response:
@@ -92,14 +93,14 @@ class NodeRoutes:
         return web.Response(body=body, content_type=content_type, charset="utf-8", headers=_DASHBOARD_HEADERS)
 
     def _describe_model(self, model_id: str) -> dict[str, object]:
-        backend = self._context.backend
+        model = next(model for model in self._context.models if model_id in model.ids)
         return {
             "id": model_id,
             "object": "model",
             "created": self._started_at,
             "owned_by": "stagewire",
-            "max_model_len": backend.max_context_tokens,
-            "max_output_tokens": self._context.config.model.max_output_tokens,
+            "max_model_len": model.backend.max_context_tokens,
+            "max_output_tokens": model.config.model.max_output_tokens,
         }
 
 

@@ -1,28 +1,46 @@
 """Builds the record of a generation request from its body."""
 
+import functools
+from collections.abc import Callable, Sequence
+
 import msgspec
 
 from stagewire.api.authentication import Caller
 from stagewire.api.context import ApiContext
+from stagewire.api.errors import RETRY_HEADERS, ApiError
 from stagewire.api.parsing import Endpoint, ParsedRequest, parse_generation_request
+from stagewire.entry.models import ServedModel
 from stagewire.entry.records import RequestRecord
 
 
 def create_record(
-    context: ApiContext, caller: Caller, endpoint: Endpoint, idempotency_key: str | None, body: bytes
+    context: ApiContext,
+    caller: Caller,
+    endpoint: Endpoint,
+    idempotency_key: str | None,
+    body: bytes,
+    ranked_models: Sequence[ServedModel],
 ) -> tuple[ParsedRequest, RequestRecord]:
-    """Raises `ApiError`. For a large `body`, this runs outside the event loop's thread."""
+    """Use the first of `ranked_models` that accepts `body`. Raises `ApiError`.
+
+    For a large `body`, this runs outside the event loop's thread.
+    """
     request_id = caller.create_request_id(endpoint, idempotency_key, body)
     created_at = context.membership.environment.clock.get_unix_time()
-    parsed = parse_generation_request(
-        body, endpoint, context.backend, context.tokenizer, context.config, request_id=request_id, created_at=created_at
+    parse_body = functools.partial(
+        parse_generation_request, body, endpoint, request_id=request_id, created_at=created_at
     )
+    retiring_models = [model for model in context.models if model not in ranked_models]
+    model, parsed = _choose_model([*ranked_models, *retiring_models], parse_body)
+    if model in retiring_models:
+        message = f"The last pipeline of the model {model.backend.model_id!r} is shutting down."
+        raise ApiError(503, "model_retiring", message, parameter="model", headers=RETRY_HEADERS)
     return parsed, RequestRecord(
         request_id=request_id,
         principal=caller.principal,
         user=parsed.user,
         created_at=created_at,
-        fingerprint=context.backend.fingerprint,
+        fingerprint=model.backend.fingerprint,
         prompt_ids=parsed.prompt_ids,
         sampling=parsed.sampling,
         presentation=msgspec.json.encode(parsed.presentation),
@@ -32,3 +50,16 @@ def create_record(
         is_stored=parsed.is_stored,
         is_background=parsed.presentation.background,
     )
+
+
+def _choose_model(
+    models: Sequence[ServedModel], parse_body: Callable[..., ParsedRequest]
+) -> tuple[ServedModel, ParsedRequest]:
+    """If every model refuses, raise the error of one that has the requested id, if any."""
+    errors = []
+    for model in models:
+        try:
+            return model, parse_body(model.backend, model.tokenizer, model.config)
+        except ApiError as error:
+            errors.append(error)
+    raise min(errors, key=lambda error: error.code == "model_not_found")

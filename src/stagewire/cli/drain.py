@@ -2,6 +2,8 @@
 
 import contextlib
 import socket
+import sys
+import time
 from typing import Annotated
 
 import typer
@@ -17,6 +19,7 @@ from stagewire.transport.resolver import look_up_host
 
 LOOKUP_TIMEOUT_S = 5.0
 EXIT_TIMEOUT_S = 30.0
+DELAY_NOTICE_INTERVAL_S = 5.0
 
 
 class _NullEventLog:
@@ -54,13 +57,21 @@ def _is_address(target: str) -> bool:
 
 
 async def _drain_node(target: str, seeds: list[Address]) -> None:
+    notice_at = time.monotonic() + DELAY_NOTICE_INTERVAL_S
+
+    def print_delay(reason: str) -> None:
+        nonlocal notice_at
+        if time.monotonic() >= notice_at:
+            notice_at = time.monotonic() + DELAY_NOTICE_INTERVAL_S
+            print(f"Still serving: {reason}. SIGTERM stops the node within 25 s.", file=sys.stderr)
+
     async with open_environment("127.0.0.1:0", log=_NullEventLog()) as environment:
         address, node_id = target, None
         if not _is_address(target):
             member = await _find_member(environment.network, target, seeds)
             address, node_id = member.address, member.node_id
         reply = await call_node(
-            environment.network, await _resolve_address(address), node_id, StartDrain(), EXIT_TIMEOUT_S
+            environment.network, await _resolve_address(address), node_id, StartDrain(), EXIT_TIMEOUT_S, print_delay
         )
     assert isinstance(reply, DrainFinished)
     print(f"Node {reply.node_id} at {address} has drained and stopped.")

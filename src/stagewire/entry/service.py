@@ -1,7 +1,7 @@
 """The operations that an entry node offers to its API: submit, resume, find, cancel, delete and drain."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -10,6 +10,7 @@ from stagewire.actor import ActorSystem
 from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from stagewire.entry.models import ServedModel
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.copies import (
     QUORUM_SIZE,
@@ -30,7 +31,6 @@ from stagewire.entry.requests.log_actor import LogActor
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.routing.dispatcher import Dispatcher
-from stagewire.model.interface import ModelBackend, Tokenizer
 
 DRAIN_TIMEOUT_S = 20.0
 STREAM_DRAIN_TIMEOUT_S = 18.0
@@ -43,12 +43,11 @@ class EntryService:
         self,
         system: ActorSystem,
         dispatcher: Dispatcher,
-        backend: ModelBackend,
-        tokenizer: Tokenizer,
+        models: Sequence[ServedModel],
         disk: Disk,
         config: Config,
     ) -> None:
-        self._state_factory = StateFactory(backend, tokenizer)
+        self._state_factory = StateFactory(models)
         self.actor = LogActor(system, dispatcher, self._state_factory, disk, config.entry)
         self._context, self._stores = self.actor.context, self.actor.stores
         self._drivers = self.actor.driver_table.drivers

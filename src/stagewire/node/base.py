@@ -1,7 +1,7 @@
 """The runtime that stage nodes and entry nodes have in common."""
 
 import abc
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from stagewire import __version__
 from stagewire.actor import ActorSystem
@@ -34,11 +34,14 @@ class Node(abc.ABC):
         self.membership = Membership(environment, role=role, seeds=seeds, site=site, tags=tags, settings=settings)
         self.system = ActorSystem(self.membership)
         self.registry = Registry(self.membership)
-        self.control = ControlServer(self.membership, self.registry)
+        self.control = ControlServer(self.membership, self.registry, self.prepare_drain)
 
     @abc.abstractmethod
     async def start(self) -> None:
         """Begin to join the cluster. Returns without waiting for any peer."""
+
+    async def prepare_drain(self, report_delay: Callable[[str], None]) -> None:  # noqa: B027
+        """Wait, with no time limit, until `drain` would fail no request. Call `report_delay(reason)` meanwhile."""
 
     async def drain(self) -> None:
         """Hand over this node's work, leave the cluster and stop every actor."""

@@ -1,6 +1,7 @@
 """The operator's protocol. It runs on the node transport, so only holders of the cluster key can use it."""
 
 import asyncio
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -25,11 +26,17 @@ class StartDrain(msgspec.Struct, tag=True):
     pass
 
 
+class DrainDelayed(msgspec.Struct, tag=True):
+    """Precedes `DrainFinished`, repeatedly, while the node is still needed."""
+
+    reason: str
+
+
 class DrainFinished(msgspec.Struct, tag=True):
     node_id: NodeId
 
 
-ControlMessage = FindMember | FoundMember | StartDrain | DrainFinished
+ControlMessage = FindMember | FoundMember | StartDrain | DrainDelayed | DrainFinished
 _decoder: msgspec.msgpack.Decoder[ControlMessage] = msgspec.msgpack.Decoder(ControlMessage)
 
 
@@ -50,10 +57,17 @@ class ControlError(Exception):
 class ControlServer:
     """Answers one request per connection."""
 
-    def __init__(self, membership: Membership, registry: Registry) -> None:
+    def __init__(
+        self,
+        membership: Membership,
+        registry: Registry,
+        prepare_drain: Callable[[Callable[[str], None]], Awaitable[None]],
+    ) -> None:
         self.drain_requested = asyncio.Event()
         self._membership = membership
         self._registry = registry
+        self._prepare_drain = prepare_drain
+        self._drain_task: asyncio.Task[None] | None = None
         self._drain_waiters: dict[Connection, None] = {}
         membership.environment.network.register_service(CONTROL_SERVICE, lambda peer: _RequestHandler(self, peer))
 
@@ -65,7 +79,7 @@ class ControlServer:
             connection.close()
         elif isinstance(request, StartDrain) and len(self._drain_waiters) < MAX_DRAIN_WAITERS:
             self._drain_waiters[connection] = None
-            self.drain_requested.set()
+            self._drain_task = self._drain_task or asyncio.create_task(self._request_drain())
         else:
             connection.abort()
 
@@ -77,16 +91,39 @@ class ControlServer:
         for connection in self._drain_waiters:
             connection.send_frame(msgspec.msgpack.encode(DrainFinished(self._membership.environment.node_id)))
 
+    async def _request_drain(self) -> None:
+        await self._prepare_drain(self._report_delay)
+        self.drain_requested.set()
+
+    def _report_delay(self, reason: str) -> None:
+        for connection in self._drain_waiters:
+            connection.send_frame(msgspec.msgpack.encode(DrainDelayed(reason)))
+
 
 async def call_node(
-    network: Network, address: Address, node_id: NodeId | None, request: ControlMessage, timeout_s: float
+    network: Network,
+    address: Address,
+    node_id: NodeId | None,
+    request: ControlMessage,
+    timeout_s: float,
+    handle_delay: Callable[[str], None] = lambda reason: None,
 ) -> ControlMessage:
-    """Send `request`, and return the reply once the node has closed the connection. Raises `ControlError`."""
-    handler = _ReplyHandler()
+    """Send `request`, and return the reply once the node has closed the connection. Raises `ControlError`.
+
+    Each `DrainDelayed` restarts `timeout_s`, and its reason is passed to `handle_delay`.
+    """
+
+    def extend_timeout(reason: str) -> None:
+        if not timeout.expired():
+            timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
+        handle_delay(reason)
+
+    handler = _ReplyHandler(extend_timeout)
     connection = network.connect(address, node_id, CONTROL_SERVICE, handler)
     connection.send_frame(msgspec.msgpack.encode(request))
     try:
-        reason = await asyncio.wait_for(asyncio.shield(handler.closed), timeout_s)
+        async with asyncio.timeout(timeout_s) as timeout:
+            reason = await asyncio.shield(handler.closed)
     except TimeoutError:
         reason = CloseReason.TIMEOUT
     finally:
@@ -109,12 +146,17 @@ class _RequestHandler:
 
 
 class _ReplyHandler:
-    def __init__(self) -> None:
+    def __init__(self, handle_delay: Callable[[str], None]) -> None:
+        self._handle_delay = handle_delay
         self.reply: ControlMessage | None = None
         self.closed: asyncio.Future[CloseReason] = asyncio.get_running_loop().create_future()
 
     def handle_frame(self, header: Buffer, payload: memoryview | None) -> None:
-        self.reply = _decode_message(header)
+        message = _decode_message(header)
+        if isinstance(message, DrainDelayed):
+            self._handle_delay(message.reason)
+        else:
+            self.reply = message
 
     def handle_close(self, reason: CloseReason) -> None:
         self.closed.set_result(reason)

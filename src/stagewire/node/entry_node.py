@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from stagewire.api.health import build_health_body
 from stagewire.api.peer_exchange import PeerExchange
 from stagewire.config import Config
+from stagewire.entry.models import ModelSelector, load_models
 from stagewire.entry.request_log.disk import Disk
 from stagewire.entry.routing.dispatcher import Dispatcher
 from stagewire.entry.service import EntryService
@@ -31,15 +32,18 @@ class EntryNode(Node):
         backend: ModelBackend | None = None,
     ) -> None:
         super().__init__(environment, config, ENTRY_ROLE, seeds, site, membership_settings, backend)
-        self.tokenizer = self.backend.load_tokenizer()
+        self.models = load_models(config, self.backend)
+        fingerprints = [model.backend.fingerprint for model in self.models]
         self.dispatcher = Dispatcher(self.system, self.registry, self.backend, config)
-        self.service = EntryService(self.system, self.dispatcher, self.backend, self.tokenizer, disk, config)
+        self.dispatcher.fingerprints = fingerprints
+        self.model_selector = ModelSelector(self.system, self.models, self.dispatcher)
+        self.service = EntryService(self.system, self.dispatcher, self.models, disk, config)
         self.exchange = PeerExchange(self.system)
         self.planner = Planner(
             self.system,
             self.registry,
             config,
-            fingerprint=self.backend.fingerprint,
+            fingerprints=fingerprints,
             describe_pipelines=self.dispatcher.describe_pipelines,
         )
 
@@ -47,6 +51,8 @@ class EntryNode(Node):
         self.membership.start()
         await self.service.start()
         self.planner.start()
+        if len(self.models) > 1:  # The choice of a request's model needs a view of the stage nodes.
+            await self.membership.wait_until_synced()
 
     def check_health(self) -> str | None:
         return self.service.check_health()

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from stagewire.config import Config
 from stagewire.membership import MembershipSettings
@@ -48,6 +48,10 @@ class StageNode(Node):
         self.claimant.start()
         self.link_prober.start()
 
+    async def prepare_drain(self, report_delay: Callable[[str], None]) -> None:
+        self.claimant.begin_drain()
+        await self.claimant.wait_until_dispensable(report_delay)
+
     def check_health(self) -> str | None:
         """Return why this node could serve no name, or None."""
         return super().check_health() or self.claimant.check_health()
@@ -59,6 +63,6 @@ class StageNode(Node):
         self.claimant.begin_drain()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
-                await self.claimant.wait_for_spare()
+                await self.claimant.wait_until_dispensable()
                 await self.stage.drain()
         self.claimant.release_name()

@@ -18,6 +18,7 @@ from stagewire.placement.advertisement import (
     publish_advertisement,
     shorten_failure,
 )
+from stagewire.placement.drain import DrainGate
 from stagewire.placement.messages import CLAIMANT_ACTOR_ID, Suggestion
 from stagewire.placement.peers import PeerDirectory
 from stagewire.registry import Registry
@@ -26,7 +27,6 @@ from stagewire.transport.interface import NodeId, Timer
 HANDOVER_TIMEOUT_S = 5.0  # How long either side of a handover waits for the other to begin its part.
 LOAD_RETRY_INTERVAL_S = 10.0
 MIN_ADVERTISED_LOAD_TIME_S = 0.1  # A shorter load is not worth two more updates of the member record.
-DRAIN_POLL_INTERVAL_S = 0.05
 
 
 class Stage(Protocol):
@@ -71,6 +71,9 @@ class Claimant(Actor):
         self._stage_count = config.model.stage_count
         self._advertisement = Advertisement(compute_model_digest(fingerprint), stage_index, pipeline)
         self._peers = PeerDirectory(self._membership, registry, self._advertisement.model_digest, self._stage_count)
+        self._drain_gate = DrainGate(
+            self, self._peers, fingerprint, lambda: stage.get_statistics()["num_requests_running"] > 0
+        )
         self._claimed_name: StageName | None = None
         self._suggestion = Suggestion(None, 0, [], [])  # The last one accepted.
         self._stage_to_load = stage_index
@@ -94,10 +97,11 @@ class Claimant(Actor):
         self._cancel_release()
         self._announce_record(self._claimed_name)
 
-    async def wait_for_spare(self) -> None:
-        """After `begin_drain`, keep serving while the streams have no other pipeline and a spare is still loading."""
-        while self._should_wait_for_spare():
-            await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
+    async def wait_until_dispensable(self, report_delay: Callable[[str], None] = lambda reason: None) -> None:
+        """After `begin_drain`, return once the requests of this node's model can do without it."""
+        await self._drain_gate.wait_until_dispensable(
+            lambda: None if self._stage.failure else self._claimed_name, report_delay
+        )
 
     def release_name(self) -> None:
         """After `begin_drain`, withdraw the claim permanently."""
@@ -254,12 +258,6 @@ class Claimant(Actor):
             self._announce_record(name)
             if self._advertisement.target_name:
                 self._announce_record(self._advertisement.target_name)
-
-    def _should_wait_for_spare(self) -> bool:
-        name, peers = self._claimed_name, self._peers
-        if name is None or self._stage.failure or not self._stage.get_statistics()["num_requests_running"]:
-            return False
-        return not peers.has_other_pipeline(name) and not peers.list_loaded_successors(name) and peers.has_spare(name)
 
     def _detect_model_conflict(self, name: StageName) -> bool:
         """Return whether more members of the pipeline have one other fingerprint than have this node's."""

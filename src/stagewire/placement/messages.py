@@ -9,6 +9,7 @@ CLAIMANT_ACTOR_ID = "claimant"
 PLANNER_ACTOR_ID = "planner"
 PROBER_ACTOR_ID = "link-prober"
 LINK_SURVEY_ACTOR_ID = "link-survey"
+MODEL_SELECTOR_ACTOR_ID = "model-selector"
 
 
 class Suggestion(Message, tag="suggestion"):
@@ -55,6 +56,17 @@ class SiteLinkGroups(Message, tag="site_link_groups"):
     site: str
     groups: dict[str, int | None]  # By host.
     recent_rates: list[float]
+
+
+class RetireModel(Message, tag="retire_model"):
+    """Asks an entry node to accept no request for a model whose last pipeline drains. The reply is a `RequestCount`."""
+
+    fingerprint: str
+    duration_s: float
+
+
+class RequestCount(Message, tag="request_count"):
+    count: int  # The model's unfinished requests that the entry node drives.
 
 
 def list_dependent_names(name: StageName, stage_count: int) -> list[StageName]:

@@ -55,12 +55,19 @@ class PeerDirectory:
 
     def has_other_pipeline(self, name: StageName) -> bool:
         """Return whether another pipeline of this model is whole, with no member that is about to leave."""
-        sizes = Counter(
-            held_name.pipeline
-            for peer, held_name in self._iterate_stages()
-            if held_name and held_name.pipeline != name.pipeline and peer.unavailable_reason is None
+        names = (held_name for peer, held_name in self._iterate_stages() if not peer.is_leaving)
+        return has_whole_pipeline(
+            (other for other in names if other and other.pipeline != name.pipeline), self._stage_count
         )
-        return self._stage_count in sizes.values()
+
+    def list_entries_with_two_models(self) -> list[NodeId]:
+        """Return the live entry nodes that serve this node's model and another."""
+        return [
+            record.node_id
+            for record in self._membership.get_members()
+            if record.role == ENTRY_ROLE and record.is_live and (entry := parse_advertisement(record.tags))
+            if entry.previous_model_digest and self._model_digest in (entry.model_digest, entry.previous_model_digest)
+        ]
 
     def announce_record(self, name: StageName | None, notify_ids: Iterable[NodeId]) -> None:
         """Push the local record to the entry nodes, and to those that hold or await a name in `name`'s pipeline."""
@@ -88,10 +95,18 @@ class PeerDirectory:
         return [StageName(name.pipeline, stage) for stage in range(self._stage_count)]
 
     def _iterate_stages(self) -> Iterator[tuple[Advertisement, StageName | None]]:
-        """Yield the advertisement and the claimed name of each other working stage node of this model."""
-        local_record = self._membership.local_record
-        for record in self._membership.get_members():
-            if record.role == STAGE_ROLE and record.status is MemberStatus.ALIVE and record is not local_record:
-                peer = parse_advertisement(record.tags)
-                if peer and peer.model_digest == self._model_digest and peer.is_working:
-                    yield peer, parse_stage_name(record.claims[0].name) if record.claims else None
+        return iterate_stages(self._membership, self._model_digest)
+
+
+def iterate_stages(membership: Membership, model_digest: str) -> Iterator[tuple[Advertisement, StageName | None]]:
+    """Yield the advertisement and the claimed name of each other working stage node with `model_digest`."""
+    local_id = membership.environment.node_id
+    for record in membership.get_members():
+        if record.role == STAGE_ROLE and record.status is MemberStatus.ALIVE and record.node_id != local_id:
+            peer = parse_advertisement(record.tags)
+            if peer and peer.model_digest == model_digest and peer.is_working:
+                yield peer, parse_stage_name(record.claims[0].name) if record.claims else None
+
+
+def has_whole_pipeline(names: Iterable[StageName | None], stage_count: int) -> bool:
+    return stage_count in Counter(name.pipeline for name in set(names) if name).values()

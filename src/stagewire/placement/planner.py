@@ -4,9 +4,11 @@ import asyncio
 from collections.abc import Callable, Sequence
 from typing import Any
 
+from msgspec.structs import replace
+
 from stagewire.actor import Actor, ActorAddress, ActorSystem
 from stagewire.config import Config
-from stagewire.membership.records import MemberRecord
+from stagewire.membership.records import MemberRecord, MemberStatus
 from stagewire.pipeline.summary import PipelineSummary
 from stagewire.placement.advertisement import Advertisement, compute_model_digest, publish_advertisement
 from stagewire.placement.blocked_links import BlockedLinkMonitor
@@ -16,12 +18,14 @@ from stagewire.placement.plan import Plan, plan_models, plan_preloads
 from stagewire.placement.suggestions import SuggestionTracker
 from stagewire.placement.view import ClusterView
 from stagewire.registry import Registry
-from stagewire.transport.interface import NodeId
+from stagewire.transport.interface import NodeId, Timer
 
 MIN_PLAN_INTERVAL_S = 0.02  # Coalesces a burst of changes. The first change after a quiet period is planned at once.
 STARTUP_DELAY_S = 0.5  # Lets entry nodes that start together learn of each other, so that only one leads.
 REVIEW_INTERVAL_S = 1.0
 INTERRUPTED_FRACTION = 0.1  # Of the pipelines, while any has streams: how many one planned change takes out of service.
+# The deaths of a mass loss are declared one at a time. Until they stop, no survivor changes its stage index.
+DEATH_QUIET_PERIOD_S = 0.5
 REVIVAL_QUIET_PERIOD_S = 2.0  # When a partition heals, members revive one at a time and whole pipelines look broken.
 BACKUP_DELAY_S = 5.0  # Times the rank. A backup acts on a plan that the leader, perhaps cut off, has left undone.
 
@@ -33,8 +37,7 @@ class Planner(Actor):
         registry: Registry,
         config: Config,
         *,
-        fingerprint: str,
-        previous_fingerprint: str | None = None,
+        fingerprints: Sequence[str],
         describe_pipelines: Callable[[], list[PipelineSummary]],
     ) -> None:
         super().__init__(system, PLANNER_ACTOR_ID)
@@ -50,14 +53,14 @@ class Planner(Actor):
         self._plan: Plan = {}  # Computed and not yet submitted.
         self._plan_count = 0
         self._suspended_until = float("inf")  # Until the view is complete.
-        self._is_update_scheduled = False
+        self._is_update_scheduled = self._is_plan_stale = False
+        self._death_timer: Timer | None = None
         self._updated_at = self._plan_changed_at = self._clock.now()
         self._balanced_slow_pipelines: list[int] | None = None  # None if the view changed since the last rebalancing.
         self._was_changing = False  # At the last review.
+        digest, *other_digests = map(compute_model_digest, fingerprints)
         advertisement = Advertisement(
-            compute_model_digest(fingerprint),
-            previous_model_digest=previous_fingerprint and compute_model_digest(previous_fingerprint),
-            stage_count=self._stage_count,
+            digest, previous_model_digest=next(iter(other_digests), None), stage_count=self._stage_count
         )
         publish_advertisement(system.membership, advertisement)
 
@@ -91,9 +94,17 @@ class Planner(Actor):
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
         if old and new and new.is_live and not old.is_live:
             self._suspended_until = self._clock.now() + REVIVAL_QUIET_PERIOD_S
+        if old and new and old.is_live and old.claims and new.status is MemberStatus.DEAD:
+            if self._death_timer is not None:
+                self._death_timer.cancel()
+            self._death_timer = self.call_later(DEATH_QUIET_PERIOD_S, self._allow_index_changes)
         self._view.handle_member_change(old, new)
         if record := new or old:
             self._suggestions.handle_member_change(record.node_id)
+
+    def _allow_index_changes(self) -> None:
+        self._death_timer, self._is_plan_stale = None, True
+        self._schedule_update()
 
     def _schedule_update(self) -> None:
         if not self._is_update_scheduled:
@@ -108,8 +119,8 @@ class Planner(Actor):
     def _update_plan(self) -> None:
         view, now = self._view, self._clock.now()
         has_changed, limits = view.refresh_candidates(), view.get_limits()
-        if has_changed or limits != self._limits or view.model_digests != self._model_digests:
-            self._model_digests = view.model_digests
+        if has_changed or self._is_plan_stale or limits != self._limits or view.model_digests != self._model_digests:
+            self._model_digests, self._is_plan_stale = view.model_digests, False
             self._limits, self._updated_at, self._balanced_slow_pipelines = limits, now, None
             self._plan_count += 1
             plan = self._compute_plan(max_interrupted_count=0)
@@ -126,7 +137,10 @@ class Planner(Actor):
 
     def _compute_plan(self, max_interrupted_count: int | None, **options: Any) -> Plan:
         limits = self._limits._replace(max_interrupted_count=max_interrupted_count)
-        return plan_models(self._view.candidates.values(), self._model_digests, self._stage_count, limits, **options)
+        nodes = list(self._view.candidates.values())
+        if self._death_timer is not None:
+            nodes = [replace(node, required_stage=node.name.stage) if node.name else node for node in nodes]
+        return plan_models(nodes, self._model_digests, self._stage_count, limits, **options)
 
     def _submit_plan(self, plan: Plan, reason: str) -> None:
         if plan:
@@ -152,7 +166,7 @@ class Planner(Actor):
         self._view.latency.update_baselines()
         # One review later, the pipelines of the last change are wired, and can receive the streams of the next.
         is_changing = self._is_changing()
-        if not is_changing and not self._was_changing:
+        if not is_changing and not self._was_changing and self._death_timer is None:
             self._improve_pipelines(summaries)
         self._was_changing = is_changing
 

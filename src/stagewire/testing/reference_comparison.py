@@ -20,7 +20,7 @@ from stagewire.testing.history import StreamRecord
 
 _BYTES_PER_PROCESS = 2**32  # Of activations: about a second of work, which repays the start of a process.
 
-_load_model = functools.lru_cache(maxsize=1)(ReferenceModel)
+_load_model = functools.lru_cache(maxsize=2)(ReferenceModel)
 
 
 def compare_streams(streams: Sequence[StreamRecord], config: Config) -> Iterator[str | None]:
@@ -38,6 +38,15 @@ def compare_streams(streams: Sequence[StreamRecord], config: Config) -> Iterator
 
 
 def _compare_stream(config: Config, stream: StreamRecord) -> str | None:
+    """During a model change, a stream equals the whole reference of either model."""
+    mismatch = _compare_with_model(config, stream)
+    if mismatch and config.previous_model:
+        previous_config = msgspec.structs.replace(config, model=config.previous_model)
+        return _compare_with_model(previous_config, stream) and mismatch
+    return mismatch
+
+
+def _compare_with_model(config: Config, stream: StreamRecord) -> str | None:
     model = _load_model(config.model)
     try:
         request = parse_generation_request(

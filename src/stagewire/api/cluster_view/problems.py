@@ -36,7 +36,7 @@ _MEMBER_REMEDIES: dict[MemberState, tuple[Severity, str, str]] = {
     "other_model": (
         "notice",
         "with another model fingerprint, unable to serve this model",
-        "Unless you are changing the model, restart each with this entry node's [model] table and model files.",
+        "Restart each with this entry node's [model] table and model files, or add its model as [previous_model].",
     ),
     "loading": ("notice", "still loading", "Wait. If this lasts, check the node's disk and its model download."),
     "draining": ("notice", "draining", "Wait: a drain takes at most 25 s."),

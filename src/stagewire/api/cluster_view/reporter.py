@@ -62,7 +62,7 @@ class ClusterReporter(Collector):
         self._context = context
         self._membership = context.membership
         self._environment = context.membership.environment
-        self._model_digest = compute_model_digest(context.backend.fingerprint)
+        self._model_digests = [compute_model_digest(model.backend.fingerprint) for model in context.models]
         self._sampler = ActivitySampler(context, latency)
         self._member_events = MemberEventLog(context.membership)
         self._expected_counts = {
@@ -82,8 +82,8 @@ class ClusterReporter(Collector):
         health_reasons = {node_id: report.health_reason for node_id, report in reports.items()}
         health_reasons[self._environment.node_id] = health_reason
         conditions = _collect_conditions(pipelines, health_reasons, health_reason)
-        records, served_digests = self._membership.get_members(), [self._model_digest]
-        members = [describe_member(record, served_digests, conditions) for record in records]
+        records = self._membership.get_members()
+        members = [describe_member(record, self._model_digests, conditions) for record in records]
         spares = [
             advertisement
             for record, member in zip(records, members, strict=True)
@@ -113,8 +113,8 @@ class ClusterReporter(Collector):
         )
         return ClusterView(
             self._environment.node_id,
-            context.backend.model_id,
-            self._model_digest,
+            context.models[0].backend.model_id,
+            self._model_digests[0],
             context.config.model.stage_count,
             _rate_health(problems),
             totals,

@@ -108,7 +108,7 @@ class Dispatcher(Actor):
         return sum(stream.record.fingerprint == fingerprint for stream in self.streams)
 
     def describe_pipelines(self) -> list[PipelineSummary]:
-        return summarize_pipelines(self._registry, self.router.views, self._stage_count, self.fingerprints[0])
+        return summarize_pipelines(self._registry, self.router.views, self._stage_count, self.fingerprints)
 
     def get_statistics(self) -> dict[str, float]:
         return {

@@ -11,7 +11,7 @@ from stagewire.registry import Registry
 
 
 def summarize_pipelines(
-    registry: Registry, views: Mapping[ActorAddress, PipelineView], stage_count: int, fingerprint: str
+    registry: Registry, views: Mapping[ActorAddress, PipelineView], stage_count: int, fingerprints: Sequence[str]
 ) -> list[PipelineSummary]:
     holders: dict[int, list[ActorAddress | None]] = {}
     for text, address in registry.get_names().items():
@@ -29,7 +29,7 @@ def summarize_pipelines(
             summary.fingerprint = view.wiring.fingerprint or None
             summary.sequence_count, summary.failures = view.sequence_count, view.status.failures
             summary.token_time_s, summary.ring_time_s = view.token_time_s, view.status.ring_time_s
-        summary.state, summary.reason = _find_state(registry, summary, view, fingerprint)
+        summary.state, summary.reason = _find_state(registry, summary, view, fingerprints)
         summary.ready = summary.state == "ready"
         if view is not None and summary.state == "blocked":
             summary.blocked_link = view.status.blocked_link
@@ -38,16 +38,19 @@ def summarize_pipelines(
 
 
 def _find_state(
-    registry: Registry, summary: PipelineSummary, view: PipelineView | None, fingerprint: str
+    registry: Registry, summary: PipelineSummary, view: PipelineView | None, fingerprints: Sequence[str]
 ) -> tuple[PipelineState, str | None]:
     """Membership is consulted before the status, in which a dead neighbor looks like a blocked link."""
     stages = summary.stages
     if vacant_stages := [stage for stage, node_id in enumerate(stages) if node_id is None]:
         return "vacant", f"vacant: {_format_stages(vacant_stages)}"
     if view is not None and view.is_ready:
-        if view.can_serve(fingerprint):
+        if view.wiring.fingerprint in fingerprints:
             return "ready", None
-        return "other_model", f"its model fingerprint is {view.wiring.fingerprint}, expected {fingerprint}"
+        return (
+            "other_model",
+            f"its model fingerprint is {view.wiring.fingerprint}, expected {' or '.join(fingerprints)}",
+        )
     if suspect_stages := _list_suspect_stages(registry, summary):
         return "unresponsive", f"no answer from {_format_stages(suspect_stages)}"
     if view is None:

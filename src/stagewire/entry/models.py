@@ -1,0 +1,97 @@
+"""The models that an entry node serves, and the choice between two of them while one replaces the other."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Protocol, Self
+
+from msgspec.structs import replace
+
+from stagewire.actor import Actor, ActorAddress, ActorSystem
+from stagewire.config import Config
+from stagewire.errors import UsageError
+from stagewire.model.backends import create_backend
+from stagewire.model.interface import ModelBackend, Tokenizer
+from stagewire.placement.advertisement import compute_model_digest
+from stagewire.placement.messages import MODEL_SELECTOR_ACTOR_ID, RequestCount, RetireModel
+from stagewire.placement.peers import has_whole_pipeline, iterate_stages
+
+# `[model]` has capacity until its first token would take this many times as long as that of `[previous_model]`.
+MAX_FIRST_TOKEN_RATIO = 2.0
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class ServedModel:
+    backend: ModelBackend
+    tokenizer: Tokenizer
+    config: Config  # Its `model` section describes this model.
+
+    @classmethod
+    def load(cls, config: Config, backend: ModelBackend | None = None) -> Self:
+        backend = backend or create_backend(config.model)
+        return cls(backend, backend.load_tokenizer(), config)
+
+    @property
+    def ids(self) -> tuple[str, ...]:
+        """The model's ids in the HTTP API."""
+        return self.backend.model_id, *self.config.model.aliases
+
+
+def load_models(config: Config, backend: ModelBackend) -> list[ServedModel]:
+    """Return the model of `backend`, then that of `config.previous_model`, if any. Raises `UsageError`."""
+    models = [ServedModel.load(config, backend)]
+    if config.previous_model is not None:
+        models.append(ServedModel.load(replace(config, model=config.previous_model, previous_model=None)))
+        if models[1].backend.fingerprint == backend.fingerprint:
+            raise UsageError(
+                f"[model] and [previous_model] have the same fingerprint, {backend.fingerprint}: "
+                "remove [previous_model], and use model.aliases for a further id"
+            )
+    return models
+
+
+class ModelLoad(Protocol):
+    def estimate_first_token(self, fingerprint: str, position_count: int) -> float | None: ...
+
+    def count_streams(self, fingerprint: str) -> int: ...
+
+
+class ModelSelector(Actor):
+    """A request keeps the model that it was accepted for, because its record holds that model's fingerprint."""
+
+    message_types = (RetireModel,)
+
+    def __init__(self, system: ActorSystem, models: Sequence[ServedModel], load: ModelLoad) -> None:
+        super().__init__(system, MODEL_SELECTOR_ACTOR_ID)
+        self._models = models
+        self._load = load
+        self._clock = system.environment.clock
+        self._retiring_until: dict[str, float] = {}  # By fingerprint.
+
+    def rank_models(self, position_count: int) -> Sequence[ServedModel]:
+        """Return the models that take a new prompt of about `position_count`, the preferred one first."""
+        if len(self._models) == 1:
+            return self._models
+        now = self._clock.now()
+        models = [model for model in self._models if now >= self._retiring_until.get(model.backend.fingerprint, now)]
+        if len(models) < 2:
+            return models or self._models
+        current_s, previous_s = (self._estimate_first_token(model, position_count) for model in models)
+        if current_s == previous_s == math.inf:  # This node has just started, or both models have an outage.
+            return sorted(models, key=self._rate_stage_nodes, reverse=True)
+        return models[::-1] if current_s > MAX_FIRST_TOKEN_RATIO * previous_s else models
+
+    async def handle_call(self, sender: ActorAddress, message: RetireModel) -> RequestCount:
+        if any(model.backend.fingerprint == message.fingerprint for model in self._models):
+            self._retiring_until[message.fingerprint] = self._clock.now() + message.duration_s
+        return RequestCount(self._load.count_streams(message.fingerprint))
+
+    def _rate_stage_nodes(self, model: ServedModel) -> tuple[bool, bool]:
+        """Return whether the stage nodes of `model` hold every name of a pipeline, and whether they could."""
+        digest, stage_count = compute_model_digest(model.backend.fingerprint), model.config.model.stage_count
+        names = [name for peer, name in iterate_stages(self.system.membership, digest) if not peer.is_leaving]
+        return has_whole_pipeline(names, stage_count), len(names) >= stage_count
+
+    def _estimate_first_token(self, model: ServedModel, position_count: int) -> float:
+        time_s = self._load.estimate_first_token(model.backend.fingerprint, position_count)
+        return math.inf if time_s is None else time_s

@@ -1,0 +1,162 @@
+"""One model replaces another, stage by stage, on the same machines."""
+
+import itertools
+
+import pytest
+from msgspec.structs import replace
+
+from stagewire.errors import UsageError
+from stagewire.model.interface import SamplingParams
+from stagewire.model.reference import ReferenceModel
+from stagewire.testing.checks import describe_mismatch
+from stagewire.testing.simulation.backend import SimulatedBackend
+from stagewire.testing.simulation.cluster import SMALL_CONFIG
+from tests.placement.clusters import get_ready_pipelines, open_cluster, wait_for_pipelines
+
+OLD_MODEL = SMALL_CONFIG.model
+NEW_MODEL = replace(OLD_MODEL, activation_bytes=128)
+REFERENCES = {reference.backend.fingerprint: reference for reference in map(ReferenceModel, (OLD_MODEL, NEW_MODEL))}
+OLD_FINGERPRINT, NEW_FINGERPRINT = REFERENCES
+
+
+def configure_models(cluster, model, previous_model):
+    """Set the configuration of the nodes that start from now on."""
+    cluster.config = replace(cluster.config, model=model, previous_model=previous_model)
+    cluster.create_backend = lambda process: SimulatedBackend(model)
+
+
+def drain_node(cluster, machine):
+    """Do what `stagewire drain` does, and return the reasons that it would print."""
+    reasons = []
+    machine.process.run_until_complete(machine.node.prepare_drain(reasons.append))
+    machine.drain()
+    cluster.wait_until(lambda: not machine.process.is_alive, 25)
+    return reasons
+
+
+def restart_entries(cluster):
+    for entry in cluster.entries:
+        drain_node(cluster, entry)
+        cluster.start_entry(entry.disk, host=entry.host)
+        cluster.wait_until(lambda: cluster.is_ready(1))
+
+
+def replace_stage(cluster, stage):
+    drain_node(cluster, stage)
+    cluster.start_stage(stage.stage_index, stage.pipeline, host=stage.host)
+    cluster.world.run_for(0.5)
+
+
+def submit_request(cluster, max_tokens):
+    """Submit a request for the model that an entry node prefers, as the HTTP API does."""
+    entry = cluster.world.random.choice([entry for entry in cluster.entries if entry.is_started])
+    cluster.reference = REFERENCES[entry.node.model_selector.rank_models(40)[0].backend.fingerprint]
+    return cluster.submit_request(sampling=SamplingParams(max_tokens=max_tokens, ignore_eos=True), entry=entry)
+
+
+def start_load(cluster, stream_count):
+    """Keep `stream_count` requests running. Return the function that stops the load."""
+    timers = []
+
+    def add_requests():
+        for _ in range(stream_count - sum(not client.is_finished for client in cluster.clients)):
+            submit_request(cluster, cluster.world.random.randrange(10, 150))
+        timers[:] = [cluster.world.call_later(0.1, add_requests)]
+
+    add_requests()
+    return lambda: timers[0].cancel()
+
+
+def verify_clients(cluster):
+    cluster.wait_until(lambda: all(client.is_finished for client in cluster.clients))
+    for client in cluster.clients:
+        expected = REFERENCES[client.record.fingerprint].generate(client.record.prompt_ids, client.record.sampling)
+        assert (client.stream.outcome, describe_mismatch(client.stream, expected)) == ("completed", None)
+
+
+def list_fingerprints(cluster):
+    return sorted(members[0].node.backend.fingerprint for members in get_ready_pipelines(cluster).values())
+
+
+@pytest.mark.parametrize("placement", ["pinned", "free"])
+def test_model_change_and_rollback_under_load_fail_no_request(placement, seed=0):
+    with open_cluster(seed, pipeline_count=2) as cluster:
+        cluster.start(2, placement=placement)
+        stop_load = start_load(cluster, 4)
+        for model, previous_model in ((NEW_MODEL, OLD_MODEL), (OLD_MODEL, NEW_MODEL)):
+            configure_models(cluster, model, previous_model)
+            restart_entries(cluster)
+            stages = sorted(cluster.stages, key=lambda stage: (stage.pipeline or 0, cluster.world.random.random()))
+            for stage in stages:
+                replace_stage(cluster, stage)
+            wait_for_pipelines(cluster, 2, timeout_s=5)
+            assert list_fingerprints(cluster) == [cluster.entries[0].node.backend.fingerprint] * 2
+        stop_load()
+        verify_clients(cluster)
+        assert {client.record.fingerprint for client in cluster.clients} == REFERENCES.keys()
+        waits = itertools.chain.from_iterable(client.stream.get_waits() for client in cluster.clients)
+        assert max(end - start for start, end in waits) < 0.5
+
+
+@pytest.fixture
+def cluster():
+    """Pipeline 0 has the old model, and entry nodes also serve the new one."""
+    with open_cluster() as cluster:
+        cluster.start(placement="free")
+        configure_models(cluster, NEW_MODEL, OLD_MODEL)
+        restart_entries(cluster)
+        yield cluster
+
+
+def start_new_pipeline(cluster):
+    for _ in range(3):
+        cluster.start_stage()
+    cluster.wait_until(lambda: cluster.is_ready(2), 5)
+
+
+def test_requests_use_the_new_model_while_it_has_capacity(cluster):
+    entry = cluster.start_entry()
+    assert cluster.world.run_until(lambda: entry.is_started, 3, interval_s=0)
+    assert entry.node.model_selector.rank_models(40)[0].backend.fingerprint == OLD_FINGERPRINT
+    assert submit_request(cluster, 1).record.fingerprint == OLD_FINGERPRINT
+    start_new_pipeline(cluster)
+    fingerprints = []
+    for _ in range(30):
+        fingerprints.append(submit_request(cluster, 100).record.fingerprint)
+        cluster.world.run_for(0.05)
+    assert fingerprints[:3] == [NEW_FINGERPRINT] * 3
+    assert OLD_FINGERPRINT in fingerprints
+    assert fingerprints.count(NEW_FINGERPRINT) > fingerprints.count(OLD_FINGERPRINT)
+    verify_clients(cluster)
+
+
+def test_last_pipeline_of_a_model_serves_until_its_requests_end(cluster):
+    stage = cluster.find_holder(0, 1)
+    clients = [submit_request(cluster, 512) for _ in range(12)]
+    start_new_pipeline(cluster)
+    started_at = cluster.world.now
+    cluster.world.call_later(1, submit_request, cluster, 10)
+    reasons = drain_node(cluster, stage)
+    assert cluster.world.now - started_at > 25
+    assert all(client.is_finished for client in clients)
+    assert reasons[0].endswith("the last pipeline of its model, and waits for 12 of that model's requests")
+    assert cluster.clients[-1].record.fingerprint == NEW_FINGERPRINT
+    verify_clients(cluster)
+
+
+def test_sigterm_ends_the_last_pipeline_of_a_model_within_25_s(cluster):
+    stage = cluster.find_holder(0, 1)
+    for _ in range(12):
+        submit_request(cluster, 512)
+    cluster.world.run_for(0.5)
+    stage.drain()
+    cluster.world.run_for(20)
+    assert stage in get_ready_pipelines(cluster)[0]
+    cluster.wait_until(lambda: not stage.process.is_alive, 3)
+
+
+def test_previous_model_with_the_same_fingerprint_is_refused():
+    with open_cluster() as cluster:
+        configure_models(cluster, OLD_MODEL, replace(OLD_MODEL, name="other"))
+        with pytest.raises(UsageError, match="same fingerprint"):
+            cluster.start_entry()
