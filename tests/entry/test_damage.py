@@ -2,6 +2,7 @@
 
 import sqlite3
 from contextlib import closing, suppress
+from random import Random
 
 import msgspec
 import pytest
@@ -157,6 +158,23 @@ async def test_row_that_differs_from_its_index_entry_can_be_replaced(tmp_path):
         await log.probe_disk()
         await log.write_copies([copy])
         assert (await log.read_copies(["request"], 2**20)).copies[0].holders == copy.holders
+
+
+async def test_flipped_bit_anywhere_in_the_file_gives_right_copies_or_a_clear_error(tmp_path):
+    async with open_log(tmp_path) as log:
+        copies = await log.write_copies([create_copy(str(index), token_ids=[index] * 5) for index in range(8)])
+    path, random, error_count = tmp_path / DATABASE_NAME, Random(0), 0
+    data = path.read_bytes()
+    for index in random.sample([index for index, value in enumerate(data) if value], 150):
+        path.with_name(f"{DATABASE_NAME}-wal").unlink(missing_ok=True)
+        path.write_bytes(data[:index] + bytes([data[index] ^ 1 << random.randrange(8)]) + data[index + 1 :])
+        try:
+            async with open_log(tmp_path) as log:
+                result = await log.read_copies([copy.request_id for copy in copies], 2**20)
+                assert all(copy in copies for copy in result.copies)
+        except (UsageError, DiskError):
+            error_count += 1
+    assert error_count < 75
 
 
 def damage_metadata(data_directory, key, value):

@@ -96,7 +96,7 @@ async def test_failed_transaction_does_not_fail_its_group(tmp_path):
         return_exceptions=True,
     )
     await disk.close()
-    assert isinstance(results[2], sqlite3.IntegrityError)
+    assert isinstance(results[2], DiskError)
     assert results[-1] == [(1,), (2,)]
 
 

@@ -3,9 +3,11 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from stagewire.entry.errors import UnavailableError
 from stagewire.model.interface import SamplingParams
+from stagewire.testing.simulation.cluster import SMALL_CONFIG
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import EntryCluster
 
@@ -57,20 +59,18 @@ def test_resume_and_acceptance_do_not_wait_for_a_silent_peer(entry_count):
 
 
 def test_drain_leaves_the_kv_blocks_to_the_next_driver():
-    with EntryCluster().start(pipeline_count=2) as cluster:
+    """The KV budget has room for the requests, but the prefix cache, which takes finished ones, does not."""
+    config = replace(SMALL_CONFIG, model=replace(SMALL_CONFIG.model, max_context_tokens=1000))
+    with EntryCluster(config=config).start() as cluster:
         entry = cluster.entries[0]
-        states = [cluster.accept_request(entry, str(index), prompt_length=2000, max_tokens=300) for index in range(4)]
+        states = [cluster.accept_request(entry, str(index), prompt_length=900, max_tokens=90) for index in range(12)]
         cluster.wait_until(lambda: all(state.texts for state in states))
-        cluster.world.run_for(1.5)
-        pipeline = cluster.find_request(entry, "0").pipeline
         entry.drain()
-        cluster.world.run_for(0.2)
-        cluster.find_holder(pipeline, 1).process.kill()  # Only the copies on the standby remain.
         position_counts = {stage: get_position_count(stage) for stage in cluster.stages}
         cluster.world.run_for(10)
         for state in states:
             cluster.verify_request(cluster.entries[0], state.record.request_id)
-        assert max(get_position_count(stage) - count for stage, count in position_counts.items()) < len(states) * 300
+        assert max(get_position_count(stage) - count for stage, count in position_counts.items()) < len(states) * 100
 
 
 @pytest.mark.parametrize("has_same_disk", [False, True])

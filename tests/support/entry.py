@@ -52,8 +52,8 @@ async def open_log(data_directory, run_id="run", unix_time=UNIX_TIME):
 class EntryCluster(SimulatedCluster):
     """The methods run the world until the call returns, and attach no client."""
 
-    def __init__(self, seed=0, **entry_settings):
-        super().__init__(seed, replace(SMALL_CONFIG, entry=replace(SMALL_CONFIG.entry, **entry_settings)))
+    def __init__(self, seed=0, config=SMALL_CONFIG, **entry_settings):
+        super().__init__(seed, replace(config, entry=replace(config.entry, **entry_settings)))
 
     def __exit__(self, *exception_info):
         super().__exit__(*exception_info)

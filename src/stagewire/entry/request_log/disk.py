@@ -143,7 +143,7 @@ def _is_truncation(transaction: Transaction) -> bool:
 
 def convert_error(error: Exception) -> Exception:
     """Return a `DiskError` if the disk caused `error`."""
-    if type(error) is sqlite3.DatabaseError:
+    if type(error) in (sqlite3.DatabaseError, sqlite3.IntegrityError):  # Only a damaged index violates a constraint.
         return CorruptionError(str(error))
     return DiskError(str(error)) if isinstance(error, OSError | sqlite3.OperationalError) else error
 
@@ -195,7 +195,7 @@ def open_disk(data_directory: Path) -> Disk:
             size_limiter = SizeLimiter(connection, database_path)
         except BlockingIOError:
             raise UsageError(f"data directory {data_directory} is in use by another process") from None
-        except (OSError, sqlite3.Error) as error:
+        except (OSError, sqlite3.Error, UnicodeDecodeError) as error:  # An error message may quote a damaged schema.
             raise UsageError(f"cannot open data directory {data_directory}: {error}") from error
         return SqliteDisk(connection, wal, size_limiter, resources.pop_all())
 

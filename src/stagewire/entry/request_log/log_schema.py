@@ -1,6 +1,7 @@
 """The request log's tables, their migrations and its metadata. Each function runs inside one transaction."""
 
 import sqlite3
+from contextlib import closing
 
 from stagewire.entry.request_log.rows import compute_checksum
 from stagewire.errors import UsageError
@@ -52,6 +53,16 @@ def migrate_schema(connection: sqlite3.Connection, version: int, metadata: dict[
             connection.execute(statement)
     connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
     write_metadata(connection, metadata)
+
+
+def check_columns(connection: sqlite3.Connection) -> None:
+    """The tables' definitions are stored as text, which no checksum covers."""
+    with closing(sqlite3.connect(":memory:")) as expected:
+        migrate_schema(expected, 0, {})
+        for table in ("metadata", "requests"):
+            query = f"PRAGMA table_info({table})"
+            if connection.execute(query).fetchall() != expected.execute(query).fetchall():
+                raise sqlite3.DatabaseError(f"the definition of the table {table} is damaged")
 
 
 def rebuild_indexes(connection: sqlite3.Connection) -> None:

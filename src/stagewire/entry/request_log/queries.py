@@ -5,7 +5,7 @@ The disk thread waits for the GIL after each SQLite call, so a batch uses one st
 
 import math
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -34,15 +34,14 @@ def list_holder_sets(connection: sqlite3.Connection) -> list[StoreSet]:
     holder_sets, holders = [], b""
     query = "SELECT CAST(min(holders) AS BLOB) FROM requests WHERE holders > CAST(? AS TEXT) AND holders < X''"
     while holders := connection.execute(query, (holders,)).fetchone()[0]:  # As bytes, since it may be invalid UTF-8.
-        rows = connection.execute("SELECT * FROM requests WHERE holders = CAST(? AS TEXT)", (holders,))
-        if any(Row(*values).is_intact() for values in rows):
-            holder_sets.append(parse_store_set(holders.decode()))
+        rows = map(Row._make, connection.execute("SELECT * FROM requests WHERE holders = CAST(? AS TEXT)", (holders,)))
+        if row := next(filter(Row.is_intact, rows), None):
+            holder_sets.append(parse_store_set(row.holders))
     return holder_sets
 
 
 def list_unfinished_requests(connection: sqlite3.Connection) -> list[tuple[str, StoreSet]]:
-    rows = map(Row._make, connection.execute(f"SELECT * FROM requests WHERE {_UNFINISHED}"))
-    return [(row.request_id, parse_store_set(row.holders)) for row in rows if row.is_intact()]
+    return [(row.request_id, parse_store_set(row.holders)) for row in _read_unfinished_rows(connection)]
 
 
 def read_copies(
@@ -179,8 +178,8 @@ def delete_expired_rows(
 
 
 def delete_abandoned_rows(connection: sqlite3.Connection, policy: RetentionPolicy) -> None:
-    rows = connection.execute(f"SELECT change_number, kind, written_at FROM requests WHERE {_UNFINISHED}").fetchall()
-    _delete_rows(connection, [number for number, kind, written_at in rows if policy.is_abandoned(kind, written_at)])
+    rows = _read_unfinished_rows(connection)
+    _delete_rows(connection, [row.change_number for row in rows if policy.is_abandoned(row.kind, row.written_at)])
 
 
 def has_erasable_rows(connection: sqlite3.Connection, policy: RetentionPolicy, now: float) -> bool:
@@ -202,6 +201,10 @@ def erase_not_stored_rows(
     _delete_rows(connection, [row.change_number for row in rows])
     tombstones = [copy for row in rows if row.is_intact() and (copy := row.decode_copy(policy, now))]
     _replace_rows(connection, tombstones, base_change_number, now)
+
+
+def _read_unfinished_rows(connection: sqlite3.Connection) -> Iterator[Row]:
+    return filter(Row.is_intact, map(Row._make, connection.execute(f"SELECT * FROM requests WHERE {_UNFINISHED}")))
 
 
 def _read_rows(

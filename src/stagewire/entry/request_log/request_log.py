@@ -58,16 +58,18 @@ class RequestLog:
             if version < log_schema.FORMAT_VERSION:
                 new_id = msgspec.msgpack.encode(f"{self._environment.random.getrandbits(64):016x}")
                 await self._write(log_schema.migrate_schema, version, {"store_id": new_id} if self.is_new else {})
+            await self._read(log_schema.check_columns)
             self._initial_metadata = await self._read(log_schema.read_metadata)
             last_change_number = await self._read(queries.read_last_change_number)
             self.holder_sets = dict.fromkeys(await self._read(queries.list_holder_sets), last_change_number)
+            await self.list_unfinished_requests()  # The node cannot start without them.
+        except CorruptionError as error:
+            raise _create_damage_error(str(error)) from error
         except DiskError as error:
             raise UsageError(f"cannot open the request log: {error}") from error
         store_id = next(filter(None, [self.pop_metadata(key, str) for key in STORE_ID_KEYS]), None)
         if store_id is None:
-            raise UsageError(
-                "the request log's store id is damaged; use an empty --data-dir, which the other entry nodes then fill"
-            )
+            raise _create_damage_error("the store id is damaged")
         self._clock = StoreClock(self._environment.clock, self.pop_metadata("clock", ClockState))
         self._policy = RetentionPolicy(self._policy.retention_s, self._clock.now())
         downtime_s = self._clock.now() - self._clock.saved_state.store_time
@@ -242,6 +244,10 @@ class RequestLog:
             raise
         finally:
             self.pending_write_count -= 1
+
+
+def _create_damage_error(cause: str) -> UsageError:
+    return UsageError(f"cannot open the request log: {cause}; use an empty --data-dir, which other entry nodes fill")
 
 
 def _bind_arguments(function: Callable[..., T], arguments: tuple[Any, ...]) -> Callable[[sqlite3.Connection], T]:

@@ -50,7 +50,7 @@ class SimulatedDisk:
         damaged[byte_index] ^= 1
         if content not in self.image:
             raise LookupError(f"the database does not contain {content!r}")
-        self.image = self.durable_image = self.image.replace(content, damaged)
+        self.image, self.durable_image = (image.replace(content, damaged) for image in (self.image, self.durable_image))
 
     def create_snapshot(self) -> "SimulatedDisk":
         """Return a copy of the fsynced data, as a backup would restore it."""
