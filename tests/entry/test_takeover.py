@@ -332,6 +332,27 @@ def test_node_with_an_old_disk_does_not_run_a_cancelled_request_before_it_has_sy
         assert not cluster.world.get_events("request_taken_over")
 
 
+@pytest.mark.parametrize("down_count", [1, 3])
+def test_request_that_a_store_missed_the_end_of_runs_again_only_if_it_never_ended(down_count):
+    with EntryCluster(retention_s=20).start() as cluster:
+        cluster.accept_request(cluster.entries[0], "request", max_tokens=400)
+        cluster.world.run_for(0.1)
+        stopped_entries = cluster.entries[:down_count]
+        for entry in stopped_entries:
+            entry.lose_power()
+        if cluster.entries:
+            cluster.cancel_request(cluster.entries[0], "request")
+        cluster.world.run_for(90)
+        for entry in stopped_entries:
+            cluster.restart_entry(entry)
+        cluster.world.run_for(15)
+        if down_count == 3:
+            cluster.verify_request(cluster.entries[0], "request")
+        else:
+            assert not cluster.world.get_events("request_taken_over")
+            assert not cluster.count_copies()
+
+
 def test_cancel_needs_two_stores_and_leaves_a_completed_request_unchanged():
     with EntryCluster().start() as cluster:
         entry = cluster.entries[0]

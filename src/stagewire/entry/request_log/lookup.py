@@ -82,7 +82,7 @@ class Lookup:
         deadline += STRAGGLER_TIMEOUT_S if mode is LookupMode.SUBMIT else LOOKUP_TIMEOUT_S
         while self._pending_stores and (remaining_s := deadline - clock.now()) > 0.002:
             await self._context.wait_for_event(self._has_changed, remaining_s)
-            is_found = any(reply.copy for reply in self._replies.values())
+            is_found = any(reply.copy and not reply.copy.is_dormant for reply in self._replies.values())
             if self._has_enough_replies(mode, is_found):
                 break
             if is_found and not (mode is LookupMode.INSPECT and self._may_miss_outcome()):
@@ -149,6 +149,8 @@ class Lookup:
     def _merge_replies(self) -> LookupResult:
         replies = sorted(self._replies.values(), key=_get_progress, reverse=True)
         copies = [reply.copy for reply in replies if reply.copy]
+        if len(copies) == 1 and copies[0].is_dormant:  # It has expired, unless a silent store also has it.
+            return LookupResult(None, Checkpoint(), None, self._is_complete(), self._is_complete(), False)
         merge = partial(merge_copies, unix_time=self._context.clock.get_unix_time())
         copy = reduce(merge, copies) if copies else None
         checkpoint = self._choose_checkpoint(replies, len(copy.token_ids) if copy else 0)

@@ -182,6 +182,13 @@ def delete_abandoned_rows(connection: sqlite3.Connection, policy: RetentionPolic
     _delete_rows(connection, [row.change_number for row in rows if policy.is_abandoned(row.kind, row.written_at)])
 
 
+def delete_dormant_row(connection: sqlite3.Connection, request_id: str, policy: RetentionPolicy) -> None:
+    rows = _read_rows(connection, f"request_id = ? AND {_UNFINISHED}", request_id, 1, 1)
+    _delete_rows(
+        connection, [row.change_number for row in rows if row.is_intact() and policy.is_dormant(row.written_at)]
+    )
+
+
 def has_erasable_rows(connection: sqlite3.Connection, policy: RetentionPolicy, now: float) -> bool:
     expiry_time = now - policy.get_lifetime_s(RowKind.NOT_STORED)
     return connection.execute(f"SELECT 1 FROM requests WHERE {_ERASABLE}", (expiry_time,)).fetchone() is not None
@@ -208,7 +215,7 @@ def _read_unfinished_rows(connection: sqlite3.Connection) -> Iterator[Row]:
 
 
 def _read_rows(
-    connection: sqlite3.Connection, condition: str, value: float, row_limit: int, max_bytes: int
+    connection: sqlite3.Connection, condition: str, value: float | str, row_limit: int, max_bytes: int
 ) -> list[Row]:
     cursor = connection.execute(f"SELECT * FROM requests WHERE {condition} LIMIT ?", (value, row_limit))
     rows, byte_count = [], 0

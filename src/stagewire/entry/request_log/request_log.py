@@ -200,6 +200,9 @@ class RequestLog:
             del self.holder_sets[holders]
         return row_count
 
+    async def delete_dormant_request(self, request_id: str) -> None:
+        await self._write(queries.delete_dormant_row, request_id, self._policy, durable=False)
+
     async def delete_expired_requests(self) -> None:
         """Runs also while the disk is full, because deleted rows make room for new ones."""
         arguments = self._policy, self._clock.now(), PAGE_ROW_COUNT, MAX_DELETE_BYTES

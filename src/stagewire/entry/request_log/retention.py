@@ -33,6 +33,10 @@ class RetentionPolicy:
             case _:
                 return MAX_NOT_STORED_UNFINISHED_AGE_S + self.retention_s
 
+    def is_dormant(self, written_at: float | None) -> bool:
+        """Return whether an unfinished row is so old that its request may have ended and expired on other stores."""
+        return written_at is not None and written_at < self.opened_at - self.retention_s
+
     def is_abandoned(self, kind: int, written_at: float | None) -> bool:
         """Return whether an unfinished row is so old that its tombstone, if it had one, may have expired."""
         max_age_s = MAX_UNFINISHED_AGE_S if kind == RowKind.STORED else MAX_NOT_STORED_UNFINISHED_AGE_S

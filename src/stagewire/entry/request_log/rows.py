@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
 from stagewire.entry.records import Outcome
 from stagewire.entry.request_log.copies import RequestCopy, StoreSet, create_tombstone, decode_record
@@ -65,7 +66,8 @@ class Row(NamedTuple):
         logprobs = _decode_logprobs(self.logprobs) if self.logprobs else []
         copy = RequestCopy(self.request_id, self.record, *stores, *_decode_output(self.output), logprobs, age_s)
         if copy.outcome is None:
-            return None if policy.is_abandoned(self.kind, self.written_at) else copy
+            is_abandoned = policy.is_abandoned(self.kind, self.written_at)
+            return None if is_abandoned else replace(copy, is_dormant=policy.is_dormant(self.written_at))
         if age_s < policy.get_lifetime_s(self.kind):
             return copy
         return (

@@ -86,7 +86,7 @@ class Synchronizer:
             result = await self._log.read_copies(request.request_ids, MAX_FETCH_BYTES)
         except DiskError:
             return FetchReply(None, request.request_ids)
-        return FetchReply(result.copies, result.unread_ids)
+        return FetchReply([copy for copy in result.copies if not copy.is_dormant], result.unread_ids)
 
     async def save_metadata(self) -> None:
         """Persist the roster, cursors and addresses if they changed, and forget the stores that were retired."""

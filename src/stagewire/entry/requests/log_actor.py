@@ -1,6 +1,7 @@
 """The actor through which an entry node holds, repairs and takes over requests together with its peers."""
 
 import dataclasses
+from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
@@ -246,7 +247,7 @@ class LogActor(Actor):
             reply.copy = copy if copy and copy.is_tombstone else driver.build_copy(driver.outcome)
             if driver.outcome is None:
                 reply.checkpoint, reply.driver = driver.update_state(), driver.get_status()
-        elif copy and (replica := self.replica_table.replicas.get(request_id)):
+        elif copy and not copy.is_dormant and (replica := self.replica_table.replicas.get(request_id)):
             reply.copy, reply.checkpoint = self._merge_unstored_progress(copy), replica.get_checkpoint()
         return reply
 
@@ -277,6 +278,8 @@ class LogActor(Actor):
         if copy is None:
             if result.is_conclusive:
                 del self.replica_table.replicas[replica.request_id]
+                with suppress(DiskError):
+                    await self.log.delete_dormant_request(replica.request_id)
         elif copy.outcome is not None:
             self.replicator.replicate_in_background(copy)  # The first acknowledgement removes the replica.
         elif result.driver is None or (result.driver.is_stalled and is_stalled):
