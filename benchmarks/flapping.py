@@ -1,8 +1,8 @@
 """Count false deaths, rewirings and hedges on slow links and saturated cores, then time the detection of crashes.
 
 Needs root. With fewer cores than stages, several stages share a core and its two busy loops. Linux schedules a process
-promptly even then, so some stages are also starved as on an oversubscribed host: they run for 20 ms between stalls of
-up to 4 s. Exits with 1 after a false death, a change of holder or a broken promise, as it does with --plain-swim.
+promptly even then, so one pipeline's stages are also starved as on an oversubscribed host: they run for 20 ms between
+stalls of up to 4 s. Exits with 1 after a false death, a change of holder or a broken promise, as with --plain-swim.
 
     python benchmarks/flapping.py OUTPUT_DIRECTORY [--plain-swim] [--cores 24 25 26 27]
     python benchmarks/flapping.py OUTPUT_DIRECTORY --relay-share 0 --no-saturation --starved 0 --crashes 12
@@ -143,7 +143,7 @@ def parse_arguments():
     parser.add_argument("--relay-share", type=float, default=0.25, help="share of stages behind 200 to 400 ms links")
     parser.add_argument("--saturation", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--cores", type=int, nargs="+", default=sorted(os.sched_getaffinity(0)), help="to saturate")
-    parser.add_argument("--starved", type=int, default=8, help="stages to starve, from the first pipeline on")
+    parser.add_argument("--starved", type=int, default=1, help="pipelines whose stages are starved")
     parser.add_argument("--crashes", type=int, default=6, help="stages to crash, one after another")
     parser.add_argument("--seed", type=int, default=0)
     return parser.parse_args()
@@ -166,10 +166,11 @@ def main():
             scenario.injector.delay_nodes(relayed)
         if options.saturation:
             saturate_cores(scenario.cluster, options.cores)
+        starved = [node for node in stages if node.spec.pipeline in range(options.starved)]
         workload = WorkloadSpec(stream_count=options.streams, output_tokens=options.output_tokens, seed=options.seed)
         with (
             scenario.run_load(workload),
-            starve_nodes(scenario.injector, stages[: options.starved], options.seed),
+            starve_nodes(scenario.injector, starved, options.seed),
         ):
             load_averages = sample_load_averages(options.duration)
         history, events = load_results(options.output_directory)

@@ -66,12 +66,13 @@ class EventReader:
 
 
 @asynccontextmanager
-async def open_proxy(target_address, transform):
-    """Yield the address of a TCP proxy that forwards `transform(is_from_dialer, data)` for each chunk."""
+async def open_proxy(target_address, transform, delay_s=0):
+    """Yield the address of a TCP proxy that forwards each chunk as `transform(is_from_dialer, data)` after a delay."""
 
     async def copy_stream(reader, writer, is_from_dialer):
         with suppress(ConnectionError):
             while (data := await reader.read(2**16)) and not writer.is_closing():
+                await asyncio.sleep(delay_s)
                 writer.write(transform(is_from_dialer, data))
         writer.close()
 

@@ -222,7 +222,7 @@ async def test_failure_reasons(start_node, bound_socket, bound_address, monkeypa
     assert await node.dial_address(bound_address)[1].wait_for_close() == CloseReason.REFUSED
     assert await node.dial_address(node.address, service="unknown")[1].wait_for_close() == CloseReason.REFUSED
     assert await node.dial_address("no port")[1].wait_for_close() == CloseReason.TIMEOUT
-    monkeypatch.setattr(connection_module, "HANDSHAKE_TIMEOUT_S", 0.05)
+    monkeypatch.setattr("stagewire.transport.handshake.HANDSHAKE_TIMEOUT_S", 0.05)
     bound_socket.listen()
     assert await node.dial_address(bound_address)[1].wait_for_close() == CloseReason.TIMEOUT
 
@@ -246,6 +246,16 @@ async def test_invalid_hello_is_logged_and_answered(start_node, cluster_keys, ev
     writer.close()
     assert events.find_events("connection_rejected", reason=expected_reason)
     assert server.accepted_connections == []
+
+
+@pytest.mark.extended
+async def test_handshake_outlasts_its_timeout_while_each_round_trip_completes(start_node):
+    client, server = await start_node(), await start_node()
+    delay_s = connection_module.HANDSHAKE_TIMEOUT_S / 3.5
+    async with open_proxy(server.address, lambda is_from_dialer, data: data, delay_s) as proxy_address:
+        connection, handler = client.dial_address(proxy_address)
+        await wait_until(lambda: connection.peer_id or handler.close_reasons)
+    assert connection.peer_id == server.node_id
 
 
 async def test_hello_of_a_later_release_is_accepted(start_node, cluster_keys):

@@ -11,7 +11,7 @@ import msgspec
 
 from stagewire.errors import UsageError
 from stagewire.transport.address import parse_address
-from stagewire.transport.connection import StreamConnection, StreamEndpoint
+from stagewire.transport.connection import HANDSHAKE_TIMEOUT_S, StreamConnection, StreamEndpoint
 from stagewire.transport.interface import Address, CloseReason, ConnectionHandler, NodeId
 from stagewire.transport.protocol import ProtocolError, RejectionReason
 from stagewire.transport.resolver import Resolver
@@ -68,7 +68,13 @@ class OutboundConnection(StreamConnection):
         if peer_name is not None and peer_name == transport.get_extra_info("sockname"):
             self._fail(CloseReason.REFUSED)  # TCP connects a socket to itself if it draws the dialed, unused port.
         elif self._tls is not None:
+            self._restart_handshake_timer()
             self._tls.advance_handshake()
+
+    def _restart_handshake_timer(self) -> None:
+        """Each round trip gets the whole timeout, because a process that is starved of CPU delays every one of them."""
+        self._timer.cancel()
+        self._timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self._fail, CloseReason.TIMEOUT)
 
     async def _dial_peer(self, resolver: Resolver) -> None:
         reason = CloseReason.TIMEOUT
@@ -88,6 +94,7 @@ class OutboundConnection(StreamConnection):
         self._loop.call_soon(self._fail, reason)
 
     def _handle_tls_established(self) -> None:
+        self._restart_handshake_timer()
         self._send_hello(msgspec.msgpack.encode(self._hello))
 
     def _handle_hello(self, encoded_hello: bytes) -> None:
