@@ -66,6 +66,9 @@ class ManualDispatcher:
         self.listeners[spec.request_id] = listener
         return ManualStream()
 
+    async def reserve_capacity(self, record, entry_count):
+        pass
+
     def check_admission(self, record, entry_count):
         pass
 
