@@ -152,7 +152,6 @@ def test_a_blocked_link_names_both_nodes(cluster):
     assert blocked_ids == {sender.node.environment.node_id, receiver.node.environment.node_id}
 
 
-@pytest.mark.xfail(reason="stage 0 does not fill PipelineStatus.failures")
 @pytest.mark.parametrize("fault", ["set_failing", "set_hung"])
 @pytest.mark.parametrize("stage_index", [0, 1])
 def test_a_stage_that_answers_but_cannot_work_is_named(cluster, fault, stage_index):

@@ -185,7 +185,6 @@ def test_foreign_and_loading_nodes_are_not_spares(page):
             expect(get_total(page, name)).to_have_text(count)
 
 
-@pytest.mark.xfail(reason="stage 0 does not fill PipelineStatus.failures")
 @pytest.mark.parametrize("fault", ["fail_forward", "hang_forward"])
 def test_a_stage_that_answers_but_cannot_work(page, tmp_path, fault):
     cluster = create_cluster(directory=tmp_path)
@@ -218,8 +217,8 @@ def test_nodes_by_keyboard_touch_and_search(page):
 
         page.fill("#node-search", "")
         page.locator("#nodes td", has_text=stages[0].spec.address).select_text()
-        cluster.start_node(cluster.create_stage_spec())  # Its row is inserted above the selection.
-        expect(rows).to_have_count(7)
+        cluster.start_node(cluster.create_stage_spec())  # Forms a pipeline with the spare, whose row moves down.
+        expect(rows.last).to_contain_text("pipeline/1/stage/1")
         assert page.evaluate("getSelection().toString()") == stages[0].spec.address
 
 

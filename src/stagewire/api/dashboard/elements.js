@@ -33,6 +33,10 @@ export function updateChildren(parent, children) {
     const existingNode = existingNodes.get(key);
     existingNodes.delete(key);
     if (existingNode) updateNode(existingNode, node);
+    // Moving a node clears its selection, so the nodes that precede a selected one move instead.
+    if (existingNode && getSelection().containsNode(existingNode, true)) {
+      existingNode.after(...[...parent.childNodes].slice(index, [...parent.childNodes].indexOf(existingNode)));
+    }
     const nextNode = parent.childNodes[index] ?? null;
     if (existingNode !== nextNode) parent.insertBefore(existingNode ?? node, nextNode);
   }
