@@ -73,8 +73,9 @@ def start_streams(entry, count):
 
 
 def create_slow_cluster(pipeline_count=1, stall_timeout_s=60.0):
-    """Return a cluster in which an answer of 512 tokens takes at least 40 s."""
-    config = replace(CONFIG, compute=ComputeConfig(batch_delay_ms=40), entry=EntryConfig(stall_timeout_s))
+    """Return a cluster in which an answer of 512 tokens takes at least 40 s, with a fixed stream limit."""
+    entry_config = EntryConfig(stall_timeout_s, max_streams_per_pipeline=64)
+    config = replace(CONFIG, compute=ComputeConfig(batch_delay_ms=40), entry=entry_config)
     return LocalCluster(config, pipeline_count=pipeline_count, api_keys=[API_KEY, OTHER_API_KEY])
 
 
