@@ -1,4 +1,4 @@
-"""Unmodified agent libraries against a real model on real processes. Needs the extras `transformers` and `test-agents`.
+"""Unmodified agent libraries against a real cluster. Needs the extras `transformers` and `test-agents`.
 
 The libraries are imported inside the tests, after the environment has disabled their telemetry and downloads.
 """
@@ -6,6 +6,7 @@ The libraries are imported inside the tests, after the environment has disabled 
 import contextlib
 import importlib
 import json
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Literal
 
@@ -72,7 +73,10 @@ def inject_fault(cluster, role="stage"):
     """Kill the last stage, or the entry node, of the next request that has a few tokens. Check that it recovered."""
     known_ids = {attempt["request_id"] for attempt in list_attempts(cluster)}
 
+    has_finished = threading.Event()
+
     def find_running_attempt():
+        assert not has_finished.is_set(), "the client finished before the fault"
         for attempt in list_attempts(cluster):
             if attempt["request_id"] not in known_ids:
                 [entry] = (entry for entry in cluster.entries if entry.node_id == attempt["node_id"])
@@ -90,7 +94,10 @@ def inject_fault(cluster, role="stage"):
 
     with ThreadPoolExecutor(1) as executor:
         fault = executor.submit(kill_node)
-        yield
+        try:
+            yield
+        finally:
+            has_finished.set()
     request_id, attempt_count, node = fault.result()
     cluster.restart_node(node)
     assert [attempt["request_id"] for attempt in list_attempts(cluster)].count(request_id) > attempt_count
@@ -110,9 +117,11 @@ def test_call_that_a_fault_interrupts_equals_the_reference(cluster, tmp_path, ro
     body = {"messages": MESSAGES, "tools": [TOOL], "tool_choice": "required", "parallel_tool_calls": False}
     body |= {"temperature": 0.8, "top_p": 0.9, "frequency_penalty": 0.3, "logprobs": True, "top_logprobs": 2}
     with run_proxy(cluster.entry_urls) as url, inject_fault(cluster, role):
-        with openai.OpenAI(base_url=f"{url}/v1", max_retries=0).chat.completions.stream(model=MODEL, **body) as stream:
+        client = openai.OpenAI(base_url=f"{url}/v1", max_retries=0)
+        with client.chat.completions.stream(model=MODEL, **body) as stream:
             completion = stream.get_final_completion()
-    stored = cluster.wait_until(lambda: cluster.fetch_json(cluster.entries[0], f"/v1/requests/{completion.id}"), "it", 60)
+    path = f"/v1/requests/{completion.id}"
+    stored = cluster.wait_until(lambda: cluster.fetch_json(cluster.entries[0], path), "the stored request", 60)
     (config_path := tmp_path / "config.toml").write_text(format_config(CONFIG))
     line = json.dumps({**body, "seed": stored["seed"]})
     expected = json.loads(run_command("reference", "--config", config_path, "--requests", "-", input_text=line).stdout)

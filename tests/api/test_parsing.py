@@ -8,6 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stagewire.api.errors import ApiError
+from stagewire.api.fields import may_have_schema
 from stagewire.api.parsing import parse_generation_request
 from stagewire.config import Config, ModelConfig
 from stagewire.model.backends import create_backend
@@ -180,7 +181,7 @@ def test_default_seed_derives_from_the_request_id():
 @pytest.mark.parametrize("fields", [{"prompt": "a " * CONTEXT_TOKENS}, {"prompt": "a " * 32_700, "max_tokens": 99}])
 def test_context_overflow_has_the_words_that_clients_search_for(fields):
     error = capture_error(fields)
-    assert error.code == "context_length_exceeded"
+    assert error.code == "context_length_exceeded" and error.code in error.message
     assert error.message.startswith(f"This model's maximum context length is {CONTEXT_TOKENS} tokens")
 
 
@@ -254,3 +255,9 @@ def test_arbitrary_fields_are_valid_or_refused(body, fields):
 def test_corrupted_bytes_are_valid_or_refused(body, offset, removed_count, inserted):
     encoded = json.dumps(body).encode()
     assert_valid_or_refused(encoded[:offset] + inserted + encoded[offset + removed_count :])
+
+
+@pytest.mark.parametrize("name", ["tools", "response_format", "\\u0074ools"])
+def test_body_with_a_schema_is_not_parsed_on_the_event_loop(name):
+    assert may_have_schema(f'{{"prompt": "a", "{name}": {{}}}}'.encode())
+    assert not may_have_schema(json.dumps({"prompt": "tools, wörld"}).encode())

@@ -2,6 +2,7 @@
 
 import difflib
 import functools
+import re
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -14,6 +15,7 @@ Endpoint = Literal["chat", "completions", "responses"]
 
 MAX_JSON_STRINGS = 65_536
 MAX_FIELD_COUNT = 128
+MAX_TOOL_COUNT = 128
 MAX_STRUCTURED_FIELD_BYTES = 2**18
 _MAX_NAME_CHARACTERS = 64
 _MAX_NEUTRAL_VALUE_BYTES = 256
@@ -26,7 +28,7 @@ _Probability = Annotated[float, Meta(ge=0, le=1)]
 _TopCount = Annotated[int, Meta(ge=0, le=20)]
 # These expand to many objects that contain no string, so their size is limited.
 _STRUCTURED_FIELD_TYPES: dict[str, Any] = {
-    "tools": list[field_types.ToolDefinition],
+    "tools": Annotated[list[field_types.ToolDefinition], Meta(max_length=MAX_TOOL_COUNT)],
     "tool_choice": Literal["none", "auto", "required"] | field_types.ToolSelection,
     "response_format": field_types.ResponseFormat,
     "text": field_types.TextOptions,
@@ -108,6 +110,7 @@ _JSON_DECODER = msgspec.json.Decoder()
 _FIELD_DECODERS = {
     name: msgspec.json.Decoder(field_type | None, strict=False) for name, field_type in _FIELD_TYPES.items()
 }
+_SCHEMA_KEY_PATTERN = re.compile(rb'"(?:tools|response_format|format)"|\\u00[5-7]')  # A key may have escapes.
 _NULL = msgspec.Raw(b"null")
 
 
@@ -184,6 +187,11 @@ class RequestFields:
         except (UnicodeError, msgspec.DecodeError, RecursionError) as error:
             detail = str(error).replace("`$", f"`{name}")[:_MAX_DETAIL_CHARACTERS]
             raise InvalidRequestError(name, f"Invalid `{name}`: {detail}.{_FIELD_HINTS.get(name, '')}") from None
+
+
+def may_have_schema(body: bytes) -> bool:
+    """Return whether parsing `body` may compile a grammar, which can be slow even for a small body."""
+    return _SCHEMA_KEY_PATTERN.search(body) is not None
 
 
 def create_unsupported_error(name: str, reason: str) -> InvalidRequestError:

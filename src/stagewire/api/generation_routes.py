@@ -18,6 +18,7 @@ from stagewire.api.authentication import REQUEST_ID_BYTES, REQUEST_ID_PREFIXES, 
 from stagewire.api.body_reader import SMALL_BODY_BYTES, BodyReader
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import ApiError, InvalidRequestError
+from stagewire.api.fields import may_have_schema
 from stagewire.api.formats.interface import get_error
 from stagewire.api.latency import LatencyMetrics, RequestTimer
 from stagewire.api.parsing import Endpoint, ParsedRequest
@@ -95,7 +96,7 @@ class GenerationRoutes:
         async with self._body_reader.read_body(request) as body:
             models = context.models if is_resume else context.rank_models(len(body) // _BYTES_PER_TOKEN)
             parse_body = functools.partial(create_record, context, caller, endpoint, idempotency_key, body, models)
-            if len(body) <= SMALL_BODY_BYTES:
+            if len(body) <= SMALL_BODY_BYTES and not may_have_schema(body):
                 return parse_body()
             return await asyncio.get_running_loop().run_in_executor(self._parser_executor, parse_body)
 

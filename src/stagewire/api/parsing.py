@@ -9,7 +9,7 @@ from stagewire.api.field_types import StreamOptions
 from stagewire.api.fields import Endpoint, RequestFields, create_unsupported_error
 from stagewire.api.prompts import PROMPT_FIELDS, UNSUPPORTED_BY_MODEL, create_context_error, encode_prompt
 from stagewire.config import Config
-from stagewire.model.chat import ChatTokenizer, OutputSyntax, Prompt
+from stagewire.model.chat import OutputSyntax, Prompt, is_chat_tokenizer
 from stagewire.model.interface import ModelBackend, SamplingParams, Tokenizer
 from stagewire.model.synthetic_tokenizer import SyntheticTokenizer
 
@@ -181,13 +181,13 @@ def _read_top_logprobs(fields: RequestFields) -> int | None:
 
 
 def _check_sampling(fields: RequestFields, sampling: SamplingParams, tokenizer: Tokenizer) -> None:
-    if not isinstance(tokenizer, ChatTokenizer):
+    if sampling.top_logprobs is not None and not (is_chat_tokenizer(tokenizer) and tokenizer.has_token_bytes):
+        name = next(name for name in ("logprobs", "top_logprobs", "include") if name in fields)
+        raise create_unsupported_error(name, UNSUPPORTED_BY_MODEL)
+    if not is_chat_tokenizer(tokenizer):
         for name in _LOGIT_FIELDS:
             if getattr(sampling, name) != getattr(_DEFAULT_SAMPLING, name):
                 raise create_unsupported_error(name, UNSUPPORTED_BY_MODEL)
-        if sampling.top_logprobs is not None:
-            name = next(name for name in ("logprobs", "top_logprobs", "include") if name in fields)
-            raise create_unsupported_error(name, UNSUPPORTED_BY_MODEL)
     elif sampling.logit_bias and (token_id := sampling.logit_bias[-1][0]) >= tokenizer.vocabulary_size:
         message = f"`logit_bias` names the token {token_id}, but the model has {tokenizer.vocabulary_size} tokens."
         raise InvalidRequestError("logit_bias", message)

@@ -3,7 +3,7 @@
 from stagewire.api.conversation import read_conversation, read_response_schema
 from stagewire.api.errors import InvalidRequestError
 from stagewire.api.fields import Endpoint, RequestFields, create_unsupported_error
-from stagewire.model.chat import ChatTokenizer, Conversation, InputError, Prompt
+from stagewire.model.chat import Conversation, InputError, Prompt, is_chat_tokenizer
 from stagewire.model.interface import Tokenizer
 
 PROMPT_FIELDS: dict[Endpoint, str] = {"chat": "messages", "responses": "input", "completions": "prompt"}
@@ -44,9 +44,10 @@ def encode_prompt(
 
 
 def create_context_error(name: str, context_tokens: int, detail: str) -> InvalidRequestError:
-    """LiteLLM recognizes the first sentence, which is OpenAI's, and LangChain recognizes the code."""
-    message = f"This model's maximum context length is {context_tokens} tokens, including the output. {detail}"
-    return InvalidRequestError(name, message, "context_length_exceeded")
+    """LiteLLM recognizes the first sentence, which is OpenAI's, and LangChain looks for the code in the message."""
+    code = "context_length_exceeded"
+    message = f"This model's maximum context length is {context_tokens} tokens, with the output ({code}). {detail}"
+    return InvalidRequestError(name, message, code)
 
 
 def _encode_text(fields: RequestFields, tokenizer: Tokenizer, context_tokens: int) -> Prompt:
@@ -60,13 +61,13 @@ def _encode_text(fields: RequestFields, tokenizer: Tokenizer, context_tokens: in
     _check_prompt_text("prompt", text, tokenizer, context_tokens)
     if (schema := read_response_schema(fields)) is None:
         return Prompt(tokenizer.encode_text(text))
-    if not isinstance(tokenizer, ChatTokenizer):
+    if not is_chat_tokenizer(tokenizer):
         raise InputError("response_format", "it writes only plain text")
     return Prompt(tokenizer.encode_text(text), tokenizer.build_json_grammar(schema))
 
 
 def _encode_conversation(conversation: Conversation, tokenizer: Tokenizer) -> Prompt:
-    if isinstance(tokenizer, ChatTokenizer):
+    if is_chat_tokenizer(tokenizer):
         return tokenizer.encode_conversation(conversation)
     if conversation.tools:
         raise InputError("tools", "it writes only plain text")

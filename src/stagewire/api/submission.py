@@ -23,7 +23,7 @@ def create_record(
 ) -> tuple[ParsedRequest, RequestRecord]:
     """Use the first of `ranked_models` that accepts `body`. Raises `ApiError`.
 
-    For a large `body`, this runs outside the event loop's thread.
+    For a `body` that is large or has a schema, this runs outside the event loop's thread.
     """
     request_id = caller.create_request_id(endpoint, idempotency_key, body)
     created_at = context.membership.environment.clock.get_unix_time()

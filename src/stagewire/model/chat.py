@@ -1,6 +1,6 @@
 """A conversation with tools, and the optional part of a tokenizer that turns it into a prompt."""
 
-from typing import Any, Literal, Protocol, runtime_checkable
+from typing import Any, Literal, Protocol, TypeGuard
 
 import msgspec
 
@@ -82,13 +82,20 @@ class Prompt(msgspec.Struct, frozen=True):
     syntax: OutputSyntax | None = None  # None means that all of the output is content.
 
 
-@runtime_checkable
 class ChatTokenizer(Tokenizer, Protocol):
     """The tokenizer of a backend whose sampler honours every field of `SamplingParams`. Methods raise `InputError`."""
 
     @property
     def vocabulary_size(self) -> int: ...
 
+    @property
+    def has_token_bytes(self) -> bool:
+        """Whether each token is a fixed byte string, which grammars and logprobs need."""
+
     def encode_conversation(self, conversation: Conversation) -> Prompt: ...
 
     def build_json_grammar(self, schema: JsonObject) -> str: ...
+
+
+def is_chat_tokenizer(tokenizer: Tokenizer) -> TypeGuard[ChatTokenizer]:
+    return hasattr(tokenizer, "encode_conversation")  # `isinstance` with a protocol costs more than parsing a request.

@@ -139,6 +139,7 @@ def test_both_apis_give_one_prompt_for_calls_and_results(models, family):
         ({"properties": {"a": {"type": "array", "uniqueItems": True}}}, "uniqueItems"),
         ({"$ref": "#/$defs/absent"}, "absent"),
         ({"description": "x" * 2**16}, "longer than"),
+        ({"description": "wide", "properties": {str(index): {} for index in range(501)}}, "500 keys"),
     ],
 )
 def test_unsupported_schema_is_refused_unless_a_tool_is_not_strict(models, schema, expected_message):

@@ -48,6 +48,7 @@ class TransformersTokenizer:
         self.vocabulary_size: int = encoder.get_vocab_size()
         self._context_ids = encoder.encode("a", add_special_tokens=False).ids
         grammar_tokenizer = create_grammar_tokenizer(encoder, read_eos_token_ids(files))
+        self.has_token_bytes = grammar_tokenizer is not None
         self._grammar_builder = GrammarBuilder(grammar_tokenizer, GENERIC, ())
         chat_encoder = ChatEncoder(encoder)
         self._chat_formats = {
