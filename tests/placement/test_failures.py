@@ -133,7 +133,7 @@ def test_one_end_of_a_blocked_link_is_replaced(placement, link, seed=0):
 
 
 @pytest.mark.parametrize("placement", ["pinned", "free"])
-@pytest.mark.parametrize("stage_index", [1, 2, 3])
+@pytest.mark.parametrize("stage_index", [0, 1, 3])
 def test_node_without_working_connections_is_replaced_and_no_other(placement, stage_index, seed=0):
     with open_cluster(seed, stage_count=4) as cluster:
         cluster.start(spare_count=1, placement=placement)
@@ -142,6 +142,18 @@ def test_node_without_working_connections_is_replaced_and_no_other(placement, st
         cluster.network.cut_links(broken.process.host, udp=False)
         cluster.submit_request()
         cluster.verify_completion(timeout_s=25)
+        assert [event["node_id"] for event in cluster.world.get_events("name_released")] == [broken.node_id]
+
+
+@pytest.mark.parametrize("stage_index", [1, 3])
+def test_node_that_receives_no_activations_is_replaced_and_no_other(stage_index, seed=0):
+    with open_cluster(seed, stage_count=4) as cluster:
+        cluster.start(spare_count=1)
+        cluster.world.run_for(3)
+        broken = cluster.find_holder(0, stage_index)
+        cluster.block_payloads(broken.host)
+        cluster.submit_request()
+        cluster.verify_completion(timeout_s=15)
         assert [event["node_id"] for event in cluster.world.get_events("name_released")] == [broken.node_id]
 
 

@@ -127,7 +127,7 @@ def test_links_that_turn_slow_are_regrouped_through_live_migration(seed=0):
 def test_low_traffic_rate_that_probes_contradict_moves_nothing(seed=0):
     with open_cluster(seed) as cluster:
         cluster.start(3, placement="free")
-        cluster.world.run_for(3)
+        cluster.world.run_for(4)
         report_traffic_rates(cluster, 1000.0)
         assert_placement_is_stable(cluster)
         assert len(cluster.world.get_events("link_rates_measured")) == 1

@@ -63,17 +63,18 @@ class LinkProber(Actor):
             return None
         rates, frame_count = [], 2
         for _ in range(MAX_TRAIN_COUNT):
-            elapsed_s = await self._time_train(peer, frame_count)
-            if frame_count * FRAME_BYTES >= MAX_RATE * elapsed_s:
-                return MAX_RATE
-            transfer_s = max(elapsed_s - round_trip_s, elapsed_s / 2)
+            halves = (self._time_train(peer, frame_count // 2) for _ in range(2))
+            half_s, elapsed_s = await asyncio.gather(*halves)
+            round_trip_s = min(round_trip_s, half_s)
+            # The second half excludes the burst that a traffic shaper allows, but a late acknowledgement shortens it.
+            transfer_s = max(elapsed_s - round_trip_s, elapsed_s / 2, 2 * (elapsed_s - half_s))
             # A shorter train mostly measures the noise of the round trip.
             if transfer_s >= TRAIN_TIME_S / 2 or frame_count == MAX_TRAIN_FRAME_COUNT:
                 rates.append(min(frame_count * FRAME_BYTES / transfer_s, MAX_RATE))
-            if len(rates) == SAMPLE_COUNT:
+            if len(rates) == SAMPLE_COUNT or MAX_RATE in rates:
                 break
             growth = min(TRAIN_TIME_S / transfer_s, MAX_TRAIN_GROWTH)
-            frame_count = min(math.ceil(frame_count * growth), MAX_TRAIN_FRAME_COUNT)
+            frame_count = min(2 * math.ceil(frame_count * growth / 2), MAX_TRAIN_FRAME_COUNT)
             await asyncio.sleep(elapsed_s)
         return max(rates, default=None)
 

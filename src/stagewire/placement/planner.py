@@ -155,13 +155,11 @@ class Planner(Actor):
         self._view.expire_hold_downs()
         self._update_plan()
         if self._view.rank > 0:
-            self._blocked_links.update_links([])
+            self._blocked_links.review_pipelines([])
             self._view.links.pause()
             return
         summaries = self._describe_pipelines()
-        self._blocked_links.update_links(
-            summary.blocked_link for summary in summaries if summary.blocked_link and not summary.ready
-        )
+        self._blocked_links.review_pipelines(summaries)
         self._survey_links()
         self._view.latency.update_baselines()
         # One review later, the pipelines of the last change are wired, and can receive the streams of the next.
