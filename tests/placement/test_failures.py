@@ -164,5 +164,6 @@ def test_wrong_guess_about_a_blocked_link_is_corrected(seed=0):
         sender, receiver, spare = cluster.find_holder(0, 1), cluster.find_holder(0, 2), cluster.stages[-1]
         cluster.network.cut_links(sender.process.host, get_hosts([receiver, spare]), udp=False)
         cluster.submit_request()
-        cluster.verify_completion(timeout_s=35)
+        cluster.verify_completion(timeout_s=25)
+        assert get_name(sender) is None
         assert_placement_is_stable(cluster)
