@@ -59,6 +59,17 @@ async def test_stream_stays_on_a_stalled_entry_node_that_delivers_before_its_hed
     assert len(entries.requests) == 2
 
 
+async def test_silent_stream_leaves_an_unhealthy_entry_node_that_still_serves_another():
+    async with serve_scripts([*ALL_FRAMES[:3], "unhealthy"], [ALL_FRAMES[0], "flow"]) as entries:
+        entries.holder_hosts = [entries.urls[0].removeprefix("http://")]
+        async with AsyncClient(entries.urls) as client, client.stream_completion("silent") as silent:
+            flowing = asyncio.create_task(client.stream_completion("flowing").read_text())
+            await wait_until(lambda: not entries.scripts)
+            entries.holder_hosts = None
+            assert await asyncio.wait_for(silent.read_text(), 10) == FULL_TEXT
+            flowing.cancel()
+
+
 async def test_hedge_moves_on_from_a_second_silent_entry_node():
     async with serve_scripts([*ALL_FRAMES[:3], "freeze"], [b"", "freeze"], entry_count=3) as entries:
         assert await asyncio.wait_for(read_completion(entries.urls), 10) == FULL_TEXT

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 
 from aiohttp import web
@@ -25,8 +26,8 @@ ALL_FRAMES = [ROLE_FRAME, *TOKEN_FRAMES, FINISH_FRAME, DONE_FRAME]
 class ScriptedEntries:
     """Each request, on any port, consumes one script. Without a script, it receives the rest of the stream.
 
-    A script is a status code, or a list of bytes to send, "reset", "hang", "wait", "freeze" and "unhealthy". The last
-    three end when `is_released` is set, and the last two also affect the host's other requests.
+    A script is a status code, or a list of bytes to send, "reset", "flow" (endless tokens), "hang", "wait", "freeze"
+    and "unhealthy". The last three end when `is_released` is set, and the last two affect the host's other requests.
     """
 
     def __init__(self, scripts):
@@ -34,7 +35,7 @@ class ScriptedEntries:
         self.requests = []
         self.probe_count = 0
         self.holder_hosts = None  # If set, the other hosts answer 503, as they would beyond a partition.
-        self._scripts = list(scripts)
+        self.scripts = list(scripts)
         self.host_states = {}
         self.is_released = asyncio.Event()
 
@@ -48,7 +49,7 @@ class ScriptedEntries:
         if self.holder_hosts is not None and request.host not in self.holder_hosts:
             return web.Response(status=503)
         next_index = int(request.headers.get("Last-Event-ID", -1)) + 1
-        script = self._scripts.pop(0) if self._scripts else ALL_FRAMES[next_index + 1 if next_index else 0 :]
+        script = self.scripts.pop(0) if self.scripts else ALL_FRAMES[next_index + 1 if next_index else 0 :]
         if isinstance(script, int):
             return web.json_response({"error": {"message": "refused", "code": "scripted"}}, status=script)
         response = web.StreamResponse(headers={"X-Request-Id": REQUEST_ID})
@@ -58,6 +59,10 @@ class ScriptedEntries:
                 await response.write(step)
             elif step == "reset":
                 request.transport.close()  # Without the last chunk.
+            elif step == "flow":
+                for index in itertools.count():
+                    await response.write(render_frame({"choices": []}, index))
+                    await asyncio.sleep(0)
             elif step == "hang":
                 await asyncio.Event().wait()
             else:

@@ -3,6 +3,8 @@
 A node is probed when all its streams have been silent for longer than their recent intervals. It is suspected when that
 probe is later than its recent round trips or reports it unhealthy, and a later probe of another node does better. The
 last condition rules out a stalled client and a failure of the client's own network.
+
+A stream that is silent while others of its node flow is suspected alone, and only if the node reports itself unhealthy.
 """
 
 import asyncio
@@ -19,6 +21,9 @@ MONITOR_INTERVAL_S = 0.02  # Also the shortest silence that causes a probe.
 MAX_SILENCE_S = 0.5  # The longest time between two probes of a silent node with open requests.
 MIN_PROBE_DEADLINE_S = 0.05
 MAX_TOLERATED_STALL_S = 0.2  # A resume takes about this long, so waiting out a longer stall gains nothing.
+# The survivors of a loss stall while they take over its streams. Leaving them as well would multiply that work.
+TAKEOVER_PERIOD_S = 2.0
+TAKEOVER_PROBE_DEADLINE_S = 1.0
 PROBE_TIMEOUT_S = 3.0
 RECOVERY_PROBE_INTERVAL_S = 1.0
 IDLE_PROBE_INTERVAL_S = 5.0  # Keeps a connection open to each node, and its round trip measured.
@@ -64,16 +69,20 @@ class Entry:
     fallback_ends_at: float = 0.0  # Until then it is not suspected for being unhealthy.
     intervals_s: deque[float] = field(default_factory=lambda: deque(maxlen=_SAMPLE_COUNT))
     round_trips_s: deque[float] = field(default_factory=lambda: deque(maxlen=_SAMPLE_COUNT))
-    suspicion_callbacks: set[Callable[[], object]] = field(default_factory=set)  # One for each open request.
+    # One for each open request, with the time of its last chunk. That is infinite for a request that is not a stream.
+    suspicion_callbacks: dict[Callable[[], object], float] = field(default_factory=dict)
     probe_task: asyncio.Task[None] | None = None
     check_task: asyncio.Task[None] | None = None
 
-    def record_chunk(self, *, is_first: bool) -> None:
+    def record_chunk(self, handle_suspicion: Callable[[], object], *, is_first: bool) -> None:
         """The wait for a stream's first chunk is a prefill, which says nothing about the interval between tokens."""
         now = monotonic()
         if not is_first:
             self.intervals_s.append(now - self.heard_at)
-        self.heard_at = now
+        self.heard_at = self.suspicion_callbacks[handle_suspicion] = now
+
+    def list_silent_streams(self, now: float) -> list[Callable[[], object]]:
+        return [callback for callback, heard_at in self.suspicion_callbacks.items() if now - heard_at > MAX_SILENCE_S]
 
     def is_check_due(self, now: float) -> bool:
         """While a silence lasts, the time between checks doubles."""
@@ -94,6 +103,7 @@ class EntryMonitor:
         self._entries = entries
         self._session = session
         self._task: asyncio.Task[None] | None = None
+        self._takeover_ends_at = 0.0
 
     async def close(self) -> None:
         tasks = [task for entry in self._entries for task in (self._task, entry.probe_task, entry.check_task) if task]
@@ -102,11 +112,15 @@ class EntryMonitor:
         await asyncio.gather(*tasks, return_exceptions=True)
         await self._session.close()
 
-    def watch_entry(self, entry: Entry, handle_suspicion: Callable[[], object]) -> None:
-        """Call `handle_suspicion` whenever `entry` is suspected, until it is discarded from `suspicion_callbacks`."""
+    def record_takeover(self) -> None:
+        """Note that a request is moving from one entry node to another."""
+        self._takeover_ends_at = monotonic() + TAKEOVER_PERIOD_S
+
+    def watch_entry(self, entry: Entry, handle_suspicion: Callable[[], object], *, is_stream: bool) -> None:
+        """Call `handle_suspicion` whenever `entry` is suspected, until it is removed from `suspicion_callbacks`."""
         if not entry.suspicion_callbacks:
             entry.heard_at = monotonic()
-        entry.suspicion_callbacks.add(handle_suspicion)
+        entry.suspicion_callbacks[handle_suspicion] = monotonic() if is_stream else math.inf
         if len(self._entries) > 1 and (self._task is None or self._task.done()):
             self._task = asyncio.create_task(self._monitor_entries())
 
@@ -122,7 +136,9 @@ class EntryMonitor:
                 interval_s = IDLE_PROBE_INTERVAL_S if entry.health == Health.HEALTHY else RECOVERY_PROBE_INTERVAL_S
                 if entry.is_check_due(now):
                     entry.check_task = asyncio.create_task(self._check_silent_entry(entry))
-                elif now - entry.probed_at > interval_s:
+                elif now - entry.probed_at > interval_s or (
+                    now - entry.probed_at > MAX_SILENCE_S and entry.list_silent_streams(now)
+                ):
                     self.start_probe(entry)
             await asyncio.sleep(MONITOR_INTERVAL_S)
 
@@ -134,7 +150,10 @@ class EntryMonitor:
                 return Health.HEALTHY
             return entry.health if probe.done() else Health.UNREACHABLE
 
-        await asyncio.wait([probe], timeout=compute_probe_deadline(entry.round_trips_s))
+        deadline_s = compute_probe_deadline(entry.round_trips_s)
+        if started_at < self._takeover_ends_at and entry.health == Health.HEALTHY:
+            deadline_s = max(deadline_s, TAKEOVER_PROBE_DEADLINE_S)
+        await asyncio.wait([probe], timeout=deadline_s)
         required_health = Health.UNHEALTHY if monotonic() < entry.fallback_ends_at else Health.HEALTHY
         if get_health() < required_health:
             pending = {self.start_probe(other): other for other in self._entries if other is not entry}
@@ -158,3 +177,6 @@ class EntryMonitor:
         except CONNECTION_ERRORS:
             entry.health = Health.UNREACHABLE
         entry.probed_at = monotonic()
+        if entry.health == Health.UNHEALTHY:
+            for handle_suspicion in entry.list_silent_streams(entry.probed_at):
+                handle_suspicion()

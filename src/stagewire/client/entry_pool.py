@@ -91,11 +91,11 @@ class EntryPool:
         async with asyncio.timeout(None) as timeout:
 
             def abort() -> None:
-                entry.suspicion_callbacks.discard(abort)
+                del entry.suspicion_callbacks[abort]
                 timeout.reschedule(0)
 
-            self.monitor.watch_entry(entry, abort)
+            self.monitor.watch_entry(entry, abort, is_stream=False)
             try:
                 return await send(entry)
             finally:
-                entry.suspicion_callbacks.discard(abort)
+                entry.suspicion_callbacks.pop(abort, None)

@@ -108,11 +108,13 @@ class EventStream:
             connection.record.is_truncated = not chunk
         except CONNECTION_ERRORS:
             chunk = b""
+        if self._is_finished:  # Another task closed the stream.
+            return []
         if not chunk:
             self._handle_connection_loss(connection)
             return []
         entry = connection.entry
-        entry.record_chunk(is_first=not connection.has_events)
+        entry.record_chunk(self._start_hedge, is_first=not connection.has_events)
         events = self._order.accept_events(connection.parser.parse_chunk(chunk))
         if events or chunk.startswith(b":"):
             self._resume_deadline = None
@@ -152,12 +154,12 @@ class EventStream:
         self.connections.append(connection.record)
         self._connection, self._last_entry = connection, connection.entry
         self._order.discard_held_events()
-        self._pool.monitor.watch_entry(connection.entry, self._start_hedge)
+        self._pool.monitor.watch_entry(connection.entry, self._start_hedge, is_stream=True)
 
     def _disconnect(self) -> None:
         if connection := self._connection:
             self._connection = None
-            connection.entry.suspicion_callbacks.discard(self._start_hedge)
+            del connection.entry.suspicion_callbacks[self._start_hedge]
             connection.response.release()
 
     def _handle_connection_loss(self, connection: _Connection) -> None:
@@ -165,8 +167,9 @@ class EventStream:
         self._disconnect()
         if replacement := self._pop_hedge():
             self._adopt_connection(replacement)
-        elif not self._is_finished:
+        else:
             connection.entry.health = Health.UNREACHABLE
+            self._pool.monitor.record_takeover()
 
     def _start_hedge(self) -> None:
         if self._connection and (self._hedge is None or (self._hedge.done() and not self._hedge.result())):
@@ -175,12 +178,14 @@ class EventStream:
     async def _run_hedge(self, original: _Connection) -> _Connection | None:
         """Return a connection on which a healthier node has delivered, and close `original` to wake the reader."""
         entries = [entry for entry in self._pool.entries if entry.health > original.entry.health]
+        if not entries:
+            return None
+        self._pool.monitor.record_takeover()
         try:
-            replacement = await self._pool.try_entries(self._open_hedge, entries=entries) if entries else None
+            replacement = await self._pool.try_entries(self._open_hedge, entries=entries)
         except ClientError:
             return None
-        if replacement:
-            original.response.close()
+        original.response.close()
         return replacement
 
     async def _open_hedge(self, entry: Entry) -> _Connection:
