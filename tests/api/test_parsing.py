@@ -191,6 +191,12 @@ def test_default_limit_shrinks_to_fit_the_context():
     assert capture_error({"prompt": prompt, "max_tokens": 4}).code == "context_length_exceeded"
 
 
+def test_reasoning_of_the_last_turn_counts_towards_the_early_refusal():
+    answer = {"role": "assistant", "content": "a", "reasoning": "word " * 2 * CONTEXT_TOKENS}
+    assert capture_error({"messages": [*MESSAGES, answer]}).code == "context_length_exceeded"
+    assert parse_request({"messages": [answer, MESSAGES[1]]}).prompt_ids
+
+
 def test_early_refusal_accepts_the_longest_prompt():
     assert len(parse_request({"prompt": "abcdefgh   " * (CONTEXT_TOKENS - 1)}).prompt_ids) == CONTEXT_TOKENS - 1
 

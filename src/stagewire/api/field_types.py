@@ -8,6 +8,7 @@ from msgspec import UNSET, Meta, UnsetType
 from stagewire.model.chat import JsonObject
 
 ToolName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:/-]{1,128}\Z")]  # Nothing that JSON would escape.
+CallId = Annotated[str, Meta(max_length=512)]
 
 
 class ContentPart(msgspec.Struct):
@@ -21,7 +22,7 @@ class FunctionCall(msgspec.Struct):
 
 
 class ToolCallItem(msgspec.Struct):
-    id: str
+    id: CallId
     function: FunctionCall
     type: Literal["function"] | None = None
 
@@ -35,8 +36,8 @@ class InputItem(msgspec.Struct):
     reasoning: str | None = None
     reasoning_content: str | None = None
     tool_calls: list[ToolCallItem] | None = None
-    tool_call_id: str | None = None
-    call_id: str | None = None
+    tool_call_id: CallId | None = None
+    call_id: CallId | None = None
     arguments: str | None = None
     output: str | list[ContentPart] | None = None
 

@@ -1,5 +1,7 @@
 """Encodes the prompt of a request, and checks it against the model's context."""
 
+import itertools
+
 from stagewire.api.conversation import read_conversation, read_response_schema
 from stagewire.api.errors import InvalidRequestError
 from stagewire.api.fields import Endpoint, RequestFields, create_unsupported_error
@@ -83,10 +85,11 @@ def _encode_conversation(conversation: Conversation, tokenizer: Tokenizer) -> Pr
 
 
 def _join_conversation(conversation: Conversation) -> str:
-    """Return the client's text that is certain to be in the prompt. Templates may omit earlier reasoning."""
+    """Return the client's text in the prompt. Templates omit the reasoning before the last user message."""
     texts = [text for message in conversation.messages for text in (message.name, message.content) if text]
     texts += (f"{call.name} {call.arguments}" for message in conversation.messages for call in message.tool_calls)
-    return " ".join(texts)
+    last_turn = itertools.takewhile(lambda message: message.role != "user", reversed(conversation.messages))
+    return " ".join([*texts, *(message.reasoning for message in last_turn if message.reasoning)])
 
 
 def _check_prompt_text(name: str, text: str, tokenizer: Tokenizer, context_tokens: int) -> None:

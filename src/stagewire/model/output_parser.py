@@ -87,7 +87,7 @@ class OutputParser:
         return next((marker for marker in markers if marker and marker.token_id == token_id), None)
 
     def _enter_section(self, marker: Marker) -> None:
-        if (held_text := self._take_held_text()).strip("\n"):
+        if (held_text := self._take_held_text()).strip(" \n"):
             self._parse_content(held_text)
         if marker == self._syntax.reasoning_start:
             self._parse_section = self._parse_reasoning
@@ -101,8 +101,7 @@ class OutputParser:
 
     def _parse_answer_start(self, text: str) -> None:
         text = self._take_held_text() + text
-        start = text.lstrip("\n")
-        text = start if self._has_reasoned else text
+        text, start = text.lstrip("\n") if self._has_reasoned else text, text.lstrip(" \n")
         if start.startswith(self._syntax.call_headers):
             self._parse_section = self._parse_separator
         elif not start or any(header.startswith(start) for header in self._syntax.call_headers):

@@ -5,6 +5,9 @@ import json
 import pytest
 
 from stagewire.api.errors import ApiError
+from stagewire.config import Config, ModelConfig
+from stagewire.testing.history import StreamRecord
+from stagewire.testing.reference_comparison import compare_streams
 
 pytestmark = pytest.mark.extended
 tiny_models = pytest.importorskip("tests.support.tiny_models")
@@ -58,6 +61,7 @@ def generate_items(model, preferred_text="", **fields):
         ("llama", '{"name": "get_wine"}', [("content", "", '{"name": "get_wine"}')]),
         ("llama", '{"name": "get_', [("content", "", '{"name": "get_')]),
         ("plain", f"{WEATHER}\n{TIME}", CALLS),
+        ("plain", f" {TIME}", CALLS[1:]),
         ("plain", f"Use {TIME}", [("content", "", f"Use {TIME}")]),
     ],
 )
@@ -158,3 +162,10 @@ def test_deeply_nested_schema_is_refused(models, depth):
     schema = json.loads('{"items": ' * depth + "{}" + "}" * depth)
     with pytest.raises(ApiError):
         models["qwen"].parse_request(input="Hello", tools=[{**TOOLS[0], "parameters": schema, "strict": True}])
+
+
+def test_recorded_stream_is_compared_with_the_content_of_the_reference():
+    config = Config(model=ModelConfig(backend="transformers", name="HuggingFaceTB/SmolLM2-135M-Instruct"))
+    body = {"messages": MESSAGES, "tools": TOOLS[:1], "tool_choice": "required", "max_tokens": 14}
+    streams = [StreamRecord(body, 0.0, "completed", texts=[text] * 14, finish_reason="length") for text in ("", "{")]
+    assert [mismatch is None for mismatch in compare_streams(streams, config)] == [True, False]

@@ -64,13 +64,14 @@ class GrammarBuilder:
         if is_free_text:
             answers.append("ANSWER?")
             headers = " | ".join(map(json.dumps, syntax.call_headers))
-            rules.append("ANSWER: TEXT" + (rf" & ~(/\n*/ ({headers}) /(?s:.*)/)" if headers else ""))
+            rules.append("ANSWER: TEXT" + (rf" & ~(/[ \n]*/ ({headers}) /(?s:.*)/)" if headers else ""))
         reasoning = ""
         if syntax.reasoning_end:
             reasoning = f"TEXT? <[{syntax.reasoning_end.token_id}]> {'' if is_free_text else 'NEWLINES?'}"
         if syntax.reasoning_start:
             reasoning = f"(<[{syntax.reasoning_start.token_id}]> {reasoning})?"
-        return "\n".join([f"start: {reasoning} ({' | '.join(answers)})", *rules])
+        space = "" if is_free_text else '" "?'  # A SentencePiece model begins its answer with one.
+        return "\n".join([f"start: {reasoning} {space} ({' | '.join(answers)})", *rules])
 
     def _list_call_rules(self, choice: ToolChoice, is_free_text: bool) -> list[str]:
         syntax = self._tool_syntax
@@ -83,7 +84,7 @@ class GrammarBuilder:
             # with: like them, it is one lexeme beside free text, and one lexeme per JSON token beside a JSON value.
             if is_free_text and syntax.is_marker_optional:
                 header = json.dumps(format_call_header(tool.name, syntax.arguments_key))
-                rules += [f"header{index}: HEADER{index}", rf"HEADER{index}: /\n{{0,2}}/ {header}"]
+                rules += [f"header{index}: HEADER{index}", rf"HEADER{index}: /[ \n]{{0,2}}/ {header}"]
             else:
                 lexemes = ["{", '"name"', ": ", f'"{tool.name}"', ", ", f'"{syntax.arguments_key}"', ": "]
                 rules.append(f"header{index}: {' '.join(map(json.dumps, lexemes))}")

@@ -1,0 +1,48 @@
+# Tools and grammars
+
+## Problem
+
+Every request with tools or a schema got 400. The result has to be a function of the stored request, and a stream can
+never take back an event.
+
+## Decision
+
+Every request with tools has a grammar, `"auto"` included. Parsing unconstrained output, as other servers do, must either
+buffer a whole call or stream one that turns out invalid. With a grammar, the parser only looks for a header and counts
+braces. The price is a mask per token, and properties in the schema's order.
+
+The entry node stores the grammar in `SamplingParams` and the markers in the presentation. The last stage rebuilds its
+matcher from the tokens, and a format re-parses from token 0, so neither has state to replicate. The llguidance version is
+pinned and is in the fingerprint, because its masks select tokens.
+
+A template's format is found by rendering a probe call. Markers are matched by token id, so a model that spells out
+`<tool_call>` writes content. Templates with no known format get bare JSON lines, as Llama's format has, which avoids a
+marker of several tokens.
+
+llguidance's lexer does not backtrack. Beside free text a call's header is one lexeme, which the text excludes. Beside a
+JSON answer it is split like JSON, or it would capture `{"` from the answer. A SentencePiece model starts with a space,
+which the first version read as the start of content, so its `"auto"` calls were never recognized.
+
+## Cost
+
+SmolLM2's vocabulary (49,152), random logits, one run on a loaded machine. The entry node compiles once to validate, and
+the last stage once for each attempt.
+
+| Request | Compile on the stage | Median per token |
+|---|---|---|
+| No grammar | | 15 µs |
+| A pydantic schema with 7 fields | 4 ms | 127 µs |
+| 5 tools, `"auto"` | 4 ms | 72 µs |
+| 128 tools, `"auto"` | 54 ms | 106 µs |
+| 20 tools with that schema, `"required"` | 87 ms | 163 µs |
+| 500 optional properties | 34 ms | 72 µs |
+| 5,000 optional properties, now refused | 2,009 ms | 149 µs |
+
+A 60-byte pattern can take 100 ms to reject, so a body with a schema is parsed off the event loop at any size. The first
+version compiled each tool's schema separately, which multiplied that by the number of tools. Now that happens only after
+the whole grammar failed, and each tool gets a share of the fuel.
+
+## Responses events
+
+A token that precedes the first item still needs an event with an `id`. A `keepalive` event would be smallest, but
+pydantic-ai warns about each unknown type, so it is `response.in_progress`.
