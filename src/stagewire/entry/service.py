@@ -54,6 +54,7 @@ class EntryService:
         self._dispatcher = dispatcher
         self._finish_reporter = self.actor.driver_table.finish_reporter
         self._finished_states: WeakValueDictionary[str, RequestState] = WeakValueDictionary()
+        self._takeover_lock = asyncio.Lock()
         self._accepted_count = 0
 
     @property
@@ -246,6 +247,8 @@ class EntryService:
     async def _resume_from_lookup(self, request_id: str, principal: str, result: LookupResult) -> RequestState:
         record, copy = _get_request(request_id, principal, result)
         if copy.outcome is None:
+            async with self._takeover_lock:  # One reply can wake many resumes. Tokens must flow between them.
+                await asyncio.sleep(0)
             self._check_serving()
             self._state_factory.check_model(record)
             driver = self._drivers.get(request_id) or self.actor.take_over_request(record, result, "resume")
