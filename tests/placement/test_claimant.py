@@ -72,6 +72,21 @@ def test_stale_or_unfit_suggestion_is_ignored(cluster, incarnation_offset, name,
     assert get_name(stage) == (name if is_accepted else None)
 
 
+def test_moving_holder_yields_to_a_successor_from_a_later_plan(cluster):
+    def suggest_name(stage, name, **fields):
+        incarnation = stage.node.membership.local_record.incarnation
+        stage.node.claimant.send(stage.node.claimant.address, Suggestion(name, incarnation, [], [], **fields))
+        cluster.world.run_for(1)
+
+    holder, successor = cluster.start_stage(), cluster.start_stage()
+    cluster.world.run_for(3)
+    suggest_name(holder, StageName(0, 1))
+    suggest_name(holder, StageName(0, 2), awaits_successor=True)
+    assert get_name(holder) == (0, 1)
+    suggest_name(successor, StageName(0, 1))
+    assert (get_name(holder), get_name(successor)) == ((0, 2), (0, 1))
+
+
 @pytest.mark.parametrize("constraints", [(), (1,), (1, 0)])
 def test_node_with_another_fingerprint_is_logged_and_serves_nothing(cluster, constraints):
     foreign_stage = start_foreign_stage(cluster, *constraints)

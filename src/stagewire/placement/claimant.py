@@ -155,7 +155,7 @@ class Claimant(Actor):
         peer = parse_advertisement(new.tags) if new and new.is_live and not new.claims else None
         if new and peer and peer.replaced_id == self.address.node_id:
             self._replacement_ids.add(new.node_id)
-        if self._claimed_name and (was_replaced or self._replacement_ids or self._advertisement.failure):
+        if self._claimed_name and (was_replaced or self._replacement_ids or self._advertisement.is_leaving):
             self._changed.set()
 
     async def _maintain_claim(self) -> None:
@@ -229,8 +229,8 @@ class Claimant(Actor):
             self._cancel_release()
 
     def _should_release(self, name: StageName) -> bool:
-        if self._advertisement.unavailable_reason == "releasing" and not self._suggestion.awaits_successor:
-            return True
+        if self._advertisement.unavailable_reason == "releasing":
+            return not self._suggestion.awaits_successor or bool(self._peers.list_loaded_successors(name))
         successors = self._peers.list_loaded_successors(name) if self._replacement_ids else ()
         return any(successor.replaced_id == self.address.node_id for successor in successors)
 

@@ -24,7 +24,7 @@ class Suggestion(Message, tag="suggestion"):
     records: list[MemberRecord]  # The previous holder of `name`, and the nodes in `notify_ids`.
     notify_ids: list[NodeId]  # Future neighbours, and the successor to the node's current name.
     replaced_id: NodeId | None = None  # The working holder of `name`, which yields once this node has loaded.
-    awaits_successor: bool = False  # The node keeps its current name until its own replacement has loaded.
+    awaits_successor: bool = False  # The node keeps its current name until a successor has loaded.
     preloaded_stage: int | None = None  # With no `name`: the weights to load while the node is a spare.
 
 
