@@ -3,6 +3,8 @@
 import json
 
 import pytest
+from hypothesis import assume, given, settings
+from hypothesis import strategies as st
 
 from stagewire.api.errors import ApiError
 from stagewire.config import Config, ModelConfig
@@ -169,3 +171,44 @@ def test_recorded_stream_is_compared_with_the_content_of_the_reference():
     body = {"messages": MESSAGES, "tools": TOOLS[:1], "tool_choice": "required", "max_tokens": 14}
     streams = [StreamRecord(body, 0.0, "completed", texts=[text] * 14, finish_reason="length") for text in ("", "{")]
     assert [mismatch is None for mismatch in compare_streams(streams, config)] == [True, False]
+
+
+FRAGMENTS = [
+    *(
+        WEATHER,
+        LLAMA_CALL,
+        TIME,
+        ARGUMENTS,
+        QWEN_CALLS,
+        '{"name": "get_',
+        "}",
+        '"',
+        " ",
+        "\n",
+        "Hi",
+        "波",
+        ", ",
+        "[",
+        "]",
+    ),
+    *("<think>", "</think>", "<tool_call>", "</tool_call>", "[TOOL_CALLS]", "<|python_tag|>"),
+]
+
+
+@settings(max_examples=300, deadline=None)
+@given(
+    st.sampled_from(list(tiny_models.FAMILIES)),
+    st.lists(st.sampled_from(FRAGMENTS), min_size=1, max_size=6),
+    st.sampled_from([{}, {"tool_choice": "required"}, {"response_format": JSON_FORMAT}]),
+)
+def test_parser_and_grammar_agree_on_any_output(models, family, fragments, fields):
+    request = models[family].parse_request(messages=MESSAGES, tools=TOOLS, max_tokens=200, **fields)
+    output = models[family].generate(request, "".join(fragments))
+    parser, _ = output.parse_output(request.presentation.syntax)
+    answer = [item for item in parser.items if item.kind != "reasoning"]
+    assume(output.finish_reason == "stop")
+    assert answer or not fields
+    for item in answer:
+        if item.kind == "call" or fields:
+            assert list(json.loads(item.get_text())) == ([] if item.name == "get_time" else ["city"])
+        assert item.kind == "call" or "tool_choice" not in fields
