@@ -44,7 +44,7 @@ class ComputeChecker:
             machine.backend.handle_pass = partial(self._check_pass, machine)
 
     def _check_pass(self, machine: StageMachine, stage_index: int, cache: SyntheticCache) -> None:
-        if getattr(machine.node.stage.worker, "is_probing", False):  # A probe belongs to no request and no epoch.
+        if machine.node.stage.worker.is_probing:  # A probe belongs to no request and no epoch.
             return
         process = machine.process
         start = self._current_epochs.get(process.node_id)

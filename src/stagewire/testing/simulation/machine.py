@@ -63,7 +63,7 @@ class StageMachine(_Machine[StageNode]):
 
     def set_hung(self, is_hung: bool) -> None:
         """While true, no forward pass ends. Set directly after `start_stage`, it keeps the load from finishing."""
-        self.process.run(setattr, self.node.stage.worker.device, "is_suspended", is_hung)  # type: ignore[attr-defined,unused-ignore]
+        self.process.run(setattr, self.node.stage.worker.device, "is_suspended", is_hung)
 
 
 @dataclass(eq=False, kw_only=True)

@@ -58,9 +58,8 @@ class SeededRun:
         self._workload.acceptance_callbacks.append(self._check_acceptance)
         LaneProbe(cluster, self._violations)
         cluster.start_callbacks.append(self._skew_clock)
-        if shape.entry_compute:
-            cluster.get_compute = self._choose_compute
-            cluster.start_callbacks.append(self._limit_link_rate)
+        cluster.start_callbacks.append(self._limit_link_rate)
+        cluster.get_compute = self._choose_compute
 
     def execute(self) -> RunResult:
         """Run until the first violation, or to the end."""
@@ -99,7 +98,6 @@ class SeededRun:
 
     def _choose_compute(self, host: str) -> ComputeConfig:
         if host.startswith("entry"):
-            assert self.shape.entry_compute
             return self.shape.entry_compute
         return scale_delays(self.shape.config.compute, self.shape.stage_speed_range ** -self._random.random())
 

@@ -1,6 +1,5 @@
 """The cluster, the workload and the fault rates that one seed selects."""
 
-import dataclasses
 from dataclasses import dataclass
 from random import Random
 
@@ -34,8 +33,6 @@ FAULT_KINDS = (
     "tcp_cut",
     "connection_reset",
     "relay_link",
-)
-_FURTHER_FAULT_KINDS = (
     "forward_error",
     "forward_hang",
     "load_hang",
@@ -47,7 +44,6 @@ _FURTHER_FAULT_KINDS = (
     "failing_disk",
     "damaged_disk",
 )
-HAS_FURTHER_FAULTS = False
 
 # Declares a member dead well within its lease. Safety must not depend on the accuracy of failure detection.
 SHORT_SUSPICION_SETTINGS = replace(
@@ -78,11 +74,11 @@ class RunShape:
     fault_weights: dict[str, int]
     trigger_probability: float  # That a step of a recovery, such as a new claim, causes another fault.
     has_short_suspicions: bool
-    entry_compute: ComputeConfig | None = None  # Unrelated to the stages' delays, which entry nodes must measure.
-    stage_speed_range: float = 1.0  # Each stage is up to this many times faster than `config.compute`.
-    min_activations_per_s: float | None = None  # Of a stage's uplink. None is unlimited.
-    link_rate_range: float = 1.0  # Each uplink is up to this many times faster than the minimum.
-    failing_request_probability: float = 0.0
+    entry_compute: ComputeConfig  # Unrelated to the stages' delays, which entry nodes must measure.
+    stage_speed_range: float  # Each stage is up to this many times faster than `config.compute`.
+    min_activations_per_s: float | None  # Of a stage's uplink. None is unlimited.
+    link_rate_range: float  # Each uplink is up to this many times faster than the minimum.
+    failing_request_probability: float
 
 
 def scale_delays(compute: ComputeConfig, factor: float) -> ComputeConfig:
@@ -101,7 +97,7 @@ def choose_shape(seed: int) -> RunShape:
     pipeline_count = random.choice((1, 1, 2, 2, 2, 3))
     stage_count = random.choice((1, 2, 2, 2, 3, 3, 3, 4, 8 if pipeline_count == 1 else 3))
     activation_bytes = random.choice((16, 64, 1024))
-    kv_bytes_per_token = random.choice((4, activation_bytes))
+    kv_bytes_per_token = random.choice((4, activation_bytes, activation_bytes * 5 // 2))
     block_bytes = BLOCK_POSITIONS * kv_bytes_per_token + BLOCK_OVERHEAD_BYTES
     context_mib = count_blocks(MAX_CONTEXT_TOKENS + MAX_OUTPUT_TOKENS) * block_bytes / 2**20
     config = Config(
@@ -113,19 +109,14 @@ def choose_shape(seed: int) -> RunShape:
             max_context_tokens=MAX_CONTEXT_TOKENS,
             max_output_tokens=MAX_OUTPUT_TOKENS,
         ),
-        # Long delays keep streams open across faults at a small cost in CPU time.
-        compute=ComputeConfig(
-            delay_ms=random.choice((0.0, 5.0, 30.0, 30.0, 80.0, 80.0)),
-            prefill_delay_ms=random.choice((0.0, 0.05, 2.0)),
-            batch_delay_ms=random.choice((0.0, 0.0, 10.0)),
-        ),
+        compute=_choose_compute(random),
         entry=EntryConfig(max_streams_per_pipeline=random.choice((None, 3, 20, 20))),
         stage=StageConfig(kv_budget_mib=random.choice((None, None, context_mib, 4 * context_mib))),
     )
     placements: tuple[Placement, ...] = ("pinned", "stage", "free")
     is_long = random.random() < 0.15  # Long enough for the 60 s refusal.
     site_delay_s = random.choice((None, None, None, 0.005, 0.15))
-    shape = RunShape(
+    return RunShape(
         config=config,
         pipeline_count=pipeline_count,
         placement=random.choice(placements),
@@ -141,23 +132,6 @@ def choose_shape(seed: int) -> RunShape:
         fault_weights={kind: random.randint(1, 4) for kind in random.sample(FAULT_KINDS, random.randint(1, 8))},
         trigger_probability=random.choice((0.0, 0.05, 0.2)),
         has_short_suspicions=site_delay_s is None and random.random() < 0.3,
-    )
-    if not HAS_FURTHER_FAULTS:
-        return shape
-    kinds = random.sample(FAULT_KINDS + _FURTHER_FAULT_KINDS, random.randint(1, 8))
-    row_bytes = random.choice((4, activation_bytes, 2 * activation_bytes + activation_bytes // 2))
-    budget_mib = config.stage.kv_budget_mib
-    if budget_mib:
-        budget_mib *= (BLOCK_POSITIONS * row_bytes + BLOCK_OVERHEAD_BYTES) / block_bytes
-    return dataclasses.replace(
-        shape,
-        config=replace(
-            config,
-            compute=_choose_compute(random),
-            model=replace(config.model, kv_bytes_per_token=row_bytes),
-            stage=StageConfig(budget_mib),
-        ),
-        fault_weights={kind: random.randint(1, 4) for kind in kinds},
         entry_compute=_choose_compute(random),
         stage_speed_range=random.choice((1.0, 1.0, 10.0, 1000.0)),
         min_activations_per_s=random.choice((None, 300 * 1000 ** (random.random() ** 2))),

@@ -37,7 +37,7 @@ class Workload:
             stop=("波波", "ba de") if random.random() < 0.2 else (),
         )
         prompt_ids = self._choose_prompt()
-        if self._shape.failing_request_probability and random.random() < self._shape.failing_request_probability:
+        if random.random() < self._shape.failing_request_probability:
             stage_index = random.randrange(self._shape.config.model.stage_count)
             prompt_ids = [FIRST_FAILING_TOKEN_ID + stage_index, *prompt_ids]
         client = self._cluster.submit_request(
