@@ -40,6 +40,8 @@ In the simulator it is marked by its first KV row, because a stage's own probe m
 
 Simulated activations have 16 to 1,024 bytes. A byte rate of 500 activations/s would be 8 kB/s, and would starve gossip and
 heartbeats, which no real link of that speed does. So the rate applies only to attached buffers, and is shared by a sender's connections.
+That was not enough: 5 of the first 200 seeds ended with a blocked link, because one 64 KiB link probe took 10 s at 400
+activations of 16 bytes a second. Seeds with limited links now have 1,024-byte activations, so the slowest link carries 300 kB/s.
 
 ## Size of a history
 

@@ -96,7 +96,9 @@ def choose_shape(seed: int) -> RunShape:
     random = Random(f"shape {seed}")
     pipeline_count = random.choice((1, 1, 2, 2, 2, 3))
     stage_count = random.choice((1, 2, 2, 2, 3, 3, 3, 4, 8 if pipeline_count == 1 else 3))
-    activation_bytes = random.choice((16, 64, 1024))
+    min_activations_per_s = random.choice((None, 300 * 1000 ** (random.random() ** 2)))
+    # Link probes have a fixed size in bytes, so smaller activations would make the slowest link carry only 5 kB/s.
+    activation_bytes = 1024 if min_activations_per_s else random.choice((16, 64, 1024))
     kv_bytes_per_token = random.choice((4, activation_bytes, activation_bytes * 5 // 2))
     block_bytes = BLOCK_POSITIONS * kv_bytes_per_token + BLOCK_OVERHEAD_BYTES
     context_mib = count_blocks(MAX_CONTEXT_TOKENS + MAX_OUTPUT_TOKENS) * block_bytes / 2**20
@@ -134,7 +136,7 @@ def choose_shape(seed: int) -> RunShape:
         has_short_suspicions=site_delay_s is None and random.random() < 0.3,
         entry_compute=_choose_compute(random),
         stage_speed_range=random.choice((1.0, 1.0, 10.0, 1000.0)),
-        min_activations_per_s=random.choice((None, 300 * 1000 ** (random.random() ** 2))),
+        min_activations_per_s=min_activations_per_s,
         link_rate_range=random.choice((1.0, 10.0, 1000.0)),
         failing_request_probability=random.choice((0.0, 0.0, 0.0, 0.15)),
     )
