@@ -3,6 +3,7 @@
 import os
 import platform
 import random
+import re
 import subprocess
 import sys
 
@@ -14,11 +15,13 @@ pytest.importorskip("numba")
 from stagewire.errors import UsageError
 from stagewire.model.llama import self_test
 from stagewire.model.llama.architecture import parse_architecture
+from stagewire.model.llama.kernels.intrinsics import TARGET
 from stagewire.model.llama.stage import LlamaStage
 from tests.support.models import CONFIG_JSON
 
 pytestmark = pytest.mark.extended
 
+AVX2 = "+avx2,+fma,+f16c"
 TOKEN_IDS = list(range(150))
 SELF_TEST_SCRIPT = """
 from stagewire.model.llama.self_test import check_arithmetic
@@ -112,9 +115,11 @@ def test_wrong_sizes_are_refused_before_a_kernel_runs(create_stage):
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="names x86 instruction sets")
-@pytest.mark.parametrize(("cpu_name", "features"), [("haswell", "+avx2,+fma,+f16c"), ("generic", "")])
-def test_self_test_digest_is_independent_of_the_instruction_set(cpu_name, features):
-    with start_self_test(NUMBA_CPU_NAME=cpu_name, NUMBA_CPU_FEATURES=features) as process:
+@pytest.mark.parametrize("features", ["", AVX2, f"{AVX2},+avxvnni", f"{AVX2},+avx512f,+avx512bw"])
+def test_self_test_digest_is_independent_of_the_instruction_set(features):
+    if not set(re.findall(r"\+\w+", features)) <= set(TARGET[2].split(",")):
+        pytest.skip("this CPU lacks the instructions")
+    with start_self_test(NUMBA_CPU_NAME="x86-64", NUMBA_CPU_FEATURES=features) as process:
         assert process.wait() == 0
 
 

@@ -150,7 +150,7 @@ def test_int8_weights_stay_close_to_float32(torch, save_random_model, tmp_path):
     config = ModelConfig(backend="transformers", name=str(tmp_path), stage_count=3, weight_format="int8")
     token_ids = list(range(3, 83))
     logits = compute_split_logits(create_backend(config), 3, token_ids)
-    assert 1e-6 < compute_divergences(torch, model(torch.tensor([token_ids])).logits[0], logits).mean() < 5e-3
+    assert 1e-6 < compute_divergences(torch, model(torch.tensor([token_ids])).logits[0], logits).mean() < 1e-2
 
 
 def test_smollm2_logits_agree_with_the_unsplit_model(torch, transformers):

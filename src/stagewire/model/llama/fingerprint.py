@@ -7,7 +7,7 @@ from stagewire.model.llama.architecture import Architecture
 from stagewire.model.llama.files import GENERATION_CONFIG_FILE, OPTIONAL_TOKENIZER_FILES, ModelFiles
 
 # The results of the self-test for each weight format, so a change to the arithmetic separates old nodes from new ones.
-ARITHMETIC_DIGESTS = {"checkpoint": "71c58acbdfe26874", "int8": "4479b88fd63e76ec"}
+ARITHMETIC_DIGESTS = {"checkpoint": "71c58acbdfe26874", "int8": "fbd42028058b54fd"}
 # Raise the number when the sampler selects other tokens. The masks of llguidance select tokens too.
 _SAMPLER_VERSION = f"2/{version('llguidance')}"
 _VERSION_0_2_ARITHMETIC_DIGEST = "faa0b0e5bedec32f"

@@ -13,6 +13,7 @@ from stagewire.model.llama.architecture import Architecture, Array
 from stagewire.model.llama.kernels import attention, rows
 from stagewire.model.llama.kernels.matmul import TILE_ROWS, Multiplication
 from stagewire.model.llama.kernels.program import Program
+from stagewire.model.llama.kernels.quantization import GROUP_SIZE, Quantization, QuantizedRows, quantize_row
 from stagewire.model.llama.weights import PackedMatrix, WeightLoader, pad_size
 
 MAX_BATCH_ROWS = 20 * TILE_ROWS  # Bounds the buffers. Reading the weights is a small share of such a batch's time.
@@ -36,8 +37,12 @@ class _Network:
         self._max_rows = max_rows
         self._hidden = self._create_buffer(architecture.hidden_size)
         self._normalized = self._create_buffer(architecture.hidden_size)
-        self._scales = _create_zeros(max_rows + TILE_ROWS)
-        self._integers = self._create_buffer(architecture.widest_input_size, np.int16)
+        widest_size = pad_size(architecture.widest_input_size)
+        self._quantized = QuantizedRows(
+            integers=self._create_buffer(widest_size, np.int16),
+            scales=self._create_buffer(widest_size // GROUP_SIZE),
+            initial_sums=self._create_buffer(widest_size // GROUP_SIZE, np.int32),
+        )
         self._scratch = _create_zeros(
             self._max_thread_count, attention.compute_scratch_size(architecture.max_context_tokens)
         )
@@ -68,16 +73,15 @@ class _Network:
         """Multiply `inputs` by each matrix, into its buffer. A product is added to `hidden`, and replaces others."""
         input_size = inputs.shape[1]
         if self._loader.is_quantized:
-            quantization = rows.Quantization(inputs, self._integers, self._scales, input_size)
-            self._program.add_step(rows.quantize_row, quantization, tasks_per_row=1)
-            inputs = self._integers
+            quantization = Quantization(inputs, self._quantized, input_size)
+            self._program.add_step(quantize_row, quantization, tasks_per_row=1)
         for index, ((kernel, panels, biases), outputs) in enumerate(products):
             arguments = Multiplication(
                 weights=panels,
                 panel_size=panels.shape[1],
                 biases=biases,
                 inputs=inputs,
-                input_scales=self._scales,
+                quantized_inputs=self._quantized,
                 input_size=input_size,
                 outputs=outputs,
                 output_size=outputs.shape[1],

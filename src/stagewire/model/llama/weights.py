@@ -8,8 +8,10 @@ import numpy as np
 from stagewire.model.block_pool import map_huge_pages
 from stagewire.model.llama.architecture import Array
 from stagewire.model.llama.kernels import matmul
-from stagewire.model.llama.kernels.intrinsics import HAS_FLOAT16
-from stagewire.model.llama.kernels.matmul import GROUP_SIZE, PANEL_LANES
+from stagewire.model.llama.kernels.compiler import load_function
+from stagewire.model.llama.kernels.intrinsics import DOT, HAS_FLOAT16
+from stagewire.model.llama.kernels.matmul import PANEL_LANES
+from stagewire.model.llama.kernels.quantization import GROUP_SIZE, MAX_INT8, MIN_MAGNITUDE, transform_groups
 
 _SLAB_BYTES = 2**28  # Address space. Only the pages that are written use memory.
 _READ_ELEMENTS = 2**22  # Bounds the memory that loading needs beside the packed weights.
@@ -91,8 +93,10 @@ def _pack_float_panel(weights: Array) -> Array:
 
 def _pack_int8_panel(weights: Array) -> Array:
     groups = weights.astype(np.float32).reshape(PANEL_LANES, -1, GROUP_SIZE)
-    largest = np.maximum(np.abs(groups).view(np.int32).max(axis=2).view(np.float32), np.float32(2.0**-60))
-    scale_bits = ((largest / np.float32(127)).view(np.uint32) + 0xFFFF) >> 16  # Rounded up to bfloat16.
+    load_function(transform_groups)(groups.ctypes.data, groups.size)
+    largest = np.maximum(np.abs(groups).view(np.int32).max(axis=2).view(np.float32), MIN_MAGNITUDE)
+    scale_bits = ((largest / np.float32(MAX_INT8)).view(np.uint32) + 0xFFFF) >> 16  # Rounded up to bfloat16.
     groups /= (scale_bits << 16).view(np.float32)[..., None]
-    pairs = np.rint(groups, out=groups).astype(np.int8).view(np.uint16)
-    return np.dstack([pairs, scale_bits.astype(np.uint16)]).transpose(1, 2, 0).ravel().view(np.uint8)
+    integers = np.rint(groups, out=groups).astype(np.int8).view(np.uint8) + np.uint8(DOT.weight_offset)
+    parts = integers.view(f"u{DOT.factor_count}").transpose(1, 2, 0), scale_bits.astype(np.uint16).T
+    return np.hstack([part.ravel().view(np.uint8).reshape(len(part), -1) for part in parts]).ravel()

@@ -28,7 +28,8 @@ from stagewire.model.llama.kernels.intrinsics import (
 )
 from stagewire.model.llama.kernels.matmul import PANEL_LANES, TILE_ROWS
 from stagewire.model.llama.kernels.program import Task
-from stagewire.model.llama.kernels.rows import LANES, compute_exp, normalize_values, quantize_values, sum_lanes
+from stagewire.model.llama.kernels.quantization import quantize_values
+from stagewire.model.llama.kernels.rows import LANES, compute_exp, normalize_values, sum_lanes
 
 _PAIR_LANES = 2 * LANES
 _TILE_SCORES = TILE_ROWS * LANES

@@ -1,6 +1,7 @@
 """Compiles kernels with numba, and caches the machine code for other processes."""
 
 import contextlib
+import ctypes
 import fcntl
 import functools
 import hashlib
@@ -19,6 +20,7 @@ from stagewire.model.llama.kernels.intrinsics import TARGET, Pointer
 
 Float32Pointer = Annotated[Pointer, types.float32]
 Int16Pointer = Annotated[Pointer, types.int16]
+Int32Pointer = Annotated[Pointer, types.int32]
 Int64Pointer = Annotated[Pointer, types.int64]
 BytePointer = Annotated[Pointer, types.int8]
 
@@ -45,6 +47,14 @@ def compile_function(function: Callable[..., None]) -> int:
     """Return the address of a C function with the signature that the annotations of `function` give."""
     address: int = _compile_function(function).address
     return address
+
+
+@functools.cache
+def load_function(function: Callable[..., None]) -> Callable[..., None]:
+    """Return a compiled `function` that Python can call, with an address for each pointer. It releases the GIL."""
+    scalar_types: dict[Any, Any] = {types.int64: ctypes.c_int64, types.float64: ctypes.c_double}
+    argument_types = [scalar_types.get(argument, ctypes.c_void_p) for argument in _convert_annotations(function)]
+    return ctypes.CFUNCTYPE(None, *argument_types)(compile_function(function))
 
 
 def _convert_annotations(owner: Any) -> list[Any]:

@@ -6,7 +6,7 @@ shape. An operand with one row, or a scalar, is broadcast as in numpy. No operat
 
 import operator
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 from llvmlite import ir
 from numba import types
@@ -26,6 +26,26 @@ BFLOAT16, FLOAT16 = types.Integer("bfloat16", 16, False), types.Integer("binary1
 
 _CACHE_LINE_BYTES = 64
 _I8, _I16, _I32, _F32 = ir.IntType(8), ir.IntType(16), ir.IntType(32), ir.FloatType()
+
+
+class DotInstruction(NamedTuple):
+    """Multiplies small integers, and adds `factor_count` adjacent products to each int32 lane."""
+
+    name: str = ""
+    lane_count: int = 0
+    factor_count: int = 2
+    weight_offset: int = 0  # Makes the weights unsigned, where the instruction requires that.
+
+
+# LLVM does not reliably select these instructions for the portable form. All of them are exact.
+_DOT_INSTRUCTIONS = {
+    "+avx512vnni": DotInstruction("x86.avx512.vpdpbusd.512", 16, 4, 128),
+    "+avx512bw": DotInstruction("x86.avx512.pmaddw.d.512", 16),
+    "+avxvnni": DotInstruction("x86.avx512.vpdpbusd.256", 8, 4, 128),
+    "+avx2": DotInstruction("x86.avx2.pmadd.wd", 8),
+    "+dotprod": DotInstruction("aarch64.neon.sdot.v4i32.v16i8", 4, 4),
+}
+DOT = next((value for feature, value in _DOT_INSTRUCTIONS.items() if feature in _FEATURES), DotInstruction())
 
 
 class TileType(types.Type):  # type: ignore[misc]
@@ -63,6 +83,11 @@ def _call_llvm(builder: Any, name: str, result_type: Any, *values: Any) -> Any:
 
 def _shuffle(builder: Any, first: Any, second: Any, indexes: Any) -> Any:
     return builder.shuffle_vector(first, second, ir.VectorType(_I32, len(indexes))(list(indexes)))
+
+
+def _get_part(builder: Any, vector: Any, index: int, part_count: int) -> Any:
+    size = vector.type.count // part_count
+    return _shuffle(builder, vector, vector, range(index * size, (index + 1) * size))
 
 
 def _broadcast(builder: Any, scalar: Any, lane_count: int) -> Any:
@@ -127,14 +152,14 @@ def load_column(pointer: Any, stride: Any, shape: TileType) -> _Lowering:
 
 @_define
 def store_tile(pointer: Any, tile: TileType) -> _Lowering:
-    """Write the rows one after another."""
+    """Write the rows one after another. Integers are truncated to the pointer's type."""
+    row_type = tile.replace_dtype(pointer.dtype).row_type
 
     def emit(builder: Any, address: Any, value: Any) -> None:
         for index in range(tile.row_count):
-            row_address = builder.gep(address, [_I32(index * tile.lane_count)])
-            builder.store(builder.extract_value(value, index), builder.bitcast(row_address, row_pointer), align=1)
+            row_address = builder.bitcast(builder.gep(address, [_I32(index * tile.lane_count)]), row_type.as_pointer())
+            builder.store(builder.trunc(builder.extract_value(value, index), row_type), row_address, align=1)
 
-    row_pointer = tile.row_type.as_pointer()
     return types.none, emit
 
 
@@ -166,34 +191,47 @@ def multiply_add(*operands: Any) -> _Lowering:
 
 
 @_define
-def multiply_add_pairs(pairs: TileType, weights: TileType, sums: TileType) -> _Lowering:
-    """Add `pairs[i].low * weights[2 * i] + pairs[i].high * weights[2 * i + 1]` to each int32 `sums[i]`.
+def add_dot_products(inputs: TileType, weights: TileType, sums: TileType) -> _Lowering:
+    """Apply `DOT`. Each lane has `DOT.factor_count` bytes of `weights`, and as many inputs packed into an int32."""
 
-    An element of `pairs` is two int16 in an int32, and `weights` are int8.
-    """
-    # LLVM does not reliably select the x86 instruction for the portable form.
-    name, width = ("avx512.pmaddw.d.512", 32) if HAS_AVX512 else ("avx2.pmadd.wd", 16)
+    def emit_register(builder: Any, input_row: Any, weight_row: Any, sum_row: Any) -> Any:
+        count = weight_row.type.count
+        if DOT.factor_count == 4:
+            factor_type = sum_row.type if DOT.weight_offset else weight_row.type
+            factors = [builder.bitcast(row, factor_type) for row in (weight_row, input_row)]
+            return _call_llvm(builder, DOT.name, sum_row.type, sum_row, *factors)
+        factors = [builder.sext(weight_row, ir.VectorType(_I16, count))]
+        factors.append(builder.bitcast(input_row, factors[0].type))
+        if DOT.name:
+            return builder.add(sum_row, _call_llvm(builder, DOT.name, sum_row.type, *factors))
+        products = builder.sext(builder.mul(*factors), ir.VectorType(_I32, count))
+        even, odd = (_shuffle(builder, products, products, range(start, count, 2)) for start in (0, 1))
+        return builder.add(sum_row, builder.add(even, odd))
 
-    def emit_row(builder: Any, pair_row: Any, weight_row: Any, sum_row: Any) -> Any:
-        count = weights.lane_count
-        factors = (
-            builder.bitcast(pair_row, ir.VectorType(_I16, count)),
-            builder.sext(weight_row, ir.VectorType(_I16, count)),
-        )
-        if "+avx2" not in _FEATURES:
-            products = builder.mul(*(builder.sext(factor, ir.VectorType(_I32, count)) for factor in factors))
-            even, odd = (_shuffle(builder, products, products, range(start, count, 2)) for start in (0, 1))
-            return builder.add(sum_row, builder.add(even, odd))
-        parts = []
-        for start in range(0, count, width):
-            registers = [_shuffle(builder, factor, factor, range(start, start + width)) for factor in factors]
-            parts.append(_call_llvm(builder, f"x86.{name}", ir.VectorType(_I32, width // 2), *registers))
+    def emit_row(builder: Any, *rows: Any) -> Any:
+        count = sums.lane_count // (DOT.lane_count or sums.lane_count)
+        parts = [emit_register(builder, *(_get_part(builder, row, i, count) for row in rows)) for i in range(count)]
         while len(parts) > 1:
             indexes = range(2 * parts[0].type.count)
             parts = [_shuffle(builder, low, high, indexes) for low, high in zip(parts[::2], parts[1::2], strict=True)]
-        return builder.add(sum_row, parts[0])
+        return parts[0]
 
-    return _map_rows(sums, [pairs, weights, sums], emit_row)
+    return _map_rows(sums, [inputs, weights, sums], emit_row)
+
+
+@_define
+def transform_hadamard(vector: TileType) -> _Lowering:
+    """Return the Walsh-Hadamard transform of the lanes, without normalization."""
+
+    def emit_row(builder: Any, row: Any) -> Any:
+        lanes = range(vector.lane_count)
+        for distance in (1 << level for level in range(vector.lane_count.bit_length() - 1)):
+            signs = vector.row_type([-1.0 if lane & distance else 1.0 for lane in lanes])
+            partners = _shuffle(builder, row, row, [lane ^ distance for lane in lanes])
+            row = builder.fadd(partners, builder.fmul(row, signs))
+        return row
+
+    return _map_rows(vector, [vector], emit_row)
 
 
 @_define
@@ -217,6 +255,24 @@ def mask_lanes(tile: TileType, kept_count: Any, filler: Any) -> _Lowering:
         return builder.select(builder.fcmp_ordered("<", indexes, limits), row, fillers)
 
     return _map_rows(tile, [tile, kept_count, filler], emit_row)
+
+
+@_define
+def find_magnitude_bits(vector: TileType) -> _Lowering:
+    """Return the bits of the largest absolute value. Those of NaN are the largest."""
+
+    def emit(builder: Any, value: Any) -> Any:
+        bits = builder.bitcast(builder.extract_value(value, 0), ir.VectorType(_I32, vector.lane_count))
+        bits = builder.and_(bits, _broadcast(builder, _I32(2**31 - 1), vector.lane_count))
+        return _call_llvm(builder, f"vector.reduce.smax.v{vector.lane_count}i32", _I32, bits)
+
+    return types.int32, emit
+
+
+@_define
+def sum_integers(vector: TileType) -> _Lowering:
+    name = f"vector.reduce.add.v{vector.lane_count}i32"
+    return types.int32, lambda builder, value: _call_llvm(builder, name, _I32, builder.extract_value(value, 0))
 
 
 @_define

@@ -2,7 +2,8 @@
 
 A matrix is stored in panels of `PANEL_LANES` outputs, input by input, so a pass reads its weights once and in order.
 Each lane owns one output. A float panel has the shape (inputs, lanes). An int8 panel has, for each group of
-`GROUP_SIZE` inputs, the weights in the shape (input pairs, lanes, 2) and then a bfloat16 scale for each lane.
+`GROUP_SIZE` inputs, the weights in the shape (inputs / n, lanes, n) and then a bfloat16 scale for each lane, where n
+is the number of products that one instruction adds.
 """
 
 from typing import Annotated, NamedTuple
@@ -12,30 +13,33 @@ import numpy as np
 from stagewire.model.llama.kernels.compiler import BytePointer, Float32Pointer, inline
 from stagewire.model.llama.kernels.intrinsics import (
     BFLOAT16,
+    DOT,
     FLOAT16,
     HAS_AVX512,
     Pointer,
     Tile,
+    add_dot_products,
     cast_pointer,
     convert_to_float,
     create_tile,
     load_column,
     load_vector,
     multiply_add,
-    multiply_add_pairs,
     prefetch_elements,
-    reinterpret_bits,
     store_tile,
 )
 from stagewire.model.llama.kernels.program import Task
+from stagewire.model.llama.kernels.quantization import GROUP_SIZE, QuantizedRows
 
 # The sums of one tile fill three quarters of the vector registers.
 TILE_ROWS = 6
 PANEL_LANES = 64 if HAS_AVX512 else 16
-GROUP_SIZE = 64  # Every dimension is padded to a multiple of this.
 
-_PAIR_LANES = 2 * PANEL_LANES
-_GROUP_BYTES = (GROUP_SIZE + 2) * PANEL_LANES
+_FACTOR_COUNT = DOT.factor_count
+_DOT_BYTES = _FACTOR_COUNT * PANEL_LANES
+_GROUP_DOTS = GROUP_SIZE // _FACTOR_COUNT
+_SCALE_BYTES = 2 * PANEL_LANES
+_GROUP_BYTES = GROUP_SIZE * PANEL_LANES + _SCALE_BYTES
 _PREFETCH_WEIGHTS = 4096  # More bytes than the product of one core's memory bandwidth and the memory's latency.
 
 
@@ -45,8 +49,8 @@ class Multiplication(NamedTuple):
     weights: BytePointer
     panel_size: int  # In elements of the weights' type.
     biases: Float32Pointer
-    inputs: BytePointer  # int16 for int8 weights, and otherwise float32.
-    input_scales: Float32Pointer
+    inputs: Float32Pointer
+    quantized_inputs: QuantizedRows
     input_size: int
     outputs: Float32Pointer
     output_size: int
@@ -57,7 +61,7 @@ class Multiplication(NamedTuple):
 
 @inline
 def _sum_float_products(sums: Tile, step: Multiplication, panel: Pointer, row: int, ahead: Pointer, rate: int) -> Tile:
-    inputs = cast_pointer(step.inputs, np.float32) + row * step.input_size
+    inputs = step.inputs + row * step.input_size
     for index in range(step.input_size):
         prefetch_elements(ahead + index * rate, PANEL_LANES)
         weights = convert_to_float(load_vector(panel + index * PANEL_LANES, PANEL_LANES))
@@ -67,20 +71,20 @@ def _sum_float_products(sums: Tile, step: Multiplication, panel: Pointer, row: i
 
 @inline
 def _sum_int8_products(sums: Tile, step: Multiplication, panel: Pointer, row: int, ahead: Pointer, rate: int) -> Tile:
-    pair_count = step.input_size // 2
-    pairs = cast_pointer(step.inputs, np.int32) + row * pair_count
-    zeros = reinterpret_bits(sums)
-    for _ in range(step.input_size // GROUP_SIZE):
-        integers = zeros
-        for index in range(GROUP_SIZE // 2):
-            prefetch_elements(ahead + index * 2 * rate, _PAIR_LANES)
-            weights = load_vector(panel + index * _PAIR_LANES, _PAIR_LANES)
-            integers = multiply_add_pairs(load_column(pairs + index, pair_count, sums), weights, integers)
-        prefetch_elements(ahead + GROUP_SIZE * rate, _PAIR_LANES)
-        scales = load_vector(cast_pointer(panel + GROUP_SIZE * PANEL_LANES, BFLOAT16), PANEL_LANES)
-        sums = multiply_add(convert_to_float(integers), convert_to_float(scales), sums)
-        pairs, panel, ahead = pairs + GROUP_SIZE // 2, panel + _GROUP_BYTES, ahead + (GROUP_SIZE + 2) * rate
-    return sums * load_column(step.input_scales + row, 1, sums)
+    quantized, group_count = step.quantized_inputs, step.input_size // GROUP_SIZE
+    for group in range(row * group_count, (row + 1) * group_count):
+        inputs = cast_pointer(quantized.integers, np.int32) + group * _GROUP_DOTS
+        integers = load_column(quantized.initial_sums + group, group_count, sums)
+        for index in range(_GROUP_DOTS):
+            prefetch_elements(ahead + index * _FACTOR_COUNT * rate, _DOT_BYTES)
+            weights = load_vector(panel + index * _DOT_BYTES, _DOT_BYTES)
+            integers = add_dot_products(load_column(inputs + index, group_count * _GROUP_DOTS, sums), weights, integers)
+        prefetch_elements(ahead + GROUP_SIZE * rate, _SCALE_BYTES)
+        weight_scales = load_vector(cast_pointer(panel + GROUP_SIZE * PANEL_LANES, BFLOAT16), PANEL_LANES)
+        products = convert_to_float(integers) * convert_to_float(weight_scales)
+        sums = multiply_add(products, load_column(quantized.scales + group, group_count, sums), sums)
+        panel, ahead = panel + _GROUP_BYTES, ahead + (GROUP_SIZE + 2) * rate
+    return sums
 
 
 @inline

@@ -16,7 +16,7 @@ from typing import Annotated, Any, NamedTuple
 import numpy as np
 from numba import types
 
-from stagewire.model.llama.kernels.compiler import BytePointer, Int64Pointer, compile_function, inline
+from stagewire.model.llama.kernels.compiler import BytePointer, Int64Pointer, compile_function, inline, load_function
 from stagewire.model.llama.kernels.intrinsics import Pointer, add_atomically, call_function, load_atomically
 
 _yield_core = types.ExternalFunction("sched_yield", types.int32())
@@ -46,8 +46,7 @@ class Program:
         self._steps = np.empty((0, len(_Step._fields)), np.int64)
         self._steps_address = 0
         self._referenced: list[object] = []
-        signature = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_int64, ctypes.c_void_p, *[ctypes.c_int64] * 4)
-        self._run_steps = signature(compile_function(_run_steps))
+        self._run_steps = load_function(_run_steps)
 
     def add_step(
         self,

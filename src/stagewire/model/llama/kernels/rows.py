@@ -1,4 +1,4 @@
-"""Kernels that transform each position by itself: normalization, the gated activation, quantization and rotations."""
+"""Kernels that transform each position by itself: normalization, the gated activation and rotations."""
 
 import math
 from typing import Annotated, NamedTuple
@@ -6,11 +6,10 @@ from typing import Annotated, NamedTuple
 import numpy as np
 from numba import types
 
-from stagewire.model.llama.kernels.compiler import Float32Pointer, Int16Pointer, Int64Pointer, inline
+from stagewire.model.llama.kernels.compiler import Float32Pointer, Int64Pointer, inline
 from stagewire.model.llama.kernels.intrinsics import (
     Pointer,
     Tile,
-    cast_pointer,
     create_tile,
     get_lane,
     load_vector,
@@ -24,9 +23,7 @@ from stagewire.model.llama.kernels.program import Task
 
 LANES = 16  # A sum over a row has this many partial sums on every CPU.
 
-_ROUNDING_OFFSET = np.float32(1.5 * 2**23)  # Adding it rounds to an integer, which is left in the low bits.
-_MAX_INT16 = np.float32(32767)
-_MIN_MAGNITUDE_BITS = np.float32(2.0**-60).view(np.int32)
+ROUNDING_OFFSET = np.float32(1.5 * 2**23)  # Adding it rounds to an integer, which is left in the low bits.
 _MAX_EXP_ARGUMENT = 40.0  # Further results change no float32 sum, and would cause slow subnormal products.
 _LOG_2_HIGH, _LOG_2_LOW = 0.693359375, -2.1219444005469057e-4  # The first has an exact product with any exponent.
 _LOG2_E = 1.4426950408889634
@@ -52,13 +49,6 @@ class Gating(NamedTuple):
     stride: int
 
 
-class Quantization(NamedTuple):
-    inputs: Float32Pointer
-    outputs: Int16Pointer
-    scales: Float32Pointer
-    stride: int
-
-
 class Rotations(NamedTuple):
     positions: Int64Pointer
     frequencies: Annotated[Pointer, types.float64]
@@ -69,8 +59,8 @@ class Rotations(NamedTuple):
 @inline
 def compute_exp(values: Tile) -> Tile:
     values = select_smaller(select_larger(values, -_MAX_EXP_ARGUMENT), _MAX_EXP_ARGUMENT)
-    biased_exponents = multiply_add(values, _LOG2_E, _ROUNDING_OFFSET + 127)
-    exponents = biased_exponents - (_ROUNDING_OFFSET + 127)
+    biased_exponents = multiply_add(values, _LOG2_E, ROUNDING_OFFSET + 127)
+    exponents = biased_exponents - (ROUNDING_OFFSET + 127)
     remainders = multiply_add(exponents, -_LOG_2_LOW, multiply_add(exponents, -_LOG_2_HIGH, values))
     mantissas = create_tile(1, LANES) + _EXP_COEFFICIENTS[0]
     for coefficient in _EXP_COEFFICIENTS[1:]:
@@ -101,19 +91,6 @@ def normalize_values(inputs: Pointer, outputs: Pointer, size: int, weights: Poin
         outputs[index] = inputs[index] * factor * weights[index]
 
 
-@inline
-def quantize_values(inputs: Pointer, size: int, outputs: Pointer, output_stride: int) -> np.float32:
-    """Write `inputs` as int16, and return their scale. It is not finite if an input is not."""
-    input_bits, largest_bits = cast_pointer(inputs, np.int32), _MIN_MAGNITUDE_BITS
-    for index in range(size):
-        largest_bits = max(largest_bits, np.int32(input_bits[index] & 0x7FFFFFFF))
-    largest = np.int32(largest_bits).view(np.float32)
-    factor = _MAX_INT16 / largest
-    for index in range(size):
-        outputs[index * output_stride] = np.float32(inputs[index] * factor + _ROUNDING_OFFSET).view(np.int32)
-    return largest / _MAX_INT16
-
-
 def normalize_row(arguments: Annotated[Pointer, Normalization], task: Task) -> None:
     step = arguments[0]
     offset = task.number * step.stride
@@ -126,12 +103,6 @@ def gate_row(arguments: Annotated[Pointer, Gating], task: Task) -> None:
     for index in range(task.number * step.stride, (task.number + 1) * step.stride, LANES):
         gates, values = load_vector(step.gates + index, LANES), load_vector(step.values + index, LANES)
         store_tile(step.values + index, gates / (compute_exp(gates * -1) + 1) * values)
-
-
-def quantize_row(arguments: Annotated[Pointer, Quantization], task: Task) -> None:
-    step = arguments[0]
-    offset = task.number * step.stride
-    step.scales[task.number] = quantize_values(step.inputs + offset, step.stride, step.outputs + offset, 1)
 
 
 def compute_rotations(arguments: Annotated[Pointer, Rotations], task: Task) -> None:
