@@ -61,11 +61,11 @@ async def test_stream_stays_on_a_stalled_entry_node_that_delivers_before_its_hed
 
 async def test_silent_stream_leaves_an_unhealthy_entry_node_that_still_serves_another():
     async with serve_scripts([*ALL_FRAMES[:3], "unhealthy"], [ALL_FRAMES[0], "flow"]) as entries:
-        entries.holder_hosts = [entries.urls[0].removeprefix("http://")]
+        entries.storing_hosts = [entries.urls[0].removeprefix("http://")]
         async with AsyncClient(entries.urls) as client, client.stream_completion("silent") as silent:
             flowing = asyncio.create_task(client.stream_completion("flowing").read_text())
             await wait_until(lambda: not entries.scripts)
-            entries.holder_hosts = None
+            entries.storing_hosts = None
             assert await asyncio.wait_for(silent.read_text(), 10) == FULL_TEXT
             flowing.cancel()
 
@@ -102,8 +102,8 @@ async def test_stream_that_only_unhealthy_nodes_hold_stays_on_one_and_attracts_n
         serve_scripts(*[[ALL_FRAMES[0], "wait"]] * 100, entry_count=3) as entries,
         AsyncClient(entries.urls) as client,
     ):
-        healthy_host, *entries.holder_hosts = (url.removeprefix("http://") for url in entries.urls)
-        entries.host_states = dict.fromkeys(entries.holder_hosts, "unhealthy")
+        healthy_host, *entries.storing_hosts = (url.removeprefix("http://") for url in entries.urls)
+        entries.host_states = dict.fromkeys(entries.storing_hosts, "unhealthy")
         async with client.stream_completion("prompt") as stream:
 
             def count_refused_hedges():
@@ -111,7 +111,7 @@ async def test_stream_that_only_unhealthy_nodes_hold_stays_on_one_and_attracts_n
 
             await wait_until(lambda: count_refused_hedges() >= 2)
         [url] = [connection.url for connection in stream.events.connections]
-        entries.holder_hosts = None
+        entries.storing_hosts = None
         for _ in entries.urls:
             async with client.stream_completion("prompt") as stream:
                 assert stream.events.connections[0].url != url

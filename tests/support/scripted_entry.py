@@ -34,7 +34,7 @@ class ScriptedEntries:
         self.urls = []
         self.requests = []
         self.probe_count = 0
-        self.holder_hosts = None  # If set, the other hosts answer 503, as they would beyond a partition.
+        self.storing_hosts = None  # If set, the other hosts answer 503, as they would beyond a partition.
         self.scripts = list(scripts)
         self.host_states = {}
         self.is_released = asyncio.Event()
@@ -46,7 +46,7 @@ class ScriptedEntries:
             self.probe_count += 1
             return web.Response(status=503 if self.host_states.get(request.host) == "unhealthy" else 200)
         self.requests.append(request)
-        if self.holder_hosts is not None and request.host not in self.holder_hosts:
+        if self.storing_hosts is not None and request.host not in self.storing_hosts:
             return web.Response(status=503)
         next_index = int(request.headers.get("Last-Event-ID", -1)) + 1
         script = self.scripts.pop(0) if self.scripts else ALL_FRAMES[next_index + 1 if next_index else 0 :]

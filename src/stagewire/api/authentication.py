@@ -21,7 +21,7 @@ _KEY_NAME = web.RequestKey("key_name", str)
 
 
 class Caller:
-    """The holder of one API key. `principal` identifies the key in the request log, which never stores the key."""
+    """The user of one API key. `principal` identifies the key in the request log, which never stores the key."""
 
     def __init__(self, api_key: ApiKey) -> None:
         self._api_key = _encode_header(api_key.token)
