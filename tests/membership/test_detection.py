@@ -159,6 +159,20 @@ def test_pauses_of_3_s_cause_no_death(world, cluster, node_count):
     assert not deaths
 
 
+def test_a_starved_member_survives_a_stall_of_12_s_until_it_has_recovered(world, cluster):
+    starved, *_ = nodes = cluster.start_nodes(8)
+    deaths = cluster.record_deaths(nodes)
+    for stall_s in (2.5, 2.5, 12):
+        starved.process.pause()
+        world.run_for(stall_s)
+        starved.process.resume()
+        world.run_for(0.05)
+    world.run_for(35)
+    assert not deaths
+    starved.process.pause()
+    cluster.wait_until(lambda: cluster.is_declared_dead([starved], nodes[1:]), 10)
+
+
 def test_a_node_refutes_its_death_after_a_long_pause_and_suspects_no_other(world, cluster):
     paused, *others = cluster.preload_nodes(12)
     claims = paused.membership.local_record.claims

@@ -1,12 +1,15 @@
 """Lifeguard's local health awareness: evidence that this node, and not its peer, is the faulty one."""
 
 import math
+from collections import deque
 from collections.abc import Callable
 
 from stagewire.membership.settings import MembershipSettings
 from stagewire.transport.interface import Clock
 
 TIMER_TOLERANCE_S = 0.2
+STALL_MEMORY_S = 30.0
+MIN_STALL_COUNT = 2  # One stall is a pause. Several are starvation, which predicts longer ones.
 
 
 class Awareness:
@@ -15,6 +18,7 @@ class Awareness:
         self._settings = settings
         self.local_health_multiplier = 1
         self._last_receive_time = clock.now()
+        self._stalls: deque[tuple[float, float]] = deque()  # Time and duration, oldest first.
 
     @property
     def is_isolated(self) -> bool:
@@ -30,6 +34,17 @@ class Awareness:
     def adjust_multiplier(self, change: int) -> None:
         multiplier = self.local_health_multiplier + change
         self.local_health_multiplier = max(1, min(multiplier, self._settings.max_local_health_multiplier))
+
+    def measure_stall_s(self, period_delay_s: float) -> float:
+        """Record a period's delay. Return the longest recent stall, rounded up to a power of 2 to change rarely."""
+        now = self.clock.now()
+        if period_delay_s > TIMER_TOLERANCE_S:
+            self._stalls.append((now, period_delay_s))
+        while self._stalls and self._stalls[0][0] < now - STALL_MEMORY_S:
+            self._stalls.popleft()
+        if len(self._stalls) < MIN_STALL_COUNT:
+            return 0.0
+        return float(2.0 ** math.ceil(math.log2(max(duration_s for _, duration_s in self._stalls))))
 
     def record_timer_delay(self, delay_s: float) -> bool:
         """Return whether a timer that fired `delay_s` late makes this node doubt itself."""

@@ -249,6 +249,7 @@ class Membership:
     def _run_period(self) -> None:
         now = self.environment.clock.now()
         self._awareness.record_timer_delay(now - self._next_period_time)
+        self._publish_stall(self._awareness.measure_stall_s(now - self._next_period_time))
         self._schedule_period(self._settings.probe_interval_s)
         is_view_stale = not self._channel.is_open or self._awareness.get_silence_s() > self._settings.max_shared_age_s
         if is_view_stale and len(self._table.live_ids) > 1:
@@ -262,6 +263,11 @@ class Membership:
             self._next_reconnect_time = now + self._settings.reconnect_interval_s - self._settings.probe_interval_s / 2
             self._discovery.ping_seeds()
             self._discovery.ping_dead_peer()
+
+    def _publish_stall(self, stall_s: float) -> None:
+        record = self.local_record
+        if stall_s != record.stall_s and record.is_live and self._settings.stall_multiplier:
+            self._merger.publish_local_record(replace(record, incarnation=record.incarnation + 1, stall_s=stall_s))
 
     def _handle_datagram(self, sender_id: NodeId, sender_address: Address, payload: bytes) -> None:
         datagram = self._channel.decode_datagram(payload)

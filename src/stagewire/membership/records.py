@@ -40,6 +40,7 @@ class MemberRecord(msgspec.Struct, frozen=True, array_like=True):
     claims: tuple[Claim, ...] = ()
     protocol_version: int = MIN_PROTOCOL_VERSION  # The newest that the member speaks.
     extensions: dict[str, Any] = {}  # The fields of later releases, which every node relays unchanged.
+    stall_s: float = 0.0  # How long the member has recently gone without running, by its own measurement.
 
     @property
     def is_live(self) -> bool:

@@ -30,6 +30,8 @@ class MembershipSettings(msgspec.Struct, frozen=True, kw_only=True):
     # Self-doubt multiplies timeouts by at most this value.
     max_local_health_multiplier: int = 5
     max_stretched_suspicion_timeout_s: float = 20.0
+    # A member publishes its recent stalls. Each second of stall adds this many seconds to a suspicion of it.
+    stall_multiplier: float = 8.0
     # A node that receives no datagram for this long is isolated.
     isolation_timeout_s: float = 3.0
 
@@ -64,6 +66,7 @@ PLAIN_SWIM_SETTINGS = MembershipSettings(
     verification_ping_count=0,
     min_corroboration_s=0.0,
     max_local_health_multiplier=1,
+    stall_multiplier=0.0,
     max_stretched_suspicion_timeout_s=5.0,
     isolation_timeout_s=float("inf"),
 )

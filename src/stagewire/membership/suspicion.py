@@ -152,6 +152,7 @@ class SuspicionTimers:
             self._count_confirmations(suspicion),
             self._count_alive_peers(),
             self._get_doubt_multiplier(),
+            suspicion.record.stall_s,
         )
         delay_s = self._get_verification_delay(timeout_s - self.get_age_s(node_id))
         if delay_s > _TIMER_RESOLUTION_S:

@@ -50,14 +50,18 @@ def compute_indirect_timeouts(
 
 
 def compute_suspicion_timeout(
-    settings: MembershipSettings, confirmation_count: int, alive_peer_count: int, multiplier: int
+    settings: MembershipSettings, confirmation_count: int, alive_peer_count: int, multiplier: int, stall_s: float = 0.0
 ) -> float:
-    """Lifeguard's logarithmic decay. At most `alive_peer_count` confirmations are expected."""
+    """Lifeguard's logarithmic decay. At most `alive_peer_count` confirmations are expected.
+
+    `stall_s` is from the record of the suspect.
+    """
     expected_count = min(settings.expected_confirmation_count, alive_peer_count)
     progress = 1.0 if confirmation_count >= expected_count else math.log(confirmation_count + 1, expected_count + 1)
     range_s = settings.max_suspicion_timeout_s - settings.min_suspicion_timeout_s
     timeout_s = settings.max_suspicion_timeout_s - range_s * progress
-    return max(timeout_s, min(timeout_s * multiplier, settings.max_stretched_suspicion_timeout_s))
+    stretched_s = timeout_s * multiplier + settings.stall_multiplier * stall_s
+    return max(timeout_s, min(stretched_s, settings.max_stretched_suspicion_timeout_s))
 
 
 def compute_doubt_multiplier(
