@@ -1,5 +1,7 @@
 # Failure detection
 
+This is the path for a process whose port is open. membership-port-check.md has the faster path for the others.
+
 ## Problem
 
 A crash must be declared within 10 s, and no live node may be declared dead, with 200 to 400 ms relay links, starved

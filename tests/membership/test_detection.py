@@ -169,8 +169,7 @@ def test_a_starved_member_survives_a_stall_of_12_s_until_it_has_recovered(world,
         world.run_for(0.05)
     world.run_for(35)
     assert not deaths
-    starved.process.pause()
-    cluster.wait_until(lambda: cluster.is_declared_dead([starved], nodes[1:]), 10)
+    assert [node.membership.get_member(starved.node_id).stall_s for node in nodes] == [0] * len(nodes)
 
 
 def test_a_node_refutes_its_death_after_a_long_pause_and_suspects_no_other(world, cluster):

@@ -19,8 +19,10 @@ class BlockedLinkDetector:
         self._reset_count = 0
 
     def get_blocked_link(self) -> Link | None:
+        """An end that is a suspect, or that reports stalls, explains the failures."""
         records = map(self._membership.get_member, self._link or ())
-        return self._link if all(record and record.status is MemberStatus.ALIVE for record in records) else None
+        is_blocked = all(record and record.status is MemberStatus.ALIVE and not record.stall_s for record in records)
+        return self._link if is_blocked else None
 
     def clear_failures(self) -> None:
         self._link, self._responsive_ids = None, set()
