@@ -1,0 +1,31 @@
+# Grouping by link rate
+
+**Problem.** Rented machines fall into groups, with 2,500 to 3,800 activations/s inside one and about 900 between.
+Pipelines formed at random made 309 tokens/s, and grouped ones 461. All pairs of 480 hosts are 115,000 probes.
+
+**Options.** Only the last was built.
+
+- Connected components of the fast edges. One wrong edge merges two groups, and a dead node splits one.
+- Real traffic alone. It shows only the links in use, and a busy CPU looks like a slow link.
+- A label for each host, from probes to one member of each group. "Fast" is relative to the 90th percentile of recent
+  probes. The first probes may all cross groups, so the classification restarts when the threshold has moved past an
+  earlier result. Real traffic only triggers a check.
+
+**Results.** One run each.
+
+| Setting | Probes | Groups found | Time |
+|---|---|---|---|
+| Simulator, 480 hosts in 4 groups | 1,317 | 4 of 120 | Survey ends at 18 s, and all 60 pipelines are local at 24 s, from the first start |
+| Network namespaces, 24 hosts in 3 groups, HTB at 200 and 59 MB/s | 82 | 3 of 8 | 3.8 s after the first pipelines, all 6 local |
+| The same, 32 hosts in 2 groups | 58 | 2 of 16 | 2.2 s, all 4 local |
+| The same, 24 hosts, no shaping | 23 | 1 | 0.8 s, no move |
+
+The namespace runs had no requests, and a load average near 50 on 32 cores. Their median estimates were 15 to 25% above
+the configured rates, and the highest was twice its rate.
+
+**Wrong guesses.**
+
+| Guess | What happened | Fix |
+|---|---|---|
+| A short train that is fast, with its round trip included, proves a fast link. | The simulator agreed. On real TCP, 128 KiB passed within the token bucket's burst: groups merged, and 1 of 6 pipelines was local. | Only trains of 10 ms or 4 MiB count, and a train is no faster than its second half. |
+| A backup planner can take the leader's groups at any time. | They started a plan before its view was complete, in 6 of 40 seeds. | It plans nothing before its first sync. |
