@@ -1,14 +1,14 @@
 """Token probabilities as integers, which are the same on every CPU and sum exactly in any order."""
 
 from collections.abc import Callable
-from ctypes import CFUNCTYPE, byref, c_double, c_int64, c_void_p
+from ctypes import byref, c_int64
 from decimal import Context
 
 import numpy as np
 from numpy.typing import NDArray
 
 from stagewire.model.llama.kernels import token_weights as kernels
-from stagewire.model.llama.kernels.compiler import compile_function
+from stagewire.model.llama.kernels.compiler import load_function
 
 MAX_WEIGHT = 2**kernels.WEIGHT_BITS
 
@@ -17,9 +17,9 @@ Weights = NDArray[np.int64]
 
 _LOG2_E = 1.4426950408889634
 _DECIMAL_CONTEXT = Context(prec=17)
-_fill_weights = CFUNCTYPE(None, c_void_p, c_void_p, c_int64, c_double, c_double)(compile_function(kernels.fill_weights))
-_sum_weights = CFUNCTYPE(None, c_void_p, c_int64, c_int64, c_void_p)(compile_function(kernels.sum_weights))
-_find_token = CFUNCTYPE(None, c_void_p, c_int64, c_int64, c_int64, c_void_p)(compile_function(kernels.find_token))
+_fill_weights = load_function(kernels.fill_weights)
+_sum_weights = load_function(kernels.sum_weights)
+_find_token = load_function(kernels.find_token)
 
 
 def compute_weights(logits: Logits, max_logit: float, temperature: float) -> Weights:
