@@ -72,25 +72,25 @@ def list_attempts(cluster):
 def inject_fault(cluster, role="stage"):
     """Kill the last stage, or the entry node, of the next request that has a few tokens. Check that it recovered."""
     known_ids = {attempt["request_id"] for attempt in list_attempts(cluster)}
-
     has_finished = threading.Event()
 
-    def find_running_attempt():
+    def find_running_request():
         assert not has_finished.is_set(), "the client finished before the fault"
         for attempt in list_attempts(cluster):
             if attempt["request_id"] not in known_ids:
                 [entry] = (entry for entry in cluster.entries if entry.node_id == attempt["node_id"])
                 request = cluster.fetch_json(entry, f"/v1/requests/{attempt['request_id']}")
                 if request and request["status"] == "running" and request["token_count"] >= 12:
-                    return attempt, entry
+                    return request, entry
         return None
 
     def kill_node():
-        attempt, entry = cluster.wait_until(find_running_attempt, "a running request", 60)
-        node = entry if role == "entry" else cluster.find_stage(attempt["pipeline"], -1)
-        attempt_count = [item["request_id"] for item in list_attempts(cluster)].count(attempt["request_id"])
+        """A hedge may have moved the request, so only its entry node knows its current pipeline."""
+        request, entry = cluster.wait_until(find_running_request, "a running request", 60)
+        node = entry if role == "entry" else cluster.find_stage(request["pipeline"], -1)
         node.kill()
-        return attempt["request_id"], attempt_count, node
+        assert node is entry or cluster.fetch_json(entry, f"/v1/requests/{request['id']}", 30)["status"] != "completed"
+        return request, node
 
     with ThreadPoolExecutor(1) as executor:
         fault = executor.submit(kill_node)
@@ -98,9 +98,11 @@ def inject_fault(cluster, role="stage"):
             yield
         finally:
             has_finished.set()
-    request_id, attempt_count, node = fault.result()
+    request, node = fault.result()
     cluster.restart_node(node)
-    assert [attempt["request_id"] for attempt in list_attempts(cluster)].count(request_id) > attempt_count
+    attempts = [attempt for attempt in list_attempts(cluster) if attempt["request_id"] == request["id"]]
+    name, lost_value = ("node_id", node.node_id) if role == "entry" else ("pipeline", request["pipeline"])
+    assert any(attempt[name] != lost_value for attempt in attempts)
 
 
 def test_openai_sdk_parses_a_structured_answer(cluster):
