@@ -5,35 +5,59 @@ from collections import Counter
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
+from stagewire.config import EntryConfig
 from stagewire.entry.errors import OverloadedError
-from stagewire.entry.routing.admission import MAX_PROMPT_TOKENS, AdmissionController, ClusterLoad, compute_fair_share
+from stagewire.entry.routing.admission import MAX_PROMPT_TOKENS, AdmissionController
+from stagewire.entry.routing.fair_share import Usage, UsageTable, compute_fair_share
+from stagewire.entry.routing.pipeline_view import PipelineView
+from stagewire.entry.routing.stream import Demand
+from stagewire.pipeline.cost import PipelineCost
+from stagewire.pipeline.messages import PipelineStatus
 from tests.support.entry import create_record
 
 
-def simulate_arrivals(capacity, offered_load, choose_caller, entry_count=1, arrival_count=15_000):
+class Entry:
+    """An entry node in front of one pipeline that is limited only by its number of streams."""
+
+    def __init__(self, capacity):
+        self.usage = UsageTable()
+        self.controller = AdmissionController(EntryConfig(max_streams_per_pipeline=capacity), self.usage)
+        status = PipelineStatus(0, 0, cost=PipelineCost(1, kv_capacity=1), free_block_count=1)
+        self.view = PipelineView(None, status, None, 0.0, 0.0)
+
+    def admit_request(self, record, cluster_stream_count=0):
+        """Return the owner of the request's usage."""
+        self.view.status.other_sequence_count = max(0, cluster_stream_count - self.usage.total.stream_count)
+        self.controller.check_request(record, Demand(1, 1, 0.0), [self.view], 1, 0.0)
+        self.usage.set_usage(owner := object(), record, Usage(1, 0, 0, len(record.prompt_ids)))
+        return owner
+
+
+def simulate_arrivals(capacity, offered_load, choose_caller, entry_count=1, arrival_count=15_000, **weights):
     """Return each caller class's admitted fraction, and its mean share of `capacity`."""
     random, now, streams = Random(0), 0.0, []
-    controllers = [AdmissionController() for _ in range(entry_count)]
+    entries = [Entry(capacity) for _ in range(entry_count)]
     sent, admitted, active, occupancy = Counter(), Counter(), Counter(), Counter()
     for index in range(arrival_count):
         now += random.expovariate(offered_load * capacity)
         while streams and streams[0][0] < now:
-            _, controller, record, caller_class = heapq.heappop(streams)
-            controller.remove_request(record)
+            _, entry, owner, record, caller_class = heapq.heappop(streams)
+            entry.usage.set_usage(owner, record, Usage())
             active[caller_class] -= 1
         if index == arrival_count // 5:
             sent, admitted, occupancy = Counter(), Counter(), Counter()
         caller_class, principal, user = choose_caller(random)
-        record, controller = create_record("request", principal=principal, user=user), random.choice(controllers)
+        record = replace(create_record("request", principal=principal, user=user), weight=weights.get(principal, 1.0))
+        entry = random.choice(entries)
         sent[caller_class] += 1
         occupancy.update(active)
         try:
-            controller.check_request(record, ClusterLoad(len(streams), capacity, queue_time_s=0))
+            owner = entry.admit_request(record, len(streams))
         except OverloadedError:
             continue
-        controller.add_request(record)
-        heapq.heappush(streams, (now + random.uniform(0.5, 1.5), controller, record, caller_class))
+        heapq.heappush(streams, (now + random.uniform(0.5, 1.5), entry, owner, record, caller_class))
         admitted[caller_class] += 1
         active[caller_class] += 1
         assert len(streams) <= capacity
@@ -51,7 +75,7 @@ def create_mix(heavy_fraction):
     ("other_counts", "expected"), [([], 30), ([2], 28), ([40], 15), ([2, 20], 14), ([20, 20], 10), ([1, 2, 3], 24)]
 )
 def test_fair_share(other_counts, expected):
-    assert compute_fair_share(30, other_counts) == expected
+    assert compute_fair_share(30, [(count, 1) for count in other_counts]) == expected
 
 
 @pytest.mark.parametrize(("capacity", "entry_count"), [(32, 1), (256, 1), (256, 3)])
@@ -87,15 +111,18 @@ def test_normal_load_with_zipf_users_is_never_refused():
     assert admitted == {"all": 1.0}
 
 
+def test_saturated_api_keys_share_by_weight():
+    _, shares = simulate_arrivals(256, 6, lambda random: (key := random.choice(["small", "large"]), key, ""), large=3)
+    assert shares["large"] / shares["small"] == pytest.approx(3, rel=0.25)
+
+
 def test_prompt_tokens_are_bounded_and_one_user_cannot_take_all():
-    controller = AdmissionController()
+    entry = Entry(1000)
     records = [create_record("", user=user, prompt_length=MAX_PROMPT_TOKENS // 10) for user in "abc"]
     for record in [records[0]] * 9:
-        controller.check_request(record, ClusterLoad(0, 1000, queue_time_s=0))
-        controller.add_request(record)
+        entry.admit_request(record)
     with pytest.raises(OverloadedError, match="prompt tokens"):
-        controller.check_request(records[0], ClusterLoad(0, 1000, queue_time_s=0))
-    controller.check_request(records[1], ClusterLoad(0, 1000, queue_time_s=0))
-    controller.add_request(records[1])
+        entry.admit_request(records[0])
+    entry.admit_request(records[1])
     with pytest.raises(OverloadedError, match="prompt tokens"):
-        controller.check_request(records[2], ClusterLoad(0, 1000, queue_time_s=0))
+        entry.admit_request(records[2])

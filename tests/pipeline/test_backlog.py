@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from stagewire.config import ModelConfig
 from stagewire.model.interface import SamplingParams
-from stagewire.pipeline.messages import PREFILL_LANES
+from stagewire.pipeline.stage_messages import Batch
 from stagewire.testing.checks import MAX_STALL_S
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
 from stagewire.testing.traces import sample_trace
-from tests.support.pipelines import start_streams
+from tests.support.pipelines import intercept_bulk_frames, list_first_token_waits, start_streams
 
 ACTIVATION_BYTES = 256
 CONFIG = replace(
@@ -23,10 +23,9 @@ CONFIG = replace(
 
 @pytest.fixture
 def cluster(monkeypatch):
-    """Activations are small, so the constants in bytes are scaled down to match."""
+    """Activations are small, so the rate of an unmeasured link is scaled down to match."""
     scale = ACTIVATION_BYTES / ModelConfig().activation_bytes
-    monkeypatch.setattr("stagewire.pipeline.head.prefill_rate.SLOW_LINK_BYTES_PER_S", 16e6 * scale)
-    monkeypatch.setattr("stagewire.pipeline.head.prefill_queue.MAX_CHUNK_POSITIONS", 4)
+    monkeypatch.setattr("stagewire.entry.routing.intake.ASSUMED_LINK_BYTES_PER_S", 16e6 * scale)
     with SimulatedCluster(config=CONFIG) as cluster:
         yield cluster
 
@@ -49,16 +48,12 @@ def submit_prompts(cluster, token_counts):
     ]
 
 
-def list_waits(clients):
-    return [client.stream.token_times[0] - client.stream.accepted_at for client in clients]
-
-
 def test_burst_on_every_entry_node_keeps_first_tokens_within_the_promise_and_links_busy(cluster):
     rates, token_counts = [350, 300, 250, 250, 60], [row.prompt_tokens for row in sample_trace(0)[:75]]
     start_cluster(cluster, rates, entry_count=5)
     started_at, clients = cluster.world.now, submit_prompts(cluster, token_counts)
     cluster.verify_completion(timeout_s=200)
-    assert max(list_waits(clients)) < MAX_STALL_S
+    assert max(list_first_token_waits(clients)) < MAX_STALL_S
     assert {code for client in clients for code in client.error_codes} == {"overloaded"}
     assert cluster.world.now - started_at < 1.35 * sum(token_counts) / sum(rates)
 
@@ -76,16 +71,17 @@ def test_prompt_that_would_miss_the_promise_is_admitted_only_after_the_backlog(c
     cluster.world.run_for(4)
     clients = submit_prompts(cluster, [7500])
     cluster.verify_completion()
-    assert max(list_waits(clients)) < MAX_STALL_S
+    assert max(list_first_token_waits(clients)) < MAX_STALL_S
 
 
-def test_request_is_dropped_if_its_client_leaves_before_admission(cluster):
+def test_prompt_behind_a_long_backlog_is_refused_at_once_and_never_starts(cluster):
     start_cluster(cluster, [300])
-    (accepted,) = submit_prompts(cluster, [3000])
+    (accepted,) = submit_prompts(cluster, [4000])
     cluster.world.run_for(1)
-    (delayed,) = submit_prompts(cluster, [3000])
+    (refused,) = submit_prompts(cluster, [4000])
     cluster.world.run_for(0.5)
-    delayed.disconnect()
+    assert set(refused.error_codes) == {"overloaded"}
+    refused.disconnect()
     cluster.wait_until(lambda: accepted.is_finished)
     assert len(cluster.world.get_events("attempt_started")) == 1
 
@@ -98,23 +94,19 @@ def test_short_prompts_overtake_a_very_long_one(cluster, token_counts, max_wait_
     clients = submit_prompts(cluster, token_counts)
     cluster.verify_completion(timeout_s=100)
     assert not any(client.error_codes for client in clients)
-    assert max(list_waits(clients)) < max_wait_s
-    assert list_waits(long_clients) == [pytest.approx(15_000 / 300, rel=0.15)]
+    assert max(list_first_token_waits(clients)) < max_wait_s
+    assert list_first_token_waits(long_clients) == [pytest.approx(15_000 / 300, rel=0.15)]
 
 
-def test_prompt_leaves_a_pipeline_whose_prefill_is_blocked_while_decode_continues(cluster):
+def test_prompt_leaves_a_pipeline_whose_prefill_is_blocked_while_decode_continues(cluster, monkeypatch):
     start_cluster(cluster, [300, 300])
     start_streams(cluster, 40, max_tokens=512)
     (client,) = submit_prompts(cluster, [2000])
     cluster.world.run_for(1)
-    worker = cluster.find_holder(cluster.world.get_events("attempt_started")[-1]["pipeline"], 1).node.stage.worker
-    accept_activation = worker.accept_activation
-
-    def drop_prefill(sender, activation, payload):
-        if activation.lane not in PREFILL_LANES:
-            accept_activation(sender, activation, payload)
-
-    worker.accept_activation = drop_prefill
+    stage = cluster.find_holder(cluster.world.get_events("attempt_started")[-1]["pipeline"], 1)
+    intercept_bulk_frames(
+        monkeypatch, Batch, lambda link, data: None if link.address.node_id == stage.node_id else data
+    )
     cluster.wait_until(lambda: client.stream.texts, MAX_STALL_S)
 
 
@@ -124,7 +116,7 @@ def test_prompt_leaves_a_pipeline_that_turns_slow(cluster):
     cluster.world.run_for(5)
     limit_pipeline(cluster, cluster.world.get_events("attempt_started")[-1]["pipeline"], 30)
     cluster.verify_completion()
-    assert max(list_waits(clients)) < 20
+    assert max(list_first_token_waits(clients)) < 20
 
 
 def test_pipeline_that_was_slow_receives_prompts_again(cluster):
@@ -135,4 +127,4 @@ def test_pipeline_that_was_slow_receives_prompts_again(cluster):
     for _ in range(10):
         clients = submit_prompts(cluster, [1000] * 3)
         cluster.verify_completion()
-    assert statistics.median(list_waits(clients)) < 1
+    assert statistics.median(list_first_token_waits(clients)) < 1

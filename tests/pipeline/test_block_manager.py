@@ -5,7 +5,8 @@ import pytest
 from stagewire.config import Config, StageConfig
 from stagewire.errors import UsageError
 from stagewire.model.backends import create_backend
-from stagewire.pipeline.kv_cache.block_manager import RETENTION_S, BlockManager, compute_capacities, compute_root_key
+from stagewire.pipeline.kv_cache.block_manager import RETENTION_S, BlockManager, compute_root_key
+from stagewire.pipeline.kv_cache.budget import compute_budget_limit, compute_capacities, read_memory_limit
 
 
 def create_manager(capacity, cache_capacity):
@@ -72,3 +73,29 @@ def test_budget_below_one_context_is_refused():
     config = Config(stage=StageConfig(kv_budget_mib=1))
     with pytest.raises(UsageError, match="kv_budget_mib is 1"):
         compute_capacities(config, create_backend(config.model))
+
+
+def test_released_copy_is_evicted_before_a_cached_prefix():
+    manager, _ = create_manager(2, 2)
+    for request_id in ("own", "copy"):
+        manager.retain_blocks(request_id, [(request_id.encode(), b"")])
+        manager.release_request(request_id, is_copy=request_id == "copy")
+    manager.pin_block(b"new", b"")
+    assert set(manager.blocks) == {b"own", b"new"}
+
+
+@pytest.mark.parametrize(
+    ("line", "files"),
+    [
+        ("0::/slice/unit", {"slice/memory.max": "1073741824\n", "slice/unit/memory.max": "max\n"}),
+        ("0::/", {"memory.max": "1073741824\n"}),
+        ("4:cpu,memory:/docker/id", {"memory/memory.limit_in_bytes": "1073741824\n"}),
+    ],
+)
+def test_default_budget_fits_the_cgroup_limit(tmp_path, line, files):
+    for name, text in {"../../../proc/self/cgroup": line, **files}.items():
+        path = (tmp_path / "sys/fs/cgroup" / name).resolve()
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+    assert read_memory_limit(tmp_path) == 2**30
+    assert compute_budget_limit(2**30) == 2**29

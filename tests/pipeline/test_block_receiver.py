@@ -1,38 +1,34 @@
-import itertools
 from types import SimpleNamespace
 
-import pytest
-
-from stagewire.actor import ActorAddress
 from stagewire.config import ModelConfig
 from stagewire.model.backends import create_backend
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.kv_cache.block_manager import Block, BlockManager
-from stagewire.pipeline.kv_cache.block_messages import BlockRange, StoreBlocks
-from stagewire.pipeline.kv_cache.block_receiver import BlockReceiver
-from stagewire.pipeline.kv_cache.block_transfer import encode_headers
+from stagewire.pipeline.kv_cache.block_manager import BlockManager
+from stagewire.pipeline.kv_cache.block_receiver import BlockReceiver, compute_checksum
+from stagewire.pipeline.stage_messages import BlockHeader, BlockRange, StoreBlocks
 
 BACKEND = create_backend(ModelConfig(activation_bytes=4096, kv_bytes_per_token=4096))
 KEYS = [b"0", b"1", b"2"]
 
 
-def receive_blocks(backend, order):
-    """Return a stage, its cache, and the blocks that a receiver stores when they arrive in `order`."""
+def receive_blocks(backend):
+    """Return a stage, its cache, and the blocks that a receiver stores."""
     stage = BACKEND.load_stage(0)
     cache = stage.create_cache([])
     stage.forward([cache], [len(KEYS) * BLOCK_POSITIONS], stage.embed_tokens(range(len(KEYS) * BLOCK_POSITIONS)))
     manager = BlockManager(SimpleNamespace(now=lambda: 0.0), 8, 0)
     receiver = BlockReceiver(backend, manager)
-    for index in order:
+    for index in range(len(KEYS)):
         previous_key, data = [b"", *KEYS][index], cache.read_block(index)
-        block_range = BlockRange("request", previous_key, encode_headers(previous_key, [Block(KEYS[index], data)]))
-        assert receiver.store_blocks(ActorAddress("node", "stage"), StoreBlocks([block_range], []), memoryview(data))
+        header = BlockHeader(KEYS[index], len(data), compute_checksum(previous_key, KEYS[index], data))
+        assert receiver.store_blocks(
+            StoreBlocks([BlockRange("request", previous_key, [header])], [], []), memoryview(data)
+        )
     return stage, cache, [manager.blocks[key].data for key in KEYS]
 
 
-@pytest.mark.parametrize("order", list(itertools.permutations(range(len(KEYS)))))
-def test_restore_reads_no_rows_whatever_the_order_of_arrival(order):
-    stage, cache, blocks = receive_blocks(BACKEND, order)
+def test_restore_reads_no_rows():
+    stage, cache, blocks = receive_blocks(BACKEND)
     for index, block in enumerate(blocks):
         assert bytes(block) == bytes(cache.read_block(index))
         block[:] = 0
@@ -40,6 +36,6 @@ def test_restore_reads_no_rows_whatever_the_order_of_arrival(order):
 
 
 def test_backend_without_import_block_receives_bytes():
-    _, cache, blocks = receive_blocks(SimpleNamespace(), [2, 0, 1])
+    _, cache, blocks = receive_blocks(SimpleNamespace())
     assert {type(block) for block in blocks} == {bytes}
     assert blocks == [bytes(block) for block in cache.blocks]

@@ -4,12 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.kv_cache import block_transfer
-from stagewire.pipeline.kv_cache.block_fetcher import FETCH_TIMEOUT_S
-from stagewire.pipeline.kv_cache.block_transfer import BlockTransfer
+from stagewire.pipeline.kv_cache.standby_copies import RELEASE_DELAY_S
+from stagewire.pipeline.stage_messages import StoreBlocks
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
-from tests.support.pipelines import count_processed_positions, start_streams
+from tests.support.pipelines import count_processed_positions, find_longest_gap, intercept_bulk_frames, start_streams
 
 ROW_BYTES = 4096  # Large enough for the block pool.
 PROMPT_COUNT = 320
@@ -19,8 +18,7 @@ CONFIG = replace(
 
 
 @pytest.fixture
-def cluster(monkeypatch):
-    monkeypatch.setattr(block_transfer, "MAX_FLUSH_BYTES", BLOCK_POSITIONS * ROW_BYTES)
+def cluster():
     with SimulatedCluster(config=CONFIG) as simulated_cluster:
         yield simulated_cluster
 
@@ -34,7 +32,7 @@ def test_broken_pipeline_releases_the_blocks_of_requests_that_continue_elsewhere
     blocks = get_table(cluster, 0).manager.blocks
     assert any(block.request_id for block in blocks.values())
     cluster.find_holder(0, 1).process.kill()
-    cluster.world.run_for(1 + block_transfer.RELEASE_DELAY_S)
+    cluster.world.run_for(1 + 2 * RELEASE_DELAY_S)
     assert not any(block.request_id for block in blocks.values())
     cluster.verify_completion()
 
@@ -48,40 +46,33 @@ def test_streams_survive_a_second_kill_without_a_replay(cluster):
     assert count_processed_positions(cluster) <= len(clients) * (PROMPT_COUNT + 200 + 4 * BLOCK_POSITIONS)
 
 
-def test_backlogged_copies_finish_one_after_another(cluster, monkeypatch):
+def test_backlogged_copies_finish_one_after_another(cluster):
     start_streams(cluster.start(pipeline_count=2), 6, PROMPT_COUNT)
-    monkeypatch.setattr(block_transfer, "BACKLOG_INTERVAL_S", 0.02)  # One copy takes about 0.5 s.
-    transfer = get_table(cluster, 1).transfer
+    slow_link = LinkConditions(bytes_per_s=2 * PROMPT_COUNT * ROW_BYTES)  # One copy takes about 0.5 s.
+    cluster.network.add_conditions(slow_link, cluster.find_holder(1, 0).host, cluster.find_holder(1, 1).host)
     cluster.find_holder(0, 1).process.kill()
     cluster.world.run_for(1.5)
-    assert 1 <= len(transfer.list_uncopied_requests()) <= 4
+    assert 1 <= len(get_table(cluster, 1).copies.list_uncopied_requests()) <= 4
     cluster.verify_completion()
 
 
-def test_large_copies_wait_while_an_interrupted_stream_is_replayed(cluster):
-    clients = start_streams(cluster.start(pipeline_count=2), 6, PROMPT_COUNT, 50)
-    table = get_table(cluster, 1, 2)
-    hosts = cluster.find_holder(1, 1).host, cluster.find_holder(1, 2).host
-    cluster.network.add_conditions(LinkConditions(delay_s=0.45), *hosts, one_way=True)
+def test_copies_after_a_failover_do_not_delay_tokens_on_a_shared_link(cluster):
+    clients = start_streams(cluster.start(pipeline_count=2), 6, PROMPT_COUNT, 200)
+    cluster.limit_link_rate(2000)
+    cluster.world.run_for(1)
     cluster.find_holder(0, 2).process.kill()
-    copied_bytes = table.transfer.copied_bytes
-    cluster.world.run_for(0.4)
-    assert len(table.sequences) == len(clients)
-    assert table.transfer.list_uncopied_requests()
-    assert table.transfer.copied_bytes == copied_bytes
+    copied_bytes = get_table(cluster, 1).sender.copied_bytes
     cluster.verify_completion()
-    assert table.transfer.copied_bytes > copied_bytes
+    assert get_table(cluster, 1).sender.copied_bytes - copied_bytes > len(clients) * PROMPT_COUNT * ROW_BYTES
+    assert find_longest_gap(clients) < 0.15
 
 
 @pytest.mark.parametrize("fault", ["source_killed", "source_paused", "blocks_dropped", "blocks_corrupted"])
 def test_failed_fetch_ends_in_a_replay(cluster, monkeypatch, fault):
-    def send_faulty_batch(self, target, batch, send_batch=BlockTransfer._send_batch):
-        batch.parts = [bytes(len(part)) for part in batch.parts]
-        if fault == "blocks_corrupted":
-            send_batch(self, target, batch)
-
     clients = start_streams(cluster.start(), 2, PROMPT_COUNT, 100)
-    monkeypatch.setattr(BlockTransfer, "_send_batch", send_faulty_batch)
+    intercept_bulk_frames(
+        monkeypatch, StoreBlocks, lambda _, data: bytes(len(data)) if fault == "blocks_corrupted" else None
+    )
     cluster.find_holder(0, 0).process.kill()
     source, replacement = cluster.find_holder(0, 1), cluster.start_stage(0, 0)
     cluster.wait_until(lambda: replacement.node and replacement.node.stage.worker.sequences)
@@ -93,7 +84,7 @@ def test_failed_fetch_ends_in_a_replay(cluster, monkeypatch, fault):
     assert count_processed_positions(cluster) >= 2 * len(clients) * PROMPT_COUNT
     wired_at = cluster.world.get_events("epoch_started")[-1]["time"]
     now = cluster.entries[0].node.dispatcher.system.environment.clock.get_unix_time()
-    assert now - wired_at < 3 + FETCH_TIMEOUT_S * (fault == "blocks_dropped")
+    assert now - wired_at < 3 + (fault == "blocks_dropped")
 
 
 def test_distant_replacement_resumes_streams_within_few_round_trips(cluster):

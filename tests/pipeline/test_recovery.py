@@ -4,9 +4,15 @@ import pytest
 
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.model.synthetic import SyntheticStage
-from stagewire.pipeline.kv_cache.block_transfer import BlockTransfer
+from stagewire.pipeline.stage_messages import StoreBlocks
 from stagewire.testing.simulation.links import LinkConditions
-from tests.support.pipelines import count_processed_positions, find_longest_gap, get_attempt_reasons, start_streams
+from tests.support.pipelines import (
+    count_processed_positions,
+    find_longest_gap,
+    get_attempt_reasons,
+    intercept_bulk_frames,
+    start_streams,
+)
 
 PROMPT_COUNT = 1000
 MAX_TOKENS = 200
@@ -21,7 +27,7 @@ def count_replayed_positions(cluster):
 
 
 @pytest.mark.parametrize("stage_index", range(3))
-@pytest.mark.parametrize(("fault", "max_gap_s"), [("kill", 0.1), ("drain", 0.1), ("pause", 0.6)])
+@pytest.mark.parametrize(("fault", "max_gap_s"), [("kill", 0.1), ("drain", 0.1), ("pause", 0.3)])
 def test_streams_continue_from_the_standby(cluster, stage_index, fault, max_gap_s):
     clients = start_long_streams(cluster.start(pipeline_count=3), 6)
     stage = cluster.find_holder(0, stage_index)
@@ -50,11 +56,7 @@ def test_replacement_in_the_only_pipeline_fetches_from_its_successor(cluster, st
 
 
 def test_corrupted_copies_cost_a_replay_only(cluster, monkeypatch):
-    def send_corrupted(self, target, batch, send_batch=BlockTransfer._send_batch):
-        batch.parts = [part[::-1] for part in batch.parts]
-        send_batch(self, target, batch)
-
-    monkeypatch.setattr(BlockTransfer, "_send_batch", send_corrupted)
+    intercept_bulk_frames(monkeypatch, StoreBlocks, lambda link, payload: bytes(payload)[::-1])
     start_long_streams(cluster.start(pipeline_count=2), 4)
     cluster.find_holder(0, 1).process.kill()
     cluster.verify_completion()
@@ -65,7 +67,7 @@ def test_streams_leave_a_pipeline_that_turned_slow(cluster):
     start_streams(cluster.start(pipeline_count=2), 6)
     cluster.network.add_conditions(LinkConditions(delay_s=0.08), cluster.find_holder(0, 1).host)
     cluster.verify_completion(timeout_s=20)
-    assert "slow_pipeline" in get_attempt_reasons(cluster)
+    assert "rebalance" in get_attempt_reasons(cluster)
 
 
 def submit_prompts_with_one_slow_link(cluster, pipeline_count):
@@ -79,7 +81,7 @@ def submit_prompts_with_one_slow_link(cluster, pipeline_count):
 def test_waiting_prompts_leave_a_pipeline_with_a_slow_link(cluster):
     submit_prompts_with_one_slow_link(cluster, pipeline_count=2)
     cluster.verify_completion(timeout_s=15)  # The slow link alone needs about a minute for its 8 prompts.
-    assert "backlog" in get_attempt_reasons(cluster)
+    assert "rebalance" in get_attempt_reasons(cluster)
 
 
 def test_prompt_that_failed_over_to_a_slow_pipeline_moves_again(cluster):
@@ -93,7 +95,7 @@ def test_streams_of_full_pipelines_move_to_one_that_joins_later(cluster):
     start_streams(cluster.start(pipeline_count=2), 48)
     for stage_index in range(3):
         cluster.start_stage(stage_index, 2)
-    cluster.wait_until(lambda: cluster.world.get_events("attempt_started", pipeline=2, reason="slow_pipeline"), 5)
+    cluster.wait_until(lambda: cluster.world.get_events("attempt_started", pipeline=2, reason="rebalance"), 5)
     cluster.verify_completion()
 
 

@@ -5,9 +5,12 @@ import statistics
 from collections import defaultdict
 
 import pytest
+from msgspec.structs import replace
 
+from stagewire.config import EntryConfig
 from stagewire.model.interface import SamplingParams
-from stagewire.pipeline.execution.worker import Worker
+from stagewire.pipeline.execution.device import InlineDevice
+from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from tests.support.pipelines import find_longest_gap, start_streams
 
 
@@ -24,31 +27,31 @@ def test_long_prompt_advances_and_less_than_doubles_the_gaps_of_other_streams(cl
 
 
 def test_each_pass_occupies_its_stage_for_the_configured_delays(cluster, monkeypatch):
-    compute, passes, collect_outputs = cluster.config.compute, defaultdict(list), Worker._collect_outputs
+    compute, passes, start_pass = cluster.config.compute, defaultdict(list), InlineDevice.start_pass
 
-    def record_pass(worker, batch):
-        delay_ms = compute.delay_ms if batch[0].is_decode else compute.prefill_delay_ms
-        position_count = sum(len(item.activation.token_ids) for item in batch)
-        passes[worker].append((worker._clock.now(), position_count * delay_ms / 1000))
-        collect_outputs(worker, batch)
+    def record_pass(device, forward_pass, has_backlog):
+        delay_ms = forward_pass.token_count * compute.delay_ms + forward_pass.position_count * compute.prefill_delay_ms
+        passes[device].append((forward_pass.started_at, delay_ms / 1000))
+        return start_pass(device, forward_pass, has_backlog)
 
-    monkeypatch.setattr(Worker, "_collect_outputs", record_pass)
+    monkeypatch.setattr(InlineDevice, "start_pass", record_pass)
     start_streams(cluster.start(pipeline_count=1), 8, prompt_count=500)
     margins_s = [
-        ended_at - previous_end - duration_s
+        next_start - started_at - duration_s
         for records in passes.values()
-        for (previous_end, _), (ended_at, duration_s) in itertools.pairwise(records)
+        for (started_at, duration_s), (next_start, _) in itertools.pairwise(records)
     ]
     assert min(margins_s) == pytest.approx(0, abs=1e-8)
 
 
-def test_overdue_prompt_gets_a_larger_share(cluster, monkeypatch):
-    monkeypatch.setattr("stagewire.pipeline.execution.scheduler.OVERDUE_AGE_S", 0.1)
-    start_streams(cluster.start(pipeline_count=1), 15)
-    started_at = cluster.world.now
-    long_prompt = cluster.submit_request(range(5000, 13_000), SamplingParams(max_tokens=1, ignore_eos=True))
-    cluster.wait_until(lambda: long_prompt.stream.texts)
-    assert cluster.world.now - started_at < 3 * 8000 * cluster.config.compute.prefill_delay_ms / 1000
+def test_prompt_that_would_be_late_gets_a_larger_share():
+    config = replace(SMALL_CONFIG, entry=EntryConfig(first_token_target_s=0.3))
+    with SimulatedCluster(config=config).start() as cluster:
+        start_streams(cluster, 15)
+        started_at = cluster.world.now
+        long_prompt = cluster.submit_request(range(5000, 13_000), SamplingParams(max_tokens=1, ignore_eos=True))
+        cluster.wait_until(lambda: long_prompt.stream.texts)
+        assert cluster.world.now - started_at < 2 * 8000 * config.compute.prefill_delay_ms / 1000
 
 
 def test_short_replay_overtakes_decode_and_prefill(cluster):
@@ -60,9 +63,9 @@ def test_short_replay_overtakes_decode_and_prefill(cluster):
     cluster.world.run_for(0.01)
     events = cluster.world.get_events("attempt_started")
     moved_ids = {event["request_id"] for event in events if event["reason"] != "new"}
-    moved_at = cluster.world.now
     moved = [(client.stream, len(client.stream.texts)) for client in clients if client.stream.request_id in moved_ids]
     assert len(moved) > 10
     cluster.wait_until(lambda: all(len(stream.texts) > token_count for stream, token_count in moved))
-    assert cluster.world.now - moved_at < 0.055
+    # Each was up to one token time of 15 streams into its wait, and then needs at most 55 ms.
+    assert max(stream.get_token_gaps()[token_count - 1] for stream, token_count in moved) < 1.3 * 15 * 0.005 + 0.055
     cluster.verify_completion()

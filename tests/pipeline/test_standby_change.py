@@ -3,7 +3,7 @@
 import pytest
 
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.kv_cache.block_transfer import BlockTransfer
+from stagewire.pipeline.kv_cache.block_sender import BlockSender
 from tests.support.pipelines import count_processed_positions, start_streams
 
 STREAM_COUNT = 48
@@ -14,28 +14,28 @@ PROMPT_COUNT = 160
 def resume_copies(cluster, monkeypatch):
     """Fill two pipelines, suspend all copies to a third that joins, and return a function that resumes them."""
 
-    def add_range(self, batches, transfer, max_count, add_range=BlockTransfer._add_range):
-        is_suspended = transfer.target and transfer.target.node_id in suspended_ids and not transfer.is_requested
-        return 0 if is_suspended else add_range(self, batches, transfer, max_count)
+    def schedule_transfer(sender, transfer, schedule_transfer=BlockSender.schedule_transfer):
+        if transfer.target not in suspended_ids:
+            schedule_transfer(sender, transfer)
 
     start_streams(cluster.start(pipeline_count=2), STREAM_COUNT, PROMPT_COUNT, 120)
     suspended_ids = [cluster.start_stage(stage_index, 2).process.node_id for stage_index in range(3)]
-    monkeypatch.setattr(BlockTransfer, "_add_range", add_range)
+    monkeypatch.setattr(BlockSender, "schedule_transfer", schedule_transfer)
     return suspended_ids.clear
 
 
 def test_stream_leaves_a_slow_pipeline_only_after_its_copy_is_complete(cluster, resume_copies):
     cluster.world.run_for(5)
-    assert not cluster.world.get_events("attempt_started", reason="slow_pipeline")
+    assert not cluster.world.get_events("attempt_started", reason="rebalance")
     resume_copies()
-    cluster.wait_until(lambda: cluster.world.get_events("attempt_started", pipeline=2, reason="slow_pipeline"), 1)
+    cluster.wait_until(lambda: cluster.world.get_events("attempt_started", pipeline=2, reason="rebalance"), 1)
     cluster.verify_completion()
 
 
 def test_stream_recovers_on_its_former_standby_until_the_new_copy_is_complete(cluster, resume_copies):
     def count_new_standbys():
         streams = (stream for entry in cluster.entries for stream in entry.node.dispatcher.streams)
-        return sum((stream.pipeline, stream.standby) == (0, 2) for stream in streams)
+        return sum((stream.pipeline, stream.get_checkpoint().standby) == (0, 2) for stream in streams)
 
     cluster.wait_until(count_new_standbys)
     cluster.world.run_for(0.5)

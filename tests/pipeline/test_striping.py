@@ -1,12 +1,10 @@
 """Prefill over several connections, on a simulated cluster. All durations are virtual."""
 
-import msgspec
 import pytest
 
 from stagewire.config import Config, ModelConfig
 from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.execution.worker import Worker
-from stagewire.pipeline.head.prefill_queue import MAX_WINDOW_POSITIONS
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.pipelines import count_processed_positions
@@ -33,17 +31,18 @@ def test_prompt_and_its_cached_continuation_cross_a_distant_stage_on_several_con
         assert cluster.world.get_events("activation_rejected") == []
 
 
-@pytest.mark.parametrize(("position", "shift"), [(16, MAX_WINDOW_POSITIONS), (1000, 1)], ids=["prefill", "decode"])
-def test_position_that_no_reordering_explains_ends_the_attempt(cluster, monkeypatch, position, shift):
+@pytest.mark.parametrize("min_position", [16, 1000], ids=["prefill", "decode"])
+def test_skipped_position_ends_the_attempt(cluster, monkeypatch, min_position):
     worker = cluster.start(pipeline_count=1).find_holder(0, 1).node.stage.worker
-    accept_activation, shifts = Worker.accept_activation, {position: shift}
+    accept_batch, shifts = Worker.accept_batch, [1]
 
-    def shift_position(self, sender, activation, payload):
-        if self is worker and activation.position in shifts:
-            activation = msgspec.structs.replace(activation, position=position + shifts.pop(position))
-        accept_activation(self, sender, activation, payload)
+    def shift_position(self, sender, batch, payload):
+        if self is worker and shifts and batch.segments[0][1] >= min_position:
+            attempt_id, position, *others = batch.segments[0]
+            batch.segments[0] = attempt_id, position + shifts.pop(), *others
+        accept_batch(self, sender, batch, payload)
 
-    monkeypatch.setattr(Worker, "accept_activation", shift_position)
+    monkeypatch.setattr(Worker, "accept_batch", shift_position)
     cluster.submit_request(range(1000), SAMPLING)
     cluster.verify_completion()
     assert cluster.world.get_events("activation_rejected")[0]["reason"] == "gap"

@@ -18,10 +18,11 @@ def test_only_frequent_tokens_wait_to_share_a_message(gap_s, max_wait_s, max_mes
     outbox = TokenOutbox(actor)
     for index in range(TOKEN_COUNT):
         added_at.append(world.now)
-        process.run(outbox.add_token, "entry", "attempt", index, 7)
+        outbox.add_token("entry", ("attempt", index, 7, b""))
+        process.run(outbox.report_progress, process.clock.now())
         world.run_for(gap_s)
     world.run_for(1)
-    waits = [(index, sent_at - added_at[index]) for sent_at, tokens in messages for _, index, _ in tokens]
+    waits = [(index, sent_at - added_at[index]) for sent_at, tokens in messages for _, index, _, _ in tokens]
     assert [index for index, _ in waits] == list(range(TOKEN_COUNT))
     assert max(wait_s for _, wait_s in waits) <= max_wait_s + 1e-6
     assert len(messages) <= max_message_count

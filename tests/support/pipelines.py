@@ -1,6 +1,7 @@
 """Steps that the simulated pipeline scenarios share."""
 
 from stagewire.model.interface import SamplingParams
+from stagewire.pipeline.links.bulk import BulkLink
 
 
 def start_streams(cluster, count, prompt_count=40, max_tokens=300):
@@ -28,3 +29,18 @@ def find_longest_gap(clients):
 
 def get_attempt_reasons(cluster):
     return {event["reason"] for event in cluster.world.get_events("attempt_started")}
+
+
+def intercept_bulk_frames(monkeypatch, body_type, transform):
+    """Pass the payload of each bulk frame of `body_type` through `transform(link, payload)`. None drops the frame."""
+    send_frame = BulkLink.send_frame
+
+    def send_transformed(link, body, payload):
+        if not isinstance(body, body_type) or (payload := transform(link, payload)) is not None:
+            send_frame(link, body, payload)
+
+    monkeypatch.setattr(BulkLink, "send_frame", send_transformed)
+
+
+def list_first_token_waits(clients):
+    return [client.stream.token_times[0] - client.stream.accepted_at for client in clients]

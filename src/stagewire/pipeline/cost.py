@@ -7,6 +7,8 @@ from stagewire.transport.buffers import MAX_POOLED_BYTES
 ASSUMED_LINK_BYTES_PER_S = 16e6  # For a link that has no measurement.
 # Waking the receiver of a frame and dispatching it. This precedes the pass, so no pass time includes it.
 FRAME_OVERHEAD_S = 50e-6
+FRAME_HEADER_BYTES = 200  # Of a micro-batch, with those of TCP and IP.
+NOTICEABLE_DELAY_S = 0.1  # A user does not notice a shorter pause in a stream, so none is worth a reaction.
 TOKEN_INTERVAL_FACTOR = 1.5  # The default token interval target, as a multiple of the token time without prefill.
 MAX_FIXED_COST_SHARE = 1 / 16  # A larger batch saves too little to repay the time for which it holds a stage.
 MIN_BATCHING_GAIN = 1.03
@@ -33,6 +35,7 @@ class PipelineCost(msgspec.Struct, array_like=True):
     ring_time_s: float = 0.0  # For a small message to pass every stage.
     kv_capacity: int = 0  # In blocks: the smallest of the stages.
     activation_bytes: int = 1
+    is_stale: bool = False  # A link has carried no prompt for a while, so its rate may have changed.
 
     def add_stage(self, cost: PassCost, link_s: float, kv_capacity: int) -> None:
         total, slowest = self.total, self.slowest
@@ -80,11 +83,13 @@ class PipelineCost(msgspec.Struct, array_like=True):
 
         Each chunk pays the fixed cost, and the stages after the first are idle until the first chunk reaches them.
         """
-        fixed_s = self.slowest.fixed_s + FRAME_OVERHEAD_S
-        fixed_count = fixed_s / max(self.slowest.position_s, self.slowest_link_s, fixed_s / backlog_count)
-        size: float = min(
-            (backlog_count * fixed_count / max(1, self.stage_count - 1)) ** 0.5, fixed_count / MAX_FIXED_COST_SHARE
-        )
+        header_s = FRAME_HEADER_BYTES / self.activation_bytes * self.slowest_link_s
+        fixed_s = self.slowest.fixed_s + FRAME_OVERHEAD_S + header_s
+        position_s = max(self.slowest.position_s, self.slowest_link_s, fixed_s / backlog_count)
+        fixed_count, spread_count = fixed_s / position_s, backlog_count / max(1, self.stage_count - 1)
+        size: float = min((spread_count * fixed_count) ** 0.5, fixed_count / MAX_FIXED_COST_SHARE)
+        # Fewer frames also save CPU time, so a larger chunk is better if its delay is negligible.
+        size = max(size, min(spread_count * (MIN_BATCHING_GAIN - 1), NOTICEABLE_DELAY_S / 16 / position_s, 8))
         # Powers of two fill the tiles of a model's kernels, and let frames reuse each other's buffers.
         return max(1, min(1 << int(size * 2**0.5).bit_length() >> 1, MAX_POOLED_BYTES // self.activation_bytes))
 

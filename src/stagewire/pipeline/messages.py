@@ -15,7 +15,6 @@ DECODE_LANE = 1
 BULK_LANES = range(16, 24)  # Prompt chunks and KV blocks are striped over these.
 TOKEN_ID_BYTES = 4
 MAX_RUNNING_ATTEMPTS = 512  # On one pipeline.
-NOTICEABLE_DELAY_S = 0.1  # A user does not notice a shorter pause in a stream, so none is worth a reaction.
 MAX_TOKEN_WAIT_S = 20.0  # As planned. The rest of the promised 30 s is for wrong estimates and for a failover.
 
 Location = tuple[NodeId, ...]  # For each stage index, a node that stores a request's KV blocks of that stage.

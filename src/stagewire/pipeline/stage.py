@@ -10,6 +10,7 @@ from stagewire.membership.records import MemberRecord
 from stagewire.model.interface import ModelBackend
 from stagewire.pipeline import messages, stage_messages
 from stagewire.pipeline.context import StageContext
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.execution.health import StageHealth
 from stagewire.pipeline.execution.sequence_table import SequenceTable
 from stagewire.pipeline.execution.stage_report import StageReporter
@@ -78,7 +79,7 @@ class StageActor(Actor):
         self._table = SequenceTable(context, self._bulk_links)
         self.worker = Worker(context, self._table, self._ring_links, lambda work: self._health.handle_error(work))
         self._health: StageHealth = StageHealth(context, self.worker, self.set_failure)
-        self._reporter = StageReporter(self.worker, self._health, self._bulk_links, self._ring_links)
+        self.reporter = StageReporter(self.worker, self._health, self._bulk_links, self._ring_links)
         self.participant = WiringParticipant(context, self._handle_epoch_end)
         self._failure_callbacks: list[Callable[[], None]] = []
         self._is_retired = False
@@ -121,7 +122,7 @@ class StageActor(Actor):
     def set_failure(self, failure: str | None) -> None:
         if failure == self.failure:
             return
-        self.failure = self._reporter.failure = failure
+        self.failure = self.reporter.failure = failure
         self._context.environment.log.write_event("stage_failed" if failure else "stage_recovered", reason=failure)
         if failure and (wiring := self.fence.wiring):
             self.send(
@@ -163,6 +164,8 @@ class StageActor(Actor):
             handler(sender, message)
 
     async def handle_call(self, sender: ActorAddress, message: messages.ReserveBlocks) -> Message:
+        """Attempts that entry nodes opened while capacity was not yet scarce arrive during the wait."""
+        await asyncio.sleep(NOTICEABLE_DELAY_S / 4)
         table = self.head.table if self.head else None
         return messages.BlocksReserved(table is not None and table.reserve_blocks(message))
 
@@ -226,7 +229,7 @@ class StageActor(Actor):
         if self.head:
             self.head.handle_heartbeat(wiring, heartbeat)
         else:
-            self._reporter.update_report(wiring, heartbeat.report, heartbeat.interval_s)
+            self.reporter.update_report(wiring, heartbeat.report, heartbeat.interval_s)
             self.participant.forward_heartbeat(wiring, heartbeat)
         self.worker.run_passes()
 
@@ -279,5 +282,5 @@ class StageActor(Actor):
             self.head.stop()
         self.participant.name, self.head = name, None
         if name is not None and name.stage == 0:
-            self.head = PipelineHead(self._context, self.participant, self._reporter, name.pipeline, self._dispatchers)
+            self.head = PipelineHead(self._context, self.participant, self.reporter, name.pipeline, self._dispatchers)
         self._handlers = self._build_handlers()

@@ -22,8 +22,8 @@ from stagewire.entry.routing.router import Router
 from stagewire.entry.routing.stream import Demand, Stream, StreamListener
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.model.interface import ModelBackend
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.messages import (
-    NOTICEABLE_DELAY_S,
     AttemptEnded,
     EndReason,
     PipelineStatus,

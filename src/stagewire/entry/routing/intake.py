@@ -1,5 +1,6 @@
 """Works out what a new or taken-over request demands, where its blocks are, and whether to admit it."""
 
+import asyncio
 import contextlib
 from collections import OrderedDict
 from collections.abc import Collection
@@ -8,7 +9,7 @@ from stagewire.actor import Actor, CallError
 from stagewire.config import EntryConfig
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.routing.admission import AdmissionController
+from stagewire.entry.routing.admission import MIN_QUEUE_TIME_S, AdmissionController
 from stagewire.entry.routing.deadlines import compute_first_token_time
 from stagewire.entry.routing.estimate import count_free_blocks
 from stagewire.entry.routing.fair_share import Usage, UsageTable
@@ -17,10 +18,11 @@ from stagewire.entry.routing.prefix_index import PrefixIndex, hash_prefixes
 from stagewire.entry.routing.router import Router
 from stagewire.entry.routing.stream import Demand, Stream, count_reserved_blocks, get_cache_namespace, list_used_fields
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.cost import ASSUMED_LINK_BYTES_PER_S, PipelineCost
+from stagewire.pipeline.cost import ASSUMED_LINK_BYTES_PER_S, NOTICEABLE_DELAY_S, PipelineCost
 from stagewire.pipeline.messages import MAX_TOKEN_WAIT_S, BlocksReserved, Location, ReserveBlocks, pack_token_ids
 
 MAX_RESERVATION_COUNT = 1024
+MAX_MEASUREMENT_WAIT_S = 0.8  # So that a refusal comes within a second.
 
 
 class Intake:
@@ -52,13 +54,17 @@ class Intake:
             self._costs[view.status.pipeline] = view.status.cost
 
     async def reserve_capacity(self, record: RequestRecord, entry_count: int) -> None:
-        """Where KV capacity is scarce, ask a pipeline for it: other entry nodes may be admitting requests too.
+        """Precedes `check_admission`, and waits only where that could not decide safely from the latest statuses.
 
-        Raise `OverloadedError` if none grants it. Otherwise this returns without waiting.
+        Where KV capacity is scarce it asks a pipeline, because other entry nodes may be admitting requests too.
+        Raise `OverloadedError` if none grants it.
         """
-        block_count, views = count_reserved_blocks(record), self._list_views(record)
+        self._entry_count, deadline = entry_count, self._clock.now() + MAX_MEASUREMENT_WAIT_S
+        while self._has_unmeasured_backlog(views := self._list_views(record)) and self._clock.now() < deadline:
+            await asyncio.sleep(NOTICEABLE_DELAY_S / 5)
+        block_count = count_reserved_blocks(record)
         if not views or any(
-            count_free_blocks(view, entry_count) >= max(view.status.cost.kv_capacity / 2, entry_count * block_count)
+            count_free_blocks(view, entry_count) - entry_count * block_count >= view.status.cost.kv_capacity / 2
             for view in views
         ):
             return
@@ -107,6 +113,14 @@ class Intake:
 
     def _list_views(self, record: RequestRecord) -> list[PipelineView]:
         return self._router.list_usable(record.fingerprint, list_used_fields(record.sampling))
+
+    def _has_unmeasured_backlog(self, views: list[PipelineView]) -> bool:
+        """Return whether every pipeline has prompts, and one has too many for a link whose rate may have fallen."""
+        counts = {view: view.backlog_count for view in views}
+        stale_count = max((count for view, count in counts.items() if view.status.cost.is_stale), default=0)
+        return (
+            all(counts.values()) and stale_count * self._assumed_position_time_s > MIN_QUEUE_TIME_S / self._entry_count
+        )
 
     def _check_request(self, record: RequestRecord, entry_count: int) -> Demand:
         self._entry_count, now = entry_count, self._clock.now()

@@ -4,7 +4,8 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from stagewire.actor import ActorAddress
-from stagewire.pipeline.messages import NOTICEABLE_DELAY_S, Location, PipelineStatus, WiringAnnouncement
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
+from stagewire.pipeline.messages import Location, PipelineStatus, WiringAnnouncement
 
 SILENCE_FACTOR = 2  # A pipeline is silent after this multiple of the longest silence that it has recently ended.
 PEAK_HALF_LIFE_S = 10.0
@@ -44,6 +45,12 @@ class PipelineView:
     @property
     def sequence_count(self) -> int:
         return self.status.other_sequence_count + len(self.attempt_ids)
+
+    @property
+    def backlog_count(self) -> int:
+        """The positions that remain for attempts with no token."""
+        prefills = sum(prefill.position_count for prefill in self.status.prefills)
+        return prefills + sum(attempt.position_count for attempt in self.unreported)
 
     @property
     def token_time_s(self) -> float:

@@ -8,7 +8,7 @@ from stagewire.actor import ActorAddress
 from stagewire.entry.routing.estimate import estimate_next_token
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.stream import Stream
-from stagewire.pipeline.messages import NOTICEABLE_DELAY_S
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 
 # A new request is placed for its first token and this many more. A move can correct the choice for later ones.
 HORIZON_TOKENS = 32

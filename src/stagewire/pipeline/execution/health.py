@@ -4,11 +4,12 @@ import asyncio
 from collections.abc import Callable
 
 from stagewire.pipeline.context import StageContext
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.execution.cost_model import predict_pass
 from stagewire.pipeline.execution.forward_pass import ForwardPass, Work
 from stagewire.pipeline.execution.probes import load_model, measure_cost, run_probe
 from stagewire.pipeline.execution.worker import Worker
-from stagewire.pipeline.messages import NOTICEABLE_DELAY_S, EndReason
+from stagewire.pipeline.messages import EndReason
 from stagewire.transport.event_log import RateLimitedLog
 
 OVERDUE_FACTOR = 4  # A pass that takes this multiple of its predicted time is no longer progress, so streams move.

@@ -6,13 +6,13 @@ import threading
 from array import array
 
 from stagewire.model.interface import BLOCK_POSITIONS, ModelBackend, SamplingParams
-from stagewire.pipeline.cost import PassCost
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, PassCost
 from stagewire.pipeline.execution.cost_model import create_pass_cost
 from stagewire.pipeline.execution.forward_pass import ForwardPass, LoadedModel, Work
 from stagewire.pipeline.execution.sequence import Sequence
 from stagewire.pipeline.execution.worker import Worker
 from stagewire.pipeline.kv_cache.block_chain import BlockChain
-from stagewire.pipeline.messages import NOTICEABLE_DELAY_S, SequenceSpec
+from stagewire.pipeline.messages import SequenceSpec
 from stagewire.pipeline.stage_messages import Batch
 
 MAX_REPEAT_COUNT = 3  # The first run of a quick pass mostly measures cold caches.

@@ -9,9 +9,8 @@ from typing import NamedTuple
 
 from stagewire.actor import MAILBOX_CAPACITY_BYTES, ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.cost import TOKEN_INTERVAL_FACTOR, PipelineCost
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, TOKEN_INTERVAL_FACTOR, PipelineCost
 from stagewire.pipeline.head.attempt import HeadAttempt
-from stagewire.pipeline.messages import NOTICEABLE_DELAY_S
 from stagewire.pipeline.stage_messages import Batch, Segment
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.transport.interface import Clock
@@ -62,7 +61,7 @@ class Batcher:
 
     def add_prompt(self, attempt: HeadAttempt) -> None:
         self._configured_interval_s = attempt.request.deadline.token_interval_s
-        is_due = attempt.due_at <= self._clock.now() + self.token_interval_s
+        is_due = attempt.due_at <= self._clock.now() + 2 * self.token_interval_s
         attempt.is_urgent = is_due and attempt.remaining_count <= MAX_URGENT_POSITIONS
         bisect.insort(self._prompts, attempt, key=attrgetter("due_at"))
         self.update_plan()
@@ -114,12 +113,15 @@ class Batcher:
     def _plan_prefill(self) -> None:
         cost, slowest, stream_count = self.cost, self.cost.slowest, self.stream_count
         size = cost.choose_chunk_size(sum(attempt.remaining_count for attempt in self._prompts))
-        if stream_count:  # A token may wait for a whole chunk at a stage, and at every link.
-            size = min(size, max(1, int(self.get_token_slack() / max(slowest.position_s, cost.total_link_s))))
         max_window = max(1, PREFILL_WINDOW_BYTES // cost.activation_bytes)
-        self._chunk_size = size = min(size, max(1, max_window // cost.stage_count))
-        # If the fixed cost dominates even a chunk, decode tokens join the chunks' passes.
-        self._mixes_batches = slowest.fixed_s > size * max(slowest.position_s, cost.slowest_link_s)
+        size = min(size, max(1, max_window // cost.stage_count))
+        # A token may wait for a whole chunk at one stage and on every link. In the chunk's pass, it waits everywhere.
+        slack_s = self.get_token_slack() if stream_count else math.inf
+        apart_size = min(size, slack_s / max(slowest.position_s, cost.total_link_s))
+        mixed_size = min(size, slack_s / (cost.total.position_s + cost.total_link_s))
+        # Tokens join the chunks' passes only if the fixed cost would take over a third of a chunk's own pass.
+        self._mixes_batches = 2 * slowest.fixed_s > max(1, apart_size) * max(slowest.position_s, cost.slowest_link_s)
+        self._chunk_size = size = max(1, int(mixed_size if self._mixes_batches else apart_size))
         # The window is twice the bandwidth-delay product of the ring. Positions in flight cannot be overtaken.
         waiting_s = cost.stage_count * cost.predict_occupancy(self._batch_size) if stream_count else 0.0
         window = 2 * (cost.predict_round_trip(0, size) + waiting_s) / cost.predict_position_time()

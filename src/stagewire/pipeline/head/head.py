@@ -7,12 +7,11 @@ import msgspec
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.cost import PipelineCost
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, PipelineCost
 from stagewire.pipeline.execution.stage_report import StageReporter
 from stagewire.pipeline.head.attempt_table import AttemptTable
 from stagewire.pipeline.head.batcher import Batcher
 from stagewire.pipeline.messages import (
-    NOTICEABLE_DELAY_S,
     AttemptEnded,
     EndReason,
     OpenAttempt,

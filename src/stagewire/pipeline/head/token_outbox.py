@@ -4,7 +4,8 @@ import math
 from collections import Counter
 
 from stagewire.actor import Actor, ActorAddress
-from stagewire.pipeline.messages import NOTICEABLE_DELAY_S, Token, Tokens
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
+from stagewire.pipeline.messages import Token, Tokens
 
 INTERVAL_PER_TOKEN_S = 0.001  # So tokens share a message only while a pipeline produces more than 1,000 each second.
 MAX_INTERVAL_S = 0.015

@@ -6,11 +6,11 @@ from dataclasses import dataclass
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS, KvBlock
 from stagewire.pipeline.context import StageContext
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.kv_cache.block_chain import BlockChain
 from stagewire.pipeline.kv_cache.block_manager import Block, BlockManager
 from stagewire.pipeline.kv_cache.block_receiver import compute_checksum
 from stagewire.pipeline.links.bulk import BulkLinks
-from stagewire.pipeline.messages import NOTICEABLE_DELAY_S
 from stagewire.pipeline.stage_messages import BlockHeader, BlockRange, FetchBlocks, RowRange, StoreBlocks
 from stagewire.transport.interface import NodeId
 

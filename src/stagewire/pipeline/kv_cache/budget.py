@@ -1,11 +1,11 @@
 """How many KV blocks a stage stores."""
 
 import os
-from collections.abc import Iterator
 from pathlib import Path
 
 from stagewire.config import Config
 from stagewire.errors import UsageError
+from stagewire.model.cgroups import read_cgroup_files
 from stagewire.model.interface import BLOCK_POSITIONS, ModelBackend
 from stagewire.pipeline.messages import count_blocks
 
@@ -18,7 +18,9 @@ MAX_PREFIX_CACHE_BYTES = 256 * 2**20  # Under the default budget.
 
 def read_memory_limit(root: Path = Path("/")) -> int:
     """Return the bytes of memory that this process may use: the machine's, or less if a cgroup limits it."""
-    return min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *_read_cgroup_limits(root)])
+    texts = (text.strip() for text in read_cgroup_files("memory", ("memory.limit_in_bytes", "memory.max"), root))
+    limits = (int(text) for text in texts if text.isdigit())
+    return min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *limits])
 
 
 def compute_budget_limit(memory_bytes: int) -> int:
@@ -41,22 +43,3 @@ def compute_capacities(config: Config, backend: ModelBackend) -> tuple[int, int]
             f"{backend.max_context_tokens} needs {context_blocks * block_bytes / 2**20:.3g}"
         )
     return capacity, capacity
-
-
-def _read_cgroup_limits(root: Path) -> Iterator[int]:
-    """Yield the limit of this process's cgroup and of each of its ancestors, in both versions of the hierarchy."""
-    for line in _read_text(root / "proc/self/cgroup").splitlines():
-        _, controllers, path = line.split(":", 2)
-        if not controllers or "memory" in controllers.split(","):
-            directory, name = ("memory", "memory.limit_in_bytes") if controllers else ("", "memory.max")
-            group = Path(path.lstrip("/"))
-            for ancestor in (group, *group.parents):
-                if (text := _read_text(root / "sys/fs/cgroup" / directory / ancestor / name).strip()).isdigit():
-                    yield int(text)
-
-
-def _read_text(path: Path) -> str:
-    try:
-        return path.read_text()
-    except OSError:
-        return ""

@@ -1,14 +1,16 @@
 """Ordered channels for prompt chunks and KV blocks, each striped over several connections under one window."""
 
 import itertools
+import math
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from stagewire.actor import ActorAddress
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.links.window import DelayWindow
-from stagewire.pipeline.messages import BULK_LANES, NOTICEABLE_DELAY_S
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
+from stagewire.pipeline.links.window import STALE_TIME_S, DelayWindow
+from stagewire.pipeline.messages import BULK_LANES
 from stagewire.pipeline.names import STAGE_ACTOR_ID
 from stagewire.pipeline.stage_messages import BulkAcknowledgement, BulkBody, BulkFrame, StoreBlocks
 from stagewire.transport.interface import Buffer, NodeId
@@ -16,6 +18,10 @@ from stagewire.transport.interface import Buffer, NodeId
 MAX_FRAME_BYTES = 2**18  # For the frames whose size is free. The transport decrypts this much without a copy.
 ROUND_TRIP_PER_LANE_S = 0.015  # The rate of one TCP connection falls with its round trip.
 MIN_ACKNOWLEDGEMENT_TIMEOUT_S = 10.0  # As for a TCP connection.
+
+
+def _count_lanes(round_trip_s: float) -> int:
+    return min(1 + int(round_trip_s / ROUND_TRIP_PER_LANE_S), len(BULK_LANES))
 
 
 class BulkLink:
@@ -32,6 +38,7 @@ class BulkLink:
         self._queue: deque[tuple[BulkBody, Buffer | None]] = deque()
         self._frame_count = 0
         self._lane_count = 1
+        self._pinged_at = -math.inf
 
     @property
     def has_room(self) -> bool:
@@ -39,10 +46,12 @@ class BulkLink:
 
     def get_frame_bytes(self) -> int:
         """Return the size of a frame that delays a token by no more than the allowed time."""
-        return min(int(self._links.queue_delay_s / self.window.get_byte_time(self._clock.now())), MAX_FRAME_BYTES)
+        window = self.window
+        return min(int(self._links.queue_delay_s / window.byte_time_s), 2 * window.largest_frame_bytes, MAX_FRAME_BYTES)
 
     def set_round_trip(self, round_trip_s: float) -> None:
-        self._lane_count = min(1 + int(round_trip_s / ROUND_TRIP_PER_LANE_S), len(BULK_LANES))
+        self.window.set_round_trip(round_trip_s)
+        self._lane_count = _count_lanes(round_trip_s)
         for lane in BULK_LANES[: self._lane_count]:
             self._actor.open_lane(self.address.node_id, lane)
 
@@ -54,7 +63,12 @@ class BulkLink:
             self._queue.append((body, payload))
 
     def handle_acknowledgement(self, number: int) -> None:
-        self.window.record_acknowledgement(number, self._links.queue_delay_s, self._clock.now())
+        now = self._clock.now()
+        self.window.record_acknowledgement(number, self._links.queue_delay_s, now)
+        # A longer delay is either distance or a lower rate. Only distance calls for more connections.
+        if _count_lanes(self.window.base_delay_s or 0.0) != self._lane_count and now - self._pinged_at > STALE_TIME_S:
+            self._pinged_at = now
+            self._links.context.membership.measure_round_trip(self.address.node_id, self.set_round_trip)
         while self._queue and self.window.has_room:
             self._transmit_frame(*self._queue.popleft())
 

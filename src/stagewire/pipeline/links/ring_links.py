@@ -1,10 +1,13 @@
 """The links of a stage to its neighbours in the ring. Heartbeats may pass where activations do not (S6)."""
 
+import math
 from dataclasses import dataclass
 
 from stagewire.pipeline.context import StageContext
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.links.bulk import MAX_FRAME_BYTES, BulkLink, BulkLinks
-from stagewire.pipeline.messages import DECODE_LANE, NOTICEABLE_DELAY_S, RingReport
+from stagewire.pipeline.links.window import STALE_TIME_S
+from stagewire.pipeline.messages import DECODE_LANE, RingReport
 from stagewire.pipeline.stage_messages import Batch, LinkProbe
 from stagewire.pipeline.wiring.fence import Wiring
 
@@ -13,6 +16,7 @@ RATE_PROBE_POSITIONS = 4  # In each frame.
 OVERDUE_DELAY_FACTOR = 4  # Multiples of the time within which a frame should arrive.
 BLOCKED_DELAY_FACTOR = 20  # Covers several retransmissions on a lossy link.
 MIN_BLOCKED_TIME_S = 2.0
+MAX_PROBE_INTERVAL_S = 1024.0
 
 
 @dataclass(slots=True)
@@ -34,6 +38,10 @@ class RingLinks:
         self._link: BulkLink | None = None  # To the successor. The last stage sends only small messages.
         self._probe: LinkProbe | None = None
         self._unsent_probe_count = 0
+        self._probe_interval_s = STALE_TIME_S
+        self._probed_byte_time_s = math.inf  # The estimate when the previous probe began.
+        self._chunk_sent_at = -math.inf
+        self._busy_since = math.inf  # When prompt chunks began after a pause.
         self._decode_count = self._bulk_count = 0
         self._decode_frame_bytes = 0
         self._inbound_epoch = 0
@@ -49,6 +57,10 @@ class RingLinks:
         if batch.prefill_share:
             assert self._link is not None
             self._bulk_count += 1
+            now = self._clock.now()
+            if now - self._chunk_sent_at > STALE_TIME_S:
+                self._busy_since = now
+            self._chunk_sent_at = now
             self._link.send_frame(batch, payload)
         else:
             self._decode_count += 1
@@ -74,7 +86,7 @@ class RingLinks:
         self._inbound[1].waited_s = 0.0
 
     def get_activation_time(self) -> float:
-        return self._activation_bytes * self._link.window.get_byte_time(self._clock.now()) if self._link else 0.0
+        return self._activation_bytes * self._link.window.byte_time_s if self._link else 0.0
 
     def check_inbound(self, wiring: Wiring, report: RingReport, interval_s: float) -> None:
         """Add the state of the link from the predecessor to `report`."""
@@ -92,10 +104,24 @@ class RingLinks:
         if self._link is None and wiring.stage + 1 < len(wiring.members):  # The first heartbeat of the epoch.
             self._verify_successor(wiring)
         if (link := self._link) is not None:
+            self._schedule_probes(link)
+            is_busy = self._clock.now() - self._chunk_sent_at < STALE_TIME_S
+            busy_s = link.window.acknowledged_at - self._busy_since
+            report.cost.is_stale |= not is_busy or busy_s < 2 * (link.window.base_delay_s or 0.0)
             report.sent_counts = self._decode_count, self._bulk_count
             round_trip_s = self._context.membership.get_round_trip_s(link.address.node_id) or 0.0
-            transfer_s = self._decode_frame_bytes * link.window.get_byte_time(self._clock.now())
+            transfer_s = self._decode_frame_bytes * link.window.byte_time_s
             report.link_delay_s = max(link.window.base_delay_s or 0.0, round_trip_s) + transfer_s
+
+    def _schedule_probes(self, link: BulkLink) -> None:
+        """Measure an unused link again, ever more rarely. A link that was once slow would otherwise attract nothing."""
+        window = link.window
+        if window.byte_time_s > 2 * self._probed_byte_time_s:
+            self._probe_interval_s = STALE_TIME_S
+        if window.oldest_sent_at is None and self._clock.now() - window.acknowledged_at > self._probe_interval_s:
+            self._probe_interval_s = min(2 * self._probe_interval_s, MAX_PROBE_INTERVAL_S)
+            self._probed_byte_time_s, self._unsent_probe_count = window.byte_time_s, RATE_PROBE_FRAMES
+            self.send_probes()
 
     def _verify_successor(self, wiring: Wiring) -> None:
         link = self._link = self._bulk_links.get_link(wiring.successor.node_id)
