@@ -12,7 +12,6 @@ from stagewire.entry.errors import OverloadedError
 from stagewire.entry.routing.admission import MAX_PROMPT_TOKENS, AdmissionController
 from stagewire.entry.routing.fair_share import Usage, UsageTable, compute_fair_share
 from stagewire.entry.routing.pipeline_view import PipelineView
-from stagewire.entry.routing.stream import Demand
 from stagewire.pipeline.cost import PipelineCost
 from stagewire.pipeline.messages import PipelineStatus
 from tests.support.entry import create_record
@@ -30,7 +29,7 @@ class Entry:
     def admit_request(self, record, cluster_stream_count=0):
         """Return the owner of the request's usage."""
         self.view.status.other_sequence_count = max(0, cluster_stream_count - self.usage.total.stream_count)
-        self.controller.check_request(record, Demand(1, 1, 0.0), [self.view], 1, 0.0)
+        self.controller.check_request(record, [self.view])
         self.usage.set_usage(owner := object(), record, Usage(1, 0, 0, len(record.prompt_ids)))
         return owner
 

@@ -4,7 +4,7 @@ import pytest
 
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.kv_cache.block_sender import BlockSender
-from tests.support.pipelines import count_processed_positions, start_streams
+from tests.support.pipelines import count_processed_positions, find_longest_gap, start_streams
 
 STREAM_COUNT = 48
 PROMPT_COUNT = 160
@@ -32,15 +32,14 @@ def test_stream_leaves_a_slow_pipeline_only_after_its_copy_is_complete(cluster, 
     cluster.verify_completion()
 
 
-def test_stream_recovers_on_its_former_standby_until_the_new_copy_is_complete(cluster, resume_copies):
+def test_stream_recovers_from_its_former_standby_while_the_new_copy_is_incomplete(cluster, resume_copies):
     def count_new_standbys():
         streams = (stream for entry in cluster.entries for stream in entry.node.dispatcher.streams)
-        return sum((stream.pipeline, stream.get_checkpoint().standby) == (0, 2) for stream in streams)
+        return sum(stream.pipeline == 0 and len(stream.attempt.standbys) == 2 for stream in streams)
 
     cluster.wait_until(count_new_standbys)
     cluster.world.run_for(0.5)
     cluster.find_holder(0, 1).process.kill()
-    cluster.world.run_for(0.3)
-    assert not cluster.world.get_events("attempt_started", pipeline=2)
     cluster.verify_completion()
+    assert find_longest_gap(cluster.clients) < 0.3  # One pipeline has a token time of 0.24 s with all streams.
     assert count_processed_positions(cluster) < STREAM_COUNT * (PROMPT_COUNT + 120 + BLOCK_POSITIONS / 2)

@@ -1,5 +1,7 @@
 """The measured costs of a pipeline, and what they predict. Stage 0 and entry nodes use the same formulas (S1)."""
 
+import math
+
 import msgspec
 
 from stagewire.transport.buffers import MAX_POOLED_BYTES
@@ -12,6 +14,16 @@ NOTICEABLE_DELAY_S = 0.1  # A user does not notice a shorter pause in a stream, 
 TOKEN_INTERVAL_FACTOR = 1.5  # The default token interval target, as a multiple of the token time without prefill.
 MAX_FIXED_COST_SHARE = 1 / 16  # A larger batch saves too little to repay the time for which it holds a stage.
 MIN_BATCHING_GAIN = 1.03
+MIN_DECODE_SHARE = 1 / 4  # So that a mass replay cannot silence healthy streams.
+MAX_DECODE_SHARE = 9 / 10
+
+
+def compute_decode_share(lateness: float, on_time_share: float = 1 / TOKEN_INTERVAL_FACTOR) -> float:
+    """Return decode's share of a stage while prompts wait that would take `lateness` times their allowed time.
+
+    With the square root, tokens and prompts miss their targets by about the same factor.
+    """
+    return max(min(on_time_share, MAX_DECODE_SHARE) / math.sqrt(max(1.0, lateness)), MIN_DECODE_SHARE)
 
 
 class PassCost(msgspec.Struct, array_like=True, gc=False):
@@ -93,13 +105,17 @@ class PipelineCost(msgspec.Struct, array_like=True):
         # Powers of two fill the tiles of a model's kernels, and let frames reuse each other's buffers.
         return max(1, min(1 << int(size * 2**0.5).bit_length() >> 1, MAX_POOLED_BYTES // self.activation_bytes))
 
-    def predict_position_time(self, stream_count: int = 0, context_count: float = 0.0) -> float:
-        """Return the seconds between two prompt positions, beside `stream_count` streams that decode on time."""
+    def postpone_deadline(self, started_at: float, due_at: float, position_count: int) -> float:
+        """No deadline precedes the end of the prompt's own work, or one hopeless prompt would make all others late."""
+        return max(due_at, started_at + position_count * self.predict_position_time())
+
+    def predict_position_time(self, stream_count: int = 0, context_count: float = 0.0, lateness: float = 1.0) -> float:
+        """Return the seconds between two prompt positions, beside `stream_count` decoding streams."""
         slowest = self.slowest
         device_s = (slowest.position_s + context_count * slowest.context_s) * (1 + MAX_FIXED_COST_SHARE)
         if stream_count:
             batch_size, token_time_s = self.plan_decode(stream_count)
-            decode_share = -(-stream_count // batch_size) * self.predict_occupancy(batch_size) / token_time_s
-            device_s /= 1 - decode_share / TOKEN_INTERVAL_FACTOR
+            utilization = -(-stream_count // batch_size) * self.predict_occupancy(batch_size) / token_time_s
+            device_s /= 1 - utilization * compute_decode_share(lateness)
         chunk_overhead_s = (slowest.fixed_s + FRAME_OVERHEAD_S) * self.activation_bytes / MAX_POOLED_BYTES
         return max(device_s + chunk_overhead_s, self.slowest_link_s)

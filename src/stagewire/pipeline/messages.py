@@ -100,14 +100,17 @@ class OpenAttempt(EpochMessage, tag="open_attempt"):
     prefix_hashes: list[int]  # Announced to every entry node once the pipeline has the prompt's blocks.
 
 
-class ReserveBlocks(Message, tag="reserve_blocks"):
-    """Holds KV capacity for a request that is about to be accepted."""
+class ReserveCapacity(Message, tag="reserve_capacity"):
+    """Holds KV blocks and a turn for a request that is about to be accepted, unless too many positions precede it."""
 
     request_id: str
     block_count: int
+    position_count: int
+    due_in_s: float
+    max_preceding_count: int
 
 
-class BlocksReserved(Message, tag="blocks_reserved"):
+class CapacityReserved(Message, tag="capacity_reserved"):
     is_granted: bool
 
 

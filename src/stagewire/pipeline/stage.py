@@ -56,7 +56,7 @@ class StageActor(Actor):
         wiring_messages.Heartbeat,
         wiring_messages.EpochLeft,
         messages.OpenAttempt,
-        messages.ReserveBlocks,
+        messages.ReserveCapacity,
         stage_messages.OpenSequence,
         stage_messages.CloseSequence,
         stage_messages.SetCopyTargets,
@@ -163,11 +163,11 @@ class StageActor(Actor):
         elif handler := self._handlers.get(message_type):
             handler(sender, message)
 
-    async def handle_call(self, sender: ActorAddress, message: messages.ReserveBlocks) -> Message:
+    async def handle_call(self, sender: ActorAddress, message: messages.ReserveCapacity) -> Message:
         """Attempts that entry nodes opened while capacity was not yet scarce arrive during the wait."""
         await asyncio.sleep(NOTICEABLE_DELAY_S / 4)
         table = self.head.table if self.head else None
-        return messages.BlocksReserved(table is not None and table.reserve_blocks(message))
+        return messages.CapacityReserved(table is not None and table.reserve_capacity(message))
 
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         if address.actor_id == STAGE_ACTOR_ID:

@@ -7,7 +7,7 @@ from operator import attrgetter
 from stagewire.config import EntryConfig
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.routing.estimate import count_free_blocks, estimate_next_token
+from stagewire.entry.routing.estimate import Estimate, count_free_blocks, estimate_next_token
 from stagewire.entry.routing.fair_share import UsageTable
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.stream import Demand
@@ -19,7 +19,7 @@ MAX_DETACHED_PER_USER = 128  # On one entry node.
 READING_TOKEN_TIME_S = 1 / 6  # People read about six tokens each second.
 MAX_SLOWDOWN = 3  # For a model that is slower than that even alone: how much more other streams may slow it down.
 MAX_QUEUE_TIME_S = MAX_TOKEN_WAIT_S / 2  # A longer queue would add no throughput, and leave no time for a failover.
-MIN_QUEUE_TIME_S = MAX_TOKEN_WAIT_S / 10  # Behind a shorter queue, a prompt of any length is admitted.
+MIN_QUEUE_SHARE = 0.1  # Of the first-token target. Behind a shorter queue, a prompt of any length is admitted.
 
 
 def compute_stream_limit(config: EntryConfig, view: PipelineView) -> int:
@@ -42,26 +42,37 @@ class AdmissionController:
         self._config = config
         self._usage = usage
 
-    def check_request(
-        self, record: RequestRecord, demand: Demand, views: Sequence[PipelineView], entry_count: int, now: float
-    ) -> None:
-        """Raise `OverloadedError` unless one of `views`, which is not empty, may take the request."""
+    def check_request(self, record: RequestRecord, views: Sequence[PipelineView]) -> None:
+        """Raise `OverloadedError` if this entry node, or the cluster of `views`, has no room for another stream."""
         self._check_memory(record)
         stream_count = sum(view.status.other_sequence_count for view in views) + self._usage.total.stream_count
-        if not stream_count:
-            return
-        self._check_streams(record, stream_count, sum(compute_stream_limit(self._config, view) for view in views))
-        if not (views := [view for view in views if self.has_kv_capacity(view, demand)]):
-            raise self.create_kv_error(demand)
-        estimates = (estimate_next_token(view, demand, now, burst_factor=entry_count) for view in views)
-        estimate = min(estimates, key=attrgetter("total_s"))
-        target_s = self._config.first_token_target_s
-        limit_s = min(MAX_QUEUE_TIME_S, max(MAX_TOKEN_WAIT_S - estimate.service_s, MIN_QUEUE_TIME_S))
-        if target_s is not None:
-            limit_s = min(limit_s, max(target_s - estimate.service_s, target_s / 10))
-        if estimate.queue_s > limit_s:
-            reason = f"the prompt would wait {estimate.queue_s:.1f} s for others, over the limit of {limit_s:.1f} s"
-            raise self._create_error(reason, estimate.queue_s - limit_s)
+        if stream_count:
+            self._check_streams(record, stream_count, sum(compute_stream_limit(self._config, view) for view in views))
+
+    def list_feasible(self, demand: Demand, views: Sequence[PipelineView], now: float) -> dict[PipelineView, Estimate]:
+        """Return the views on which the request would start in time, best first. Raise if there is none."""
+        views = [
+            view for view in views if min(demand.block_count, view.status.cost.kv_capacity) <= count_free_blocks(view)
+        ]
+        if not views:
+            raise self.create_error(
+                f"no pipeline has {demand.block_count} free KV blocks for the prompt and max_tokens"
+            )
+        estimates = sorted(
+            ((view, estimate_next_token(view, demand, now)) for view in views), key=lambda item: item[1].total_s
+        )
+        # A prompt that only a much slower pipeline could start at once is better refused.
+        max_s = max(MAX_TOKEN_WAIT_S, (1 + MIN_QUEUE_SHARE) * min(item.service_s for _, item in estimates))
+        estimates = [(view, item) for view, item in estimates if item.service_s <= max_s]
+        if feasible := {view: item for view, item in estimates if item.queue_s <= self.get_queue_limit(item)}:
+            return feasible
+        queue_s, limit_s = estimates[0][1].queue_s, self.get_queue_limit(estimates[0][1])
+        reason = f"the prompt would wait {queue_s:.1f} s for others, over the limit of {limit_s:.1f} s"
+        raise self.create_error(reason, queue_s - limit_s)
+
+    def get_queue_limit(self, estimate: Estimate) -> float:
+        target_s = min(self._config.first_token_target_s or MAX_TOKEN_WAIT_S, MAX_TOKEN_WAIT_S)
+        return min(MAX_QUEUE_TIME_S, max(target_s - estimate.service_s, MIN_QUEUE_SHARE * target_s))
 
     def check_paused_request(self, record: RequestRecord, paused_s: float, paused_count: int) -> None:
         """With no pipeline ready: `paused_s` is what one pipeline will need for the waiting requests and this one."""
@@ -69,27 +80,20 @@ class AdmissionController:
         limit = self._config.max_streams_per_pipeline or MAX_RUNNING_ATTEMPTS
         if paused_count and (paused_s > MAX_TOKEN_WAIT_S or paused_count >= limit):
             reason = f"no pipeline is ready, and {paused_count} requests wait that need {paused_s:.0f} s once one is"
-            raise self._create_error(reason, MAX_QUEUE_TIME_S)
-
-    @staticmethod
-    def has_kv_capacity(view: PipelineView, demand: Demand) -> bool:
-        return min(demand.block_count, view.status.cost.kv_capacity) <= count_free_blocks(view)
-
-    def create_kv_error(self, demand: Demand) -> OverloadedError:
-        return self._create_error(f"no pipeline has {demand.block_count} free KV blocks for the prompt and max_tokens")
+            raise self.create_error(reason, MAX_QUEUE_TIME_S)
 
     def _check_memory(self, record: RequestRecord) -> None:
         total, user = self._usage.total, self._usage.get_user_usage(record)
         token_limit = MAX_PROMPT_TOKENS * (1 - RESERVE_FRACTION) if any(user) else MAX_PROMPT_TOKENS
         if total.prompt_count and total.prompt_count + len(record.prompt_ids) > token_limit:
-            raise self._create_error(f"this entry node holds {total.prompt_count} prompt tokens of unfinished requests")
+            raise self.create_error(f"this entry node holds {total.prompt_count} prompt tokens of unfinished requests")
         if user.detached_count >= MAX_DETACHED_PER_USER:
-            raise self._create_error(f"this user has {user.detached_count} unfinished requests without a client")
+            raise self.create_error(f"this user has {user.detached_count} unfinished requests without a client")
 
     def _check_streams(self, record: RequestRecord, stream_count: int, capacity: int) -> None:
         """Shares apply to this entry node's part of the cluster's streams."""
         if stream_count >= capacity:
-            raise self._create_error(f"the cluster is at its limit of {capacity} streams")
+            raise self.create_error(f"the cluster is at its limit of {capacity} streams")
         reserve, usage = round(capacity * RESERVE_FRACTION), self._usage
         key_count, user_count = usage.get_key_usage(record).stream_count, usage.get_user_usage(record).stream_count
         if stream_count < capacity - reserve or not key_count:
@@ -100,10 +104,10 @@ class AdmissionController:
         prefix = f"the cluster is near its limit of {capacity} streams"
         # Half of the reserve lets a key's light users in while its heavy users hold all of its share.
         if key_count >= key_share + reserve / 2 * local_fraction:
-            raise self._create_error(f"{prefix}, and this API key uses its fair share")
+            raise self.create_error(f"{prefix}, and this API key uses its fair share")
         if user_count and user_count + 1 > user_share:
-            raise self._create_error(f"{prefix}, and this user uses their fair share")
+            raise self.create_error(f"{prefix}, and this user uses their fair share")
 
-    def _create_error(self, reason: str, retry_after_s: float = 1.0) -> OverloadedError:
+    def create_error(self, reason: str, retry_after_s: float = 1.0) -> OverloadedError:
         self.refused_count += 1
         return OverloadedError("overloaded", reason, max(1.0, retry_after_s))

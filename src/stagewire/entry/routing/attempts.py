@@ -39,7 +39,7 @@ class AttemptTable:
     def update_demand(self, stream: Stream) -> None:
         """Update what the stream needs for its next token. An interrupted stream is urgent by its deadline."""
         demand, attempt = stream.demand, stream.attempt
-        demand.position_count = stream.position_count
+        demand.position_count, demand.started_at = stream.position_count, stream.waiting_since
         if attempt is None:
             return
         if attempt.has_token:
@@ -62,7 +62,7 @@ class AttemptTable:
             view.attempts_since = now
         view.attempt_ids[attempt_id] = None
         uncached_count = demand.position_count - demand.stored_count
-        view.unreported.append(UnreportedAttempt(number, demand.due_at, uncached_count, demand.block_count))
+        view.unreported.append(UnreportedAttempt(number, demand.get_deadline(view), uncached_count, demand.block_count))
         spec = SequenceSpec(
             record.request_id,
             attempt_id,

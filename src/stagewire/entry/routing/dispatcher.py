@@ -100,7 +100,8 @@ class Dispatcher(Actor):
 
     def estimate_first_token(self, fingerprint: str, position_count: int) -> float | None:
         """Return the seconds until a prompt that overtakes nothing would have a token, or None with no pipeline."""
-        demand, now = Demand(position_count, count_blocks(position_count), math.inf), self._clock.now()
+        now = self._clock.now()
+        demand = Demand(position_count, count_blocks(position_count), now, math.inf)
         views = self.router.list_usable(fingerprint)
         return min((estimate_next_token(view, demand, now).total_s for view in views), default=None)
 

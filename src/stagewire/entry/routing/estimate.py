@@ -12,6 +12,7 @@ class Estimate(NamedTuple):
     queue_s: float  # For the work with earlier deadlines, and for KV capacity.
     service_s: float  # For the request's own fetch, replay and pass.
     overtaken_s: float  # Of the work with later deadlines.
+    position_time_s: float  # For each position in the queue.
 
     @property
     def total_s(self) -> float:
@@ -29,18 +30,18 @@ def estimate_next_token(
 
     Each attempt that the pipeline has not yet reported counts `burst_factor` times, for those of other entry nodes.
     """
-    status, cost = view.status, view.status.cost
+    status, cost, due_at = view.status, view.status.cost, demand.get_deadline(view)
     preceding_count = following_count = 0
     own_count, has_capacity = None, demand.block_count <= count_free_blocks(view) or not view.sequence_count
     for prefill in status.prefills:
         if prefill.attempt_id == attempt_id:
             own_count, has_capacity = prefill.position_count, not prefill.is_waiting_for_kv
-        elif view.received_at + prefill.due_in_s <= demand.due_at:
+        elif view.received_at + prefill.due_in_s <= due_at:
             preceding_count += prefill.position_count
         else:
             following_count += prefill.position_count
     for attempt in view.unreported:
-        if attempt.due_at <= demand.due_at:
+        if attempt.due_at <= due_at:
             preceding_count += burst_factor * attempt.position_count
         else:
             following_count += burst_factor * attempt.position_count
@@ -54,11 +55,17 @@ def estimate_next_token(
     # The last chunk of a long input, or all of a short one, passes the stages one after another.
     last_count = min(own_count, BLOCK_POSITIONS)
     pass_s = cost.predict_round_trip(0, last_count) + view.predict_token_time(stream_count + 1) / 2
-    queue_s = preceding_count * position_time_s if own_count > last_count or demand.due_at > now + pass_s else 0.0
+    service_s = restore_s + (own_count - last_count) * position_time_s + pass_s
+    if preceding_count:  # Prompts that would be late get a larger share.
+        lateness = (preceding_count * position_time_s + service_s) / max(demand.due_at - now, service_s)
+        position_time_s = cost.predict_position_time(stream_count, demand.position_count / 2, lateness)
+    is_urgent = own_count == last_count and demand.due_at <= now + 2 * pass_s  # It travels with the tokens.
+    queue_s = 0.0 if is_urgent else preceding_count * position_time_s
     return Estimate(
         queue_s + (0.0 if has_capacity else MAX_TOKEN_WAIT_S / 2),
-        restore_s + (own_count - last_count) * position_time_s + pass_s,
+        service_s,
         following_count * position_time_s,
+        position_time_s,
     )
 
 

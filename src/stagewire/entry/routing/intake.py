@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections import OrderedDict
 from collections.abc import Collection
 
@@ -9,9 +10,9 @@ from stagewire.actor import Actor, CallError
 from stagewire.config import EntryConfig
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.routing.admission import MIN_QUEUE_TIME_S, AdmissionController
+from stagewire.entry.routing.admission import MAX_QUEUE_TIME_S, AdmissionController
 from stagewire.entry.routing.deadlines import compute_first_token_time
-from stagewire.entry.routing.estimate import count_free_blocks
+from stagewire.entry.routing.estimate import count_free_blocks, estimate_next_token
 from stagewire.entry.routing.fair_share import Usage, UsageTable
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.prefix_index import PrefixIndex, hash_prefixes
@@ -19,10 +20,11 @@ from stagewire.entry.routing.router import Router
 from stagewire.entry.routing.stream import Demand, Stream, count_reserved_blocks, get_cache_namespace, list_used_fields
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.cost import ASSUMED_LINK_BYTES_PER_S, NOTICEABLE_DELAY_S, PipelineCost
-from stagewire.pipeline.messages import MAX_TOKEN_WAIT_S, BlocksReserved, Location, ReserveBlocks, pack_token_ids
+from stagewire.pipeline.messages import MAX_TOKEN_WAIT_S, CapacityReserved, Location, ReserveCapacity, pack_token_ids
 
 MAX_RESERVATION_COUNT = 1024
-MAX_MEASUREMENT_WAIT_S = 0.8  # So that a refusal comes within a second.
+MAX_RESERVATION_ATTEMPTS = 3
+MAX_MEASUREMENT_WAIT_S = 0.7  # So that a refusal comes within a second.
 
 
 class Intake:
@@ -41,7 +43,6 @@ class Intake:
         self._locations: dict[int, list[Location]] = {}  # By pipeline: its last two sets of members.
         self._costs: dict[int, PipelineCost] = {}  # By pipeline: as it was last ready.
         self._reservations: OrderedDict[str, PipelineView] = OrderedDict()  # By request id.
-        self._entry_count = 1
 
     def record_wiring(self, view: PipelineView) -> None:
         previous = self._locations.get(view.wiring.pipeline, [])
@@ -54,38 +55,48 @@ class Intake:
             self._costs[view.status.pipeline] = view.status.cost
 
     async def reserve_capacity(self, record: RequestRecord, entry_count: int) -> None:
-        """Precedes `check_admission`, and waits only where that could not decide safely from the latest statuses.
+        """Raise `OverloadedError` unless a pipeline would start the request in time. `check_admission` follows.
 
-        Where KV capacity is scarce it asks a pipeline, because other entry nodes may be admitting requests too.
-        Raise `OverloadedError` if none grants it.
+        This waits only if statuses cannot decide: links are unmeasured, or other entry nodes could take what remains.
         """
-        self._entry_count, deadline = entry_count, self._clock.now() + MAX_MEASUREMENT_WAIT_S
+        self._router.entry_count, deadline = entry_count, self._clock.now() + MAX_MEASUREMENT_WAIT_S
         while self._has_unmeasured_backlog(views := self._list_views(record)) and self._clock.now() < deadline:
             await asyncio.sleep(NOTICEABLE_DELAY_S / 5)
-        block_count = count_reserved_blocks(record)
-        if not views or any(
-            count_free_blocks(view, entry_count) - entry_count * block_count >= view.status.cost.kv_capacity / 2
-            for view in views
-        ):
+        if not views:
             return
-        demand = self._check_request(record, entry_count)
-        for view in sorted(views, key=count_free_blocks, reverse=True):
-            if not self.admission.has_kv_capacity(view, demand):
-                break
-            timeout_s = view.get_silence_timeout(self._clock.now()) + view.heartbeat_time_s
+        self.admission.check_request(record, views)
+        now = self._clock.now()
+        demand = self._create_demand(record, pack_token_ids(record.prompt_ids), now)
+        feasible = self.admission.list_feasible(demand, views, now)
+        if self._has_room_for_all(next(iter(feasible)), demand, now):
+            return
+        is_refused = False
+        for view, estimate in itertools.islice(feasible.items(), MAX_RESERVATION_ATTEMPTS):
+            max_count = int(self.admission.get_queue_limit(estimate) / estimate.position_time_s)
+            counts = demand.block_count, demand.position_count - demand.stored_count
+            request = ReserveCapacity(record.request_id, *counts, demand.get_deadline(view) - now, max_count)
+            timeout_s = view.get_silence_timeout(now) + view.heartbeat_time_s
             with contextlib.suppress(CallError):
-                request = ReserveBlocks(record.request_id, block_count)
-                if (await self._actor.call(view.head, request, BlocksReserved, timeout_s)).is_granted:
+                if (await self._actor.call(view.head, request, CapacityReserved, timeout_s)).is_granted:
                     self._reservations[record.request_id] = view
                     if len(self._reservations) > MAX_RESERVATION_COUNT:
                         self._reservations.popitem(last=False)
                     return
-        if any(view.is_ready and not view.is_late for view in views):
-            raise self.admission.create_kv_error(demand)
+                is_refused = True
+        if is_refused:
+            raise self.admission.create_error("other requests have just taken the remaining KV or prefill capacity")
 
     def check_admission(self, record: RequestRecord, entry_count: int) -> None:
         """Raise `OverloadedError` unless a stream may start for `record`, on one of `entry_count` entry nodes."""
-        self._check_request(record, entry_count)
+        if views := self._list_views(record):
+            self.admission.check_request(record, views)
+            return
+        # The pipeline that returns may be the slowest, and may have lost every block.
+        paused = [stream for stream in self._streams if stream.detached_since is None]
+        times = (cost.predict_position_time(cost.stage_count) for cost in self._costs.values())
+        position_count = entry_count * sum(stream.position_count for stream in paused) + len(record.prompt_ids)
+        paused_s = position_count * max(times, default=self._assumed_position_time_s)
+        self.admission.check_paused_request(record, paused_s, len(paused))
 
     def add_stream(self, stream: Stream, checkpoint: Checkpoint) -> PipelineView | None:
         """Set the stream's demand, and return the pipeline that has reserved its KV capacity, if any."""
@@ -115,35 +126,26 @@ class Intake:
         return self._router.list_usable(record.fingerprint, list_used_fields(record.sampling))
 
     def _has_unmeasured_backlog(self, views: list[PipelineView]) -> bool:
-        """Return whether every pipeline has prompts, and one has too many for a link whose rate may have fallen."""
-        counts = {view: view.backlog_count for view in views}
-        stale_count = max((count for view, count in counts.items() if view.status.cost.is_stale), default=0)
-        return (
-            all(counts.values()) and stale_count * self._assumed_position_time_s > MIN_QUEUE_TIME_S / self._entry_count
-        )
+        """Return whether many prompts have just gone to links whose rates may have fallen while they were idle."""
+        stale_count = sum(view.count_backlog(self._router.entry_count) for view in views if view.status.cost.is_stale)
+        return stale_count * self._assumed_position_time_s > len(views) * MAX_QUEUE_TIME_S / 2
 
-    def _check_request(self, record: RequestRecord, entry_count: int) -> Demand:
-        self._entry_count, now = entry_count, self._clock.now()
-        demand = self._create_demand(record, pack_token_ids(record.prompt_ids), now)
-        if record.request_id in self._reservations:
-            demand.block_count = 0
-        if views := self._list_views(record):
-            self.admission.check_request(record, demand, views, entry_count, now)
-            return demand
-        # The pipeline that returns may be the slowest, and may have lost every block.
-        paused = [stream for stream in self._streams if stream.detached_since is None]
-        times = (cost.predict_position_time(cost.stage_count) for cost in self._costs.values())
-        position_count = entry_count * sum(stream.position_count for stream in paused) + demand.position_count
-        paused_s = position_count * max(times, default=self._assumed_position_time_s)
-        self.admission.check_paused_request(record, paused_s, len(paused))
-        return demand
+    def _has_room_for_all(self, view: PipelineView, demand: Demand, now: float) -> bool:
+        """Return whether `view` could take it if every entry node had just sent it as much as this one."""
+        entry_count = self._router.entry_count
+        if count_free_blocks(view, entry_count) - entry_count * demand.block_count < view.status.cost.kv_capacity / 2:
+            return False
+        estimate = estimate_next_token(view, demand, now, burst_factor=entry_count)
+        return estimate.queue_s + (entry_count - 1) * estimate.service_s <= self.admission.get_queue_limit(estimate)
 
     def _create_demand(self, record: RequestRecord, packed_prompt: bytes, arrived_at: float) -> Demand:
-        demand = Demand(len(record.prompt_ids), count_reserved_blocks(record), arrived_at + MAX_TOKEN_WAIT_S)
+        demand = Demand(
+            len(record.prompt_ids), count_reserved_blocks(record), arrived_at, arrived_at + MAX_TOKEN_WAIT_S
+        )
         if prefix := self._prefixes.find_prefix(hash_prefixes(get_cache_namespace(record), packed_prompt)):
             demand.locations[prefix[0]], demand.stored_count = True, prefix[1]
         if views := self._list_views(record):
             uncached_count = demand.position_count - demand.stored_count
-            arguments = uncached_count, views, self._usage, self._entry_count
+            arguments = uncached_count, views, self._usage, self._router.entry_count
             demand.due_at = arrived_at + compute_first_token_time(self._config, record, *arguments)
         return demand

@@ -6,7 +6,7 @@ from stagewire.entry.routing.failover import ABANDON_FACTOR, FailoverPolicy
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.reasons import AttemptReason
 from stagewire.entry.routing.router import Router, is_much_slower
-from stagewire.entry.routing.stream import Attempt
+from stagewire.entry.routing.stream import Attempt, Stream
 
 MIN_SLOW_DURATION_S = 1.0  # For which a pipeline or a prompt is much slower before a move, to outlast noise.
 
@@ -80,9 +80,12 @@ class MigrationPolicy:
             return
         if is_draining:
             self._failover.replace_attempts([attempt], AttemptReason.DRAIN, target)
-        elif is_much_slower(remaining_s, estimate_next_token(target, stream.demand, now).total_s):
+        elif is_much_slower(remaining_s, self._estimate_move(stream, target, now)):
             stream.move_count += 1
             self._failover.replace_attempts([attempt], AttemptReason.REBALANCE, target)
+
+    def _estimate_move(self, stream: Stream, target: PipelineView, now: float) -> float:
+        return estimate_next_token(target, stream.demand, now, burst_factor=self._router.entry_count).total_s
 
     def _rebalance_streams(self, views: list[PipelineView], now: float) -> None:
         """Prepare one move at a time from each slow pipeline, by making its target the stream's first standby."""

@@ -47,12 +47,6 @@ class PipelineView:
         return self.status.other_sequence_count + len(self.attempt_ids)
 
     @property
-    def backlog_count(self) -> int:
-        """The positions that remain for attempts with no token."""
-        prefills = sum(prefill.position_count for prefill in self.status.prefills)
-        return prefills + sum(attempt.position_count for attempt in self.unreported)
-
-    @property
     def token_time_s(self) -> float:
         return self.predict_token_time(self.sequence_count)
 
@@ -60,6 +54,11 @@ class PipelineView:
     def heartbeat_time_s(self) -> float:
         """The longest expected time between two heartbeats' statuses."""
         return self.status.interval_s + self.status.ring_time_s
+
+    def count_backlog(self, burst_factor: int) -> int:
+        """Return the positions that remain for attempts with no token. Unreported ones count `burst_factor` times."""
+        prefills = sum(prefill.position_count for prefill in self.status.prefills)
+        return prefills + burst_factor * sum(attempt.position_count for attempt in self.unreported)
 
     def predict_token_time(self, stream_count: int) -> float:
         if (time_s := self._token_times.get(stream_count)) is None:

@@ -25,6 +25,7 @@ class Router:
     def __init__(self, random: Random) -> None:
         # Keyed by first stage, because two chains that cannot reach each other may share a number.
         self.views: dict[ActorAddress, PipelineView] = {}
+        self.entry_count = 1  # Whatever this entry node has just done, each of the others is assumed to do too.
         self._random = random
         self._rotation_offset = random.getrandbits(16)  # Keeps entry nodes from choosing standbys in step.
 
@@ -46,9 +47,11 @@ class Router:
         horizon = 1 if stream.token_ids else min(HORIZON_TOKENS, stream.record.sampling.max_tokens)
 
         def compute_cost(view: PipelineView) -> tuple[int, float]:
-            estimate, cost = estimate_next_token(view, stream.demand, now), view.status.cost
+            estimate = estimate_next_token(view, stream.demand, now, burst_factor=self.entry_count)
+            cost, stream_count = view.status.cost, view.sequence_count + (self.entry_count - 1) * len(view.unreported)
             # Unlike the token time, this rises with every stream, so load spreads before any pipeline is saturated.
-            token_s = math.hypot(view.predict_token_time(view.sequence_count + 1), _get_decode_load(view))
+            load_s = stream_count * max(cost.slowest.token_s, cost.slowest_link_s)
+            token_s = math.hypot(view.predict_token_time(stream_count + 1), load_s)
             delay_s = estimate.total_s + min(estimate.service_s, estimate.overtaken_s) + horizon * token_s
             # The random term keeps entry nodes with equal views from all choosing one pipeline.
             return stream.failed_views.count(view), delay_s + self._random.random() * cost.predict_occupancy(1)
@@ -74,7 +77,3 @@ class Router:
         offset = self._rotation_offset + primary.standby_counter
         rotated = [candidates[(offset + index) % count] for index in range(count)]
         return list(dict.fromkeys([*kept, *rotated]))[:copy_count]
-
-
-def _get_decode_load(view: PipelineView) -> float:
-    return view.sequence_count * max(view.status.cost.slowest.token_s, view.status.cost.slowest_link_s)

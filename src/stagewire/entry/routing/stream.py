@@ -69,10 +69,14 @@ class Demand:
 
     position_count: int
     block_count: int
+    started_at: float  # Its arrival, or its latest token.
     due_at: float
     stored_count: int = 0  # Positions whose KV state some node is believed to store.
     # Where that state may be, most recent last. True means that each of those nodes had all of it.
     locations: dict[Location, bool] = field(default_factory=dict)
+
+    def get_deadline(self, view: PipelineView) -> float:
+        return view.status.cost.postpone_deadline(self.started_at, self.due_at, self.position_count - self.stored_count)
 
     def add_location(self, location: Location, *, is_complete: bool) -> None:
         self.locations.pop(location, None)
@@ -111,8 +115,8 @@ class Stream:
         self.cache_namespace = get_cache_namespace(record)
         self.sampling_fields = list_used_fields(record.sampling)
         self.stall_timer = stall_timer
-        self.demand = Demand(self.position_count, count_reserved_blocks(record), math.inf)
         self.waiting_since = now - checkpoint.waited_s  # Its arrival, and then its latest token.
+        self.demand = Demand(self.position_count, count_reserved_blocks(record), self.waiting_since, math.inf)
         self.attempt: Attempt | None = None
         self.hedge: Attempt | None = None
         self.pipeline = checkpoint.pipeline

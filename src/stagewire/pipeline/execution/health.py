@@ -32,7 +32,6 @@ class StageHealth:
         self._worker = worker
         self._set_failure = set_failure
         self._log = RateLimitedLog(context.environment)
-        self._suspects: dict[str, EndReason] = {}  # Attempts of failed passes, until the stage has been checked.
         self._check_task: asyncio.Task[None] | None = None
         self._load_time_s = 0.0
         self._watched: ForwardPass | asyncio.Task[None] | None = None
@@ -67,7 +66,7 @@ class StageHealth:
         attempt_ids = dict.fromkeys(sequence.spec.attempt_id for work in works for sequence in work.sequences)
         reason = EndReason.MODEL_ERROR if len(attempt_ids) == 1 else EndReason.BATCH_ERROR
         for attempt_id in attempt_ids:
-            self._suspects.setdefault(attempt_id, reason)
+            self._worker.suspects.setdefault(attempt_id, reason)
 
     def _check_progress(self) -> None:
         worker = self._worker
@@ -125,6 +124,6 @@ class StageHealth:
         self._end_suspects(EndReason.NOT_READY)
 
     def _end_suspects(self, reason: EndReason | None) -> None:
-        suspects, self._suspects = self._suspects, {}
+        suspects, self._worker.suspects = self._worker.suspects, {}
         for attempt_id, own_reason in suspects.items():
             self._worker.fail_sequence(attempt_id, reason or own_reason)

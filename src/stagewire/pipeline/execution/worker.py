@@ -31,6 +31,8 @@ class Worker:
         self.loaded: LoadedModel | None = None  # Set before the stage claims a name.
         self.cost = PassCost()
         self.reads_rows = False
+        # The attempts of failed passes. They are reported once it is known whether the stage is at fault.
+        self.suspects: dict[str, EndReason] = {}
         self.running: ForwardPass | None = None
         self.is_probing = False  # The running pass belongs to no request and no epoch.
         self.longest_abandoned_pass_s = 0.0  # Of those that returned after all.
@@ -155,7 +157,8 @@ class Worker:
             reason = "duplicate"
         else:
             reason = EndReason.UNKNOWN_ATTEMPT if sequence is None else EndReason.GAP
-            self.fail_sequence(attempt_id, reason)
+            if attempt_id not in self.suspects:
+                self.fail_sequence(attempt_id, reason)
         self._count_rejection(wiring.pipeline, wiring.epoch, count, reason)
         return None
 

@@ -21,6 +21,7 @@ class HeadAttempt:
     unopened_count: int | None = None  # Stages that have not opened the sequence. None while it waits for KV.
     stored_prefix: tuple[int, int] | None = None  # The blocks, then the rows, that each of the other stages has.
     is_urgent: bool = False  # Its input travels on the decode lane.
+    start_position: int = 0
     sent_position: int = 0
     processed_position: int = 0
     next_token_id: int = 0  # Sampled, and not yet sent.

@@ -17,7 +17,7 @@ from stagewire.pipeline.messages import (
     OpenAttempt,
     Prefill,
     PrefixReused,
-    ReserveBlocks,
+    ReserveCapacity,
     SetStandbys,
 )
 from stagewire.pipeline.stage_messages import (
@@ -46,7 +46,7 @@ class AttemptTable:
         self._max_running_count = min(DECODE_WINDOW_BYTES // context.backend.activation_bytes, MAX_RUNNING_ATTEMPTS)
         self._waiting: list[HeadAttempt] = []  # For KV capacity, oldest first.
         self._running_block_count = 0
-        self._reservations: dict[str, tuple[int, float]] = {}  # By request id: blocks, and the time of expiry.
+        self._reservations: dict[str, tuple[ReserveCapacity, float]] = {}  # By request id, with the time of arrival.
 
     def open_attempt(self, entry: ActorAddress, request: OpenAttempt) -> None:
         spec, now = request.spec, self._clock.now()
@@ -57,17 +57,22 @@ class AttemptTable:
         self._waiting.append(attempt)
         self._start_waiting_attempts()
 
-    def reserve_blocks(self, request: ReserveBlocks) -> bool:
+    def reserve_capacity(self, request: ReserveCapacity) -> bool:
         self._reservations.pop(request.request_id, None)
-        free_count = self.count_free_blocks()
-        if is_granted := request.block_count <= free_count or free_count == self.batcher.cost.kv_capacity:
-            self._reservations[request.request_id] = request.block_count, self._clock.now() + ENTRY_TIMEOUT_S
+        has_blocks = min(request.block_count, self.batcher.cost.kv_capacity) <= self.count_free_blocks()
+        preceding_count = sum(item.position_count for item in self.list_prefills() if item.due_in_s <= request.due_in_s)
+        if is_granted := has_blocks and preceding_count <= request.max_preceding_count:
+            self._reservations[request.request_id] = request, self._clock.now()
         return is_granted
 
     def count_free_blocks(self) -> int:
         """Attempts without a client yield their blocks, so those count as free."""
         used_count = sum(item.spec.max_block_count for item in self.attempts.values() if not item.is_preemptible)
-        return self.batcher.cost.kv_capacity - used_count - sum(count for count, _ in self._reservations.values())
+        return (
+            self.batcher.cost.kv_capacity
+            - used_count
+            - sum(item.block_count for item, _ in self._reservations.values())
+        )
 
     def list_prefills(self) -> list[Prefill]:
         now = self._clock.now()
@@ -75,6 +80,9 @@ class AttemptTable:
             Prefill(attempt_id, attempt.due_at - now, attempt.remaining_count, attempt.unopened_count is None)
             for attempt_id, attempt in self.attempts.items()
             if not attempt.has_token
+        ] + [
+            Prefill("", at + item.due_in_s - now, item.position_count, False)
+            for item, at in self._reservations.values()
         ]
 
     def grant_credits(self, entry: ActorAddress, credits: Credits) -> None:
@@ -113,7 +121,7 @@ class AttemptTable:
         attempt.unopened_count -= 1
         if not attempt.unopened_count:
             position = attempt.stored_prefix[0] * BLOCK_POSITIONS + row_count
-            attempt.sent_position = attempt.processed_position = position
+            attempt.start_position = attempt.sent_position = attempt.processed_position = position
             if position:
                 self._actor.send(attempt.entry, PrefixReused(message.attempt_id, position))
             self.batcher.add_prompt(attempt)
@@ -150,7 +158,9 @@ class AttemptTable:
 
     def check_deadlines(self) -> None:
         now, batcher = self._clock.now(), self.batcher
-        self._reservations = {key: value for key, value in self._reservations.items() if value[1] > now}
+        self._reservations = {
+            key: value for key, value in self._reservations.items() if now - value[1] < ENTRY_TIMEOUT_S
+        }
         for attempt in [item for item in self.attempts.values() if now - item.renewed_at > ENTRY_TIMEOUT_S]:
             self._end_attempt(attempt, EndReason.EXPIRED)
         if batcher.in_flight:

@@ -1,6 +1,5 @@
 """Forms the micro-batches of a pipeline from measured costs, and bounds what is in flight (S2, S4)."""
 
-import bisect
 import math
 from collections import deque
 from collections.abc import Callable
@@ -9,7 +8,7 @@ from typing import NamedTuple
 
 from stagewire.actor import MAILBOX_CAPACITY_BYTES, ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, TOKEN_INTERVAL_FACTOR, PipelineCost
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, TOKEN_INTERVAL_FACTOR, PipelineCost, compute_decode_share
 from stagewire.pipeline.head.attempt import HeadAttempt
 from stagewire.pipeline.stage_messages import Batch, Segment
 from stagewire.pipeline.wiring.fence import Wiring
@@ -20,8 +19,6 @@ DECODE_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES // 2
 PREFILL_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 8
 # What a standby can lack while its copy counts as complete. A replay this short delays other tokens very little.
 MAX_URGENT_POSITIONS = 3 * BLOCK_POSITIONS
-MIN_DECODE_SHARE = 1 / 4
-MAX_DECODE_SHARE = 9 / 10
 
 
 class SentBatch(NamedTuple):
@@ -53,7 +50,7 @@ class Batcher:
         self._batch_count = 0
         self._decode_batch_count = 0  # In flight.
         self._position_count = 0  # In flight.
-        self._batch_size = self._chunk_size = self._window_positions = 1
+        self._batch_size = self._chunk_size = self._window_positions = self._ring_batch_count = 1
         self._max_batch_count: float = math.inf
         self._prefill_share = 0.0
         self._mixes_batches = False
@@ -63,7 +60,7 @@ class Batcher:
         self._configured_interval_s = attempt.request.deadline.token_interval_s
         is_due = attempt.due_at <= self._clock.now() + 2 * self.token_interval_s
         attempt.is_urgent = is_due and attempt.remaining_count <= MAX_URGENT_POSITIONS
-        bisect.insort(self._prompts, attempt, key=attrgetter("due_at"))
+        self._prompts.append(attempt)
         self.update_plan()
 
     def add_token(self, attempt: HeadAttempt, now: float) -> None:
@@ -122,21 +119,28 @@ class Batcher:
         # Tokens join the chunks' passes only if the fixed cost would take over a third of a chunk's own pass.
         self._mixes_batches = 2 * slowest.fixed_s > max(1, apart_size) * max(slowest.position_s, cost.slowest_link_s)
         self._chunk_size = size = max(1, int(mixed_size if self._mixes_batches else apart_size))
-        # The window is twice the bandwidth-delay product of the ring. Positions in flight cannot be overtaken.
+        self._ring_batch_count = round(cost.predict_round_trip() / cost.predict_occupancy(1))
+        # The window is twice the bandwidth-delay product of the ring, where an acknowledgement doubles each link's
+        # latency. Positions in flight cannot be overtaken.
         waiting_s = cost.stage_count * cost.predict_occupancy(self._batch_size) if stream_count else 0.0
-        window = 2 * (cost.predict_round_trip(0, size) + waiting_s) / cost.predict_position_time()
+        window = 2 * (cost.predict_round_trip(0, size) + cost.ring_time_s + waiting_s) / cost.predict_position_time()
         self._window_positions = int(min(max(window, 2 * cost.stage_count * size), max_window))
-        self._prefill_share = 1 - self._compute_decode_share()
+        self._prefill_share = 1 - compute_decode_share(self._order_prompts(), self.token_time_s / self.token_interval_s)
 
-    def _compute_decode_share(self) -> float:
-        """Decode gets the share that meets its target. If a prompt would then be late, both are late by one factor."""
-        position_time_s = self.cost.predict_position_time(self.stream_count)
+    def _order_prompts(self) -> float:
+        """Sort the prompts by deadline, and return the largest predicted wait as a multiple of the allowed one."""
+        for attempt in self._prompts:
+            deadline, position_count = attempt.request.deadline, attempt.spec.input_count - attempt.start_position
+            due_at = attempt.opened_at + deadline.remaining_s
+            attempt.due_at = self.cost.postpone_deadline(due_at - deadline.allowed_s, due_at, position_count)
+        position_s = self.cost.predict_position_time(self.stream_count)
+        self._prompts.sort(key=attrgetter("due_at"))
         finished_at, lateness = self._clock.now(), 1.0
         for attempt in self._prompts:
-            finished_at += attempt.remaining_count * position_time_s
-            lateness = max(lateness, 1 + (finished_at - attempt.due_at) / attempt.request.deadline.allowed_s)
-        share = min(self.token_time_s / self.token_interval_s, MAX_DECODE_SHARE)
-        return max(share / math.sqrt(lateness), MIN_DECODE_SHARE)
+            finished_at += attempt.remaining_count * position_s
+            deadline = attempt.request.deadline
+            lateness = max(lateness, 1 + (finished_at - attempt.opened_at - deadline.remaining_s) / deadline.allowed_s)
+        return lateness
 
     def _send_chunks(self) -> None:
         prompts, max_window = self._prompts, PREFILL_WINDOW_BYTES // self.cost.activation_bytes
@@ -150,8 +154,7 @@ class Batcher:
 
     def _has_room_for_mixed_batch(self) -> bool:
         """A chunk that would add a pass to a full ring waits for the next tokens instead."""
-        is_full = self._mixes_batches and self.stream_count > 0 and len(self.in_flight) >= self.cost.stage_count
-        return not is_full or bool(self._ready)
+        return not self._mixes_batches or len(self.in_flight) < self._ring_batch_count or bool(self._ready)
 
     def _send_chunk(self, candidates: list[HeadAttempt], *, is_bulk: bool) -> None:
         attempts: list[HeadAttempt] = []

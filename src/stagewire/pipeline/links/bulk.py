@@ -86,7 +86,7 @@ class BulkLink:
         needs_acknowledgement = byte_count > 0 and (
             type(body) is not StoreBlocks or 2 * (self.window.unrequested_bytes + byte_count) >= self.get_frame_bytes()
         )
-        self.window.record_frame(number, byte_count, needs_acknowledgement, self._clock.now())
+        self.window.record_frame(number, byte_count, self._clock.now(), is_tracked=needs_acknowledgement)
         frame = BulkFrame(self.session, number, needs_acknowledgement, body)
         self._actor.send(self.address, frame, payload, BULK_LANES[number % self._lane_count])
 
@@ -164,8 +164,8 @@ class BulkLinks:
         """An acknowledgement can be lost with a connection that this node never had, and so with no loss report."""
         now = self.context.environment.clock.now()
         for link in list(self._outbound.values()):
-            sent_at = link.window.oldest_sent_at
-            if sent_at is not None and now - sent_at > link.timeout_s + 2 * link.window.get_target_delay(0.0):
+            since = link.window.waiting_since
+            if since is not None and now - since > link.timeout_s + 2 * link.window.get_target_delay(0.0):
                 if not link.window.is_measured:  # One frame may need longer than the timeout.
                     link.timeout_s *= 2
                 self._handle_loss(link.address)

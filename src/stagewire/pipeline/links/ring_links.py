@@ -30,7 +30,6 @@ class RingLinks:
     """Each stage counts the frames that it sends in an epoch, and its successor compares the count with its own."""
 
     def __init__(self, context: StageContext, bulk_links: BulkLinks) -> None:
-        self._context = context
         self._actor = context.actor
         self._clock = context.environment.clock
         self._bulk_links = bulk_links
@@ -41,7 +40,6 @@ class RingLinks:
         self._probe_interval_s = STALE_TIME_S
         self._probed_byte_time_s = math.inf  # The estimate when the previous probe began.
         self._chunk_sent_at = -math.inf
-        self._busy_since = math.inf  # When prompt chunks began after a pause.
         self._decode_count = self._bulk_count = 0
         self._decode_frame_bytes = 0
         self._inbound_epoch = 0
@@ -59,7 +57,7 @@ class RingLinks:
             self._bulk_count += 1
             now = self._clock.now()
             if now - self._chunk_sent_at > STALE_TIME_S:
-                self._busy_since = now
+                self._link.window.restart_measurement()
             self._chunk_sent_at = now
             self._link.send_frame(batch, payload)
         else:
@@ -86,7 +84,7 @@ class RingLinks:
         self._inbound[1].waited_s = 0.0
 
     def get_activation_time(self) -> float:
-        return self._activation_bytes * self._link.window.byte_time_s if self._link else 0.0
+        return self._activation_bytes * self._link.window.get_byte_time(self._clock.now()) if self._link else 0.0
 
     def check_inbound(self, wiring: Wiring, report: RingReport, interval_s: float) -> None:
         """Add the state of the link from the predecessor to `report`."""
@@ -105,20 +103,18 @@ class RingLinks:
             self._verify_successor(wiring)
         if (link := self._link) is not None:
             self._schedule_probes(link)
-            is_busy = self._clock.now() - self._chunk_sent_at < STALE_TIME_S
-            busy_s = link.window.acknowledged_at - self._busy_since
-            report.cost.is_stale |= not is_busy or busy_s < 2 * (link.window.base_delay_s or 0.0)
+            is_idle = self._clock.now() - self._chunk_sent_at > STALE_TIME_S
+            report.cost.is_stale |= is_idle or link.window.is_restarting
             report.sent_counts = self._decode_count, self._bulk_count
-            round_trip_s = self._context.membership.get_round_trip_s(link.address.node_id) or 0.0
             transfer_s = self._decode_frame_bytes * link.window.byte_time_s
-            report.link_delay_s = max(link.window.base_delay_s or 0.0, round_trip_s) + transfer_s
+            report.link_delay_s = max(link.window.base_delay_s or 0.0, link.window.round_trip_s) + transfer_s
 
     def _schedule_probes(self, link: BulkLink) -> None:
         """Measure an unused link again, ever more rarely. A link that was once slow would otherwise attract nothing."""
         window = link.window
         if window.byte_time_s > 2 * self._probed_byte_time_s:
             self._probe_interval_s = STALE_TIME_S
-        if window.oldest_sent_at is None and self._clock.now() - window.acknowledged_at > self._probe_interval_s:
+        if window.waiting_since is None and self._clock.now() - window.acknowledged_at > self._probe_interval_s:
             self._probe_interval_s = min(2 * self._probe_interval_s, MAX_PROBE_INTERVAL_S)
             self._probed_byte_time_s, self._unsent_probe_count = window.byte_time_s, RATE_PROBE_FRAMES
             self.send_probes()

@@ -1,0 +1,74 @@
+"""Stages that answer heartbeats but cannot work, and requests that fail everywhere. Durations are virtual."""
+
+import pytest
+
+from tests.support.pipelines import find_longest_gap, start_streams
+
+
+def list_reasons(cluster):
+    return [summary.reason for summary in cluster.entries[0].node.dispatcher.describe_pipelines()]
+
+
+def list_holders(cluster, pipeline):
+    return [cluster.find_holder(pipeline, stage_index) for stage_index in range(cluster.config.model.stage_count)]
+
+
+@pytest.mark.parametrize("stage_index", range(3))
+@pytest.mark.parametrize("fault", ["set_failing", "set_hung"])
+def test_streams_leave_a_stage_that_cannot_compute_and_a_spare_takes_its_name(cluster, stage_index, fault):
+    clients = start_streams(cluster.start(pipeline_count=2, spare_count=1), 12)
+    getattr(stage := cluster.find_holder(0, stage_index), fault)(True)
+    for _ in range(20):
+        cluster.submit_request()
+        cluster.world.run_for(0.5)
+    cluster.verify_completion()
+    assert find_longest_gap(clients) < 0.3
+    cluster.wait_until(lambda: cluster.is_ready(2))
+    assert cluster.find_holder(0, stage_index) is not stage
+
+
+@pytest.mark.parametrize("fault", ["set_failing", "set_hung"])
+def test_only_pipeline_continues_on_a_spare(cluster, fault):
+    start_streams(cluster.start(spare_count=1), 6)
+    getattr(cluster.find_holder(0, 1), fault)(True)
+    cluster.submit_request()
+    cluster.verify_completion(timeout_s=30)
+
+
+@pytest.mark.parametrize(("fault", "words"), [("set_failing", "raises"), ("set_hung", "does not return")])
+def test_without_a_spare_each_request_is_refused_at_the_stall_timeout(cluster, fault, words):
+    clients = start_streams(cluster.start(), 3)
+    getattr(stage := cluster.find_holder(0, 1), fault)(True)
+    failed_at = cluster.world.now
+    clients.append(cluster.submit_request())
+    cluster.world.run_for(15)
+    assert words in list_reasons(cluster)[0]
+    cluster.wait_until(lambda: all(client.is_finished for client in clients))
+    assert {client.stream.error_code for client in clients} == {"stage_unavailable"}
+    assert all(60 <= client.stream.ended_at - failed_at <= 62 for client in clients)
+    getattr(stage, fault)(False)
+    cluster.wait_until(lambda: cluster.is_ready(1), 5)
+
+
+def test_stage_that_receives_no_activations_is_replaced(cluster):
+    clients = start_streams(cluster.start(pipeline_count=2, spare_count=2), 12)
+    stage = cluster.find_holder(0, 1)
+    cluster.block_payloads(stage.host)
+    cluster.wait_until(lambda: "blocked" in str(list_reasons(cluster)), 5)
+    cluster.verify_completion()
+    assert find_longest_gap(clients) < 0.45
+    cluster.wait_until(lambda: cluster.is_ready(2))
+    assert stage not in list_holders(cluster, 0)
+
+
+@pytest.mark.parametrize("stage_index", range(3))
+def test_request_that_fails_everywhere_ejects_no_stage_however_often_it_is_retried(cluster, stage_index):
+    start_streams(cluster.start(pipeline_count=2, spare_count=1), 12)
+    epoch_count = len(cluster.world.get_events("epoch_started"))
+    for _ in range(30):
+        cluster.submit_failing_request(stage_index)
+        cluster.submit_request()
+        cluster.world.run_for(0.3)
+    cluster.verify_completion()
+    assert len(cluster.world.get_events("epoch_started")) == epoch_count
+    assert not cluster.world.get_events("stage_failed")
