@@ -25,7 +25,7 @@ CONFIG = replace(
 def cluster(monkeypatch):
     """Activations are small, so the rate of an unmeasured link is scaled down to match."""
     scale = ACTIVATION_BYTES / ModelConfig().activation_bytes
-    monkeypatch.setattr("stagewire.entry.routing.intake.ASSUMED_LINK_BYTES_PER_S", 16e6 * scale)
+    monkeypatch.setattr("stagewire.pipeline.cost.ASSUMED_LINK_BYTES_PER_S", 16e6 * scale)
     with SimulatedCluster(config=CONFIG) as cluster:
         yield cluster
 

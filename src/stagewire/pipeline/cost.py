@@ -4,6 +4,7 @@ import math
 
 import msgspec
 
+from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.transport.buffers import MAX_POOLED_BYTES
 
 ASSUMED_LINK_BYTES_PER_S = 16e6  # For a link that has no measurement.
@@ -101,9 +102,14 @@ class PipelineCost(msgspec.Struct, array_like=True):
         fixed_count, spread_count = fixed_s / position_s, backlog_count / max(1, self.stage_count - 1)
         size: float = min((spread_count * fixed_count) ** 0.5, fixed_count / MAX_FIXED_COST_SHARE)
         # Fewer frames also save CPU time, so a larger chunk is better if its delay is negligible.
-        size = max(size, min(spread_count * (MIN_BATCHING_GAIN - 1), NOTICEABLE_DELAY_S / 16 / position_s, 8))
+        negligible_s = max(NOTICEABLE_DELAY_S, 4 * self.ring_time_s) * MAX_FIXED_COST_SHARE
+        size = max(size, min(spread_count * (MIN_BATCHING_GAIN - 1), negligible_s / position_s, BLOCK_POSITIONS / 2))
         # Powers of two fill the tiles of a model's kernels, and let frames reuse each other's buffers.
         return max(1, min(1 << int(size * 2**0.5).bit_length() >> 1, MAX_POOLED_BYTES // self.activation_bytes))
+
+    def get_assumed_position_time(self) -> float:
+        """Return what a queued position may cost, as long as no recent prompt has confirmed the links' rates."""
+        return self.activation_bytes / ASSUMED_LINK_BYTES_PER_S if self.is_stale else 0.0
 
     def postpone_deadline(self, started_at: float, due_at: float, position_count: int) -> float:
         """No deadline precedes the end of the prompt's own work, or one hopeless prompt would make all others late."""

@@ -108,6 +108,7 @@ class ReserveCapacity(Message, tag="reserve_capacity"):
     position_count: int
     due_in_s: float
     max_preceding_count: int
+    max_backlog_count: int  # With the positions that have later deadlines.
 
 
 class CapacityReserved(Message, tag="capacity_reserved"):

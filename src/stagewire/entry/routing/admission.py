@@ -22,6 +22,16 @@ MAX_QUEUE_TIME_S = MAX_TOKEN_WAIT_S / 2  # A longer queue would add no throughpu
 MIN_QUEUE_SHARE = 0.1  # Of the first-token target. Behind a shorter queue, a prompt of any length is admitted.
 
 
+def create_refusal(reason: str, retry_after_s: float = 1.0) -> OverloadedError:
+    return OverloadedError("overloaded", reason, max(1.0, retry_after_s))
+
+
+def get_backlog_limit(estimate: Estimate) -> float:
+    """Return the most other work for a pipeline that takes the request. A very long prompt may lose a tenth more."""
+    own_s = max(estimate.service_s, estimate.own_count * estimate.position_time_s)
+    return max(MAX_TOKEN_WAIT_S, (1 + MIN_QUEUE_SHARE) * estimate.overtaken_s) - own_s
+
+
 def compute_stream_limit(config: EntryConfig, view: PipelineView) -> int:
     """Return the number of streams at which the pipeline's token time reaches the longest acceptable one."""
     if config.max_streams_per_pipeline is not None:
@@ -38,7 +48,6 @@ def compute_stream_limit(config: EntryConfig, view: PipelineView) -> int:
 
 class AdmissionController:
     def __init__(self, config: EntryConfig, usage: UsageTable) -> None:
-        self.refused_count = 0
         self._config = config
         self._usage = usage
 
@@ -55,9 +64,7 @@ class AdmissionController:
             view for view in views if min(demand.block_count, view.status.cost.kv_capacity) <= count_free_blocks(view)
         ]
         if not views:
-            raise self.create_error(
-                f"no pipeline has {demand.block_count} free KV blocks for the prompt and max_tokens"
-            )
+            raise create_refusal(f"no pipeline has {demand.block_count} free KV blocks for the prompt and max_tokens")
         estimates = sorted(
             ((view, estimate_next_token(view, demand, now)) for view in views), key=lambda item: item[1].total_s
         )
@@ -68,11 +75,13 @@ class AdmissionController:
             return feasible
         queue_s, limit_s = estimates[0][1].queue_s, self.get_queue_limit(estimates[0][1])
         reason = f"the prompt would wait {queue_s:.1f} s for others, over the limit of {limit_s:.1f} s"
-        raise self.create_error(reason, queue_s - limit_s)
+        raise create_refusal(reason, queue_s - limit_s)
 
     def get_queue_limit(self, estimate: Estimate) -> float:
+        """The request must start in time, and must not push the prompts that it overtakes beyond the promise."""
         target_s = min(self._config.first_token_target_s or MAX_TOKEN_WAIT_S, MAX_TOKEN_WAIT_S)
-        return min(MAX_QUEUE_TIME_S, max(target_s - estimate.service_s, MIN_QUEUE_SHARE * target_s))
+        limit_s = min(MAX_QUEUE_TIME_S, max(target_s - estimate.service_s, MIN_QUEUE_SHARE * target_s))
+        return min(limit_s, get_backlog_limit(estimate) - estimate.overtaken_s) if estimate.overtaken_s else limit_s
 
     def check_paused_request(self, record: RequestRecord, paused_s: float, paused_count: int) -> None:
         """With no pipeline ready: `paused_s` is what one pipeline will need for the waiting requests and this one."""
@@ -80,20 +89,20 @@ class AdmissionController:
         limit = self._config.max_streams_per_pipeline or MAX_RUNNING_ATTEMPTS
         if paused_count and (paused_s > MAX_TOKEN_WAIT_S or paused_count >= limit):
             reason = f"no pipeline is ready, and {paused_count} requests wait that need {paused_s:.0f} s once one is"
-            raise self.create_error(reason, MAX_QUEUE_TIME_S)
+            raise create_refusal(reason, MAX_QUEUE_TIME_S)
 
     def _check_memory(self, record: RequestRecord) -> None:
         total, user = self._usage.total, self._usage.get_user_usage(record)
         token_limit = MAX_PROMPT_TOKENS * (1 - RESERVE_FRACTION) if any(user) else MAX_PROMPT_TOKENS
         if total.prompt_count and total.prompt_count + len(record.prompt_ids) > token_limit:
-            raise self.create_error(f"this entry node holds {total.prompt_count} prompt tokens of unfinished requests")
+            raise create_refusal(f"this entry node holds {total.prompt_count} prompt tokens of unfinished requests")
         if user.detached_count >= MAX_DETACHED_PER_USER:
-            raise self.create_error(f"this user has {user.detached_count} unfinished requests without a client")
+            raise create_refusal(f"this user has {user.detached_count} unfinished requests without a client")
 
     def _check_streams(self, record: RequestRecord, stream_count: int, capacity: int) -> None:
         """Shares apply to this entry node's part of the cluster's streams."""
         if stream_count >= capacity:
-            raise self.create_error(f"the cluster is at its limit of {capacity} streams")
+            raise create_refusal(f"the cluster is at its limit of {capacity} streams")
         reserve, usage = round(capacity * RESERVE_FRACTION), self._usage
         key_count, user_count = usage.get_key_usage(record).stream_count, usage.get_user_usage(record).stream_count
         if stream_count < capacity - reserve or not key_count:
@@ -104,10 +113,6 @@ class AdmissionController:
         prefix = f"the cluster is near its limit of {capacity} streams"
         # Half of the reserve lets a key's light users in while its heavy users hold all of its share.
         if key_count >= key_share + reserve / 2 * local_fraction:
-            raise self.create_error(f"{prefix}, and this API key uses its fair share")
+            raise create_refusal(f"{prefix}, and this API key uses its fair share")
         if user_count and user_count + 1 > user_share:
-            raise self.create_error(f"{prefix}, and this user uses their fair share")
-
-    def create_error(self, reason: str, retry_after_s: float = 1.0) -> OverloadedError:
-        self.refused_count += 1
-        return OverloadedError("overloaded", reason, max(1.0, retry_after_s))
+            raise create_refusal(f"{prefix}, and this user uses their fair share")

@@ -114,7 +114,7 @@ class Dispatcher(Actor):
     def get_statistics(self) -> dict[str, float]:
         return {
             **self._table.counters,
-            "requests_overloaded_total": self._intake.admission.refused_count,
+            "requests_overloaded_total": self._intake.refused_count,
             "pipelines_ready": sum(view.is_ready for view in self.router.views.values()),
         }
 

@@ -13,6 +13,7 @@ class Estimate(NamedTuple):
     service_s: float  # For the request's own fetch, replay and pass.
     overtaken_s: float  # Of the work with later deadlines.
     position_time_s: float  # For each position in the queue.
+    own_count: int  # The positions to compute for the request.
 
     @property
     def total_s(self) -> float:
@@ -59,6 +60,7 @@ def estimate_next_token(
     if preceding_count:  # Prompts that would be late get a larger share.
         lateness = (preceding_count * position_time_s + service_s) / max(demand.due_at - now, service_s)
         position_time_s = cost.predict_position_time(stream_count, demand.position_count / 2, lateness)
+    position_time_s = max(position_time_s, cost.get_assumed_position_time())
     is_urgent = own_count == last_count and demand.due_at <= now + 2 * pass_s  # It travels with the tokens.
     queue_s = 0.0 if is_urgent else preceding_count * position_time_s
     return Estimate(
@@ -66,6 +68,7 @@ def estimate_next_token(
         service_s,
         following_count * position_time_s,
         position_time_s,
+        own_count,
     )
 
 

@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 import itertools
 from collections import OrderedDict
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
 from stagewire.actor import Actor, CallError
 from stagewire.config import EntryConfig
 from stagewire.entry.checkpoint import Checkpoint
+from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.routing.admission import MAX_QUEUE_TIME_S, AdmissionController
+from stagewire.entry.routing.admission import AdmissionController, create_refusal, get_backlog_limit
 from stagewire.entry.routing.deadlines import compute_first_token_time
 from stagewire.entry.routing.estimate import count_free_blocks, estimate_next_token
 from stagewire.entry.routing.fair_share import Usage, UsageTable
@@ -27,12 +28,17 @@ MAX_RESERVATION_ATTEMPTS = 3
 MAX_MEASUREMENT_WAIT_S = 0.7  # So that a refusal comes within a second.
 
 
+def _is_measuring(view: PipelineView) -> bool:
+    return view.status.cost.is_stale and bool(view.status.prefills or view.unreported)
+
+
 class Intake:
     def __init__(
         self, actor: Actor, router: Router, streams: Collection[Stream], config: EntryConfig, activation_bytes: int
     ) -> None:
         self._usage = UsageTable()
-        self.admission = AdmissionController(config, self._usage)
+        self.refused_count = 0
+        self._admission = AdmissionController(config, self._usage)
         self._actor = actor
         self._clock = actor.system.environment.clock
         self._router = router
@@ -59,44 +65,24 @@ class Intake:
 
         This waits only if statuses cannot decide: links are unmeasured, or other entry nodes could take what remains.
         """
-        self._router.entry_count, deadline = entry_count, self._clock.now() + MAX_MEASUREMENT_WAIT_S
-        while self._has_unmeasured_backlog(views := self._list_views(record)) and self._clock.now() < deadline:
-            await asyncio.sleep(NOTICEABLE_DELAY_S / 5)
-        if not views:
-            return
-        self.admission.check_request(record, views)
-        now = self._clock.now()
-        demand = self._create_demand(record, pack_token_ids(record.prompt_ids), now)
-        feasible = self.admission.list_feasible(demand, views, now)
-        if self._has_room_for_all(next(iter(feasible)), demand, now):
-            return
-        is_refused = False
-        for view, estimate in itertools.islice(feasible.items(), MAX_RESERVATION_ATTEMPTS):
-            max_count = int(self.admission.get_queue_limit(estimate) / estimate.position_time_s)
-            counts = demand.block_count, demand.position_count - demand.stored_count
-            request = ReserveCapacity(record.request_id, *counts, demand.get_deadline(view) - now, max_count)
-            timeout_s = view.get_silence_timeout(now) + view.heartbeat_time_s
-            with contextlib.suppress(CallError):
-                if (await self._actor.call(view.head, request, CapacityReserved, timeout_s)).is_granted:
-                    self._reservations[record.request_id] = view
-                    if len(self._reservations) > MAX_RESERVATION_COUNT:
-                        self._reservations.popitem(last=False)
-                    return
-                is_refused = True
-        if is_refused:
-            raise self.admission.create_error("other requests have just taken the remaining KV or prefill capacity")
+        self._router.entry_count, arrived_at = entry_count, self._clock.now()
+        with self._count_refusal():
+            while views := self._list_views(record):
+                self._admission.check_request(record, views)
+                try:
+                    return await self._reserve_turn(record, views)
+                except OverloadedError:
+                    if not any(map(_is_measuring, views)) or self._clock.now() - arrived_at > MAX_MEASUREMENT_WAIT_S:
+                        raise
+                await asyncio.sleep(NOTICEABLE_DELAY_S / 2)
 
     def check_admission(self, record: RequestRecord, entry_count: int) -> None:
         """Raise `OverloadedError` unless a stream may start for `record`, on one of `entry_count` entry nodes."""
-        if views := self._list_views(record):
-            self.admission.check_request(record, views)
-            return
-        # The pipeline that returns may be the slowest, and may have lost every block.
-        paused = [stream for stream in self._streams if stream.detached_since is None]
-        times = (cost.predict_position_time(cost.stage_count) for cost in self._costs.values())
-        position_count = entry_count * sum(stream.position_count for stream in paused) + len(record.prompt_ids)
-        paused_s = position_count * max(times, default=self._assumed_position_time_s)
-        self.admission.check_paused_request(record, paused_s, len(paused))
+        with self._count_refusal():
+            if views := self._list_views(record):
+                self._admission.check_request(record, views)
+            else:
+                self._check_outage(record, entry_count)
 
     def add_stream(self, stream: Stream, checkpoint: Checkpoint) -> PipelineView | None:
         """Set the stream's demand, and return the pipeline that has reserved its KV capacity, if any."""
@@ -125,10 +111,47 @@ class Intake:
     def _list_views(self, record: RequestRecord) -> list[PipelineView]:
         return self._router.list_usable(record.fingerprint, list_used_fields(record.sampling))
 
-    def _has_unmeasured_backlog(self, views: list[PipelineView]) -> bool:
-        """Return whether many prompts have just gone to links whose rates may have fallen while they were idle."""
-        stale_count = sum(view.count_backlog(self._router.entry_count) for view in views if view.status.cost.is_stale)
-        return stale_count * self._assumed_position_time_s > len(views) * MAX_QUEUE_TIME_S / 2
+    @contextlib.contextmanager
+    def _count_refusal(self) -> Iterator[None]:
+        try:
+            yield
+        except OverloadedError:
+            self.refused_count += 1
+            raise
+
+    def _check_outage(self, record: RequestRecord, entry_count: int) -> None:
+        # The pipeline that returns may be the slowest, and may have lost every block.
+        paused = [stream for stream in self._streams if stream.detached_since is None]
+        times = (cost.predict_position_time(cost.stage_count) for cost in self._costs.values())
+        position_count = entry_count * sum(stream.position_count for stream in paused) + len(record.prompt_ids)
+        paused_s = position_count * max(times, default=self._assumed_position_time_s)
+        self._admission.check_paused_request(record, paused_s, len(paused))
+
+    async def _reserve_turn(self, record: RequestRecord, views: list[PipelineView]) -> None:
+        now = self._clock.now()
+        demand = self._create_demand(record, pack_token_ids(record.prompt_ids), now)
+        feasible = self._admission.list_feasible(demand, views, now)
+        if self._has_room_for_all(next(iter(feasible)), demand, now):
+            return
+        is_refused = False
+        for view, estimate in itertools.islice(feasible.items(), MAX_RESERVATION_ATTEMPTS):
+            limits_s = (
+                self._admission.get_queue_limit(estimate),
+                max(0.0, get_backlog_limit(estimate), estimate.queue_s),
+            )
+            max_counts = (round(limit_s / estimate.position_time_s) for limit_s in limits_s)
+            counts = demand.block_count, demand.position_count - demand.stored_count
+            request = ReserveCapacity(record.request_id, *counts, demand.get_deadline(view) - now, *max_counts)
+            timeout_s = view.get_silence_timeout(now) + view.heartbeat_time_s
+            with contextlib.suppress(CallError):
+                if (await self._actor.call(view.head, request, CapacityReserved, timeout_s)).is_granted:
+                    self._reservations[record.request_id] = view
+                    if len(self._reservations) > MAX_RESERVATION_COUNT:
+                        self._reservations.popitem(last=False)
+                    return
+                is_refused = True
+        if is_refused:
+            raise create_refusal("other requests have just taken the remaining KV or prefill capacity")
 
     def _has_room_for_all(self, view: PipelineView, demand: Demand, now: float) -> bool:
         """Return whether `view` could take it if every entry node had just sent it as much as this one."""
@@ -136,7 +159,9 @@ class Intake:
         if count_free_blocks(view, entry_count) - entry_count * demand.block_count < view.status.cost.kv_capacity / 2:
             return False
         estimate = estimate_next_token(view, demand, now, burst_factor=entry_count)
-        return estimate.queue_s + (entry_count - 1) * estimate.service_s <= self.admission.get_queue_limit(estimate)
+        return estimate.queue_s + (
+            entry_count - 1
+        ) * estimate.own_count * estimate.position_time_s <= self._admission.get_queue_limit(estimate)
 
     def _create_demand(self, record: RequestRecord, packed_prompt: bytes, arrived_at: float) -> Demand:
         demand = Demand(

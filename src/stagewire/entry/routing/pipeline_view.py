@@ -55,11 +55,6 @@ class PipelineView:
         """The longest expected time between two heartbeats' statuses."""
         return self.status.interval_s + self.status.ring_time_s
 
-    def count_backlog(self, burst_factor: int) -> int:
-        """Return the positions that remain for attempts with no token. Unreported ones count `burst_factor` times."""
-        prefills = sum(prefill.position_count for prefill in self.status.prefills)
-        return prefills + burst_factor * sum(attempt.position_count for attempt in self.unreported)
-
     def predict_token_time(self, stream_count: int) -> float:
         if (time_s := self._token_times.get(stream_count)) is None:
             time_s = self._token_times[stream_count] = self.status.cost.plan_decode(stream_count)[1]

@@ -20,12 +20,16 @@ class HeadAttempt:
     has_token: bool = False
     unopened_count: int | None = None  # Stages that have not opened the sequence. None while it waits for KV.
     stored_prefix: tuple[int, int] | None = None  # The blocks, then the rows, that each of the other stages has.
-    is_urgent: bool = False  # Its input travels on the decode lane.
     start_position: int = 0
     sent_position: int = 0
     processed_position: int = 0
     next_token_id: int = 0  # Sampled, and not yet sent.
     is_held: bool = False  # That token waits for credit.
+
+    @property
+    def waiting_since(self) -> float:
+        """When its request arrived or had its previous token, until this attempt has one."""
+        return self.opened_at + self.request.deadline.remaining_s - self.request.deadline.allowed_s
 
     @property
     def remaining_count(self) -> int:

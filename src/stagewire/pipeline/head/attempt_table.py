@@ -44,7 +44,7 @@ class AttemptTable:
         self._clock = context.environment.clock
         self._wiring = wiring
         self._max_running_count = min(DECODE_WINDOW_BYTES // context.backend.activation_bytes, MAX_RUNNING_ATTEMPTS)
-        self._waiting: list[HeadAttempt] = []  # For KV capacity, oldest first.
+        self._waiting: list[HeadAttempt] = []  # For KV capacity.
         self._running_block_count = 0
         self._reservations: dict[str, tuple[ReserveCapacity, float]] = {}  # By request id, with the time of arrival.
 
@@ -60,8 +60,10 @@ class AttemptTable:
     def reserve_capacity(self, request: ReserveCapacity) -> bool:
         self._reservations.pop(request.request_id, None)
         has_blocks = min(request.block_count, self.batcher.cost.kv_capacity) <= self.count_free_blocks()
-        preceding_count = sum(item.position_count for item in self.list_prefills() if item.due_in_s <= request.due_in_s)
-        if is_granted := has_blocks and preceding_count <= request.max_preceding_count:
+        prefills = self.list_prefills()
+        preceding_count = sum(item.position_count for item in prefills if item.due_in_s <= request.due_in_s)
+        has_turn = sum(item.position_count for item in prefills) <= request.max_backlog_count
+        if is_granted := has_blocks and has_turn and preceding_count <= request.max_preceding_count:
             self._reservations[request.request_id] = request, self._clock.now()
         return is_granted
 
@@ -124,7 +126,7 @@ class AttemptTable:
             attempt.start_position = attempt.sent_position = attempt.processed_position = position
             if position:
                 self._actor.send(attempt.entry, PrefixReused(message.attempt_id, position))
-            self.batcher.add_prompt(attempt)
+            self.batcher.add_input(attempt)
             self.batcher.send_batches()
 
     def handle_failed(self, sender: ActorAddress, message: SequenceFailed) -> None:
@@ -145,7 +147,6 @@ class AttemptTable:
             if not attempt.has_token:
                 attempt.has_token = True
                 self.prefix_hashes += attempt.request.prefix_hashes
-                self._change_stream_count(1)
             if token_id is None or index + 1 >= attempt.spec.sampling.max_tokens:
                 self._remove_attempt(attempt, is_finished=True)
                 self._start_waiting_attempts()
@@ -186,7 +187,7 @@ class AttemptTable:
 
     def _start_waiting_attempts(self) -> None:
         while self._waiting:
-            attempt = next((item for item in self._waiting if not item.is_preemptible), self._waiting[0])
+            attempt = min(self._waiting, key=lambda item: (item.is_preemptible, item.waiting_since))
             if not self._has_room(attempt):
                 if (victim := self._choose_victim(attempt)) is None:
                     return
@@ -216,7 +217,7 @@ class AttemptTable:
             return None
         running = [attempt for attempt in self.attempts.values() if attempt.unopened_count is not None]
         victims = [attempt for attempt in running if attempt.is_preemptible]
-        if not victims and self._clock.now() - waiting.opened_at > MAX_TOKEN_WAIT_S / 2:
+        if not victims and self._clock.now() - waiting.waiting_since > MAX_TOKEN_WAIT_S / 2:
             victims = [attempt for attempt in running if attempt.has_token]
         return victims[0] if victims else None
 
@@ -230,17 +231,11 @@ class AttemptTable:
         del self.attempts[spec.attempt_id]
         self.outbox.remove_attempt(attempt.entry)
         self.batcher.remove_attempt(attempt)
-        if attempt.has_token:
-            self._change_stream_count(-1)
         if attempt.unopened_count is None:
             self._waiting.remove(attempt)
         else:
             self._running_block_count -= spec.max_block_count
             self._broadcast(CloseSequence(wiring.pipeline, wiring.epoch, spec.attempt_id, is_finished))
-
-    def _change_stream_count(self, increment: int) -> None:
-        self.batcher.stream_count += increment
-        self.batcher.update_plan()
 
     def _broadcast(self, message: EpochMessage) -> None:
         for member in self._wiring.members:

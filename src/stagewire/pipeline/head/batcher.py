@@ -3,8 +3,10 @@
 import math
 from collections import deque
 from collections.abc import Callable
+import bisect
 from operator import attrgetter
-from typing import NamedTuple
+
+import msgspec
 
 from stagewire.actor import MAILBOX_CAPACITY_BYTES, ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
@@ -21,11 +23,12 @@ PREFILL_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 8
 MAX_URGENT_POSITIONS = 3 * BLOCK_POSITIONS
 
 
-class SentBatch(NamedTuple):
+class SentBatch(msgspec.Struct, gc=False):
     sent_at: float
     attempts: list[HeadAttempt]
     segments: list[Segment]
     position_count: int  # Of prompts and replays.
+    is_bulk: bool
 
 
 class Batcher:
@@ -38,59 +41,73 @@ class Batcher:
     ) -> None:
         self.in_flight: dict[int, SentBatch] = {}  # By number, oldest first.
         self.cost = cost
-        self.stream_count = 0  # Attempts that have had a token.
         self.token_time_s = 0.0  # Without prefill.
         self.token_interval_s = 0.0  # The target.
         self._clock = clock
         self._wiring = wiring
         self._accept_batch = accept_batch
-        self._ready: deque[HeadAttempt] = deque()  # Each has a token to decode.
+        self._ready: deque[HeadAttempt] = deque()  # Each has a token or a short input to send, by deadline.
+        self._streams: set[HeadAttempt] = set()  # The attempts that use the decode lane.
         self._prompts: list[HeadAttempt] = []  # With unsent input, by deadline.
         self._configured_interval_s: float | None = None
         self._batch_count = 0
         self._decode_batch_count = 0  # In flight.
         self._position_count = 0  # In flight.
-        self._batch_size = self._chunk_size = self._window_positions = self._ring_batch_count = 1
+        self._batch_size = self._chunk_size = self._window_positions = self._ring_batch_count = self._urgent_size = 1
+        self._max_window = max(1, PREFILL_WINDOW_BYTES // cost.activation_bytes)
         self._max_batch_count: float = math.inf
         self._prefill_share = 0.0
         self._mixes_batches = False
         self.update_plan()
 
-    def add_prompt(self, attempt: HeadAttempt) -> None:
+    @property
+    def stream_count(self) -> int:
+        return len(self._streams)
+
+    def add_input(self, attempt: HeadAttempt) -> None:
+        """A short input that is due as soon as a token travels with the tokens, ahead of those that are due later."""
         self._configured_interval_s = attempt.request.deadline.token_interval_s
         is_due = attempt.due_at <= self._clock.now() + 2 * self.token_interval_s
-        attempt.is_urgent = is_due and attempt.remaining_count <= MAX_URGENT_POSITIONS
-        self._prompts.append(attempt)
+        if is_due and attempt.remaining_count <= MAX_URGENT_POSITIONS:
+            bisect.insort(self._ready, attempt, key=attrgetter("due_at"))
+            self._streams.add(attempt)
+        else:
+            self._prompts.append(attempt)
         self.update_plan()
 
     def add_token(self, attempt: HeadAttempt, now: float) -> None:
         attempt.due_at = now + self.token_interval_s
         self._ready.append(attempt)
+        if attempt not in self._streams:
+            self._streams.add(attempt)
+            self.update_plan()
 
     def remove_attempt(self, attempt: HeadAttempt) -> None:
         if attempt in self._prompts:
             self._prompts.remove(attempt)
         if attempt in self._ready:
             self._ready.remove(attempt)
+        self._streams.discard(attempt)
+        self.update_plan()
 
     def finish_batch(self, number: int) -> None:
         if (sent := self.in_flight.pop(number, None)) is None:
             return
-        self._decode_batch_count -= not sent.position_count
+        self._decode_batch_count -= not sent.is_bulk
         if sent.position_count:
             self._position_count -= sent.position_count
             for attempt, (_, position, count, _) in zip(sent.attempts, sent.segments, strict=True):
                 attempt.processed_position = min(position + count, attempt.spec.input_count)
 
     def send_batches(self) -> None:
-        if self._prompts:
-            self._send_chunks()
-        ready = self._ready
-        while ready and self._decode_batch_count < self._max_batch_count:
-            attempts: list[HeadAttempt] = []
-            segments: list[Segment] = []
-            self._take_tokens(attempts, segments)
-            self._start_batch(attempts, segments, 0, is_bulk=False)
+        while self._prompts and self._position_count < self._window_positions and self._has_room_for_mixed_batch():
+            self._send_chunk()
+        while self._ready and self._decode_batch_count < self._max_batch_count:
+            sent = SentBatch(self._clock.now(), [], [], 0, False)
+            self._take_ready(sent)
+            if not sent.attempts:
+                return
+            self._start_batch(sent)
 
     def update_plan(self) -> None:
         """Derive the sizes, the windows and the shares from the costs and the present load."""
@@ -99,6 +116,7 @@ class Batcher:
         # Tokens that wait here join one batch. That needs no limit if each travels alone.
         self._max_batch_count = -(-stream_count // self._batch_size) if self._batch_size > 1 else math.inf
         self.token_interval_s = self._configured_interval_s or TOKEN_INTERVAL_FACTOR * self.token_time_s
+        self._urgent_size = max(self._batch_size, cost.choose_chunk_size(MAX_URGENT_POSITIONS))
         if self._prompts:
             self._plan_prefill()
 
@@ -109,8 +127,8 @@ class Batcher:
 
     def _plan_prefill(self) -> None:
         cost, slowest, stream_count = self.cost, self.cost.slowest, self.stream_count
-        size = cost.choose_chunk_size(sum(attempt.remaining_count for attempt in self._prompts))
-        max_window = max(1, PREFILL_WINDOW_BYTES // cost.activation_bytes)
+        size = cost.choose_chunk_size(sum(item.spec.input_count - item.start_position for item in self._prompts))
+        max_window = self._max_window
         size = min(size, max(1, max_window // cost.stage_count))
         # A token may wait for a whole chunk at one stage and on every link. In the chunk's pass, it waits everywhere.
         slack_s = self.get_token_slack() if stream_count else math.inf
@@ -130,64 +148,67 @@ class Batcher:
     def _order_prompts(self) -> float:
         """Sort the prompts by deadline, and return the largest predicted wait as a multiple of the allowed one."""
         for attempt in self._prompts:
-            deadline, position_count = attempt.request.deadline, attempt.spec.input_count - attempt.start_position
-            due_at = attempt.opened_at + deadline.remaining_s
-            attempt.due_at = self.cost.postpone_deadline(due_at - deadline.allowed_s, due_at, position_count)
+            position_count = attempt.spec.input_count - attempt.start_position
+            due_at = attempt.opened_at + attempt.request.deadline.remaining_s
+            attempt.due_at = self.cost.postpone_deadline(attempt.waiting_since, due_at, position_count)
         position_s = self.cost.predict_position_time(self.stream_count)
         self._prompts.sort(key=attrgetter("due_at"))
         finished_at, lateness = self._clock.now(), 1.0
         for attempt in self._prompts:
             finished_at += attempt.remaining_count * position_s
-            deadline = attempt.request.deadline
-            lateness = max(lateness, 1 + (finished_at - attempt.opened_at - deadline.remaining_s) / deadline.allowed_s)
+            lateness = max(lateness, (finished_at - attempt.waiting_since) / attempt.request.deadline.allowed_s)
         return lateness
-
-    def _send_chunks(self) -> None:
-        prompts, max_window = self._prompts, PREFILL_WINDOW_BYTES // self.cost.activation_bytes
-        for attempt in [attempt for attempt in prompts if attempt.is_urgent]:
-            while attempt in prompts and self._position_count < max_window:
-                self._send_chunk([attempt], is_bulk=False)
-        while self._position_count < self._window_positions and self._has_room_for_mixed_batch():
-            if not (candidates := [attempt for attempt in prompts[: self._chunk_size + 1] if not attempt.is_urgent]):
-                return
-            self._send_chunk(candidates, is_bulk=True)
 
     def _has_room_for_mixed_batch(self) -> bool:
         """A chunk that would add a pass to a full ring waits for the next tokens instead."""
         return not self._mixes_batches or len(self.in_flight) < self._ring_batch_count or bool(self._ready)
 
-    def _send_chunk(self, candidates: list[HeadAttempt], *, is_bulk: bool) -> None:
-        attempts: list[HeadAttempt] = []
-        segments: list[Segment] = []
-        free_count, is_isolated = self._chunk_size, candidates[0].spec.is_isolated
-        for attempt in candidates:
-            if not free_count or (attempts and (is_isolated or attempt.spec.is_isolated)):
-                break
-            count = min(free_count, attempt.spec.input_count - attempt.sent_position)
-            attempts.append(attempt)
-            segments.append((attempt.spec.attempt_id, attempt.sent_position, count, 0))
-            attempt.sent_position += count
-            free_count -= count
-            if attempt.sent_position == attempt.spec.input_count:
-                self._prompts.remove(attempt)
-        if is_bulk and self._mixes_batches and not is_isolated:
-            self._take_tokens(attempts, segments)
-        self._start_batch(attempts, segments, self._chunk_size - free_count, is_bulk=is_bulk)
+    def _send_chunk(self) -> None:
+        sent, prompts = SentBatch(self._clock.now(), [], [], 0, True), self._prompts
+        while prompts and sent.position_count < self._chunk_size and _can_join(sent, prompts[0]):
+            if _add_input(sent, prompts[0], self._chunk_size - sent.position_count):
+                del prompts[0]
+        if self._mixes_batches:
+            self._take_ready(sent)
+        self._start_batch(sent)
 
-    def _take_tokens(self, attempts: list[HeadAttempt], segments: list[Segment]) -> None:
-        for _ in range(min(self._batch_size, len(self._ready))):
-            attempts.append(attempt := self._ready.popleft())
-            segments.append((attempt.spec.attempt_id, attempt.sent_position, 1, attempt.next_token_id))
-            attempt.sent_position += 1
+    def _take_ready(self, sent: SentBatch) -> None:
+        ready = self._ready
+        for _ in range(min(self._batch_size, len(ready))):
+            attempt = ready[0]
+            if attempt.has_token and not (sent.position_count and sent.attempts[0].spec.is_isolated):
+                sent.attempts.append(ready.popleft())
+                sent.segments.append((attempt.spec.attempt_id, attempt.sent_position, 1, attempt.next_token_id))
+                attempt.sent_position += 1
+                continue
+            # All chunks of one input use one lane, which keeps them in order.
+            free_count = min(self._urgent_size - sent.position_count, self._max_window - self._position_count)
+            if sent.is_bulk or free_count <= 0 or not _can_join(sent, attempt):
+                return
+            if not _add_input(sent, attempt, free_count):
+                return
+            ready.popleft()
 
-    def _start_batch(
-        self, attempts: list[HeadAttempt], segments: list[Segment], position_count: int, *, is_bulk: bool
-    ) -> None:
-        number, now, wiring = self._batch_count, self._clock.now(), self._wiring
+    def _start_batch(self, sent: SentBatch) -> None:
+        number, wiring = self._batch_count, self._wiring
         self._batch_count += 1
-        self._position_count += position_count
-        self._decode_batch_count += not position_count
-        self.in_flight[number] = SentBatch(now, attempts, segments, position_count)
-        share = self._prefill_share if is_bulk else 0.0
-        batch = Batch(wiring.pipeline, wiring.epoch, number, segments, attempts[0].due_at - now, share)
+        self._position_count += sent.position_count
+        self._decode_batch_count += not sent.is_bulk
+        self.in_flight[number] = sent
+        due_in_s, share = sent.attempts[0].due_at - sent.sent_at, self._prefill_share if sent.is_bulk else 0.0
+        batch = Batch(wiring.pipeline, wiring.epoch, number, sent.segments, due_in_s, share)
         self._accept_batch(wiring.predecessor, batch, None)
+
+
+def _can_join(sent: SentBatch, attempt: HeadAttempt) -> bool:
+    return not sent.attempts or not (attempt.spec.is_isolated or sent.attempts[0].spec.is_isolated)
+
+
+def _add_input(sent: SentBatch, attempt: HeadAttempt, max_count: int) -> bool:
+    """Add the attempt's next input positions, and return whether they are its last."""
+    count = min(max_count, attempt.spec.input_count - attempt.sent_position)
+    sent.attempts.append(attempt)
+    sent.segments.append((attempt.spec.attempt_id, attempt.sent_position, count, 0))
+    sent.position_count += count
+    attempt.sent_position += count
+    return attempt.sent_position == attempt.spec.input_count

@@ -167,7 +167,12 @@ class PipelineHead:
         replay_s = cost.predict_round_trip(0, BLOCK_POSITIONS) - cost.predict_round_trip(0, 0)
         copies_rows = replay_s > NOTICEABLE_DELAY_S / 4 and cost.row_copy_s < cost.predict_position_time()
         copy_interval_s = min(NOTICEABLE_DELAY_S, batcher.token_time_s if copies_rows else math.inf) / 2
-        return RingReport(batcher.get_token_slack() / stage_count, copy_interval_s, copies_rows, PipelineCost())
+        return RingReport(
+            batcher.get_token_slack() / stage_count,
+            copy_interval_s,
+            copies_rows,
+            PipelineCost(ring_time_s=cost.ring_time_s),
+        )
 
     def _schedule_status(self) -> None:
         if not self._is_status_scheduled:

@@ -31,6 +31,7 @@ class RingLinks:
 
     def __init__(self, context: StageContext, bulk_links: BulkLinks) -> None:
         self._actor = context.actor
+        self._membership = context.membership
         self._clock = context.environment.clock
         self._bulk_links = bulk_links
         self._activation_bytes = context.backend.activation_bytes
@@ -90,13 +91,16 @@ class RingLinks:
         """Add the state of the link from the predecessor to `report`."""
         now = self._clock.now()
         elapsed_s, self._checked_at = min(now - self._checked_at, 2 * interval_s), now  # Less any suspension.
+        delay_s = max(report.link_delay_s, report.cost.ring_time_s / len(wiring.members))
         for lane, sent_count in zip(self._get_inbound(wiring.epoch) or self._inbound, report.sent_counts, strict=True):
             report.are_links_verified &= lane.received_count > 0
             lane.waited_s = lane.waited_s + elapsed_s if lane.received_count == lane.checked_count else 0.0
             lane.checked_count = lane.received_count if lane.received_count < sent_count else -1
-            report.is_stalled |= lane.waited_s > max(NOTICEABLE_DELAY_S / 2, OVERDUE_DELAY_FACTOR * report.link_delay_s)
-            if lane.waited_s > max(MIN_BLOCKED_TIME_S, BLOCKED_DELAY_FACTOR * report.link_delay_s):
-                report.blocked_link = wiring.predecessor.node_id, wiring.members[wiring.stage].node_id
+            report.is_stalled |= lane.waited_s > max(NOTICEABLE_DELAY_S / 2, OVERDUE_DELAY_FACTOR * delay_s)
+            if lane.waited_s > max(MIN_BLOCKED_TIME_S, BLOCKED_DELAY_FACTOR * delay_s):
+                link = wiring.predecessor.node_id, wiring.members[wiring.stage].node_id
+                if not any(record and record.stall_s for record in map(self._membership.get_member, link)):
+                    report.blocked_link = link
 
     def report_outbound(self, wiring: Wiring, report: RingReport) -> None:
         if self._link is None and wiring.stage + 1 < len(wiring.members):  # The first heartbeat of the epoch.

@@ -8,7 +8,7 @@ from stagewire.pipeline.cost import ASSUMED_LINK_BYTES_PER_S, NOTICEABLE_DELAY_S
 
 MIN_FRAME_COUNT = 2  # One frame is transmitted while the acknowledgement of the other returns.
 MAX_WINDOW_BYTES = 24 * 2**20
-BASE_DELAY_WEIGHT = 1 / 8  # As for TCP's smoothed round trip (RFC 6298).
+BASE_DELAY_WEIGHT = 1 / 4
 RATE_WEIGHT = 1 / 4  # For each round trip.
 MAX_SLOWDOWN = 4.0  # Of one sample, so that one pause of either process does not make a link slow.
 STALE_TIME_S = 2.0  # After this long without an acknowledgement, the link may have changed.
@@ -32,7 +32,7 @@ class DelayWindow:
 
     def __init__(self) -> None:
         self.round_trip_s = 0.0  # Of a small datagram.
-        self.base_delay_s: float | None = None  # Until a frame that met no queue of this link is acknowledged.
+        self.base_delay_s: float | None = None  # Until a frame is acknowledged while the window is at its minimum.
         self.limited_bytes_per_s: float | None = None  # The latest estimate for which this link was the bottleneck.
         self.byte_time_s = 1 / ASSUMED_LINK_BYTES_PER_S
         self.largest_frame_bytes = 0  # That has been acknowledged.
@@ -62,10 +62,10 @@ class DelayWindow:
         """Since when an acknowledgement has been outstanding with none arriving."""
         return max(self._frames[0].sent_at, self.acknowledged_at) if self._frames else None
 
-    def set_round_trip(self, round_trip_s: float) -> None:
+    def set_round_trip(self, round_trip_s: float, max_initial_bytes: int) -> None:
         """Start a long link at its assumed rate, because doubling from two frames would take seconds."""
         if round_trip_s > 2 * self.round_trip_s:
-            self._size_bytes = max(self._size_bytes, min(round_trip_s * ASSUMED_LINK_BYTES_PER_S, MAX_WINDOW_BYTES))
+            self._size_bytes = max(self._size_bytes, min(round_trip_s * ASSUMED_LINK_BYTES_PER_S, max_initial_bytes))
         self.round_trip_s = round_trip_s
 
     @property
@@ -107,9 +107,10 @@ class DelayWindow:
             self.largest_frame_bytes = max(self.largest_frame_bytes, byte_count)
             if self.base_delay_s is None or self.acknowledged_count == self._restart_count:
                 self.base_delay_s = delay_s
-            elif frame.preceding_count < MIN_FRAME_COUNT or delay_s < self.base_delay_s:
-                own_delay_s = min(delay_s, now - self.acknowledged_at + self.round_trip_s)  # Less its predecessor's.
-                self.base_delay_s += (own_delay_s - self.base_delay_s) * BASE_DELAY_WEIGHT
+            elif frame.preceding_count < MIN_FRAME_COUNT:  # So a busy process, which delays any frame, shrinks nothing.
+                self.base_delay_s += (delay_s - self.base_delay_s) * BASE_DELAY_WEIGHT
+            elif delay_s < self.base_delay_s:
+                self.base_delay_s += (delay_s - self.base_delay_s) * BASE_DELAY_WEIGHT**3
             if self.is_restarting:
                 self._restarted_at = now
             target_s = self.get_target_delay(queue_delay_s)
