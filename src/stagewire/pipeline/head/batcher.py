@@ -1,9 +1,9 @@
 """Forms the micro-batches of a pipeline from measured costs, and bounds what is in flight (S2, S4)."""
 
+import bisect
 import math
 from collections import deque
 from collections.abc import Callable
-import bisect
 from operator import attrgetter
 
 import msgspec
