@@ -13,8 +13,8 @@ from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 
 
 @contextmanager
-def open_cluster(seed=0, stage_count=3, pipeline_count=None):
-    model = replace(SMALL_CONFIG.model, stage_count=stage_count)
+def open_cluster(seed=0, stage_count=3, pipeline_count=None, **model_fields):
+    model = replace(SMALL_CONFIG.model, stage_count=stage_count, **model_fields)
     with SimulatedCluster(seed, replace(SMALL_CONFIG, cluster=ClusterConfig(pipeline_count), model=model)) as cluster:
         yield cluster
         assert cluster.find_actor_failures() == []

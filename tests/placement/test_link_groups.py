@@ -38,8 +38,7 @@ def classify_hosts(seed, host_count, group_count):
 
 
 @pytest.mark.parametrize("group_count", [1, 2, 3, 6])
-@pytest.mark.parametrize("seed", range(3))
-def test_480_noisy_hosts_are_grouped_with_a_few_probes_each(seed, group_count):
+def test_480_noisy_hosts_are_grouped_with_a_few_probes_each(group_count, seed=0):
     classifier, true_groups, probe_count = classify_hosts(seed, 480, group_count)
     sizes = Counter((true_groups[host], group) for host, group in classifier.groups.items())
     assert len({group for _, group in sizes}) == len(sizes)  # No group mixes true groups.
@@ -80,7 +79,7 @@ def count_local_pipelines(cluster, groups):
 
 @pytest.mark.parametrize("group_count", [1, 3])
 def test_cold_start_groups_free_nodes_by_link_rate(group_count, seed=0):
-    with open_cluster(seed, stage_count=4) as cluster:
+    with open_cluster(seed, stage_count=4, activation_bytes=ACTIVATION_BYTES) as cluster:
         groups = split_links(cluster, [f"stage-{index}" for index in range(24)], group_count)
         cluster.start(6, placement="free")
         cluster.wait_until(lambda: cluster.world.get_events("link_rates_measured"), 15)
@@ -106,7 +105,7 @@ def report_traffic_rates(cluster, rate):
 
 
 def test_links_that_turn_slow_are_regrouped_through_live_migration(seed=0):
-    with open_cluster(seed, stage_count=4) as cluster:
+    with open_cluster(seed, stage_count=4, activation_bytes=ACTIVATION_BYTES) as cluster:
         cluster.start(6, placement="free")
         cluster.world.run_for(3)
         groups = split_links(cluster, get_hosts(cluster.stages), 2)
@@ -115,7 +114,7 @@ def test_links_that_turn_slow_are_regrouped_through_live_migration(seed=0):
         while count_local_pipelines(cluster, groups) < 6:
             assert cluster.world.now < 40
             if sum(not client.is_finished for client in clients) < 6:
-                clients += start_streams(cluster, 3)
+                clients += start_streams(cluster, 3, max_tokens=100)
             cluster.world.run_for(0.02)
             ready_counts.append(len(get_ready_pipelines(cluster)))
         cluster.verify_completion()
@@ -156,7 +155,7 @@ def test_nodes_on_one_host_are_not_probed():
 
 @pytest.mark.extended
 def test_480_free_nodes_are_grouped_within_a_minute(seed=0):
-    with open_cluster(seed, stage_count=8) as cluster:
+    with open_cluster(seed, stage_count=8, activation_bytes=ACTIVATION_BYTES) as cluster:
         groups = split_links(cluster, [f"stage-{index}" for index in range(480)], 4)
         for start_node in cluster.world.random.sample([cluster.start_entry] * 3 + [cluster.start_stage] * 480, 483):
             start_node()

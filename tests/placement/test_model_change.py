@@ -78,7 +78,7 @@ def list_fingerprints(cluster):
     return sorted(members[0].node.backend.fingerprint for members in get_ready_pipelines(cluster).values())
 
 
-@pytest.mark.parametrize("placement", ["pinned", "free"])
+@pytest.mark.parametrize("placement", [pytest.param("pinned", marks=pytest.mark.extended), "free"])
 def test_model_change_and_rollback_under_load_fail_no_request(placement, seed=0):
     with open_cluster(seed, pipeline_count=2) as cluster:
         cluster.start(2, placement=placement)

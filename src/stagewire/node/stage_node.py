@@ -41,7 +41,7 @@ class StageNode(Node):
             stage_index=stage_index,
             pipeline=pipeline,
         )
-        self.link_prober = LinkProber(self.system, lambda: self.stage.link_rates)
+        self.link_prober = LinkProber(self.system, self.backend.activation_bytes, lambda: self.stage.link_rates)
 
     async def start(self) -> None:
         self.membership.start()

@@ -57,9 +57,13 @@ class BlockedLinkMonitor:
                 self._actor.spawn_task(self._test_pipeline(members, outage))
 
     def _are_active(self, node_ids: Iterable[NodeId | None]) -> bool:
-        """Return False if a node is suspected, has failed or is being replaced, which explains an unready pipeline."""
-        nodes = (self._view.candidates.get(node_id or "") for node_id in node_ids)
-        return all(node and node.is_available and node.held_name for node in nodes)
+        """Return False if a node is suspected, starved of CPU, failed or leaving, which explains an outage."""
+        for node_id in node_ids:
+            node = self._view.candidates.get(node_id or "")
+            record = self._actor.system.membership.get_member(node_id or "")
+            if not (node and node.is_available and node.held_name and record) or record.stall_s > 0:
+                return False
+        return True
 
     async def _test_pipeline(self, members: Members, outage: _Outage) -> None:
         """A link needs two failed probes, or one and a report: over a long link, the first may time out connecting."""

@@ -18,25 +18,25 @@ from stagewire.transport.interface import NodeId
 
 PROBE_LANE = 31
 PROBE_TIMEOUT_S = 3.0  # For one train. Covers a connection handshake over a 400 ms link.
-FRAME_BYTES = 2**16
+MAX_FRAME_BYTES = 2**16  # A frame has the size of one activation, up to this.
 TRAIN_TIME_S = 0.02  # A train occupies the link for about this long, and the link then rests for as long.
 MAX_TRAIN_FRAME_COUNT = 64
 MAX_TRAIN_GROWTH = 4
 MAX_TRAIN_COUNT = 8
 SAMPLE_COUNT = 3  # Competing work only lowers a train's rate, so the estimate is the maximum of this many.
-MAX_RATE = MAX_TRAIN_FRAME_COUNT * FRAME_BYTES / (TRAIN_TIME_S / 2)  # The longest train cannot tell faster links apart.
+MAX_FRAMES_PER_S = MAX_TRAIN_FRAME_COUNT / (TRAIN_TIME_S / 2)  # The longest train cannot tell faster links apart.
 REPORT_INTERVAL_S = 5.0
 REPORT_TOLERANCE = 0.25  # A rate that changed by a smaller fraction is not reported again.
-
-_PAYLOAD = bytes(FRAME_BYTES)
 
 
 class LinkProber(Actor):
     message_types = (ProbeLink, ProbeFrame)
 
-    def __init__(self, system: ActorSystem, get_traffic_rates: Callable[[], Mapping[NodeId, float]]) -> None:
+    def __init__(
+        self, system: ActorSystem, activation_bytes: int, get_traffic_rates: Callable[[], Mapping[NodeId, float]]
+    ) -> None:
         super().__init__(system, PROBER_ACTOR_ID)
-        self.sent_bytes = 0
+        self._payload = bytes(min(activation_bytes, MAX_FRAME_BYTES))
         self._get_traffic_rates = get_traffic_rates
         self._reported_rates: dict[NodeId, float] = {}
 
@@ -70,21 +70,20 @@ class LinkProber(Actor):
             transfer_s = max(elapsed_s - round_trip_s, elapsed_s / 2, 2 * (elapsed_s - half_s))
             # A shorter train mostly measures the noise of the round trip.
             if transfer_s >= TRAIN_TIME_S / 2 or frame_count == MAX_TRAIN_FRAME_COUNT:
-                rates.append(min(frame_count * FRAME_BYTES / transfer_s, MAX_RATE))
-            if len(rates) == SAMPLE_COUNT or MAX_RATE in rates:
+                rates.append(min(frame_count / transfer_s, MAX_FRAMES_PER_S))
+            if len(rates) == SAMPLE_COUNT or MAX_FRAMES_PER_S in rates:
                 break
             growth = min(TRAIN_TIME_S / transfer_s, MAX_TRAIN_GROWTH)
             frame_count = min(2 * math.ceil(frame_count * growth / 2), MAX_TRAIN_FRAME_COUNT)
             await asyncio.sleep(elapsed_s)
-        return max(rates, default=None)
+        return max(rates) * len(self._payload) if rates else None
 
     async def _time_train(self, peer: ActorAddress, frame_count: int) -> float:
         """Return the seconds until `peer` has acknowledged `frame_count` frames."""
         clock = self.system.environment.clock
         started_at = clock.now()
         for _ in range(frame_count):
-            self.send(peer, ProbeFrame(), _PAYLOAD, PROBE_LANE)
-        self.sent_bytes += frame_count * FRAME_BYTES
+            self.send(peer, ProbeFrame(), self._payload, PROBE_LANE)
         await self.call(peer, ProbeFrame(), ProbeFrame, PROBE_TIMEOUT_S, PROBE_LANE)
         return clock.now() - started_at
 

@@ -127,7 +127,7 @@ class Planner(Actor):
             if not plan.items() & self._plan.items():
                 self._plan_changed_at = now
             self._plan = plan
-        # A backup never submits releases alone: the leader may be loading a spare for a name that is still held.
+        # A backup never submits releases alone: it does not see the leader's suggestions until nodes accept them.
         is_overdue = any(self._plan.values()) and now - self._plan_changed_at >= view.rank * BACKUP_DELAY_S
         if view.rank == 0 or is_overdue:
             self._submit_plan(self._plan, "vacancy")
