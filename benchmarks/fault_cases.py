@@ -110,6 +110,7 @@ def measure_distant_replacement(trial):
 
 def measure_two_sites(trial, pipeline_count=8):
     """Free stages start in random order, half of them at a second site 300 ms away."""
+    pipeline_count += pipeline_count % 2
     with trial.open_cluster(0, has_network=True) as scenario:
         cluster = scenario.cluster
         specs = [

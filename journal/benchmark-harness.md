@@ -56,3 +56,11 @@ For completed `chat` streams with 177 tokens on average:
 | Both | 1,260 |
 
 Ten minutes of 900 streams are then about 40 MB. A stage's gzipped event log grows by about 30 bytes a second.
+
+## What the new faults found
+
+| Where | Found |
+|---|---|
+| 150 seeds with disk and clock faults | A read in the same group as a failed fsync crashed the log's actor. Stores that started with their clocks ahead never restored expired copies. |
+| 900 seeds on the new scheduler | Later chunks of a failed sequence were counted against its request, which failed in 12 ms while the stage was at fault. A retried request went to the back of the KV queue each time, and received nothing for 50 s. |
+| Real processes on saturated cores | Accepted long prompts waited 31 to 45 s for their first token with no fault, and were moved between pipelines meanwhile. |
