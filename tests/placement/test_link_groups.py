@@ -132,6 +132,24 @@ def test_low_traffic_rate_that_probes_contradict_moves_nothing(seed=0):
         assert len(cluster.world.get_events("link_rates_measured")) == 1
 
 
+def test_rates_that_vary_at_random_move_nothing(seed=0):
+    with open_cluster(seed, stage_count=4, activation_bytes=ACTIVATION_BYTES) as cluster:
+        hosts, rules = [f"stage-{index}" for index in range(16)], []
+
+        def slow_random_hosts():
+            while rules:
+                cluster.network.remove_rule(rules.pop())
+            conditions = LinkConditions(bytes_per_s=500 * ACTIVATION_BYTES)
+            rules.append(cluster.network.add_conditions(conditions, cluster.world.random.sample(hosts, 6)))
+            cluster.world.call_later(0.5, slow_random_hosts)
+
+        slow_random_hosts()
+        cluster.start(4, placement="free")
+        cluster.world.run_for(20)
+        assert cluster.world.get_events("link_groups_rejected")
+        assert cluster.world.get_events("name_released") == []
+
+
 def test_next_planner_continues_without_new_probes(seed=0):
     with open_cluster(seed) as cluster:
         cluster.start(3, placement="free")

@@ -7,6 +7,7 @@ the faster of the recent probes, so no rate is built in.
 import math
 from collections import Counter, deque
 from collections.abc import Iterable, Mapping
+from random import Random
 
 # Links inside a group differ by up to 2 times, because of their hosts' CPUs.
 SLOW_LINK_RATIO = 2.2
@@ -32,12 +33,30 @@ class LinkClassifier:
         rates = sorted(self.recent_rates)
         return rates[int(REFERENCE_QUANTILE * len(rates))] / SLOW_LINK_RATIO if rates else 0.0
 
+    @property
+    def needs_confirmation(self) -> bool:
+        return len(self._sizes) > 1 and not self._sizes.keys() <= self.confirmed_groups
+
+    def choose_test_link(self, random: Random, is_inside: bool) -> tuple[str, str] | None:
+        """Return two hosts of one group, or of two. Each group is equally likely, whatever its size."""
+        options = [group for group, size in self._sizes.items() if size >= (2 if is_inside else 1)]
+        if not options or len(self._sizes) < 2:
+            return None
+        group = random.choice(options)
+        members = [host for host in self.groups if self.groups[host] == group]
+        if is_inside:
+            host, other = random.sample(members, 2)
+            return host, other
+        others = [host for host in self.groups if self.groups[host] not in (group, None)]
+        return random.choice(members), random.choice(others)
+
     def restart(self, groups: Mapping[str, int | None] = {}, recent_rates: Iterable[float] = ()) -> None:
         self.groups = dict(groups)
         self.recent_rates = deque(recent_rates, maxlen=RATE_HISTORY_LENGTH)
         self._results: dict[str, list[tuple[int, float | None]]] = {}  # The probes of each unclassified host.
         self._sizes = Counter(group for group in groups.values() if group is not None)
         self._slowest_accepted_rate, self._fastest_rejected_rate = math.inf, 0.0
+        self.confirmed_groups = set(self._sizes)  # Those that fresh probes have reproduced.
 
     def remove_host(self, host: str) -> None:
         self._results.pop(host, None)

@@ -15,6 +15,9 @@ from stagewire.transport.address import parse_address
 from stagewire.transport.interface import NodeId
 
 MAX_CONCURRENT_PROBE_COUNT = 16  # Each host takes part in one probe at a time.
+# Busy CPUs also make links slow, at random. So a new group counts only if fresh probes agree with the classification.
+CONFIRMATION_PROBE_COUNT = 16
+MAX_DISAGREEMENT_COUNT = 2
 MIN_RESURVEY_INTERVAL_S = 60.0  # Doubles after each repeated survey, so one slow link cannot keep the probes running.
 
 
@@ -24,6 +27,8 @@ class _Site:
     node_ids: dict[str, NodeId] = field(default_factory=dict)  # One node of each host.
     published_groups: dict[str, int | None] = field(default_factory=dict)  # The last complete classification.
     probes: list[tuple[str, str, float]] = field(default_factory=list)  # The hosts and rates since then.
+    is_confirming: bool = False
+    needs_resurvey: bool = False
 
 
 class LinkSurvey(Actor):
@@ -57,6 +62,9 @@ class LinkSurvey(Actor):
         for node_id, (site_name, host) in self._locations.items():
             self._get_site(site_name).node_ids[host] = node_id
         for site in self._sites.values():
+            if site.needs_resurvey and self._environment.clock.now() >= self._resurvey_at:
+                site.needs_resurvey = False
+                site.classifier.restart()
             for host in [host for host in site.classifier.groups if host not in site.node_ids]:
                 site.classifier.remove_host(host)
         self._start_probes()
@@ -97,7 +105,12 @@ class LinkSurvey(Actor):
                     member_host = members.pop(self._environment.random.randrange(len(members)))
                     self._busy_hosts |= {host, member_host}
                     self.spawn_task(self._probe_hosts(site, host, member_host))
-            if site.node_ids.keys() <= classifier.groups.keys() and classifier.groups != site.published_groups:
+            if site.is_confirming or not site.node_ids.keys() <= classifier.groups.keys():
+                continue
+            if classifier.needs_confirmation:
+                site.is_confirming = True
+                self.spawn_task(self._confirm_groups(name, site))
+            elif classifier.groups != site.published_groups:
                 self._log_rates(name)
                 self._publish_groups(name)
                 self._informed_ids.clear()
@@ -111,6 +124,32 @@ class LinkSurvey(Actor):
             site.probes.append((host, member_host, rate))
         if self._is_leader:
             self._start_probes()
+
+    async def _confirm_groups(self, site_name: str, site: _Site) -> None:
+        classifier, disagreement_count = site.classifier, 0
+        groups, tested_groups = classifier.groups, {group for group in classifier.groups.values() if group is not None}
+        for index in range(CONFIRMATION_PROBE_COUNT):
+            is_inside = index % 2 == 0
+            link = classifier.choose_test_link(self._environment.random, is_inside)
+            if link and disagreement_count <= MAX_DISAGREEMENT_COUNT:
+                rate = await self._measure_rate(*(site.node_ids.get(host, "") for host in link))
+                disagreement_count += rate is None or (rate >= classifier.threshold) != is_inside
+        site.is_confirming = False
+        if classifier.groups is not groups:  # The classification has restarted.
+            return
+        if disagreement_count <= MAX_DISAGREEMENT_COUNT:
+            classifier.confirmed_groups |= tested_groups
+            return
+        self._environment.log.write_event("link_groups_rejected", site=site_name, group_count=len(tested_groups))
+        classifier.restart(dict.fromkeys(groups) | site.published_groups, classifier.recent_rates)
+        site.probes, site.needs_resurvey = [], True
+        self._postpone_resurvey()
+
+    def _postpone_resurvey(self) -> None:
+        now = self._environment.clock.now()
+        is_repeated = now < self._resurvey_at + self._resurvey_interval_s
+        self._resurvey_interval_s = 2 * self._resurvey_interval_s if is_repeated else MIN_RESURVEY_INTERVAL_S
+        self._resurvey_at = now + self._resurvey_interval_s
 
     async def _measure_rate(self, source_id: NodeId, target_id: NodeId) -> float | None:
         self.probe_count += 1
@@ -169,9 +208,7 @@ class LinkSurvey(Actor):
         self._busy_hosts -= hosts
         now = self._environment.clock.now()
         if now >= self._resurvey_at and all(rate is not None and rate < site.classifier.threshold for rate in rates):
-            is_repeated = now < self._resurvey_at + self._resurvey_interval_s
-            self._resurvey_interval_s = 2 * self._resurvey_interval_s if is_repeated else MIN_RESURVEY_INTERVAL_S
-            self._resurvey_at = now + self._resurvey_interval_s
+            self._postpone_resurvey()
             site.classifier.restart()
 
 
