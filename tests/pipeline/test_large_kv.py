@@ -64,7 +64,8 @@ def test_copies_after_a_failover_do_not_delay_tokens_on_a_shared_link(cluster):
     copied_bytes = get_table(cluster, 1).sender.copied_bytes
     cluster.verify_completion()
     assert get_table(cluster, 1).sender.copied_bytes - copied_bytes > len(clients) * PROMPT_COUNT * ROW_BYTES
-    assert find_longest_gap(clients) < 0.15
+    # Each of the three links holds about five blocks of 8 ms. Without a window, it would hold 960 ms of copies.
+    assert find_longest_gap(clients) < 0.2
 
 
 @pytest.mark.parametrize("fault", ["source_killed", "source_paused", "blocks_dropped", "blocks_corrupted"])

@@ -1,5 +1,8 @@
 """A fetch of KV blocks that takes many seconds in all. Durations are virtual."""
 
+from msgspec.structs import replace
+
+from stagewire.config import ComputeConfig
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
@@ -8,7 +11,8 @@ from tests.support.pipelines import count_processed_positions, get_attempt_reaso
 
 def test_advancing_fetch_causes_neither_a_takeover_nor_a_replay():
     prompt_count, max_tokens = 4000, 400
-    with SimulatedCluster(config=SMALL_CONFIG).start() as cluster:
+    config = replace(SMALL_CONFIG, compute=ComputeConfig(prefill_delay_ms=5))  # A replay takes 20 s.
+    with SimulatedCluster(config=config).start() as cluster:
         start_streams(cluster, 1, prompt_count, max_tokens)
         cluster.world.run_for(1)
         cluster.find_holder(0, 1).process.kill()

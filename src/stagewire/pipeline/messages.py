@@ -158,6 +158,7 @@ class Prefill(msgspec.Struct, array_like=True, gc=False):
     due_in_s: float
     position_count: int  # That remain.
     is_waiting_for_kv: bool
+    waited_s: float = 0.0
 
 
 class PipelineStatus(EpochMessage, tag="pipeline_status"):

@@ -26,12 +26,6 @@ def create_refusal(reason: str, retry_after_s: float = 1.0) -> OverloadedError:
     return OverloadedError("overloaded", reason, max(1.0, retry_after_s))
 
 
-def get_backlog_limit(estimate: Estimate) -> float:
-    """Return the most other work for a pipeline that takes the request. A very long prompt may lose a tenth more."""
-    own_s = max(estimate.service_s, estimate.own_count * estimate.position_time_s)
-    return max(MAX_TOKEN_WAIT_S, (1 + MIN_QUEUE_SHARE) * estimate.overtaken_s) - own_s
-
-
 def compute_stream_limit(config: EntryConfig, view: PipelineView) -> int:
     """Return the number of streams at which the pipeline's token time reaches the longest acceptable one."""
     if config.max_streams_per_pipeline is not None:
@@ -71,17 +65,21 @@ class AdmissionController:
         # A prompt that only a much slower pipeline could start at once is better refused.
         max_s = max(MAX_TOKEN_WAIT_S, (1 + MIN_QUEUE_SHARE) * min(item.service_s for _, item in estimates))
         estimates = [(view, item) for view, item in estimates if item.service_s <= max_s]
-        if feasible := {view: item for view, item in estimates if item.queue_s <= self.get_queue_limit(item)}:
+        if feasible := {view: item for view, item in estimates if self.is_feasible(item)}:
             return feasible
-        queue_s, limit_s = estimates[0][1].queue_s, self.get_queue_limit(estimates[0][1])
-        reason = f"the prompt would wait {queue_s:.1f} s for others, over the limit of {limit_s:.1f} s"
-        raise create_refusal(reason, queue_s - limit_s)
+        best = estimates[0][1]
+        reason = f"the prompt would wait {best.queue_s:.1f} s for others, and delay {best.overtaken_s:.1f} s of prompts"
+        raise create_refusal(f"{reason}; the queue is full", best.queue_s - self.get_queue_limit(best))
 
     def get_queue_limit(self, estimate: Estimate) -> float:
-        """The request must start in time, and must not push the prompts that it overtakes beyond the promise."""
         target_s = min(self._config.first_token_target_s or MAX_TOKEN_WAIT_S, MAX_TOKEN_WAIT_S)
-        limit_s = min(MAX_QUEUE_TIME_S, max(target_s - estimate.service_s, MIN_QUEUE_SHARE * target_s))
-        return min(limit_s, get_backlog_limit(estimate) - estimate.overtaken_s) if estimate.overtaken_s else limit_s
+        return min(MAX_QUEUE_TIME_S, max(target_s - estimate.service_s, MIN_QUEUE_SHARE * target_s))
+
+    def is_feasible(self, estimate: Estimate, other_count: int = 0) -> bool:
+        """It must start in time and keep the promise to those that it overtakes, beside `other_count` like it."""
+        own_s = estimate.own_count * estimate.position_time_s
+        has_turn = estimate.queue_s + other_count * own_s <= self.get_queue_limit(estimate)
+        return has_turn and (1 + other_count) * own_s <= estimate.slack_s
 
     def check_paused_request(self, record: RequestRecord, paused_s: float, paused_count: int) -> None:
         """With no pipeline ready: `paused_s` is what one pipeline will need for the waiting requests and this one."""

@@ -1,11 +1,14 @@
 """When a request would get its next token on a pipeline. Admission, routing, hedging and moves all ask here (S3)."""
 
+import math
 from typing import NamedTuple
 
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.stream import Demand
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.messages import MAX_TOKEN_WAIT_S
+
+LONG_PROMPT_DELAY_SHARE = 0.1
 
 
 class Estimate(NamedTuple):
@@ -14,6 +17,7 @@ class Estimate(NamedTuple):
     overtaken_s: float  # Of the work with later deadlines.
     position_time_s: float  # For each position in the queue.
     own_count: int  # The positions to compute for the request.
+    slack_s: float  # By which that work may be delayed without missing the promise of a token.
 
     @property
     def total_s(self) -> float:
@@ -32,7 +36,8 @@ def estimate_next_token(
     Each attempt that the pipeline has not yet reported counts `burst_factor` times, for those of other entry nodes.
     """
     status, cost, due_at = view.status, view.status.cost, demand.get_deadline(view)
-    preceding_count = following_count = 0
+    preceding_count = 0
+    following: list[tuple[float, int, float]] = []  # Deadline, positions and seconds waited.
     own_count, has_capacity = None, demand.block_count <= count_free_blocks(view) or not view.sequence_count
     for prefill in status.prefills:
         if prefill.attempt_id == attempt_id:
@@ -40,12 +45,12 @@ def estimate_next_token(
         elif view.received_at + prefill.due_in_s <= due_at:
             preceding_count += prefill.position_count
         else:
-            following_count += prefill.position_count
+            following.append((view.received_at + prefill.due_in_s, prefill.position_count, prefill.waited_s))
     for attempt in view.unreported:
         if attempt.due_at <= due_at:
             preceding_count += burst_factor * attempt.position_count
         else:
-            following_count += burst_factor * attempt.position_count
+            following.append((attempt.due_at, burst_factor * attempt.position_count, 0.0))
     stream_count = max(0, view.sequence_count - len(status.prefills) - len(view.unreported))
     position_time_s = cost.predict_position_time(stream_count, demand.position_count / 2)
     if own_count is None:
@@ -66,10 +71,23 @@ def estimate_next_token(
     return Estimate(
         queue_s + (0.0 if has_capacity else MAX_TOKEN_WAIT_S / 2),
         service_s,
-        following_count * position_time_s,
+        sum(count for _, count, _ in following) * position_time_s,
         position_time_s,
         own_count,
+        _compute_slack(following, preceding_count, position_time_s),
     )
+
+
+def _compute_slack(following: list[tuple[float, int, float]], preceding_count: int, position_time_s: float) -> float:
+    slack_s = math.inf
+    for _, position_count, waited_s in sorted(following):
+        preceding_count += position_count
+        own_s = position_count * position_time_s
+        if waited_s + own_s > MAX_TOKEN_WAIT_S:  # It misses the promise even alone, so short prompts may pass.
+            slack_s = min(slack_s, own_s * LONG_PROMPT_DELAY_SHARE)
+        else:
+            slack_s = min(slack_s, MAX_TOKEN_WAIT_S - waited_s - preceding_count * position_time_s)
+    return slack_s
 
 
 def _estimate_restore(view: PipelineView, demand: Demand, position_time_s: float) -> float:

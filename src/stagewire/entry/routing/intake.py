@@ -11,7 +11,7 @@ from stagewire.config import EntryConfig
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.routing.admission import AdmissionController, create_refusal, get_backlog_limit
+from stagewire.entry.routing.admission import AdmissionController, create_refusal
 from stagewire.entry.routing.deadlines import compute_first_token_time
 from stagewire.entry.routing.estimate import count_free_blocks, estimate_next_token
 from stagewire.entry.routing.fair_share import Usage, UsageTable
@@ -135,10 +135,9 @@ class Intake:
             return
         is_refused = False
         for view, estimate in itertools.islice(feasible.items(), MAX_RESERVATION_ATTEMPTS):
-            limits_s = (
-                self._admission.get_queue_limit(estimate),
-                max(0.0, get_backlog_limit(estimate), estimate.queue_s),
-            )
+            backlog_s = estimate.queue_s + estimate.overtaken_s + min(estimate.slack_s, MAX_TOKEN_WAIT_S)
+            own_s = estimate.own_count * estimate.position_time_s
+            limits_s = self._admission.get_queue_limit(estimate), max(backlog_s - own_s, estimate.queue_s)
             max_counts = (round(limit_s / estimate.position_time_s) for limit_s in limits_s)
             counts = demand.block_count, demand.position_count - demand.stored_count
             request = ReserveCapacity(record.request_id, *counts, demand.get_deadline(view) - now, *max_counts)
@@ -158,10 +157,9 @@ class Intake:
         entry_count = self._router.entry_count
         if count_free_blocks(view, entry_count) - entry_count * demand.block_count < view.status.cost.kv_capacity / 2:
             return False
-        estimate = estimate_next_token(view, demand, now, burst_factor=entry_count)
-        return estimate.queue_s + (
-            entry_count - 1
-        ) * estimate.own_count * estimate.position_time_s <= self._admission.get_queue_limit(estimate)
+        return self._admission.is_feasible(
+            estimate_next_token(view, demand, now, burst_factor=entry_count), entry_count - 1
+        )
 
     def _create_demand(self, record: RequestRecord, packed_prompt: bytes, arrived_at: float) -> Demand:
         demand = Demand(

@@ -85,7 +85,9 @@ class MigrationPolicy:
             self._failover.replace_attempts([attempt], AttemptReason.REBALANCE, target)
 
     def _estimate_move(self, stream: Stream, target: PipelineView, now: float) -> float:
-        return estimate_next_token(target, stream.demand, now, burst_factor=self._router.entry_count).total_s
+        """A move must not gain its time from the prompts that it overtakes."""
+        estimate = estimate_next_token(target, stream.demand, now, burst_factor=self._router.entry_count)
+        return estimate.total_s + estimate.overtaken_s
 
     def _rebalance_streams(self, views: list[PipelineView], now: float) -> None:
         """Prepare one move at a time from each slow pipeline, by making its target the stream's first standby."""

@@ -79,7 +79,13 @@ class AttemptTable:
     def list_prefills(self) -> list[Prefill]:
         now = self._clock.now()
         return [
-            Prefill(attempt_id, attempt.due_at - now, attempt.remaining_count, attempt.unopened_count is None)
+            Prefill(
+                attempt_id,
+                attempt.due_at - now,
+                attempt.remaining_count,
+                attempt.unopened_count is None,
+                now - attempt.waiting_since,
+            )
             for attempt_id, attempt in self.attempts.items()
             if not attempt.has_token
         ] + [

@@ -125,6 +125,15 @@ class Batcher:
         slack_s = self.token_interval_s - self.token_time_s
         return max(slack_s, NOTICEABLE_DELAY_S / 4) if self.stream_count else NOTICEABLE_DELAY_S
 
+    def get_queue_delay(self) -> float:
+        """Return the slack for each link. It leaves out the ring time, which the links' own queues lengthen."""
+        cost, slack_s = self.cost, self.get_token_slack()
+        if self.stream_count:
+            busy_s = -(-self.stream_count // self._batch_size) * cost.predict_occupancy(self._batch_size)
+            token_time_s = max(busy_s, self.token_time_s - cost.ring_time_s)
+            slack_s = max(slack_s * token_time_s / self.token_time_s, NOTICEABLE_DELAY_S / 4)
+        return slack_s / cost.stage_count
+
     def _plan_prefill(self) -> None:
         cost, slowest, stream_count = self.cost, self.cost.slowest, self.stream_count
         size = cost.choose_chunk_size(sum(item.spec.input_count - item.start_position for item in self._prompts))
