@@ -49,6 +49,7 @@ class PipelineCost(msgspec.Struct, array_like=True):
     kv_capacity: int = 0  # In blocks: the smallest of the stages.
     activation_bytes: int = 1
     is_stale: bool = False  # A link has carried no prompt for a while, so its rate may have changed.
+    achieved_position_s: float = 0.0  # The time for one position during recent backlogs.
 
     def add_stage(self, cost: PassCost, link_s: float, kv_capacity: int) -> None:
         total, slowest = self.total, self.slowest
@@ -106,6 +107,10 @@ class PipelineCost(msgspec.Struct, array_like=True):
         size = max(size, min(spread_count * (MIN_BATCHING_GAIN - 1), negligible_s / position_s, BLOCK_POSITIONS / 2))
         # Powers of two fill the tiles of a model's kernels, and let frames reuse each other's buffers.
         return max(1, min(1 << int(size * 2**0.5).bit_length() >> 1, MAX_POOLED_BYTES // self.activation_bytes))
+
+    def estimate_position_time(self, stream_count: int, context_count: float = 0.0, lateness: float = 1.0) -> float:
+        """Return the predicted time for one prompt position, or the achieved one if that is longer."""
+        return max(self.predict_position_time(stream_count, context_count, lateness), self.achieved_position_s)
 
     def get_assumed_position_time(self) -> float:
         """Return what a queued position may cost, as long as no recent prompt has confirmed the links' rates."""

@@ -52,7 +52,7 @@ def estimate_next_token(
         else:
             following.append((attempt.due_at, burst_factor * attempt.position_count, 0.0))
     stream_count = max(0, view.sequence_count - len(status.prefills) - len(view.unreported))
-    position_time_s = cost.predict_position_time(stream_count, demand.position_count / 2)
+    position_time_s = cost.estimate_position_time(stream_count, demand.position_count / 2)
     if own_count is None:
         own_count = demand.position_count - demand.stored_count
         restore_s = _estimate_restore(view, demand, position_time_s)
@@ -64,7 +64,7 @@ def estimate_next_token(
     service_s = restore_s + (own_count - last_count) * position_time_s + pass_s
     if preceding_count:  # Prompts that would be late get a larger share.
         lateness = (preceding_count * position_time_s + service_s) / max(demand.due_at - now, service_s)
-        position_time_s = cost.predict_position_time(stream_count, demand.position_count / 2, lateness)
+        position_time_s = cost.estimate_position_time(stream_count, demand.position_count / 2, lateness)
     position_time_s = max(position_time_s, cost.get_assumed_position_time())
     is_urgent = own_count == last_count and demand.due_at <= now + 2 * pass_s  # It travels with the tokens.
     queue_s = 0.0 if is_urgent else preceding_count * position_time_s

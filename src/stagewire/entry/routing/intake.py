@@ -21,7 +21,14 @@ from stagewire.entry.routing.router import Router
 from stagewire.entry.routing.stream import Demand, Stream, count_reserved_blocks, get_cache_namespace, list_used_fields
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.cost import ASSUMED_LINK_BYTES_PER_S, NOTICEABLE_DELAY_S, PipelineCost
-from stagewire.pipeline.messages import MAX_TOKEN_WAIT_S, CapacityReserved, Location, ReserveCapacity, pack_token_ids
+from stagewire.pipeline.messages import (
+    MAX_DEADLINE_S,
+    MAX_TOKEN_WAIT_S,
+    CapacityReserved,
+    Location,
+    ReserveCapacity,
+    pack_token_ids,
+)
 
 MAX_RESERVATION_COUNT = 1024
 MAX_RESERVATION_ATTEMPTS = 3
@@ -122,7 +129,7 @@ class Intake:
     def _check_outage(self, record: RequestRecord, entry_count: int) -> None:
         # The pipeline that returns may be the slowest, and may have lost every block.
         paused = [stream for stream in self._streams if stream.detached_since is None]
-        times = (cost.predict_position_time(cost.stage_count) for cost in self._costs.values())
+        times = (cost.estimate_position_time(cost.stage_count) for cost in self._costs.values())
         position_count = entry_count * sum(stream.position_count for stream in paused) + len(record.prompt_ids)
         paused_s = position_count * max(times, default=self._assumed_position_time_s)
         self._admission.check_paused_request(record, paused_s, len(paused))
@@ -162,9 +169,7 @@ class Intake:
         )
 
     def _create_demand(self, record: RequestRecord, packed_prompt: bytes, arrived_at: float) -> Demand:
-        demand = Demand(
-            len(record.prompt_ids), count_reserved_blocks(record), arrived_at, arrived_at + MAX_TOKEN_WAIT_S
-        )
+        demand = Demand(len(record.prompt_ids), count_reserved_blocks(record), arrived_at, arrived_at + MAX_DEADLINE_S)
         if prefix := self._prefixes.find_prefix(hash_prefixes(get_cache_namespace(record), packed_prompt)):
             demand.locations[prefix[0]], demand.stored_count = True, prefix[1]
         if views := self._list_views(record):

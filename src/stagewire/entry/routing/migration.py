@@ -69,18 +69,20 @@ class MigrationPolicy:
         """Move a prompt or a replay with the blocks that it has. Each move doubles the time until the next."""
         stream, view = attempt.stream, attempt.view
         is_draining = view.status.is_draining
-        if stream.hedge or not (is_draining or now - attempt.opened_at > MIN_SLOW_DURATION_S * 2**stream.move_count):
+        if stream.hedge or (not is_draining and now - attempt.opened_at < MIN_SLOW_DURATION_S / 2):
             return
         self._table.update_demand(stream)
         remaining_s = estimate_next_token(view, stream.demand, now, attempt_id=attempt.attempt_id).total_s
-        if not is_draining and (remaining_s < MIN_SLOW_DURATION_S or now + remaining_s < stream.demand.due_at):
-            return
-        target = self._router.choose_pipeline(stream, self._router.list_alternatives(stream), now)
-        if target is None:
-            return
-        if is_draining:
+        is_late = remaining_s > MIN_SLOW_DURATION_S and now + remaining_s > stream.demand.due_at
+        views = self._router.list_alternatives(stream) if is_draining or is_late else []
+        target = self._router.choose_pipeline(stream, views, now)
+        if target is not None and is_draining:
             self._failover.replace_attempts([attempt], AttemptReason.DRAIN, target)
-        elif is_much_slower(remaining_s, self._estimate_move(stream, target, now)):
+        elif target is None or not is_much_slower(remaining_s, self._estimate_move(stream, target, now)):
+            attempt.slow_since = None
+        elif attempt.slow_since is None:
+            attempt.slow_since = now
+        elif now - attempt.slow_since > MIN_SLOW_DURATION_S / 2 * 2**stream.move_count:
             stream.move_count += 1
             self._failover.replace_attempts([attempt], AttemptReason.REBALANCE, target)
 

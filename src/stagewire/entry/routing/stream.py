@@ -46,6 +46,7 @@ class Attempt:
     copy_targets: list[Location] = field(default_factory=list)
     standbys_since: float = -math.inf
     checked_standbys_since: float = -math.inf  # Of the standbys that were last seen to have complete copies.
+    slow_since: float | None = None  # Since when another pipeline would give its first token much sooner.
     move_reason: AttemptReason | None = None  # If set, the stream moves once its copies are complete.
     move_target: PipelineView | None = None
     has_token: bool = False

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from stagewire.actor import ActorAddress
-from stagewire.pipeline.messages import OpenAttempt, SequenceSpec
+from stagewire.pipeline.messages import MAX_DEADLINE_S, OpenAttempt, SequenceSpec
 
 
 @dataclass(slots=True, eq=False)
@@ -30,6 +30,12 @@ class HeadAttempt:
     def waiting_since(self) -> float:
         """When its request arrived or had its previous token, until this attempt has one."""
         return self.opened_at + self.request.deadline.remaining_s - self.request.deadline.allowed_s
+
+    def can_wait(self, now: float) -> bool:
+        """A user notices each second of a pause in a stream, but hardly one more before a late first token."""
+        return self.spec.input_count == self.spec.prompt_count and now < max(
+            self.waiting_since + MAX_DEADLINE_S, self.due_at
+        )
 
     @property
     def remaining_count(self) -> int:

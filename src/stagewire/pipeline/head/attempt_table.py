@@ -203,7 +203,7 @@ class AttemptTable:
             self._running_block_count += attempt.spec.max_block_count
             wiring, cost = self._wiring, self.batcher.cost
             attempt.unopened_count = len(wiring.members)
-            position_time_s = cost.predict_position_time(self.batcher.stream_count)
+            position_time_s = cost.estimate_position_time(self.batcher.stream_count)
             spec = attempt.spec
             if cost.row_copy_s > position_time_s:  # A replay is faster than a fetch.
                 position_time_s = 0.0

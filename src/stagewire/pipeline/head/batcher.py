@@ -41,6 +41,7 @@ class Batcher:
     ) -> None:
         self.in_flight: dict[int, SentBatch] = {}  # By number, oldest first.
         self.cost = cost
+        self.finished_count = 0  # Positions on the bulk lanes.
         self.token_time_s = 0.0  # Without prefill.
         self.token_interval_s = 0.0  # The target.
         self._clock = clock
@@ -57,12 +58,17 @@ class Batcher:
         self._max_window = max(1, PREFILL_WINDOW_BYTES // cost.activation_bytes)
         self._max_batch_count: float = math.inf
         self._prefill_share = 0.0
-        self._mixes_batches = False
+        self._mixes_batches = self._is_ring_full = False
         self.update_plan()
 
     @property
     def stream_count(self) -> int:
         return len(self._streams)
+
+    @property
+    def has_backlog(self) -> bool:
+        """Whether positions wait for the window, and the first ones have passed every stage."""
+        return bool(self._prompts) and self._is_ring_full
 
     def add_input(self, attempt: HeadAttempt) -> None:
         """A short input that is due as soon as a token travels with the tokens, ahead of those that are due later."""
@@ -72,6 +78,7 @@ class Batcher:
             bisect.insort(self._ready, attempt, key=attrgetter("due_at"))
             self._streams.add(attempt)
         else:
+            self._is_ring_full &= bool(self._position_count)
             self._prompts.append(attempt)
         self.update_plan()
 
@@ -96,6 +103,8 @@ class Batcher:
         self._decode_batch_count -= not sent.is_bulk
         if sent.position_count:
             self._position_count -= sent.position_count
+            self.finished_count += sent.position_count if sent.is_bulk else 0
+            self._is_ring_full = sent.is_bulk or self._is_ring_full
             for attempt, (_, position, count, _) in zip(sent.attempts, sent.segments, strict=True):
                 attempt.processed_position = min(position + count, attempt.spec.input_count)
 
@@ -160,9 +169,9 @@ class Batcher:
             position_count = attempt.spec.input_count - attempt.start_position
             due_at = attempt.opened_at + attempt.request.deadline.remaining_s
             attempt.due_at = self.cost.postpone_deadline(attempt.waiting_since, due_at, position_count)
-        position_s = self.cost.predict_position_time(self.stream_count)
-        self._prompts.sort(key=attrgetter("due_at"))
+        position_s = self.cost.estimate_position_time(self.stream_count)
         finished_at, lateness = self._clock.now(), 1.0
+        self._prompts.sort(key=lambda attempt: (attempt.can_wait(finished_at), attempt.due_at))
         for attempt in self._prompts:
             finished_at += attempt.remaining_count * position_s
             lateness = max(lateness, (finished_at - attempt.waiting_since) / attempt.request.deadline.allowed_s)

@@ -11,6 +11,7 @@ from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, PipelineCost
 from stagewire.pipeline.execution.stage_report import StageReporter
 from stagewire.pipeline.head.attempt_table import AttemptTable
 from stagewire.pipeline.head.batcher import Batcher
+from stagewire.pipeline.head.cost_tracker import CostTracker
 from stagewire.pipeline.messages import (
     AttemptEnded,
     EndReason,
@@ -29,7 +30,6 @@ from stagewire.transport.interface import NodeId, Timer
 BUSY_INTERVAL_S = NOTICEABLE_DELAY_S
 IDLE_INTERVAL_S = 0.5
 MIN_INTERVAL_S = 0.005  # Between the first heartbeats of an epoch, and between two statuses.
-RING_TIME_WEIGHT = 1 / 8
 
 
 class PipelineHead:
@@ -52,7 +52,8 @@ class PipelineHead:
         self._attempt_numbers: dict[NodeId, int] = {}
         self._status = PipelineStatus(pipeline, 0)
         self._is_status_scheduled = False
-        self._published_at = self._committed_at = -math.inf
+        self._published_at = self._committed_at = self._returned_at = -math.inf
+        self._costs = self._create_tracker()
         self._interval_s = IDLE_INTERVAL_S
         self._timer: Timer = context.actor.call_later(IDLE_INTERVAL_S, self._handle_timer)
 
@@ -95,16 +96,13 @@ class PipelineHead:
     def handle_heartbeat(self, wiring: Wiring, heartbeat: Heartbeat) -> None:
         """Process a heartbeat that has passed every stage."""
         status, report, is_first = self._status, heartbeat.report, self.table is None
-        round_trip_s, previous_s = self.coordinator.complete_heartbeat(heartbeat), status.cost.ring_time_s
-        status.cost = cost = report.cost
-        cost.activation_bytes = self._context.backend.activation_bytes
-        cost.row_copy_s = cost.slowest_link_s * self._context.backend.kv_bytes_per_token / cost.activation_bytes
-        # One late heartbeat does not make a ring slow, and one early one shows that it is not.
-        smoothed_s = previous_s + (min(round_trip_s, 4 * previous_s) - previous_s) * RING_TIME_WEIGHT
-        cost.ring_time_s = min(smoothed_s, 2 * round_trip_s) if status.is_ready else round_trip_s
+        round_trip_s, now = self.coordinator.complete_heartbeat(heartbeat), self._clock.now()
+        elapsed_s, self._returned_at = min(now - self._returned_at, 2 * IDLE_INTERVAL_S), now
+        self._costs.record_heartbeat(report.cost, round_trip_s, elapsed_s, is_ready=status.is_ready)
         if self.table is None:
             self.table = self._create_table(wiring, report)
-        self.table.batcher.cost = cost
+        self._costs.record_prefill(self.table.batcher.finished_count, self.table.batcher.has_backlog, elapsed_s)
+        status.cost = self.table.batcher.cost = self._costs.cost
         self.table.batcher.update_plan()
         self.table.batcher.send_batches()
         status.is_draining, status.interval_s = heartbeat.is_draining, heartbeat.interval_s
@@ -119,6 +117,9 @@ class PipelineHead:
         self._publish_status(is_advancing=not report.is_stalled)
         if is_first:  # The other stages get their leases from the second heartbeat.
             self._handle_timer()
+
+    def _create_tracker(self) -> CostTracker:
+        return CostTracker(self._context.backend.activation_bytes, self._context.backend.kv_bytes_per_token)
 
     def _create_table(self, wiring: Wiring, report: RingReport) -> AttemptTable:
         context, sampling_fields = self._context, frozenset(report.sampling_fields or ())
@@ -138,6 +139,7 @@ class PipelineHead:
     def _start_epoch(self) -> None:
         if wiring := self._context.fence.wiring:
             self._status, self._committed_at = PipelineStatus(wiring.pipeline, wiring.epoch), self._clock.now()
+            self._costs = self._create_tracker()
             self._handle_timer()
 
     def _handle_timer(self) -> None:

@@ -21,6 +21,7 @@ class _SentFrame(NamedTuple):
     sent_bytes: int  # On the link, up to the end of this frame.
     acknowledged_bytes: int  # On the link, when this frame was sent.
     preceding_count: int  # Frames in flight at that time.
+    sending_s: float  # Since the oldest of those was sent.
     fills_window: bool
 
 
@@ -96,7 +97,15 @@ class DelayWindow:
         if is_tracked:
             fills_window = bool(frames) and self._sent_bytes - self._acknowledged_bytes >= self._size_bytes
             frames.append(
-                _SentFrame(number, now, self._sent_bytes, self._acknowledged_bytes, len(frames), fills_window)
+                _SentFrame(
+                    number,
+                    now,
+                    self._sent_bytes,
+                    self._acknowledged_bytes,
+                    len(frames),
+                    now - frames[0].sent_at if frames else 0.0,
+                    fills_window,
+                )
             )
 
     def record_acknowledgement(self, number: int, queue_delay_s: float, now: float) -> None:
@@ -117,7 +126,9 @@ class DelayWindow:
             if delay_s > target_s or 2 * flight_bytes >= self._size_bytes:  # A window that limits nothing stays.
                 change = byte_count * min(max(target_s / delay_s - 1, -0.5), 1.0)
                 self._size_bytes = min(max(self._size_bytes + change, MIN_FRAME_COUNT * byte_count), MAX_WINDOW_BYTES)
-            self._record_rate(frame, delay_s / flight_bytes, frame.fills_window or delay_s > target_s, now)
+            self._record_rate(
+                frame, max(delay_s, frame.sending_s) / flight_bytes, frame.fills_window or delay_s > target_s, now
+            )
             self.acknowledged_count, self.acknowledged_at = self.acknowledged_count + 1, now
 
     def discard_frames(self) -> None:
