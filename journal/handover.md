@@ -25,6 +25,10 @@ nodes' loads, another node loads too, and the first to finish claims.
 
 Of the 10 to 13 s, 5 pass before the pipeline is reported unready.
 
+**On real processes,** 7 rolling replacements in 3 free pipelines under 15 `chat` streams, one run at a load average of
+30 to 48 on 32 cores: the gap was 222 ms (p50) and 672 ms (p99), which misses the 200 ms target. Streams that no fault
+touched had 134 and 615 ms, so the run cannot resolve the handover's share.
+
 **Index changes after a mass loss.** 480 free nodes, one seed. The planner acted on each death as it was declared, and
 so changed the index of survivors that a later death would have matched with a vacancy of their own index. Index changes
 now wait until no death has been declared for 0.5 s. Moves that keep the index do not wait.

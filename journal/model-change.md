@@ -20,3 +20,4 @@ is that quick. The choice now falls back on member records, and the longest wait
 **On real processes,** `tests/scenarios/test_model_change.py`: 3 pipelines of 4 stages and 3 entry nodes, all restarted
 in random order under 12 `chat` streams, at a load average of 48 on 32 cores. All 120 requests completed, 88 of them on
 the old model. The longest token gap was 0.28 s. The longest first token was 4.25 s, and 3.7 s before the first restart.
+A second run, at a load average of 76, completed all 115 requests, with a longest wait of 5.1 s.
