@@ -50,6 +50,7 @@ class PipelineCost(msgspec.Struct, array_like=True):
     activation_bytes: int = 1
     is_stale: bool = False  # A link has carried no prompt for a while, so its rate may have changed.
     achieved_position_s: float = 0.0  # The time for one position during recent backlogs.
+    min_ring_time_s: float = 0.0  # In this epoch. `ring_time_s` also includes the waits at busy stages and links.
 
     def add_stage(self, cost: PassCost, link_s: float, kv_capacity: int) -> None:
         total, slowest = self.total, self.slowest
@@ -61,7 +62,7 @@ class PipelineCost(msgspec.Struct, array_like=True):
         slowest.token_s = max(slowest.token_s, cost.token_s)
         slowest.position_s = max(slowest.position_s, cost.position_s)
         slowest.context_s = max(slowest.context_s, cost.context_s)
-        self.total_link_s += link_s
+        self.total_link_s += max(0.0, link_s - cost.position_s)  # A link cannot measure faster than its stages work.
         self.slowest_link_s = max(self.slowest_link_s, link_s)
         self.kv_capacity = min(self.kv_capacity, kv_capacity) if self.stage_count else kv_capacity
         self.stage_count += 1
@@ -84,13 +85,14 @@ class PipelineCost(msgspec.Struct, array_like=True):
         Small batches keep every stage busy, and large ones pay the fixed cost less often.
         """
         stream_count, stage_count = max(1, stream_count), max(1, self.stage_count)
-        best_size, best_s = 1, max(self.predict_round_trip(), stream_count * self.predict_occupancy(1))
-        for batch_count in (4 * stage_count, 2 * stage_count, stage_count * 3 // 2, stage_count):
+        queueing_s = self.ring_time_s - self.min_ring_time_s
+        best_size, best_s = 0, math.inf
+        for batch_count in (stream_count, 4 * stage_count, 2 * stage_count, stage_count * 3 // 2, stage_count):
             if (size := -(-stream_count // batch_count)) > best_size:
-                time_s = max(self.predict_round_trip(size), -(-stream_count // size) * self.predict_occupancy(size))
-                if time_s * MIN_BATCHING_GAIN < best_s:
+                busy_s = -(-stream_count // size) * self.predict_occupancy(size)
+                if (time_s := max(self.predict_round_trip(size) - queueing_s, busy_s)) * MIN_BATCHING_GAIN < best_s:
                     best_size, best_s = size, time_s
-        return best_size, best_s
+        return best_size, max(best_s, self.predict_round_trip(best_size))
 
     def choose_chunk_size(self, backlog_count: int) -> int:
         """Return the prompt positions of a micro-batch that finishes `backlog_count` positions soonest.

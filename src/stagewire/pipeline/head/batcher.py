@@ -12,6 +12,7 @@ from stagewire.actor import MAILBOX_CAPACITY_BYTES, ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, TOKEN_INTERVAL_FACTOR, PipelineCost, compute_decode_share
 from stagewire.pipeline.head.attempt import HeadAttempt
+from stagewire.pipeline.links.window import MIN_FRAME_COUNT
 from stagewire.pipeline.stage_messages import Batch, Segment
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.transport.interface import Clock
@@ -141,16 +142,17 @@ class Batcher:
             busy_s = -(-self.stream_count // self._batch_size) * cost.predict_occupancy(self._batch_size)
             token_time_s = max(busy_s, self.token_time_s - cost.ring_time_s)
             slack_s = max(slack_s * token_time_s / self.token_time_s, NOTICEABLE_DELAY_S / 4)
-        return slack_s / cost.stage_count
+        return slack_s / 2 / cost.stage_count
 
     def _plan_prefill(self) -> None:
         cost, slowest, stream_count = self.cost, self.cost.slowest, self.stream_count
         size = cost.choose_chunk_size(sum(item.spec.input_count - item.start_position for item in self._prompts))
         max_window = self._max_window
         size = min(size, max(1, max_window // cost.stage_count))
-        # A token may wait for a whole chunk at one stage and on every link. In the chunk's pass, it waits everywhere.
+        # A token may wait for a whole chunk at one stage, or for two on every link, which get half of the slack for
+        # that and half for their queues. In the chunk's own pass, it waits everywhere.
         slack_s = self.get_token_slack() if stream_count else math.inf
-        apart_size = min(size, slack_s / max(slowest.position_s, cost.total_link_s))
+        apart_size = min(size, slack_s / max(slowest.position_s, 2 * MIN_FRAME_COUNT * cost.total_link_s))
         mixed_size = min(size, slack_s / (cost.total.position_s + cost.total_link_s))
         # Tokens join the chunks' passes only if the fixed cost would take over a third of a chunk's own pass.
         self._mixes_batches = 2 * slowest.fixed_s > max(1, apart_size) * max(slowest.position_s, cost.slowest_link_s)

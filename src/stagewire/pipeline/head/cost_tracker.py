@@ -41,6 +41,7 @@ class CostTracker:
         cost.total_link_s = average(previous.total_link_s, cost.total_link_s, link_weight)
         cost.slowest_link_s = average(previous.slowest_link_s, cost.slowest_link_s, link_weight)
         cost.ring_time_s = average(previous.ring_time_s, round_trip_s)
+        cost.min_ring_time_s = min(previous.min_ring_time_s or round_trip_s, round_trip_s)
         cost.activation_bytes = self._activation_bytes
         cost.row_copy_s = cost.slowest_link_s * self._row_bytes / self._activation_bytes
         cost.achieved_position_s = previous.achieved_position_s
