@@ -48,7 +48,7 @@ class PipelineCost(msgspec.Struct, array_like=True):
     ring_time_s: float = 0.0  # For a small message to pass every stage.
     kv_capacity: int = 0  # In blocks: the smallest of the stages.
     activation_bytes: int = 1
-    is_stale: bool = False  # A link has carried no prompt for a while, so its rate may have changed.
+    is_stale: bool = False  # No recent prompt has shown the rate of the pipeline, or of one of its links.
     achieved_position_s: float = 0.0  # The time for one position during recent backlogs.
     min_ring_time_s: float = 0.0  # In this epoch. `ring_time_s` also includes the waits at busy stages and links.
 
@@ -115,7 +115,7 @@ class PipelineCost(msgspec.Struct, array_like=True):
         return max(self.predict_position_time(stream_count, context_count, lateness), self.achieved_position_s)
 
     def get_assumed_position_time(self) -> float:
-        """Return what a queued position may cost, as long as no recent prompt has confirmed the links' rates."""
+        """Return what a queued position may cost, as long as no recent prompt has confirmed the pipeline's rate."""
         return self.activation_bytes / ASSUMED_LINK_BYTES_PER_S if self.is_stale else 0.0
 
     def postpone_deadline(self, started_at: float, due_at: float, position_count: int) -> float:

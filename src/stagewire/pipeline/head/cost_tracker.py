@@ -18,14 +18,15 @@ class CostTracker:
         self._activation_bytes = activation_bytes
         self._row_bytes = row_bytes
         self._finished_count = 0
-        self._had_backlog = False
+        self._had_backlog = self._were_links_stale = False
         self._busy_s = self._busy_count = 0.0
 
     def record_heartbeat(self, cost: PipelineCost, round_trip_s: float, elapsed_s: float, *, is_ready: bool) -> None:
         """Until the pipeline `is_ready`, the heartbeat's values replace the averages."""
         previous = self.cost
         weight = min(1 - math.exp(-elapsed_s / AVERAGING_TIME_S), 1 / 2) if is_ready else 1.0
-        link_weight = 1.0 if cost.is_stale or previous.is_stale else weight
+        link_weight = 1.0 if cost.is_stale or self._were_links_stale else weight
+        self._were_links_stale = cost.is_stale
 
         def average(old: float, new: float, weight: float = weight) -> float:
             return new if weight == 1 else old + (min(new, MAX_SAMPLE_RATIO * old) - old) * weight
@@ -56,11 +57,15 @@ class CostTracker:
         if has_backlog and self._had_backlog:
             decay = math.exp(-elapsed_s / PREFILL_AVERAGING_TIME_S)
             self._busy_s, self._busy_count = self._busy_s * decay + elapsed_s, self._busy_count * decay + count
-            # Over a shorter time, the positions in flight distort the count.
-            if self._busy_s > 2 * self.cost.predict_round_trip():
+            if self._is_measured():
                 self.cost.achieved_position_s = self._busy_s / max(self._busy_count, 1.0)
         else:
             decay = 0.5 ** (elapsed_s / PREFILL_HALF_LIFE_S)
             self._busy_s, self._busy_count = self._busy_s * decay, self._busy_count * decay
             self.cost.achieved_position_s *= decay
         self._had_backlog = has_backlog
+        self.cost.is_stale |= not self._is_measured()
+
+    def _is_measured(self) -> bool:
+        """Over a shorter time, the positions in flight distort the count."""
+        return self._busy_s > 2 * self.cost.predict_round_trip()
