@@ -7,7 +7,7 @@ from collections import defaultdict
 import pytest
 from msgspec.structs import replace
 
-from stagewire.config import EntryConfig
+from stagewire.config import ComputeConfig, EntryConfig
 from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.execution.device import InlineDevice
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
@@ -69,3 +69,16 @@ def test_short_replay_overtakes_decode_and_prefill(cluster):
     # Each was up to one token time of 15 streams into its wait, and then needs at most 55 ms.
     assert max(stream.get_token_gaps()[token_count - 1] for stream, token_count in moved) < 1.3 * 15 * 0.005 + 0.055
     cluster.verify_completion()
+
+
+def test_short_replay_does_not_wait_for_a_full_prefill_window():
+    model = replace(SMALL_CONFIG.model, stage_count=2, activation_bytes=2**20)  # The window holds 24 positions.
+    config = replace(SMALL_CONFIG, model=model, compute=ComputeConfig(prefill_delay_ms=1))
+    with SimulatedCluster(config=config).start(pipeline_count=2) as cluster:
+        clients = start_streams(cluster, 2, prompt_count=5, max_tokens=40)
+        for number in range(2):
+            cluster.submit_request([number] * 400, SamplingParams(max_tokens=1))
+        cluster.world.run_for(0.05)
+        cluster.find_holder(0, 1).process.kill()
+        cluster.wait_until(lambda: all(client.is_finished for client in clients))
+        assert find_longest_gap(clients) < 0.15

@@ -17,7 +17,7 @@ from stagewire.pipeline.stage_messages import Batch, Segment
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.transport.interface import Clock
 
-# Together these stay below any one mailbox's capacity, so the ring cannot overflow or deadlock.
+# A lane carries at most both windows. That is below its mailbox's capacity, so the ring cannot overflow or deadlock.
 DECODE_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES // 2
 PREFILL_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 8
 # What a standby can lack while its copy counts as complete. A replay this short delays other tokens very little.
@@ -54,7 +54,8 @@ class Batcher:
         self._configured_interval_s: float | None = None
         self._batch_count = 0
         self._decode_batch_count = 0  # In flight.
-        self._position_count = 0  # In flight.
+        self._position_count = 0  # In flight on the bulk lanes.
+        self._urgent_count = 0  # Input positions in flight on the decode lane, which have a window of their own.
         self._batch_size = self._chunk_size = self._window_positions = self._ring_batch_count = self._urgent_size = 1
         self._max_window = max(1, PREFILL_WINDOW_BYTES // cost.activation_bytes)
         self._max_batch_count: float = math.inf
@@ -103,9 +104,12 @@ class Batcher:
             return
         self._decode_batch_count -= not sent.is_bulk
         if sent.position_count:
-            self._position_count -= sent.position_count
-            self.finished_count += sent.position_count if sent.is_bulk else 0
-            self._is_ring_full = sent.is_bulk or self._is_ring_full
+            if sent.is_bulk:
+                self._position_count -= sent.position_count
+                self.finished_count += sent.position_count
+                self._is_ring_full = True
+            else:
+                self._urgent_count -= sent.position_count
             for attempt, (_, position, count, _) in zip(sent.attempts, sent.segments, strict=True):
                 attempt.processed_position = min(position + count, attempt.spec.input_count)
 
@@ -181,7 +185,9 @@ class Batcher:
 
     def _has_room_for_mixed_batch(self) -> bool:
         """A chunk that would add a pass to a full ring waits for the next tokens instead."""
-        return not self._mixes_batches or len(self.in_flight) < self._ring_batch_count or bool(self._ready)
+        if not self._mixes_batches or len(self.in_flight) < self._ring_batch_count:
+            return True
+        return bool(self._ready) and self._ready[0].has_token
 
     def _send_chunk(self) -> None:
         sent, prompts = SentBatch(self._clock.now(), [], [], 0, True), self._prompts
@@ -202,7 +208,7 @@ class Batcher:
                 attempt.sent_position += 1
                 continue
             # All chunks of one input use one lane, which keeps them in order.
-            free_count = min(self._urgent_size - sent.position_count, self._max_window - self._position_count)
+            free_count = min(self._urgent_size - sent.position_count, self._max_window - self._urgent_count)
             if sent.is_bulk or free_count <= 0 or not _can_join(sent, attempt):
                 return
             if not _add_input(sent, attempt, free_count):
@@ -212,8 +218,11 @@ class Batcher:
     def _start_batch(self, sent: SentBatch) -> None:
         number, wiring = self._batch_count, self._wiring
         self._batch_count += 1
-        self._position_count += sent.position_count
-        self._decode_batch_count += not sent.is_bulk
+        if sent.is_bulk:
+            self._position_count += sent.position_count
+        else:
+            self._urgent_count += sent.position_count
+            self._decode_batch_count += 1
         self.in_flight[number] = sent
         due_in_s, share = sent.attempts[0].due_at - sent.sent_at, self._prefill_share if sent.is_bulk else 0.0
         batch = Batch(wiring.pipeline, wiring.epoch, number, sent.segments, due_in_s, share)
