@@ -186,3 +186,32 @@ def test_driver_reports_a_cancel_that_two_other_stores_acknowledged(entry_count)
         assert [cluster.find_request(other, "request").status for other in cluster.entries] == [
             "cancelled"
         ] * entry_count
+
+
+def restart_drained_entries(cluster):
+    """Return two running entry nodes whose stores the other two have retired, and cannot sync with."""
+    cluster.world.run_for(2)
+    drained = cluster.entries[2:]
+    for entry in drained:
+        entry.drain()
+        cluster.wait_until(lambda entry=entry: not entry.process.is_alive, 2)
+    cluster.world.run_for(2)
+    assert cluster.entries[0].node.service.get_statistics()["stores_in_roster"] == 2
+    others, cluster.seeds = cluster.entries, ["stage-0:7000"]
+    for machine in cluster.live_machines:  # No node remembers the records with which the two left.
+        machine.process.kill()
+    cluster.network.cut_links([entry.host for entry in drained], [entry.host for entry in others], udp=False)
+    cluster.start_stage(host="stage-0")
+    return [cluster.restart_entry(entry) for entry in others + drained][2:]
+
+
+@pytest.mark.parametrize("is_declared_dead", [False, True])
+def test_request_on_two_stores_that_returned_after_their_drains_is_not_denied(is_declared_dead):
+    with EntryCluster().start(entry_count=4) as cluster:
+        returned = restart_drained_entries(cluster)
+        cluster.world.run_for(3)
+        cluster.accept_request(returned[0], "request")
+        if is_declared_dead:
+            cluster.isolate_machines(*returned)
+            cluster.world.run_for(MEMBER_DEATH_S)
+        assert_unavailable(cluster, cluster.entries[0])

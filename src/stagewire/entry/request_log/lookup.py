@@ -126,11 +126,13 @@ class Lookup:
         """
         stores, replies = self._context.stores, self._replies.values()
         lost_stores = set(stores.list_lost_stores()).union(*(reply.lost_stores for reply in replies))
+        # A peer's store may be inactive in a roster that was merged after it had returned.
+        roster = (*self._roster, *stores.roster.active_stores, *(peer.store_id for peer in stores.peers.values()))
         return (
             len(lost_stores.difference(self._replies)) < QUORUM_SIZE
             and stores.is_roster_complete()
             and all(reply.is_roster_complete for reply in replies)
-            and is_conclusive((*self._roster, *stores.roster.active_stores), replies, max_silent_count=0)
+            and is_conclusive(roster, replies, max_silent_count=0)
         )
 
     def _may_miss_outcome(self) -> bool:

@@ -14,6 +14,10 @@ class StoreState(enum.IntEnum):
     RETIRED = 2
 
 
+def get_store_state(version: int) -> StoreState:
+    return StoreState(version % len(StoreState))
+
+
 class Roster:
     """Maps each store to a version, whose remainder modulo 3 is its `StoreState`. The higher version wins."""
 
@@ -51,4 +55,4 @@ class Roster:
         self.lost_stores = tuple(sorted(self._list_stores(StoreState.LOST)))
 
     def _list_stores(self, state: StoreState) -> list[StoreId]:
-        return [store_id for store_id, version in self.versions.items() if version % len(StoreState) == state]
+        return [store_id for store_id, version in self.versions.items() if get_store_state(version) is state]

@@ -20,7 +20,7 @@ from stagewire.entry.request_log.log_messages import (
     SyncReply,
     SyncRequest,
 )
-from stagewire.entry.request_log.roster import StoreState
+from stagewire.entry.request_log.roster import StoreState, get_store_state
 from stagewire.entry.request_log.stores import STORE_TAG, Peer
 from stagewire.membership import MemberRecord
 from stagewire.pipeline.names import ENTRY_ROLE
@@ -139,6 +139,8 @@ class Synchronizer:
         store_id, version = new.tags[STORE_TAG].split(":")
         self._merge_roster({store_id: int(version)})
         if new.is_live and store_id != self._log.store_id and new.node_id not in self._stores.peers:
+            if get_store_state(int(version)) is StoreState.ACTIVE:  # Its disk may not have its latest version.
+                self._stores.roster.set_state(store_id, StoreState.ACTIVE)
             self._stores.addresses.setdefault(store_id, new.address)
             peer = self._stores.peers[new.node_id] = Peer(ActorAddress(new.node_id, LOG_ACTOR_ID), store_id, new.site)
             self._actor.spawn_task(self._follow_peer(peer))
