@@ -10,9 +10,10 @@ from stagewire.transport.buffers import MAX_POOLED_BYTES
 ASSUMED_LINK_BYTES_PER_S = 16e6  # For a link that has no measurement.
 # Waking the receiver of a frame and dispatching it. This precedes the pass, so no pass time includes it.
 FRAME_OVERHEAD_S = 50e-6
+EFFICIENT_FRAME_BYTES = 2**18  # The transport decrypts this much without a copy. Smaller frames cost more CPU time.
 FRAME_HEADER_BYTES = 200  # Of a micro-batch, with those of TCP and IP.
 NOTICEABLE_DELAY_S = 0.1  # A user does not notice a shorter pause in a stream, so none is worth a reaction.
-TOKEN_INTERVAL_FACTOR = 1.5  # The default token interval target, as a multiple of the token time without prefill.
+TOKEN_INTERVAL_FACTOR = 5 / 3  # The default token interval target, as a multiple of the token time without prefill.
 MAX_FIXED_COST_SHARE = 1 / 16  # A larger batch saves too little to repay the time for which it holds a stage.
 MIN_BATCHING_GAIN = 1.03
 MIN_DECODE_SHARE = 1 / 4  # So that a mass replay cannot silence healthy streams.
@@ -104,9 +105,8 @@ class PipelineCost(msgspec.Struct, array_like=True):
         position_s = max(self.slowest.position_s, self.slowest_link_s, fixed_s / backlog_count)
         fixed_count, spread_count = fixed_s / position_s, backlog_count / max(1, self.stage_count - 1)
         size: float = min((spread_count * fixed_count) ** 0.5, fixed_count / MAX_FIXED_COST_SHARE)
-        # Fewer frames also save CPU time, so a larger chunk is better if its delay is negligible.
-        negligible_s = max(NOTICEABLE_DELAY_S, 4 * self.ring_time_s) * MAX_FIXED_COST_SHARE
-        size = max(size, min(spread_count * (MIN_BATCHING_GAIN - 1), negligible_s / position_s, BLOCK_POSITIONS / 2))
+        # Fewer frames also save CPU time, so a larger chunk is better unless it leaves the later stages idle.
+        size = max(size, min(self.get_min_chunk_size(), spread_count / 4))
         # Powers of two fill the tiles of a model's kernels, and let frames reuse each other's buffers.
         return max(1, min(1 << int(size * 2**0.5).bit_length() >> 1, MAX_POOLED_BYTES // self.activation_bytes))
 
@@ -117,6 +117,11 @@ class PipelineCost(msgspec.Struct, array_like=True):
     def get_assumed_position_time(self) -> float:
         """Return what a queued position may cost, as long as no recent prompt has confirmed the pipeline's rate."""
         return self.activation_bytes / ASSUMED_LINK_BYTES_PER_S if self.is_stale else 0.0
+
+    def get_min_chunk_size(self) -> float:
+        """Return the positions of a frame that repays its system calls, or fewer if a user would notice their time."""
+        position_s = max(self.slowest.position_s, self.slowest_link_s)
+        return min(EFFICIENT_FRAME_BYTES / self.activation_bytes, NOTICEABLE_DELAY_S / 4 / position_s, BLOCK_POSITIONS)
 
     def postpone_deadline(self, started_at: float, due_at: float, position_count: int) -> float:
         """No deadline precedes the end of the prompt's own work, or one hopeless prompt would make all others late."""

@@ -160,6 +160,7 @@ class Prefill(msgspec.Struct, array_like=True, gc=False):
     position_count: int  # That remain.
     is_waiting_for_kv: bool
     waited_s: float = 0.0
+    is_opened: bool = False  # Every stage has said what it stores, so `position_count` leaves that out.
 
 
 class PipelineStatus(EpochMessage, tag="pipeline_status"):

@@ -11,13 +11,13 @@ from stagewire.entry.routing.estimate import Estimate, count_free_blocks, estima
 from stagewire.entry.routing.fair_share import UsageTable
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.stream import Demand
-from stagewire.pipeline.messages import MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S
+from stagewire.pipeline.messages import MAX_DEADLINE_S, MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S
 
 RESERVE_FRACTION = 0.1  # Of the streams. Only callers below their fair share may use it.
 MAX_PROMPT_TOKENS = 2**23  # In all the requests that one entry node drives: at most 320 MiB as Python integers.
 MAX_DETACHED_PER_USER = 128  # On one entry node.
 READING_TOKEN_TIME_S = 1 / 6  # People read about six tokens each second.
-MAX_SLOWDOWN = 3  # For a model that is slower than that even alone: how much more other streams may slow it down.
+MAX_SLOWDOWN = 3  # For a pipeline that is slower than that: the most streams for each of its stages.
 MAX_QUEUE_TIME_S = MAX_TOKEN_WAIT_S / 2  # A longer queue would add no throughput, and leave no time for a failover.
 MIN_QUEUE_SHARE = 0.1  # Of the first-token target. Behind a shorter queue, a prompt of any length is admitted.
 
@@ -32,7 +32,7 @@ def compute_stream_limit(config: EntryConfig, view: PipelineView) -> int:
         return config.max_streams_per_pipeline
     if view.stream_limit is None:
         cost = view.status.cost
-        compute_s = cost.predict_round_trip() - cost.ring_time_s
+        compute_s = cost.stage_count * cost.predict_occupancy(1)
         default_s = max(READING_TOKEN_TIME_S, MAX_SLOWDOWN * compute_s, cost.predict_round_trip())
         max_token_time_s = max(config.token_interval_target_s or default_s, cost.predict_round_trip())
         counts = range(1, MAX_RUNNING_ATTEMPTS + 1)
@@ -72,7 +72,7 @@ class AdmissionController:
         raise create_refusal(f"{reason}; the queue is full", best.queue_s - self.get_queue_limit(best))
 
     def get_queue_limit(self, estimate: Estimate) -> float:
-        target_s = min(self._config.first_token_target_s or MAX_TOKEN_WAIT_S, MAX_TOKEN_WAIT_S)
+        target_s = min(self._config.first_token_target_s or MAX_DEADLINE_S, MAX_DEADLINE_S)
         return min(MAX_QUEUE_TIME_S, max(target_s - estimate.service_s, MIN_QUEUE_SHARE * target_s))
 
     def is_feasible(self, estimate: Estimate, other_count: int = 0) -> bool:

@@ -45,10 +45,10 @@ class AttemptTable:
         if attempt.has_token:
             demand.stored_count = max(0, demand.position_count - BLOCK_POSITIONS // 2)
             demand.due_at = stream.waiting_since + compute_token_interval(self._config, attempt.view)
-        elif not stream.token_ids:
-            prefills = (item for item in attempt.view.status.prefills if item.attempt_id == attempt.attempt_id)
-            remaining_count = next((item.position_count for item in prefills), demand.position_count)
-            demand.stored_count = max(demand.stored_count, demand.position_count - remaining_count)
+            return
+        for prefill in attempt.view.status.prefills:
+            if prefill.attempt_id == attempt.attempt_id and prefill.is_opened:
+                demand.stored_count = demand.position_count - prefill.position_count
 
     def open_attempt(
         self, stream: Stream, view: PipelineView, reason: AttemptReason, standbys: list[PipelineView] | None
@@ -91,6 +91,7 @@ class AttemptTable:
     def promote_attempt(self, attempt: Attempt) -> None:
         """Make `attempt` the one that appends to its stream, and close the previous one."""
         stream, pipeline = attempt.stream, attempt.view.status.pipeline
+        stream.hedge_count -= attempt is stream.hedge  # Only a hedge that was not needed uses the budget.
         if stream.attempt is not None:
             self.close_attempt(stream.attempt)
         if stream.pipeline is not None and attempt.reason is not AttemptReason.PREEMPTED:

@@ -85,6 +85,7 @@ class AttemptTable:
                 attempt.remaining_count,
                 attempt.unopened_count is None,
                 now - attempt.waiting_since,
+                attempt.unopened_count == 0,
             )
             for attempt_id, attempt in self.attempts.items()
             if not attempt.has_token

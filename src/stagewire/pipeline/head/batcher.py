@@ -17,9 +17,10 @@ from stagewire.pipeline.stage_messages import Batch, Segment
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.transport.interface import Clock
 
-# A lane carries at most both windows. That is below its mailbox's capacity, so the ring cannot overflow or deadlock.
+# The decode lane carries the first two windows, and the bulk lanes the third. Neither can overflow its mailbox.
 DECODE_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES // 2
-PREFILL_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 8
+URGENT_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 8
+PREFILL_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 4
 # What a standby can lack while its copy counts as complete. A replay this short delays other tokens very little.
 MAX_URGENT_POSITIONS = 3 * BLOCK_POSITIONS
 
@@ -57,6 +58,7 @@ class Batcher:
         self._position_count = 0  # In flight on the bulk lanes.
         self._urgent_count = 0  # Input positions in flight on the decode lane, which have a window of their own.
         self._batch_size = self._chunk_size = self._window_positions = self._ring_batch_count = self._urgent_size = 1
+        self._urgent_window = max(1, URGENT_WINDOW_BYTES // cost.activation_bytes)
         self._max_window = max(1, PREFILL_WINDOW_BYTES // cost.activation_bytes)
         self._max_batch_count: float = math.inf
         self._prefill_share = 0.0
@@ -135,39 +137,37 @@ class Batcher:
             self._plan_prefill()
 
     def get_token_slack(self) -> float:
-        """Return the seconds by which bulk work may delay a token in all."""
-        slack_s = self.token_interval_s - self.token_time_s
-        return max(slack_s, NOTICEABLE_DELAY_S / 4) if self.stream_count else NOTICEABLE_DELAY_S
+        """Return the seconds by which bulk bytes may delay a token in all.
 
-    def get_queue_delay(self) -> float:
-        """Return the slack for each link. It leaves out the ring time, which the links' own queues lengthen."""
-        cost, slack_s = self.cost, self.get_token_slack()
-        if self.stream_count:
-            busy_s = -(-self.stream_count // self._batch_size) * cost.predict_occupancy(self._batch_size)
-            token_time_s = max(busy_s, self.token_time_s - cost.ring_time_s)
-            slack_s = max(slack_s * token_time_s / self.token_time_s, NOTICEABLE_DELAY_S / 4)
-        return slack_s / 2 / cost.stage_count
+        The ring time does not count, because the slack would then grow with the queues that it allows.
+        """
+        if not self.stream_count:
+            return NOTICEABLE_DELAY_S
+        busy_s = -(-self.stream_count // self._batch_size) * self.cost.predict_occupancy(self._batch_size)
+        token_time_s = max(busy_s, self.token_time_s - self.cost.ring_time_s)
+        slowdown = 1 / (1 - self._prefill_share) if self._prompts else self.token_interval_s / self.token_time_s
+        return max(token_time_s * (slowdown - 1), NOTICEABLE_DELAY_S / 4)
 
     def _plan_prefill(self) -> None:
         cost, slowest, stream_count = self.cost, self.cost.slowest, self.stream_count
+        self._prefill_share = 1 - compute_decode_share(self._order_prompts(), self.token_time_s / self.token_interval_s)
         size = cost.choose_chunk_size(sum(item.spec.input_count - item.start_position for item in self._prompts))
         max_window = self._max_window
         size = min(size, max(1, max_window // cost.stage_count))
-        # A token may wait for a whole chunk at one stage, or for two on every link, which get half of the slack for
-        # that and half for their queues. In the chunk's own pass, it waits everywhere.
+        # A token may wait for a whole chunk at one stage, or for two on every link. In its pass, it waits everywhere.
         slack_s = self.get_token_slack() if stream_count else math.inf
-        apart_size = min(size, slack_s / max(slowest.position_s, 2 * MIN_FRAME_COUNT * cost.total_link_s))
+        apart_size = min(size, slack_s / max(slowest.position_s, MIN_FRAME_COUNT * cost.total_link_s))
+        apart_size = max(apart_size, min(size, cost.get_min_chunk_size()))
         mixed_size = min(size, slack_s / (cost.total.position_s + cost.total_link_s))
         # Tokens join the chunks' passes only if the fixed cost would take over a third of a chunk's own pass.
         self._mixes_batches = 2 * slowest.fixed_s > max(1, apart_size) * max(slowest.position_s, cost.slowest_link_s)
-        self._chunk_size = size = max(1, int(mixed_size if self._mixes_batches else apart_size))
-        self._ring_batch_count = round(cost.predict_round_trip() / cost.predict_occupancy(1))
+        self._chunk_size = size = 1 << int(max(1, mixed_size if self._mixes_batches else apart_size)).bit_length() >> 1
+        self._ring_batch_count = max(1, round(cost.predict_round_trip() / cost.predict_occupancy(1)))
         # The window is twice the bandwidth-delay product of the ring, where an acknowledgement doubles each link's
         # latency. Positions in flight cannot be overtaken.
         waiting_s = cost.stage_count * cost.predict_occupancy(self._batch_size) if stream_count else 0.0
         window = 2 * (cost.predict_round_trip(0, size) + cost.ring_time_s + waiting_s) / cost.predict_position_time()
         self._window_positions = int(min(max(window, 2 * cost.stage_count * size), max_window))
-        self._prefill_share = 1 - compute_decode_share(self._order_prompts(), self.token_time_s / self.token_interval_s)
 
     def _order_prompts(self) -> float:
         """Sort the prompts by deadline, and return the largest predicted wait as a multiple of the allowed one."""
@@ -208,7 +208,7 @@ class Batcher:
                 attempt.sent_position += 1
                 continue
             # All chunks of one input use one lane, which keeps them in order.
-            free_count = min(self._urgent_size - sent.position_count, self._max_window - self._urgent_count)
+            free_count = min(self._urgent_size - sent.position_count, self._urgent_window - self._urgent_count)
             if sent.is_bulk or free_count <= 0 or not _can_join(sent, attempt):
                 return
             if not _add_input(sent, attempt, free_count):

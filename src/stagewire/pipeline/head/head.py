@@ -170,7 +170,7 @@ class PipelineHead:
         copies_rows = replay_s > NOTICEABLE_DELAY_S / 4 and cost.row_copy_s < cost.predict_position_time()
         copy_interval_s = min(NOTICEABLE_DELAY_S, batcher.token_time_s if copies_rows else math.inf) / 2
         return RingReport(
-            batcher.get_queue_delay(),
+            batcher.get_token_slack() / 2 / stage_count,
             copy_interval_s,
             copies_rows,
             PipelineCost(ring_time_s=cost.ring_time_s),

@@ -11,10 +11,12 @@ from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.kv_cache.block_chain import BlockChain
 from stagewire.pipeline.kv_cache.block_finder import BlockFinder
 from stagewire.pipeline.kv_cache.block_manager import BlockManager
+from stagewire.pipeline.kv_cache.standby_copies import MAX_TRAILING_BLOCKS
 from stagewire.pipeline.stage_messages import FetchBlocks
 from stagewire.transport.interface import Timer
 
 SETUP_ROUND_TRIPS = 4  # A new connection takes three, and the question takes one.
+MIN_TRANSFER_TIMEOUT_S = 1.0  # For a source that has answered. It covers a TCP retransmission and a slower link.
 
 
 @dataclass(slots=True, eq=False)
@@ -35,7 +37,8 @@ class _Fetch:
         """Silence may last twice as long as the replay that an answer could still save."""
         found_count = max(self.found_counts.values(), default=0) if self.source is None else 0
         saved_s = (len(self.missing_keys) - found_count) * self.block_replay_s
-        return self.progress_at + 2 * saved_s + SETUP_ROUND_TRIPS * self.ring_time_s
+        timeout_s = 2 * saved_s + SETUP_ROUND_TRIPS * self.ring_time_s
+        return self.progress_at + (timeout_s if self.source is None else max(timeout_s, MIN_TRANSFER_TIMEOUT_S))
 
 
 class BlockFetcher:
@@ -44,6 +47,7 @@ class BlockFetcher:
         self._clock = context.environment.clock
         self._manager = manager
         self._finder = finder
+        self._saved_share = 1 - context.backend.kv_bytes_per_token / context.backend.activation_bytes
         self._fetches: dict[BlockChain, _Fetch] = {}
 
     def start_fetch(
@@ -55,9 +59,14 @@ class BlockFetcher:
         ring_time_s: float,
         handle_end: Callable[[], None],
     ) -> None:
-        """Pin and append to `chain` as many of `keys` as arrive, then call `handle_end`, unless cancelled."""
+        """Pin and append to `chain` as many of `keys` as arrive, then call `handle_end`, unless cancelled.
+
+        `position_time_s` is the time to replay one position, or 0 if that is faster than fetching its row.
+        """
         block_replay_s = BLOCK_POSITIONS * position_time_s
-        if not sources or len(keys) * block_replay_s <= ring_time_s:
+        # The times may be stale, so the replay must also send few more bytes than the fetch.
+        is_short = len(keys) * self._saved_share <= MAX_TRAILING_BLOCKS and len(keys) * block_replay_s <= ring_time_s
+        if is_short or not sources or not position_time_s:
             handle_end()
             return
         fetch = _Fetch(chain, deque(keys), block_replay_s, ring_time_s, handle_end, len(sources), self._clock.now())

@@ -8,14 +8,13 @@ from dataclasses import dataclass, field
 
 from stagewire.actor import ActorAddress
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
+from stagewire.pipeline.cost import EFFICIENT_FRAME_BYTES, NOTICEABLE_DELAY_S
 from stagewire.pipeline.links.window import MAX_WINDOW_BYTES, STALE_TIME_S, DelayWindow
 from stagewire.pipeline.messages import BULK_LANES
 from stagewire.pipeline.names import STAGE_ACTOR_ID
 from stagewire.pipeline.stage_messages import BulkAcknowledgement, BulkBody, BulkFrame, StoreBlocks
 from stagewire.transport.interface import Buffer, NodeId
 
-MAX_FRAME_BYTES = 2**18  # For the frames whose size is free. The transport decrypts this much without a copy.
 ROUND_TRIP_PER_LANE_S = 0.015  # The rate of one TCP connection falls with its round trip.
 MAX_INITIAL_POSITIONS = 256  # In the window of a link that has no measurement.
 MIN_ACKNOWLEDGEMENT_TIMEOUT_S = 10.0  # As for a TCP connection.
@@ -48,7 +47,9 @@ class BulkLink:
     def get_frame_bytes(self) -> int:
         """Return the size of a frame that delays a token by no more than the allowed time."""
         window = self.window
-        return min(int(self._links.queue_delay_s / window.byte_time_s), 2 * window.largest_frame_bytes, MAX_FRAME_BYTES)
+        return min(
+            int(self._links.queue_delay_s / window.byte_time_s), 2 * window.largest_frame_bytes, EFFICIENT_FRAME_BYTES
+        )
 
     def set_round_trip(self, round_trip_s: float) -> None:
         initial_bytes = MAX_INITIAL_POSITIONS * self._links.context.backend.activation_bytes

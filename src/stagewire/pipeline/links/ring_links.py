@@ -4,8 +4,8 @@ import math
 from dataclasses import dataclass
 
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
-from stagewire.pipeline.links.bulk import MAX_FRAME_BYTES, BulkLink, BulkLinks
+from stagewire.pipeline.cost import EFFICIENT_FRAME_BYTES, NOTICEABLE_DELAY_S
+from stagewire.pipeline.links.bulk import BulkLink, BulkLinks
 from stagewire.pipeline.links.window import STALE_TIME_S
 from stagewire.pipeline.messages import DECODE_LANE, RingReport
 from stagewire.pipeline.stage_messages import Batch, LinkProbe
@@ -72,7 +72,9 @@ class RingLinks:
             self._unsent_probe_count -= 1
             self._bulk_count += 1
             size = self._activation_bytes
-            self._link.send_frame(self._probe, bytes(max(size, min(RATE_PROBE_POSITIONS * size, MAX_FRAME_BYTES))))
+            self._link.send_frame(
+                self._probe, bytes(max(size, min(RATE_PROBE_POSITIONS * size, EFFICIENT_FRAME_BYTES)))
+            )
 
     def record_arrival(self, epoch: int, is_bulk: bool) -> None:
         """A probe can overtake the commit of its epoch."""

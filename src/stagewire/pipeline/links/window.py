@@ -39,9 +39,10 @@ class DelayWindow:
         self.largest_frame_bytes = 0  # That has been acknowledged.
         self.acknowledged_count = 0
         self.acknowledged_at = -math.inf
+        self._deviation_s = 0.0  # Of the samples of `base_delay_s`.
         self._restart_count = 0  # `acknowledged_count` when traffic last began after a pause.
         self._measured_at = self._restarted_at = -math.inf
-        self._size_bytes = 0.0
+        self._size_bytes = self._initial_bytes = 0.0
         self._sent_bytes = self._acknowledged_bytes = 0
         self._frames: deque[_SentFrame] = deque()  # Those that asked for an acknowledgement.
 
@@ -65,8 +66,9 @@ class DelayWindow:
 
     def set_round_trip(self, round_trip_s: float, max_initial_bytes: int) -> None:
         """Start a long link at its assumed rate, because doubling from two frames would take seconds."""
+        self._initial_bytes = min(round_trip_s * ASSUMED_LINK_BYTES_PER_S, max_initial_bytes)
         if round_trip_s > 2 * self.round_trip_s:
-            self._size_bytes = max(self._size_bytes, min(round_trip_s * ASSUMED_LINK_BYTES_PER_S, max_initial_bytes))
+            self._size_bytes = max(self._size_bytes, self._initial_bytes)
         self.round_trip_s = round_trip_s
 
     @property
@@ -74,7 +76,8 @@ class DelayWindow:
         return self.acknowledged_count < self._restart_count + RESTART_FRAME_COUNT
 
     def restart_measurement(self) -> None:
-        self._restart_count = self.acknowledged_count
+        """As in TCP after an idle period, the window starts small again."""
+        self._restart_count, self._size_bytes = self.acknowledged_count, min(self._size_bytes, self._initial_bytes)
 
     def get_byte_time(self, now: float) -> float:
         """Return the seconds for one byte. A frame that is overdue shows a lower rate before it is acknowledged."""
@@ -84,7 +87,11 @@ class DelayWindow:
         return max(self.byte_time_s, waited_s / (self._frames[0].sent_bytes - self._acknowledged_bytes))
 
     def get_target_delay(self, queue_delay_s: float) -> float:
-        return max(self.base_delay_s or 0.0, self.round_trip_s) + self.round_trip_s + queue_delay_s
+        return (
+            max(self.base_delay_s or 0.0, self.round_trip_s)
+            + max(self.round_trip_s, 2 * self._deviation_s)
+            + queue_delay_s
+        )
 
     def record_frame(self, number: int, byte_count: int, now: float, *, is_tracked: bool) -> None:
         """A frame that `is_tracked` asks for an acknowledgement."""
@@ -115,8 +122,9 @@ class DelayWindow:
             delay_s, flight_bytes = max(now - frame.sent_at, 1e-6), frame.sent_bytes - frame.acknowledged_bytes
             self.largest_frame_bytes = max(self.largest_frame_bytes, byte_count)
             if self.base_delay_s is None or self.acknowledged_count == self._restart_count:
-                self.base_delay_s = delay_s
+                self.base_delay_s, self._deviation_s = delay_s, 0.0
             elif frame.preceding_count < MIN_FRAME_COUNT:  # So a busy process, which delays any frame, shrinks nothing.
+                self._deviation_s += (abs(delay_s - self.base_delay_s) - self._deviation_s) * BASE_DELAY_WEIGHT
                 self.base_delay_s += (delay_s - self.base_delay_s) * BASE_DELAY_WEIGHT
             elif delay_s < self.base_delay_s:
                 self.base_delay_s += (delay_s - self.base_delay_s) * BASE_DELAY_WEIGHT**3
