@@ -39,7 +39,8 @@ class DelayWindow:
         self.largest_frame_bytes = 0  # That has been acknowledged.
         self.acknowledged_count = 0
         self.acknowledged_at = -math.inf
-        self._deviation_s = 0.0  # Of the samples of `base_delay_s`.
+        self._jitter_s = 0.0  # Between the delays of frames that had equally many before them.
+        self._last_delays: dict[int, float] = {}
         self._restart_count = 0  # `acknowledged_count` when traffic last began after a pause.
         self._measured_at = self._restarted_at = -math.inf
         self._size_bytes = self._initial_bytes = 0.0
@@ -89,7 +90,7 @@ class DelayWindow:
     def get_target_delay(self, queue_delay_s: float) -> float:
         return (
             max(self.base_delay_s or 0.0, self.round_trip_s)
-            + max(self.round_trip_s, 2 * self._deviation_s)
+            + max(self.round_trip_s, 2 * self._jitter_s)
             + queue_delay_s
         )
 
@@ -122,9 +123,11 @@ class DelayWindow:
             delay_s, flight_bytes = max(now - frame.sent_at, 1e-6), frame.sent_bytes - frame.acknowledged_bytes
             self.largest_frame_bytes = max(self.largest_frame_bytes, byte_count)
             if self.base_delay_s is None or self.acknowledged_count == self._restart_count:
-                self.base_delay_s, self._deviation_s = delay_s, 0.0
+                self.base_delay_s, self._jitter_s, self._last_delays = delay_s, 0.0, {}
             elif frame.preceding_count < MIN_FRAME_COUNT:  # So a busy process, which delays any frame, shrinks nothing.
-                self._deviation_s += (abs(delay_s - self.base_delay_s) - self._deviation_s) * BASE_DELAY_WEIGHT
+                jitter_s = abs(delay_s - self._last_delays.get(frame.preceding_count, delay_s))
+                self._jitter_s += (jitter_s - self._jitter_s) * BASE_DELAY_WEIGHT
+                self._last_delays[frame.preceding_count] = delay_s
                 self.base_delay_s += (delay_s - self.base_delay_s) * BASE_DELAY_WEIGHT
             elif delay_s < self.base_delay_s:
                 self.base_delay_s += (delay_s - self.base_delay_s) * BASE_DELAY_WEIGHT**3
