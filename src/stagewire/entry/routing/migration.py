@@ -31,7 +31,7 @@ class MigrationPolicy:
         if attempt.move_reason is None or not attempt.has_complete_copies:
             return
         views, target = self._router.list_alternatives(attempt.stream), attempt.move_target
-        if (attempt.view.status.is_draining or self._router.is_prefill_pipeline(attempt.view)) and views:
+        if attempt.view.status.is_draining and views:
             self._failover.replace_attempts([attempt], AttemptReason.DRAIN)
         elif target in views and _is_much_faster(target, attempt.view):
             self._failover.replace_attempts([attempt], AttemptReason.REBALANCE, target)
@@ -44,7 +44,7 @@ class MigrationPolicy:
             self._update_standbys(attempt, now)
         if not attempt.has_token:
             self._move_prefill(attempt, now)
-        elif view.status.is_draining or self._router.is_prefill_pipeline(view):
+        elif view.status.is_draining:
             attempt.move_reason = AttemptReason.DRAIN
 
     def _update_standbys(self, attempt: Attempt, now: float, first: PipelineView | None = None) -> None:
@@ -97,15 +97,7 @@ class MigrationPolicy:
         fastest: dict[str, PipelineView | None] = {}
         for view in views:
             if (fingerprint := view.wiring.fingerprint) not in fastest:
-                fastest[fingerprint] = min(
-                    [
-                        item
-                        for item in self._router.list_usable(fingerprint)
-                        if not self._router.is_prefill_pipeline(item)
-                    ],
-                    key=_get_next_time,
-                    default=None,
-                )
+                fastest[fingerprint] = min(self._router.list_usable(fingerprint), key=_get_next_time, default=None)
             if (target := fastest[fingerprint]) is None or not _is_much_faster(target, view):
                 continue
             self._slow_since[view] = slow_since.get(view, now)

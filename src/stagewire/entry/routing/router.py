@@ -12,7 +12,6 @@ from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 
 # A new request is placed for its first token and this many more. A move can correct the choice for later ones.
 HORIZON_TOKENS = 32
-PREFILL_PIPELINE_COUNT = 0  # Experiment: the first pipelines run only prompts. See journal/scheduler.md.
 STANDBY_CANDIDATE_COUNT = 5  # Bounds each stage's connections, whatever the size of the cluster.
 MAX_COPY_COST_SHARE = 1 / 16  # A second copy is kept if it costs less than this share of a replay.
 
@@ -37,9 +36,6 @@ class Router:
             if view.is_usable(fingerprint) and sampling_fields <= view.wiring.sampling_fields
         ]
 
-    def is_prefill_pipeline(self, view: PipelineView) -> bool:
-        return view.status.pipeline < PREFILL_PIPELINE_COUNT
-
     def list_alternatives(self, stream: Stream) -> list[PipelineView]:
         """Return the usable pipelines other than that of the stream's attempt."""
         current = stream.attempt.view if stream.attempt else None
@@ -48,9 +44,6 @@ class Router:
 
     def choose_pipeline(self, stream: Stream, views: Iterable[PipelineView], now: float) -> PipelineView | None:
         """Return the view with the least delay for this request and for those that it would overtake."""
-        views = list(views)
-        is_prompt = not stream.token_ids
-        views = [view for view in views if (view.status.pipeline < PREFILL_PIPELINE_COUNT) == is_prompt] or views
         horizon = 1 if stream.token_ids else min(HORIZON_TOKENS, stream.record.sampling.max_tokens)
 
         def compute_cost(view: PipelineView) -> tuple[int, float]:
@@ -72,11 +65,7 @@ class Router:
         if len(kept) >= copy_count:
             return kept[:copy_count]
         views = self.list_usable(primary.wiring.fingerprint, stream.sampling_fields)
-        times = {
-            view: view.predict_token_time(1)
-            for view in views
-            if view is not primary and view.status.pipeline >= PREFILL_PIPELINE_COUNT
-        }
+        times = {view: view.predict_token_time(1) for view in views if view is not primary}
         best_s = min(times.values(), default=0.0)
         fast = [view for view, time_s in times.items() if not is_much_slower(time_s, best_s)]
         remote = [view for view in fast if view.wiring.site != primary.wiring.site]
