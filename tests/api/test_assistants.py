@@ -6,15 +6,18 @@ The libraries are imported inside the tests, after the environment has disabled 
 import contextlib
 import importlib
 import json
+import os
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, Literal
 
+import msgspec
 import openai
 import pydantic
 import pytest
 
-from stagewire.config import ComputeConfig, Config, ModelConfig, format_config
+from stagewire.config import Config, ModelConfig, format_config
 from stagewire.launcher.local_cluster import LocalCluster
 from tests.support.commands import run_command
 from tests.support.http_api import API_KEY, run_proxy
@@ -24,14 +27,13 @@ pytestmark = pytest.mark.extended
 MODEL = "assistant"
 CONFIG = Config(
     model=ModelConfig(
-        backend="transformers",
+        backend="tests.support.slow_backend:SlowBackend",  # Leaves time to inject a fault within a short call.
         name="HuggingFaceTB/SmolLM2-135M-Instruct",
         aliases=(MODEL,),
         stage_count=2,
         max_context_tokens=2048,
         max_output_tokens=128,
-    ),
-    compute=ComputeConfig(delay_ms=40.0, prefill_delay_ms=0.0),  # Leaves time to inject a fault within a short call.
+    )
 )
 QUESTION = "What is the weather in Paris?"
 MESSAGES = [{"role": "user", "content": QUESTION}]
@@ -49,7 +51,8 @@ TOOL = {"type": "function", "function": {"name": "report", "parameters": Report.
 
 @pytest.fixture(scope="module")
 def cluster():
-    with LocalCluster(CONFIG, pipeline_count=2, api_keys=[API_KEY]) as cluster:
+    environment = {"PYTHONPATH": os.pathsep.join(sys.path)}  # Nodes import the backend from the tests.
+    with LocalCluster(CONFIG, pipeline_count=2, api_keys=[API_KEY], environment=environment) as cluster:
         yield cluster
 
 
@@ -124,7 +127,8 @@ def test_call_that_a_fault_interrupts_equals_the_reference(cluster, tmp_path, ro
             completion = stream.get_final_completion()
     path = f"/v1/requests/{completion.id}"
     stored = cluster.wait_until(lambda: cluster.fetch_json(cluster.entries[0], path), "the stored request", 60)
-    (config_path := tmp_path / "config.toml").write_text(format_config(CONFIG))
+    reference_config = Config(model=msgspec.structs.replace(CONFIG.model, backend="transformers"))
+    (config_path := tmp_path / "config.toml").write_text(format_config(reference_config))
     line = json.dumps({**body, "seed": stored["seed"]})
     expected = json.loads(run_command("reference", "--config", config_path, "--requests", "-", input_text=line).stdout)
     [choice] = completion.choices

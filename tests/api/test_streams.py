@@ -13,6 +13,7 @@ from stagewire.api import streaming
 from stagewire.client.events import EventParser
 from stagewire.entry.records import Outcome
 from tests.support.http_api import API_KEY, OTHER_API_KEY, compute_reference_text
+from tests.support.transport import wait_until
 
 MESSAGES = [{"role": "user", "content": "Hello"}]
 PROMPTS = {"chat/completions": {"messages": MESSAGES}, "completions": {"prompt": "Hello"}, "responses": {"input": "Hi"}}
@@ -131,17 +132,26 @@ async def test_sdk_skips_keep_alives_and_raises_on_failure_without_retrying(api,
     async def fail_request():
         state = await api.service.submissions.get()
         state.append_token(1)
-        await asyncio.sleep(0.1)
+        await wait_until(lambda: not is_streaming or b"".join(received_chunks).count(streaming.KEEP_ALIVE_FRAME) >= 2)
         state.set_outcome(FAILURE)
         api.service.is_automatic = True
 
+    async def record_chunks(chunks):
+        async for chunk in chunks:
+            received_chunks.append(chunk)
+            yield chunk
+
     monkeypatch.setattr(streaming, "KEEP_ALIVE_INTERVAL_S", 0.01)
     api.service.is_automatic = False
+    received_chunks = []
     task = asyncio.create_task(fail_request())
     async with openai.AsyncOpenAI(base_url=f"{api.url}/v1", api_key=API_KEY) as client:
         resource = client.chat.completions if route == "chat/completions" else getattr(client, route)
         with pytest.raises(openai.APIError) as raised:
-            async for _ in await resource.create(model="synthetic", stream=is_streaming, **PROMPTS[route]):
+            stream = await resource.create(model="synthetic", stream=is_streaming, **PROMPTS[route])
+            chunks = stream.response.aiter_bytes()
+            monkeypatch.setattr(stream.response, "aiter_bytes", lambda: record_chunks(chunks))
+            async for _ in stream:
                 pass
     await task
     assert raised.value.code == "stage_unavailable"
@@ -186,13 +196,11 @@ async def test_disconnect_unsubscribes_without_ending_the_request(api, is_stream
     api.service.is_automatic = False
     task = asyncio.create_task(open_stream(api, stream=is_streaming))
     state = await api.service.submissions.get()
-    while not state.subscribers:
-        await asyncio.sleep(0.001)
+    await wait_until(lambda: state.subscribers)
     task.cancel()
     await api.session.close()
-    async with asyncio.timeout(4):  # Below the keep-alive interval, after which a failed write would reveal it.
-        while state.subscribers:
-            await asyncio.sleep(0.001)
+    # The timeout is below the keep-alive interval, after which a failed write would reveal the disconnect.
+    await wait_until(lambda: not state.subscribers, timeout_s=4)
     assert state.outcome is None
 
 
