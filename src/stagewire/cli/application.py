@@ -12,7 +12,7 @@ COMMAND_SUMMARIES = {
     "stage": "Run one stage node.",
     "entry": "Run one entry node.",
     "keygen": "Print a new cluster key or API key.",
-    "status": "Show the pipelines and members of a cluster.",
+    "status": "Show a cluster's state and problems.",
     "drain": "Move a node's work elsewhere and stop it.",
     "chat": "Chat with a cluster in the terminal.",
     "proxy": "Run a sidecar that resumes streams on another entry node.",

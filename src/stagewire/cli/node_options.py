@@ -29,7 +29,7 @@ def create_node_parser(role: str, secret_variables: str) -> argparse.ArgumentPar
     parser.add_argument("--config", metavar="FILE", type=Path, help="The TOML configuration file.")
     add_address_option(parser, "--advertise", "The address that peers dial, if not --listen.")
     parser.add_argument("--site", metavar="NAME", type=_check_site, default="", help="The zone or data center.")
-    add_address_option(parser, "--metrics", "Serve Prometheus metrics at this address.")
+    add_address_option(parser, "--metrics", "Serve /metrics, /health and /live, without authentication.")
     return parser
 
 
