@@ -6,7 +6,8 @@ Each lane owns one output. A float panel has the shape (inputs, lanes). An int8 
 is the number of products that one instruction adds.
 """
 
-from typing import Annotated, NamedTuple
+from collections.abc import Callable
+from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 
@@ -60,53 +61,57 @@ class Multiplication(NamedTuple):
 
 
 @inline
-def _sum_float_products(sums: Tile, step: Multiplication, panel: Pointer, row: int, ahead: Pointer, rate: int) -> Tile:
+def _sum_float_products(
+    sums: Tile, step: Multiplication, panel: Pointer, row: int, prefetched: Pointer, rate: int
+) -> Tile:
     inputs = step.inputs + row * step.input_size
     for index in range(step.input_size):
-        prefetch_elements(ahead + index * rate, PANEL_LANES)
+        prefetch_elements(prefetched + index * rate, PANEL_LANES)
         weights = convert_to_float(load_vector(panel + index * PANEL_LANES, PANEL_LANES))
         sums = multiply_add(load_column(inputs + index, step.input_size, sums), weights, sums)
     return sums
 
 
 @inline
-def _sum_int8_products(sums: Tile, step: Multiplication, panel: Pointer, row: int, ahead: Pointer, rate: int) -> Tile:
+def _sum_int8_products(
+    sums: Tile, step: Multiplication, panel: Pointer, row: int, prefetched: Pointer, rate: int
+) -> Tile:
     quantized, group_count = step.quantized_inputs, step.input_size // GROUP_SIZE
     for group in range(row * group_count, (row + 1) * group_count):
         inputs = cast_pointer(quantized.integers, np.int32) + group * _GROUP_DOTS
         integers = load_column(quantized.initial_sums + group, group_count, sums)
         for index in range(_GROUP_DOTS):
-            prefetch_elements(ahead + index * _FACTOR_COUNT * rate, _DOT_BYTES)
+            prefetch_elements(prefetched + index * _FACTOR_COUNT * rate, _DOT_BYTES)
             weights = load_vector(panel + index * _DOT_BYTES, _DOT_BYTES)
             integers = add_dot_products(load_column(inputs + index, group_count * _GROUP_DOTS, sums), weights, integers)
-        prefetch_elements(ahead + GROUP_SIZE * rate, _SCALE_BYTES)
+        prefetch_elements(prefetched + GROUP_SIZE * rate, _SCALE_BYTES)
         weight_scales = load_vector(cast_pointer(panel + GROUP_SIZE * PANEL_LANES, BFLOAT16), PANEL_LANES)
         products = convert_to_float(integers) * convert_to_float(weight_scales)
         sums = multiply_add(products, load_column(quantized.scales + group, group_count, sums), sums)
-        panel, ahead = panel + _GROUP_BYTES, ahead + (GROUP_SIZE + 2) * rate
+        panel, prefetched = panel + _GROUP_BYTES, prefetched + (GROUP_SIZE + 2) * rate
     return sums
 
 
 @inline
-def _multiply_panel(step: Multiplication, task: Task, sum_products: Pointer, weight_type: Pointer) -> None:
+def _multiply_panel(step: Multiplication, task: Task, sum_products: Callable[..., Tile], weight_type: Any) -> None:
     panel = cast_pointer(step.weights, weight_type) + task.number * step.panel_size
     results = step.scratch + task.thread_index * step.scratch_size
     # One tile prefetches just ahead of itself. Several share the prefetching of the next panel, at `rate` weights per
     # input, so that memory is busy while they compute.
     tile_count = -(-task.row_count // TILE_ROWS)
-    ahead = panel + (_PREFETCH_WEIGHTS if tile_count == 1 else step.panel_size)
+    prefetched = panel + (_PREFETCH_WEIGHTS if tile_count == 1 else step.panel_size)
     rate = -(-PANEL_LANES // tile_count)
     for row in range(0, task.row_count, TILE_ROWS):
         row_count = min(TILE_ROWS, task.row_count - row)
         if row_count == 1:
-            store_tile(results, sum_products(create_tile(1, PANEL_LANES), step, panel, row, ahead, rate))
+            store_tile(results, sum_products(create_tile(1, PANEL_LANES), step, panel, row, prefetched, rate))
         elif row_count == 2:
-            store_tile(results, sum_products(create_tile(2, PANEL_LANES), step, panel, row, ahead, rate))
+            store_tile(results, sum_products(create_tile(2, PANEL_LANES), step, panel, row, prefetched, rate))
         elif row_count <= 4:
-            store_tile(results, sum_products(create_tile(4, PANEL_LANES), step, panel, row, ahead, rate))
+            store_tile(results, sum_products(create_tile(4, PANEL_LANES), step, panel, row, prefetched, rate))
         else:
-            store_tile(results, sum_products(create_tile(TILE_ROWS, PANEL_LANES), step, panel, row, ahead, rate))
-        ahead = ahead + step.panel_size // tile_count
+            store_tile(results, sum_products(create_tile(TILE_ROWS, PANEL_LANES), step, panel, row, prefetched, rate))
+        prefetched = prefetched + step.panel_size // tile_count
         biases = load_vector(step.biases + task.number * PANEL_LANES, PANEL_LANES)
         for index in range(row_count):
             outputs = step.outputs + ((row + index) * step.output_size + task.number * PANEL_LANES)
