@@ -5,6 +5,7 @@ A first write also costs up to 4 ms for each MiB on a virtual machine, which mus
 """
 
 import contextlib
+import ctypes
 import functools
 import mmap
 import queue
@@ -102,6 +103,12 @@ def map_huge_pages(byte_count: int) -> tuple[mmap.mmap, int]:
     with contextlib.suppress(AttributeError, OSError):  # Only Linux has transparent huge pages.
         slab.madvise(mmap.MADV_HUGEPAGE)
     return slab, -np.frombuffer(slab, np.uint8).ctypes.data % HUGE_PAGE_BYTES
+
+
+def release_free_memory() -> None:
+    """Return the C heap's free pages to the kernel. Only glibc keeps them, and has this function."""
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        malloc_trim(0)
 
 
 @functools.cache

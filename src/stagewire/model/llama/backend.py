@@ -2,7 +2,7 @@
 
 from stagewire.config import ModelConfig
 from stagewire.errors import UsageError
-from stagewire.model.block_pool import create_block
+from stagewire.model.block_pool import create_block, release_free_memory
 from stagewire.model.interface import KvBlock, StageModel
 from stagewire.model.llama.architecture import ACTIVATION_TYPE, parse_architecture
 from stagewire.model.llama.files import CONFIG_FILE, open_model_files, read_json_file, require_file
@@ -46,7 +46,10 @@ class TransformersBackend:
         check_arithmetic(self._weight_format)
         checkpoint = Checkpoint(self._files, self._architecture.transformers_weights)
         sampler = load_sampler(self._files) if stage_index == len(self._stage_layers) - 1 else None
-        return LlamaStage(self._architecture, checkpoint, self._stage_layers[stage_index], sampler, self._weight_format)
+        layers = self._stage_layers[stage_index]
+        stage = LlamaStage(self._architecture, checkpoint, layers, sampler, self._weight_format)
+        release_free_memory()  # Compiling and loading leave tens of MiB.
+        return stage
 
     def import_block(self, data: memoryview, previous: KvBlock | None) -> KvBlock:
         return create_block([data])
