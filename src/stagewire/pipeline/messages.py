@@ -16,7 +16,7 @@ BULK_LANES = range(16, 24)  # Prompt chunks and KV blocks are striped over these
 TOKEN_ID_BYTES = 4
 MAX_RUNNING_ATTEMPTS = 512  # On one pipeline.
 MAX_TOKEN_WAIT_S = 20.0  # As planned. The rest of the promised 30 s is for wrong estimates and for a failover.
-MAX_DEADLINE_S = 15.0  # No later prompt overtakes one that has waited this long, unless its own work takes longer.
+MAX_DEADLINE_S = 15.0  # For a prompt whose user has no others waiting, unless its own work takes longer.
 
 Location = tuple[NodeId, ...]  # For each stage index, a node that stores a request's KV blocks of that stage.
 

@@ -7,7 +7,7 @@ from stagewire.entry.records import RequestRecord
 from stagewire.entry.routing.fair_share import UsageTable
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.pipeline.cost import TOKEN_INTERVAL_FACTOR
-from stagewire.pipeline.messages import MAX_DEADLINE_S
+from stagewire.pipeline.messages import MAX_DEADLINE_S, MAX_TOKEN_WAIT_S
 
 FIRST_TOKEN_FACTOR = 2  # The default first-token target, as a multiple of the prompt's time with no queue.
 
@@ -32,6 +32,8 @@ def compute_first_token_time(
     typical = sorted(views, key=lambda view: view.status.cost.predict_position_time())[len(views) // 2]
     position_time_s = typical.status.cost.estimate_position_time(typical.sequence_count, len(record.prompt_ids) / 2)
     service_s = position_count * position_time_s + compute_token_interval(config, typical)
+    # The same user may just have sent such a prompt to each other entry node.
+    default_s = FIRST_TOKEN_FACTOR * (service_s + (entry_count - 1) * position_count * position_time_s / len(views))
     backlog_s = usage.count_preceding_positions(record) * entry_count * position_time_s / len(views)
-    target_s = (config.first_token_target_s or FIRST_TOKEN_FACTOR * service_s) + FIRST_TOKEN_FACTOR * backlog_s
-    return min(target_s, MAX_DEADLINE_S)
+    target_s = min(config.first_token_target_s or default_s, MAX_DEADLINE_S)
+    return min(target_s + FIRST_TOKEN_FACTOR * backlog_s, MAX_TOKEN_WAIT_S)

@@ -9,6 +9,7 @@ from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.messages import MAX_TOKEN_WAIT_S
 
 LONG_PROMPT_DELAY_SHARE = 0.1
+SLACK_SHARE = 1 / 4  # That one request may use. So long prompts are refused first, and short ones still fit.
 
 
 class Estimate(NamedTuple):
@@ -17,7 +18,7 @@ class Estimate(NamedTuple):
     overtaken_s: float  # Of the work with later deadlines.
     position_time_s: float  # For each position in the queue.
     own_count: int  # The positions to compute for the request.
-    slack_s: float  # By which that work may be delayed without missing the promise of a token.
+    slack_s: float  # By which this request may delay that work.
 
     @property
     def total_s(self) -> float:
@@ -86,7 +87,7 @@ def _compute_slack(following: list[tuple[float, int, float]], preceding_count: i
         if waited_s + own_s > MAX_TOKEN_WAIT_S:  # It misses the promise even alone, so short prompts may pass.
             slack_s = min(slack_s, own_s * LONG_PROMPT_DELAY_SHARE)
         else:
-            slack_s = min(slack_s, MAX_TOKEN_WAIT_S - waited_s - preceding_count * position_time_s)
+            slack_s = min(slack_s, (MAX_TOKEN_WAIT_S - waited_s - preceding_count * position_time_s) * SLACK_SHARE)
     return slack_s
 
 

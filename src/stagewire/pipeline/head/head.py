@@ -165,10 +165,13 @@ class PipelineHead:
             queue_delay_s = NOTICEABLE_DELAY_S / stage_count
             return RingReport(queue_delay_s, NOTICEABLE_DELAY_S, False, PipelineCost(), self._reporter.sampling_fields)
         batcher, cost = self.table.batcher, self._status.cost
-        # Rows are copied one by one if a user would notice their replay, on top of the rest of a failover.
+        # Rows are copied one by one if their replay would take longer than a token, and a user would notice it.
         replay_s = cost.predict_round_trip(0, BLOCK_POSITIONS) - cost.predict_round_trip(0, 0)
-        copies_rows = replay_s > NOTICEABLE_DELAY_S / 4 and cost.row_copy_s < cost.predict_position_time()
-        copy_interval_s = min(NOTICEABLE_DELAY_S, batcher.token_time_s if copies_rows else math.inf) / 2
+        is_slow = replay_s > max(batcher.token_time_s, NOTICEABLE_DELAY_S / 4)
+        copies_rows = is_slow and cost.row_copy_s < cost.predict_position_time()
+        # Otherwise a failover replays half a block on average, and a later copy adds a quarter of that.
+        block_interval_s = max(batcher.token_time_s * BLOCK_POSITIONS / 4, NOTICEABLE_DELAY_S / 2)
+        copy_interval_s = batcher.token_time_s / 2 if copies_rows else block_interval_s
         return RingReport(
             batcher.get_token_slack() / 2 / stage_count,
             copy_interval_s,

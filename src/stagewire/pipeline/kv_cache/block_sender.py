@@ -1,5 +1,6 @@
 """Sends KV blocks through the room that activations leave in each link's window: fetches first, then copies."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -12,7 +13,7 @@ from stagewire.pipeline.kv_cache.block_manager import Block, BlockManager
 from stagewire.pipeline.kv_cache.block_receiver import compute_checksum
 from stagewire.pipeline.links.bulk import BulkLinks
 from stagewire.pipeline.stage_messages import BlockHeader, BlockRange, FetchBlocks, RowRange, StoreBlocks
-from stagewire.transport.interface import NodeId
+from stagewire.transport.interface import NodeId, Timer
 
 
 @dataclass(slots=True, eq=False)
@@ -42,17 +43,20 @@ class BlockSender:
         self.copied_bytes = 0
         self.copy_interval_s = NOTICEABLE_DELAY_S  # Small copies wait this long for others to the same stage.
         self._actor = context.actor
+        self._clock = context.environment.clock
         self._manager = manager
         self._links = links
         self._block_bytes = BLOCK_POSITIONS * context.backend.kv_bytes_per_token
         self._pending: defaultdict[NodeId, dict[Transfer, None]] = defaultdict(dict)
         self._releases: defaultdict[NodeId, list[str]] = defaultdict(list)
         self._blocked_targets: set[NodeId] = set()  # Their links had no room.
-        self._is_flush_scheduled = False
+        self._timer: Timer | None = None
+        self._flush_at = math.inf
 
     def schedule_transfer(self, transfer: Transfer) -> None:
         self._pending[transfer.target][transfer] = None
-        self._schedule_flush()
+        is_behind = transfer.unsent_count > 1  # As after a prompt chunk, or for a new standby.
+        self._schedule_flush(min(self.copy_interval_s, NOTICEABLE_DELAY_S / 2) if is_behind else self.copy_interval_s)
 
     def cancel_transfer(self, transfer: Transfer) -> None:
         self._pending.get(transfer.target, {}).pop(transfer, None)
@@ -60,7 +64,7 @@ class BlockSender:
     def release_request(self, target: NodeId, request_id: str) -> None:
         """Tell `target` that it need not retain the request's blocks."""
         self._releases[target].append(request_id)
-        self._schedule_flush()
+        self._schedule_flush(self.copy_interval_s)
 
     def cancel_release(self, target: NodeId, request_id: str) -> None:
         if request_id in self._releases.get(target, ()):
@@ -83,13 +87,14 @@ class BlockSender:
         self._releases.pop(target, None)
         self._blocked_targets.discard(target)
 
-    def _schedule_flush(self) -> None:
-        if not self._is_flush_scheduled:
-            self._is_flush_scheduled = True
-            self._actor.call_later(self.copy_interval_s, self._flush_targets)
+    def _schedule_flush(self, delay_s: float) -> None:
+        if (flush_at := self._clock.now() + delay_s) < self._flush_at:
+            if self._timer is not None:
+                self._timer.cancel()
+            self._timer, self._flush_at = self._actor.call_later(delay_s, self._flush_targets), flush_at
 
     def _flush_targets(self) -> None:
-        self._is_flush_scheduled = False
+        self._timer, self._flush_at = None, math.inf
         for target in list(self._pending | self._releases):
             self._flush_target(target)
 
