@@ -2,6 +2,7 @@
 
 import pytest
 
+from stagewire.pipeline.execution.device import InlineDevice
 from tests.support.pipelines import find_longest_gap, start_streams
 
 
@@ -69,6 +70,22 @@ def test_request_that_fails_everywhere_ejects_no_stage_however_often_it_is_retri
         cluster.submit_failing_request(stage_index)
         cluster.submit_request()
         cluster.world.run_for(0.3)
+    cluster.verify_completion()
+    assert len(cluster.world.get_events("epoch_started")) == epoch_count
+    assert not cluster.world.get_events("stage_failed")
+
+
+def test_request_that_hangs_everywhere_fails_alone_and_ejects_no_stage(cluster, monkeypatch):
+    def start_pass(device, forward_pass, has_backlog, start_pass=InlineDevice.start_pass):
+        is_hung = any(999_999 in item.chain.token_ids for work in forward_pass.works for item in work.sequences)
+        return not is_hung and start_pass(device, forward_pass, has_backlog)
+
+    monkeypatch.setattr(InlineDevice, "start_pass", start_pass)
+    start_streams(cluster.start(pipeline_count=2, spare_count=1), 6)
+    epoch_count, client = len(cluster.world.get_events("epoch_started")), cluster.submit_request([999_999])
+    cluster.wait_until(lambda: client.is_finished)
+    assert client.stream.error_code == "generation_failed"
+    cluster.clients.remove(client)
     cluster.verify_completion()
     assert len(cluster.world.get_events("epoch_started")) == epoch_count
     assert not cluster.world.get_events("stage_failed")

@@ -8,7 +8,6 @@ from stagewire.entry.routing.stream import Demand
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.messages import MAX_TOKEN_WAIT_S
 
-LONG_PROMPT_DELAY_SHARE = 0.1
 SLACK_SHARE = 1 / 4  # That one request may use. So long prompts are refused first, and short ones still fit.
 
 
@@ -83,12 +82,10 @@ def _compute_slack(following: list[tuple[float, int, float]], preceding_count: i
     slack_s = math.inf
     for _, position_count, waited_s in sorted(following):
         preceding_count += position_count
-        own_s = position_count * position_time_s
-        if waited_s + own_s > MAX_TOKEN_WAIT_S:  # It misses the promise even alone, so short prompts may pass.
-            slack_s = min(slack_s, own_s * LONG_PROMPT_DELAY_SHARE)
-        else:
-            slack_s = min(slack_s, (MAX_TOKEN_WAIT_S - waited_s - preceding_count * position_time_s) * SLACK_SHARE)
-    return slack_s
+        remaining_s = MAX_TOKEN_WAIT_S - waited_s - preceding_count * position_time_s
+        # A much shorter prompt may pass even one that has no time left. That one's deadline ends the overtaking.
+        slack_s = min(slack_s, max(remaining_s, position_count * position_time_s))
+    return slack_s * SLACK_SHARE
 
 
 def _estimate_restore(view: PipelineView, demand: Demand, position_time_s: float) -> float:
