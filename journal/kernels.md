@@ -90,3 +90,41 @@ waits only for claimed tasks. Rows per second of a 9-layer stage of the 135M mod
 
 The self-test's digests are equal with AVX-512 (with and without VNNI), AVX2 (with and without AVX-VNNI), baseline
 x86-64, and aarch64 under qemu (with and without `sdot`). Tests cover batches, chunks, threads and restores.
+
+## Through HTTP
+
+`benchmarks/model_serving.py`, int8, with 4 stages, 2 entry nodes and the client on 4 cores. Tokens/s for 135M / 1.7B.
+
+Three alternating runs on an otherwise idle virtual machine, whose instruction sets were not recorded. Its prompt rate
+suggests that it had no 512-bit VNNI. One core read 22 GB/s.
+
+| System | 1 stream | 16 streams | 1,000-token prompt |
+|---|---|---|---|
+| stagewire | 95-102 / 9.4-9.9 | 819-1,092 / 78-100 | 1,140-1,240 / 104-117 |
+| llama-server, Q8_0 | 169-189 / 23 | 361-425 / 54-64 | 610-780 / 68-76 |
+| llama-server, F16 (an earlier such machine) | 94-130 / 11-13 | 426-447 / 60-61 | 751-806 / 75-77 |
+
+The gap after a kill was 70-87 ms at a token time of 17-25 ms (3.0 to 4.1 times) on 135M, and 426-673 ms at 164-211 ms
+(2.3 to 3.3 times) on 1.7B. Before resumed streams joined the decode batches, it was 3.7 to 8 times.
+
+On the loaded Zen 5 machine. A range has two to five runs, and a single figure one.
+
+| System | 1 stream | 16 streams | 1,000-token prompt |
+|---|---|---|---|
+| stagewire | 65-116 / 10-15 | 593-867 / 66-128 | 1,450-1,995 / 215-293 |
+| llama-server, F16 | 83-91 / 14-17 | 391-512 / 71-96 | 986-1,097 / 91-113 |
+| llama-server over RPC, Q8_0 | 24-41 / 5.8 | 82-89 / 12 | 191-216 / 23 |
+| stagewire, `checkpoint` format | 53 / 4.8 | 596 / 40 | 1,143 / 105 |
+| stagewire, AVX2 | 58 / 9.1 | 463 / 59 | 616 / 75 |
+| llama-server, Q8_0, AVX2 | 99 / 19 | 306 / 37 | 514 / 70 |
+| 360M: stagewire | 34 | 336 | 763 |
+| 360M: llama-server, the faster format | 68 | 219 | 362 |
+
+KL divergence of int8 against Q8_0: 0.0021 and 0.0045 (135M), 0.0015 and 0.0033 (360M), 0.0012 and 0.0028 (1.7B). The
+reference for Q8_0 is llama.cpp's F16.
+
+16 streams on 1.7B miss the target of twice llama-server. Four micro-batches read every weight four times for each 16
+tokens, where one process reads it once, and the four cores share a memory bus: a pass of 4 tokens took 26 ms of CPU
+time beside the other stages, and 13 to 17 ms alone. Forcing three micro-batches showed no gain (69 against 78). One
+micro-batch, with every stage using all four cores, gave 173 tokens/s, and 24 for one stream. That helps only stages
+on one machine, and the scheduler cannot yet tell that stages share cores.
