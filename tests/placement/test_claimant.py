@@ -108,7 +108,7 @@ def test_invalid_constraints_are_refused(cluster, constraints, message):
         cluster.start_stage(*constraints)
 
 
-def test_pinned_nodes_that_join_together_learn_each_other_from_their_pipeline_without_gossip():
+def test_pinned_nodes_that_join_together_learn_each_other_from_their_pipeline_without_gossip(monkeypatch):
     with SimulatedCluster().start() as cluster:
         for stage_index in (1, 2):
             cluster.find_holder(0, stage_index).process.kill()
@@ -116,7 +116,7 @@ def test_pinned_nodes_that_join_together_learn_each_other_from_their_pipeline_wi
         cluster.network.add_conditions(LinkConditions(delay_s=0.01))
         joiners = [cluster.start_stage(stage_index, 0) for stage_index in (1, 2)]
         for machine in cluster.live_machines:
-            machine.node.membership._broadcasts.add_rumour = lambda member_id, rumour: None
+            monkeypatch.setattr(machine.node.membership._broadcasts, "add_update", lambda member_id, update: None)
         cluster.wait_until(lambda: all(joiner.node.registry.get_local_claims() for joiner in joiners))
         cluster.world.run_for(0.03)
         assert [len(joiner.node.registry.get_names()) for joiner in joiners] == [3, 3]
