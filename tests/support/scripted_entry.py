@@ -26,12 +26,14 @@ ALL_FRAMES = [ROLE_FRAME, *TOKEN_FRAMES, FINISH_FRAME, DONE_FRAME]
 class ScriptedEntries:
     """Each request, on any port, consumes one script. Without a script, it receives the rest of the stream.
 
-    A script is a status code, or a list of bytes to send, "reset", "flow" (endless tokens), "hang", "wait", "freeze"
-    and "unhealthy". The last three end when `is_released` is set, and the last two affect the host's other requests.
+    A script is a status code, or a list of bytes to send, "reset", "flow" (endless tokens), "unbind" (accept no new
+    connection), "hang", "wait", "freeze" and "unhealthy". The last three end when `is_released` is set, and the last
+    two affect the host's other requests.
     """
 
     def __init__(self, scripts):
         self.urls = []
+        self.sites = {}  # By host.
         self.requests = []
         self.probe_count = 0
         self.storing_hosts = None  # If set, the other hosts answer 503, as they would beyond a partition.
@@ -63,6 +65,8 @@ class ScriptedEntries:
                 for index in itertools.count():
                     await response.write(render_frame({"choices": []}, index))
                     await asyncio.sleep(0)
+            elif step == "unbind":
+                await self.sites[request.host].stop()
             elif step == "hang":
                 await asyncio.Event().wait()
             else:
@@ -78,8 +82,9 @@ async def serve_scripts(*scripts, entry_count=2):
     runner = web.ServerRunner(web.Server(entries.handle_request, handler_cancellation=True), shutdown_timeout=0.01)
     await runner.setup()
     for _ in range(entry_count):
-        await web.TCPSite(runner, "127.0.0.1", 0).start()
-    entries.urls = [f"http://{host}:{port}" for host, port in runner.addresses]
+        await (site := web.TCPSite(runner, "127.0.0.1", 0)).start()
+        entries.sites["{}:{}".format(*runner.addresses[-1])] = site
+    entries.urls = [f"http://{host}" for host in entries.sites]
     try:
         yield entries
     finally:

@@ -2,7 +2,8 @@
 
 A node is probed when all its streams have been silent for longer than their recent intervals. It is suspected when that
 probe is later than its recent round trips or reports it unhealthy, and a later probe of another node does better. The
-last condition rules out a stalled client and a failure of the client's own network.
+last condition rules out a stalled client and a failure of the client's own network. A node whose port still accepts
+connections is only short of CPU time or frozen, so it gets twice as long as any node has recently stalled.
 
 A stream that is silent while others of its node flow is suspected alone, and only if the node reports itself unhealthy.
 """
@@ -11,9 +12,10 @@ import asyncio
 import enum
 import math
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from time import monotonic
+from urllib.parse import urlsplit
 
 import aiohttp
 
@@ -25,6 +27,7 @@ MAX_TOLERATED_STALL_S = 0.2  # A resume takes about this long, so waiting out a 
 TAKEOVER_PERIOD_S = 2.0
 TAKEOVER_PROBE_DEADLINE_S = 1.0
 PROBE_TIMEOUT_S = 3.0
+STALL_MEMORY_S = 5.0
 RECOVERY_PROBE_INTERVAL_S = 1.0
 IDLE_PROBE_INTERVAL_S = 5.0  # Keeps a connection open to each node, and its round trip measured.
 CONNECTION_ERRORS = (aiohttp.ClientError, OSError)
@@ -51,6 +54,23 @@ def compute_probe_deadline(round_trips_s: Sequence[float]) -> float:
         return MAX_SILENCE_S
     late_s = max(_LATE_FACTOR * _compute_percentile(round_trips_s, 0.9), MIN_PROBE_DEADLINE_S)
     return min(late_s, _LATE_FACTOR * _compute_percentile(round_trips_s, 0.5) + MAX_TOLERATED_STALL_S)
+
+
+def compute_stall_timeout(stalls_s: Iterable[float]) -> float:
+    """Return how long a live process may take to answer, given by how much recent probes of all nodes were late."""
+    return min(max(2 * max(stalls_s, default=0.0), MAX_TOLERATED_STALL_S), PROBE_TIMEOUT_S)
+
+
+async def check_port(url: str) -> bool:
+    """Return whether the node's kernel accepts a connection, which needs no CPU time in its process."""
+    parts = urlsplit(url)
+    port = parts.port or (443 if parts.scheme == "https" else 80)
+    try:
+        transport, _ = await asyncio.get_running_loop().create_connection(asyncio.Protocol, parts.hostname or "", port)
+    except OSError:
+        return False
+    transport.close()
+    return True
 
 
 def _compute_percentile(samples: Sequence[float], fraction: float) -> float:
@@ -104,6 +124,7 @@ class EntryMonitor:
         self._session = session
         self._task: asyncio.Task[None] | None = None
         self._takeover_ends_at = 0.0
+        self._stalls: deque[tuple[float, float]] = deque(maxlen=_SAMPLE_COUNT * len(entries))  # End time and duration.
 
     async def close(self) -> None:
         tasks = [task for entry in self._entries for task in (self._task, entry.probe_task, entry.check_task) if task]
@@ -156,16 +177,36 @@ class EntryMonitor:
         await asyncio.wait([probe], timeout=deadline_s)
         required_health = Health.UNHEALTHY if monotonic() < entry.fallback_ends_at else Health.HEALTHY
         if get_health() < required_health:
-            pending = {self.start_probe(other): other for other in self._entries if other is not entry}
-            while pending and get_health() < required_health:
-                done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-                if max(pending.pop(task).health for task in done) > (health := get_health()):
-                    entry.health = health
-                    for handle_suspicion in list(entry.suspicion_callbacks):
-                        handle_suspicion()
-                    break
+            port_check = asyncio.create_task(check_port(entry.url))
+            try:
+                required_health = await self._probe_other_entries(entry, get_health, required_health)
+                if get_health() < required_health and port_check.done() and port_check.result():
+                    await self._wait_for_stall_end(probe, started_at)
+            finally:
+                port_check.cancel()
+            if (health := get_health()) < required_health:
+                entry.health = health
+                for handle_suspicion in list(entry.suspicion_callbacks):
+                    handle_suspicion()
         if entry.heard_at < started_at:
             entry.checked_at = monotonic()
+
+    async def _probe_other_entries(self, entry: Entry, get_health: Callable[[], Health], max_health: Health) -> Health:
+        """Return the health of the first node that does better than `entry`, up to `max_health`, or `UNREACHABLE`."""
+        pending = {self.start_probe(other): other for other in self._entries if other is not entry}
+        while pending and get_health() < max_health:
+            done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            if (health := max(pending.pop(task).health for task in done)) > get_health():
+                return min(health, max_health)
+        return Health.UNREACHABLE
+
+    async def _wait_for_stall_end(self, probe: asyncio.Task[None], started_at: float) -> None:
+        """The timeout rises if other probes turn out late meanwhile."""
+        while not probe.done():
+            stalls_s = (stall_s for ended_at, stall_s in self._stalls if ended_at > started_at - STALL_MEMORY_S)
+            if (remaining_s := started_at + compute_stall_timeout(stalls_s) - monotonic()) <= 0:
+                return
+            await asyncio.wait([probe], timeout=remaining_s)
 
     async def _probe_entry(self, entry: Entry) -> None:
         started_at = monotonic()
@@ -174,6 +215,7 @@ class EntryMonitor:
                 await response.read()
             entry.health = Health.HEALTHY if response.status == 200 else Health.UNHEALTHY
             entry.round_trips_s.append(monotonic() - started_at)
+            self._stalls.append((monotonic(), entry.round_trips_s[-1] - min(entry.round_trips_s)))
         except CONNECTION_ERRORS:
             entry.health = Health.UNREACHABLE
         entry.probed_at = monotonic()
