@@ -109,6 +109,15 @@ async def test_tombstone_outlasts_an_unfinished_copy_and_then_expires(tmp_path, 
             assert len(await log.list_unfinished_requests()) == expected_ids.count("unfinished")
 
 
+async def test_restart_keeps_a_request_that_has_run_for_longer_than_a_store_may_be_down(tmp_path):
+    async with open_log(tmp_path) as log:
+        await log.write_copies([create_copy("unfinished", is_stored=False)])
+    for step in range(1, 4):
+        async with open_log(tmp_path, unix_time=UNIX_TIME + step * 0.6 * MAX_NOT_STORED_UNFINISHED_AGE_S) as log:
+            assert len(await log.list_unfinished_requests()) == 1
+            await log.save_clock()
+
+
 @pytest.mark.parametrize("seed", range(3))
 async def test_erased_content_leaves_the_files_of_a_running_log(tmp_path, seed):
     """Rows of mixed sizes are rewritten and erased in random order, so that SQLite moves them between pages."""

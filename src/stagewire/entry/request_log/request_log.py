@@ -71,9 +71,8 @@ class RequestLog:
         if store_id is None:
             raise _create_damage_error("the store id is damaged")
         self._clock = StoreClock(self._environment.clock, self.pop_metadata("clock", ClockState))
-        self._policy = RetentionPolicy(self._policy.retention_s, self._clock.now())
-        downtime_s = self._clock.now() - self._clock.saved_state.store_time
-        self.has_long_downtime = downtime_s > self._policy.retention_s / 2
+        self._policy = RetentionPolicy(self._policy.retention_s, self._clock.now(), self._clock.saved_state.store_time)
+        self.has_long_downtime = self._policy.opened_at - self._policy.stopped_at > self._policy.retention_s / 2
         runs = self.pop_metadata("runs", list[ChangeCursor])[-MAX_RUN_COUNT:]
         self.last_change_number = max([last_change_number, *(run.change_number for run in runs)])
         self._runs = [*runs, self.get_cursor()]

@@ -1,10 +1,11 @@
 """How long a store keeps each kind of row. All times are of the store's own clock."""
 
 import enum
+import math
 from dataclasses import dataclass
 
 ERASURE_DELAY_S = 60.0  # From the outcome of a request with `store: false`.
-# A store that starts with an older unfinished copy discards it. Tombstones are kept longer, so they outlast every copy.
+# A store that was down for longer discards its unfinished copies. Tombstones are kept longer still.
 MAX_UNFINISHED_AGE_S = 7 * 24 * 3600.0
 MAX_NOT_STORED_UNFINISHED_AGE_S = 3600.0  # Shorter, because each such request leaves a tombstone.
 
@@ -20,6 +21,7 @@ class RowKind(enum.IntEnum):
 class RetentionPolicy:
     retention_s: float
     opened_at: float
+    stopped_at: float = -math.inf  # The last time that the previous run saved.
 
     def get_lifetime_s(self, kind: int) -> float:
         """Return the time from the outcome of a row until it expires."""
@@ -38,6 +40,6 @@ class RetentionPolicy:
         return written_at is not None and written_at < self.opened_at - self.retention_s
 
     def is_abandoned(self, kind: int, written_at: float | None) -> bool:
-        """Return whether an unfinished row is so old that its tombstone, if it had one, may have expired."""
+        """Return whether an unfinished row was offline so long that its tombstone, if any, may have expired."""
         max_age_s = MAX_UNFINISHED_AGE_S if kind == RowKind.STORED else MAX_NOT_STORED_UNFINISHED_AGE_S
-        return written_at is not None and written_at < self.opened_at - max_age_s
+        return written_at is not None and max(written_at, self.stopped_at) < self.opened_at - max_age_s
