@@ -73,7 +73,8 @@ class AdmissionController:
 
     def get_queue_limit(self, estimate: Estimate) -> float:
         target_s = min(self._config.first_token_target_s or MAX_DEADLINE_S, MAX_DEADLINE_S)
-        return min(MAX_QUEUE_TIME_S, max(target_s - estimate.service_s, MIN_QUEUE_SHARE * target_s))
+        limit_s = min(MAX_QUEUE_TIME_S - estimate.yielded_s, target_s - estimate.service_s)
+        return max(limit_s, MIN_QUEUE_SHARE * target_s)
 
     def is_feasible(self, estimate: Estimate, other_count: int = 0) -> bool:
         """It must start in time and keep the promise to those that it overtakes, beside `other_count` like it."""

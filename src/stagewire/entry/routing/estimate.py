@@ -18,6 +18,7 @@ class Estimate(NamedTuple):
     position_time_s: float  # For each position in the queue.
     own_count: int  # The positions to compute for the request.
     slack_s: float  # By which this request may delay that work.
+    yielded_s: float  # As in `Demand`.
 
     @property
     def total_s(self) -> float:
@@ -75,6 +76,7 @@ def estimate_next_token(
         position_time_s,
         own_count,
         _compute_slack(following, preceding_count, position_time_s),
+        demand.yielded_s,
     )
 
 

@@ -12,7 +12,7 @@ from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.routing.admission import AdmissionController, create_refusal
-from stagewire.entry.routing.deadlines import compute_first_token_time
+from stagewire.entry.routing.deadlines import set_first_token_deadline
 from stagewire.entry.routing.estimate import count_free_blocks, estimate_next_token
 from stagewire.entry.routing.fair_share import Usage, UsageTable
 from stagewire.entry.routing.pipeline_view import PipelineView
@@ -173,7 +173,5 @@ class Intake:
         if prefix := self._prefixes.find_prefix(hash_prefixes(get_cache_namespace(record), packed_prompt)):
             demand.locations[prefix[0]], demand.stored_count = True, prefix[1]
         if views := self._list_views(record):
-            uncached_count = demand.position_count - demand.stored_count
-            arguments = uncached_count, views, self._usage, self._router.entry_count
-            demand.due_at = arrived_at + compute_first_token_time(self._config, record, *arguments)
+            set_first_token_deadline(self._config, record, demand, views, self._usage, self._router.entry_count)
         return demand

@@ -1,6 +1,7 @@
 """Chooses the pipeline for an attempt, and the standbys for its KV copies."""
 
 import math
+import statistics
 from collections.abc import Iterable
 from random import Random
 
@@ -46,17 +47,19 @@ class Router:
         """Return the view with the least delay for this request and for those that it would overtake."""
         horizon = 1 if stream.token_ids else min(HORIZON_TOKENS, stream.record.sampling.max_tokens)
 
+        token_times = {view: self._predict_token_time(view) for view in views}
+        # A nearly idle pipeline gets requests first, but not so many at once that their prompts queue there.
+        min_token_s = statistics.median(token_times.values() or [0.0]) * 3 / 4
+
         def compute_cost(view: PipelineView) -> tuple[int, float]:
             estimate = estimate_next_token(view, stream.demand, now, burst_factor=self.entry_count)
-            cost, stream_count = view.status.cost, view.sequence_count + (self.entry_count - 1) * len(view.unreported)
-            # Unlike the token time, this rises with every stream, so load spreads before any pipeline is saturated.
-            load_s = stream_count * max(cost.slowest.token_s, cost.slowest_link_s)
-            token_s = math.hypot(view.predict_token_time(stream_count + 1), load_s)
-            delay_s = estimate.total_s + min(estimate.service_s, estimate.overtaken_s) + horizon * token_s
+            delay_s = estimate.total_s + min(estimate.service_s, estimate.overtaken_s)
+            delay_s += token_times[view] + (horizon - 1) * max(token_times[view], min_token_s)
             # The random term keeps entry nodes with equal views from all choosing one pipeline.
-            return stream.failed_views.count(view), delay_s + self._random.random() * cost.predict_occupancy(1)
+            delay_s += self._random.random() * view.status.cost.predict_occupancy(1)
+            return stream.failed_views.count(view), delay_s
 
-        return min(views, key=compute_cost, default=None)
+        return min(token_times, key=compute_cost, default=None)
 
     def choose_standbys(self, stream: Stream, primary: PipelineView, kept: list[PipelineView]) -> list[PipelineView]:
         """Extend `kept` from a fixed set of the fast pipelines, at another site than `primary` if there is one (S7)."""
@@ -77,3 +80,9 @@ class Router:
         offset = self._rotation_offset + primary.standby_counter
         rotated = [candidates[(offset + index) % count] for index in range(count)]
         return list(dict.fromkeys([*kept, *rotated]))[:copy_count]
+
+    def _predict_token_time(self, view: PipelineView) -> float:
+        """Unlike the true token time, this rises with every stream, so load spreads before a pipeline is saturated."""
+        cost, stream_count = view.status.cost, view.sequence_count + (self.entry_count - 1) * len(view.unreported)
+        load_s = stream_count * max(cost.slowest.token_s, cost.slowest_link_s)
+        return math.hypot(view.predict_token_time(stream_count + 1), load_s)

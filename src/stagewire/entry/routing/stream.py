@@ -73,6 +73,7 @@ class Demand:
     started_at: float  # Its arrival, or its latest token.
     due_at: float
     stored_count: int = 0  # Positions whose KV state some node is believed to store.
+    yielded_s: float = 0.0  # For which the prompts of other users that arrive later may overtake it.
     # Where that state may be, most recent last. True means that each of those nodes had all of it.
     locations: dict[Location, bool] = field(default_factory=dict)
 

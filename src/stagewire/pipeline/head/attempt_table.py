@@ -145,7 +145,7 @@ class AttemptTable:
         if message.epoch != self._wiring.epoch:
             return
         batcher, now = self.batcher, self._clock.now()
-        batcher.finish_batch(message.number)
+        batcher.finish_batch(message.number, now)
         for token in message.tokens:
             attempt_id, index, token_id, _ = token
             if (attempt := self.attempts.get(attempt_id)) is None:
@@ -176,7 +176,7 @@ class AttemptTable:
             position_count = sum(sent.position_count for sent in batcher.in_flight.values())
             work_s = batcher.token_time_s + batcher.cost.predict_round_trip(0, position_count)
             if now - oldest.sent_at > MAX_TOKEN_WAIT_S + LOST_BATCH_FACTOR * work_s:
-                batcher.finish_batch(number)
+                batcher.finish_batch(number, now)
                 for attempt in oldest.attempts:
                     self._end_attempt(attempt, EndReason.STALLED)
         self._start_waiting_attempts()

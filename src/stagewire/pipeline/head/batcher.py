@@ -10,7 +10,13 @@ import msgspec
 
 from stagewire.actor import MAILBOX_CAPACITY_BYTES, ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, TOKEN_INTERVAL_FACTOR, PipelineCost, compute_decode_share
+from stagewire.pipeline.cost import (
+    FRAME_OVERHEAD_S,
+    NOTICEABLE_DELAY_S,
+    TOKEN_INTERVAL_FACTOR,
+    PipelineCost,
+    compute_decode_share,
+)
 from stagewire.pipeline.head.attempt import HeadAttempt
 from stagewire.pipeline.links.window import MIN_FRAME_COUNT
 from stagewire.pipeline.stage_messages import Batch, Segment
@@ -54,6 +60,7 @@ class Batcher:
         self._prompts: list[HeadAttempt] = []  # With unsent input, by deadline.
         self._configured_interval_s: float | None = None
         self._batch_count = 0
+        self._min_round_trip_s = math.inf
         self._decode_batch_count = 0  # In flight.
         self._position_count = 0  # In flight on the bulk lanes.
         self._urgent_count = 0  # Input positions in flight on the decode lane, which have a window of their own.
@@ -101,10 +108,15 @@ class Batcher:
         self._streams.discard(attempt)
         self.update_plan()
 
-    def finish_batch(self, number: int) -> None:
+    def finish_batch(self, number: int, now: float) -> None:
         if (sent := self.in_flight.pop(number, None)) is None:
             return
         self._decode_batch_count -= not sent.is_bulk
+        if now - sent.sent_at < self._min_round_trip_s and not sent.position_count:
+            # A heartbeat takes each stage longer than a token does, so it overstates the latency between stages.
+            cost, self._min_round_trip_s = self.cost, now - sent.sent_at
+            latency_s = self._min_round_trip_s - cost.predict_round_trip(len(sent.segments)) + cost.ring_time_s
+            cost.min_ring_time_s = min(cost.min_ring_time_s, max(latency_s, cost.stage_count * FRAME_OVERHEAD_S))
         if sent.position_count:
             if sent.is_bulk:
                 self._position_count -= sent.position_count

@@ -12,6 +12,7 @@ BASE_DELAY_WEIGHT = 1 / 4
 RATE_WEIGHT = 1 / 4  # For each round trip.
 MAX_SLOWDOWN = 4.0  # Of one sample, so that one pause of either process does not make a link slow.
 STALE_TIME_S = 2.0  # After this long without an acknowledgement, the link may have changed.
+RESTART_WINDOW_S = NOTICEABLE_DELAY_S / 20  # A link that has become 20 times slower then delays one token noticeably.
 RESTART_FRAME_COUNT = 4  # Until this many frames are acknowledged, samples then replace the estimates.
 
 
@@ -77,8 +78,9 @@ class DelayWindow:
         return self.acknowledged_count < self._restart_count + RESTART_FRAME_COUNT
 
     def restart_measurement(self) -> None:
-        """As in TCP after an idle period, the window starts small again."""
-        self._restart_count, self._size_bytes = self.acknowledged_count, min(self._size_bytes, self._initial_bytes)
+        """As in TCP after an idle period, the window starts small again: at what the link carried in a short time."""
+        max_bytes = max(self._initial_bytes, RESTART_WINDOW_S / self.byte_time_s)
+        self._restart_count, self._size_bytes = self.acknowledged_count, min(self._size_bytes, max_bytes)
 
     def get_byte_time(self, now: float) -> float:
         """Return the seconds for one byte. A frame that is overdue shows a lower rate before it is acknowledged."""
