@@ -82,8 +82,10 @@ def test_filled_cache_works_offline_with_the_online_fingerprint(tmp_path, hub_ur
     assert offline.stdout.split()[1] == "False", "creating a backend imported numba"
 
 
-def test_gated_repository_error_keeps_its_explanation(tmp_path, hub_url):
-    error_line = create_hub_backend(tmp_path, "main", hub_url).stderr.splitlines()[-1]
+@pytest.mark.parametrize("variables", [{}, {"HF_HUB_ETAG_TIMEOUT": "1500000000"}])
+def test_gated_repository_error_keeps_its_explanation(tmp_path, hub_url, variables):
+    """A timeout of decades must not fail the request before it reaches the Hub."""
+    error_line = create_hub_backend(tmp_path, "main", hub_url, **variables).stderr.splitlines()[-1]
     assert "cannot download config.json" in error_line and "is restricted. Please log in." in error_line
 
 

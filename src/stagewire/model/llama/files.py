@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Protocol, TypeVar
 
 import msgspec
-from huggingface_hub import cached_assets_path, hf_hub_download, model_info, try_to_load_from_cache
+from huggingface_hub import cached_assets_path, constants, hf_hub_download, model_info, try_to_load_from_cache
 from huggingface_hub.utils.tqdm import disable_progress_bars
 
 from stagewire.errors import UsageError
@@ -26,6 +26,7 @@ OPTIONAL_TOKENIZER_FILES = (
     "chat_template.jinja",
 )
 _HUB_TIMEOUT_S = 10.0
+_MAX_POLL_TIMEOUT_S = (2**31 - 1) // 1000  # epoll takes 32 bits of milliseconds.
 _Content = TypeVar("_Content")
 
 
@@ -50,6 +51,9 @@ class HubFiles:
     def __init__(self, repository: str, revision: str | None) -> None:
         disable_progress_bars()  # Standard error is the event log.
         logging.getLogger("huggingface_hub").setLevel(logging.ERROR)
+        # Users of mirrors set these variables to decades, with which the library's HTTP client cannot connect.
+        constants.HF_HUB_ETAG_TIMEOUT = min(constants.HF_HUB_ETAG_TIMEOUT, _MAX_POLL_TIMEOUT_S)
+        constants.HF_HUB_DOWNLOAD_TIMEOUT = min(constants.HF_HUB_DOWNLOAD_TIMEOUT, _MAX_POLL_TIMEOUT_S)
         self.name = repository
         with _translate_hub_errors(f"model.name {repository!r} is not a directory, and its lookup on the Hub failed"):
             self._commit = _resolve_revision(repository, revision or "main")
