@@ -90,6 +90,18 @@ def test_up_names_a_port_in_use():
     assert str(port) in line and "in use" in line
 
 
+def test_up_names_a_failed_load(tmp_path):
+    (tmp_path / "no_weights.py").write_text(
+        "from stagewire.model.synthetic import SyntheticBackend\n"
+        "class Backend(SyntheticBackend):\n"
+        "    def load_stage(self, stage_index):\n"
+        "        raise OSError('no weights')\n"
+    )
+    (tmp_path / "config.toml").write_text("[model]\nbackend = 'no_weights:Backend'\nstage_count = 1\n")
+    (line,) = run_command(f"up {SMALL_CLUSTER} --http-port 0", 2).stderr.splitlines()
+    assert "stage 0 could not be loaded" in line and "no weights" in line
+
+
 def test_bench_history_verifies_until_a_token_is_changed(tmp_path):
     with start_up_command() as (_, urls):
         result = run_command(f"bench --entries {urls} --config config.toml --duration 1 --workers 2 {SMALL_LOAD}")

@@ -20,7 +20,7 @@ import msgspec
 
 from stagewire.config import Config, format_config
 from stagewire.errors import UsageError
-from stagewire.launcher.event_logs import Event, load_event_logs
+from stagewire.launcher.event_logs import Event, load_event_logs, select_events
 from stagewire.launcher.node_process import Host, NodeProcess, NodeSpec
 from stagewire.launcher.processes import PortAllocator, ProcessGroup
 from stagewire.pipeline.names import ENTRY_ROLE, STAGE_ROLE
@@ -37,7 +37,7 @@ _HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 class ClusterError(UsageError):
-    """A node exited by itself, or the cluster did not reach a state in time."""
+    """A node exited by itself or could not load its stage, or the cluster did not reach a state in time."""
 
 
 @dataclasses.dataclass(eq=False)
@@ -76,7 +76,7 @@ class LocalCluster:
     def __enter__(self) -> Self:
         try:
             self.start()
-            self.wait_until_ready()
+            self.wait_until(self._check_start, "the cluster to become ready")
         except BaseException:
             self.stop(timeout_s=0)
             raise
@@ -267,6 +267,14 @@ class LocalCluster:
 
     def get_cpu_seconds(self) -> float:
         return sum(node.get_cpu_seconds() for node in self.nodes)
+
+    def _check_start(self) -> bool:
+        """Return `is_ready()`. Raise `ClusterError` after a failed load, which the node would retry for ever."""
+        if self.is_ready():
+            return True
+        if failures := select_events(self.read_events(), "model_load_failed"):
+            raise ClusterError(f"stage {failures[0]['stage']} could not be loaded: {failures[0]['error']}")
+        return False
 
     def _write_config(self, config: Config) -> Path:
         """Default values are omitted, so that the nodes of an older release accept the file."""
