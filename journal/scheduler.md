@@ -73,6 +73,7 @@ devices idle, and puts all prompts on one sixth of the links.
 | A prompt hung for ever on a fast pipeline of one stage. | A batch count was rounded to 0. | Found by three of 1,200 seeds. |
 | In `mixed`, a `chat` prompt waited 8.5 s. | Heavy users filled 16 s of queue, reached their latest deadline, and then went first. | A user's queue limit falls by that user's postponement, and one request may use a quarter of the slack of those that it overtakes. |
 | Real machines lost a fifth of their rate. | Rows were copied one by one, in hundreds of small packets each second. | Rows are copied only if their replay takes longer than a token. Single blocks wait four token times. |
+| One pipeline of three ran batches of 3 at default delays, at 60% of the roofline. | A busy machine slowed the warm-up of one stage, which left 5 ms as its fixed cost. Passes of one shape never correct that. | Known-good passes are timed again at growing intervals, and bound the fixed cost. |
 | Batches of one token were chosen with no delay. | A heartbeat takes each stage longer than a token does, so the ring seemed bound by latency. | The latency comes from the fastest token. |
 
 Wrong guesses: that the ring's latency caused the idle stages on real machines (a sweep of chunk sizes and windows left the

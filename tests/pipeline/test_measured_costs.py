@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from stagewire.config import ComputeConfig, ModelConfig, StageConfig
 from stagewire.model.interface import SamplingParams
+from stagewire.pipeline.execution import device
 from stagewire.testing.checks import MAX_STALL_S
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from tests.support.pipelines import (
@@ -170,3 +171,15 @@ def test_rows_of_an_incomplete_block_are_copied_if_their_replay_is_slow():
         cluster.find_holder(0, 1).process.kill()
         cluster.verify_completion()
         assert count_processed_positions(cluster) <= len(clients) * (20 + 60 + 1)
+
+
+def test_slow_warm_up_does_not_leave_a_fixed_cost_that_batches_tokens(cluster, monkeypatch):
+    monkeypatch.setattr(
+        device, "compute_deadline", lambda *arguments, compute=device.compute_deadline: compute(*arguments) + 0.02
+    )
+    cluster.start()
+    monkeypatch.undo()
+    clients = [submit_prompt(cluster, 20, 300) for _ in range(12)]
+    cluster.verify_completion()
+    assert max(sum(client.stream.get_token_gaps()[200:280]) / 80 for client in clients) < 12 * 0.005 / 0.95
+    assert cluster.find_holder(0, 0).node.stage.head.table.batcher.cost.plan_decode(12)[0] == 1

@@ -1,6 +1,6 @@
 """Fits a stage's pass time to its own passes (S1)."""
 
-from stagewire.pipeline.cost import PassCost
+from stagewire.pipeline.cost import FRAME_OVERHEAD_S, PassCost
 from stagewire.pipeline.execution.forward_pass import ForwardPass
 
 MIN_TERM_S = 1e-7  # A term of zero could never grow.
@@ -8,17 +8,26 @@ MIN_SAMPLE_WEIGHT = 1 / 32
 MAX_SAMPLE_WEIGHT = 1 / 2
 AVERAGING_TIME_S = 2.0  # A long pass weighs more, so a slow model adapts in as few seconds as a fast one.
 MAX_SAMPLE_RATIO = 4.0  # To the prediction, so that one suspension of the process does not make a stage slow.
+MAX_FIXED_RATIO = 2.0
 
 
-def create_pass_cost(
-    one_position_s: float, chunk_s: float, chunk_size: int, one_token_s: float, max_context_count: int
-) -> PassCost:
-    """Return the cost for passes of one prompt position, `chunk_size` positions and one decoded token."""
-    position_s = min(max((chunk_s - one_position_s) / (chunk_size - 1), MIN_TERM_S), max(one_position_s, MIN_TERM_S))
-    fixed_s = max(min(one_position_s - position_s, one_token_s), MIN_TERM_S)
+def create_pass_cost(fixed_s: float, position_s: float, one_token_s: float, max_context_count: int) -> PassCost:
+    fixed_s, position_s = max(min(fixed_s, one_token_s), MIN_TERM_S), max(position_s, MIN_TERM_S)
     token_s = max(one_token_s - fixed_s, min(position_s, one_token_s) / 2, MIN_TERM_S)
     # Short passes say nothing about attention. The first guess is that the longest context doubles a position's cost.
     return PassCost(fixed_s, token_s, position_s, position_s / max_context_count)
+
+
+def correct_pass_cost(cost: PassCost, measured_s: float, position_s: float) -> None:
+    """Bring the fixed cost near `measured_s`, from known-good passes, and keep the time of a pass with one token.
+
+    Passes in use have few shapes, so their times cannot show how to divide a wrong estimate among the terms.
+    """
+    one_token_s = cost.fixed_s + cost.token_s
+    max_s = MAX_FIXED_RATIO * (measured_s + FRAME_OVERHEAD_S)  # A pass in use also sends the previous output.
+    cost.fixed_s = min(max(cost.fixed_s, measured_s / MAX_FIXED_RATIO), max_s)
+    cost.token_s = max(one_token_s - cost.fixed_s, cost.token_s / MAX_SAMPLE_RATIO)
+    cost.position_s = max(cost.position_s, position_s / MAX_FIXED_RATIO)
 
 
 def predict_pass(cost: PassCost, forward_pass: ForwardPass) -> float:

@@ -3,11 +3,12 @@
 import asyncio
 from collections.abc import Callable
 
+from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
-from stagewire.pipeline.execution.cost_model import predict_pass
+from stagewire.pipeline.execution.cost_model import correct_pass_cost, predict_pass
 from stagewire.pipeline.execution.forward_pass import ForwardPass, Work
-from stagewire.pipeline.execution.probes import load_model, measure_cost, run_probe
+from stagewire.pipeline.execution.probes import load_model, measure_cost, measure_prefill, run_probe
 from stagewire.pipeline.execution.worker import Worker
 from stagewire.pipeline.messages import EndReason
 from stagewire.transport.event_log import RateLimitedLog
@@ -17,6 +18,8 @@ HANG_FACTOR = 20  # At this multiple it is abandoned.
 MIN_HANG_TIMEOUT_S = 3.0  # Any process can lose a few seconds to its machine.
 CHECK_INTERVAL_S = 0.5
 RETRY_INTERVAL_S = 1.0
+MAX_MEASUREMENT_INTERVAL_S = 600.0
+MAX_MEASUREMENT_SHARE = 1 / 200  # Of the device's time.
 
 
 class StageHealth:
@@ -33,6 +36,7 @@ class StageHealth:
         self._set_failure = set_failure
         self._log = RateLimitedLog(context.environment)
         self._check_task: asyncio.Task[None] | None = None
+        self._measurement_task: asyncio.Task[None] | None = None
         self._load_time_s = 0.0
         self._watched: ForwardPass | asyncio.Task[None] | None = None
         self._watched_s = 0.0  # Counted in timer intervals, which leaves out a suspension of the process.
@@ -54,7 +58,7 @@ class StageHealth:
             self._worker.unload_model()
             await self._replace_model(stage_index)
             self.stage_index = stage_index
-            self._set_failure(None)
+            self._finish_check()
 
     def handle_error(self, work: Work) -> None:
         self._log.count_event("model_failed", error=type(work.error).__name__)
@@ -83,17 +87,18 @@ class StageHealth:
         if self._watched_s >= max(MIN_HANG_TIMEOUT_S, *timeouts):
             self._log.count_event("model_hung")
             self._add_suspects([] if worker.is_probing else watched.works)
-            self._cancel_check()
             worker.unload_model()
             self._start_check()
 
     def _start_check(self) -> None:
+        self._cancel_check()
         self._check_task = self._context.actor.spawn_task(self._check_model())
 
     def _cancel_check(self) -> None:
-        if self._check_task is not None:
-            self._check_task.cancel()
-            self._check_task = None
+        for task in (self._check_task, self._measurement_task):
+            if task is not None:
+                task.cancel()
+        self._check_task = self._measurement_task = None
 
     async def _check_model(self) -> None:
         """Repeat the known-good passes until they succeed."""
@@ -109,9 +114,29 @@ class StageHealth:
             except Exception as error:  # Its text could quote a prompt.
                 self._report_failure(f"its forward pass raises {type(error).__name__}")
                 await asyncio.sleep(RETRY_INTERVAL_S)
-        self._check_task = None
+        self._finish_check()
+
+    def _finish_check(self) -> None:
+        self._check_task, self._measurement_task = None, self._context.actor.spawn_task(self._repeat_measurement())
         self._set_failure(None)
         self._end_suspects(None)
+
+    async def _repeat_measurement(self) -> None:
+        """Time known-good passes ever more rarely, because other processes may have slowed the earlier ones."""
+        interval_s, previous = RETRY_INTERVAL_S, (self._worker.cost.fixed_s, self._worker.cost.position_s)
+        while True:
+            await asyncio.sleep(interval_s)
+            loaded = self._worker.loaded
+            assert loaded is not None
+            try:
+                times = await measure_prefill(self._worker, loaded)
+            except Exception:
+                self._measurement_task = None
+                self._start_check()
+                return
+            correct_pass_cost(self._worker.cost, *map(min, times, previous))  # Noise only lengthens a pass.
+            min_interval_s = BLOCK_POSITIONS * sum(times) / MAX_MEASUREMENT_SHARE
+            interval_s, previous = max(min(2 * interval_s, MAX_MEASUREMENT_INTERVAL_S), min_interval_s), times
 
     async def _replace_model(self, stage_index: int) -> None:
         context, worker, started_at = self._context, self._worker, self._clock.now()

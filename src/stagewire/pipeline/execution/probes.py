@@ -15,7 +15,7 @@ from stagewire.pipeline.kv_cache.block_chain import BlockChain
 from stagewire.pipeline.messages import SequenceSpec
 from stagewire.pipeline.stage_messages import Batch
 
-MAX_REPEAT_COUNT = 3  # The first run of a quick pass mostly measures cold caches.
+MAX_REPEAT_COUNT = 3  # One run of a quick pass may measure cold caches, or another process.
 
 
 async def load_model(backend: ModelBackend, stage_index: int, stage_count: int) -> LoadedModel:
@@ -55,15 +55,23 @@ async def run_probe(worker: Worker, loaded: LoadedModel, position_count: int) ->
 
 
 async def measure_cost(worker: Worker, loaded: LoadedModel, max_context_count: int) -> PassCost:
-    async def time_pass(position_count: int) -> float:
-        durations = [await run_probe(worker, loaded, position_count)]
-        while len(durations) < MAX_REPEAT_COUNT and sum(durations) < NOTICEABLE_DELAY_S / 10:
-            durations.append(await run_probe(worker, loaded, position_count))
-        return min(durations)
-
     await run_probe(worker, loaded, 1)  # It may compile code or fault in the weights.
-    one_position_s, chunk_size = await time_pass(1), 4
-    chunk_s = await time_pass(chunk_size)
+    fixed_s, position_s = await measure_prefill(worker, loaded)
+    return create_pass_cost(fixed_s, position_s, await _time_probe(worker, loaded, 0), max_context_count)
+
+
+async def measure_prefill(worker: Worker, loaded: LoadedModel) -> tuple[float, float]:
+    """Return the fixed cost of a pass, and that of one prompt position."""
+    one_position_s, chunk_size = await _time_probe(worker, loaded, 1), 4
+    chunk_s = await _time_probe(worker, loaded, chunk_size)
     if chunk_s < 2 * one_position_s:  # The fixed cost hides that of a position.
-        chunk_s = await time_pass(chunk_size := BLOCK_POSITIONS)
-    return create_pass_cost(one_position_s, chunk_s, chunk_size, await time_pass(0), max_context_count)
+        chunk_s = await _time_probe(worker, loaded, chunk_size := BLOCK_POSITIONS)
+    position_s = min(max((chunk_s - one_position_s) / (chunk_size - 1), 0.0), one_position_s)
+    return min(one_position_s, chunk_s) - position_s, position_s
+
+
+async def _time_probe(worker: Worker, loaded: LoadedModel, position_count: int) -> float:
+    durations = [await run_probe(worker, loaded, position_count)]
+    while len(durations) < MAX_REPEAT_COUNT and min(durations) < NOTICEABLE_DELAY_S / 4:
+        durations.append(await run_probe(worker, loaded, position_count))
+    return min(durations)
