@@ -80,6 +80,35 @@ def test_store_that_boots_with_its_clock_ahead_fetches_what_it_expired():
         assert cluster.count_copies() == dict.fromkeys(request_ids, 3)
 
 
+@pytest.mark.parametrize("step_s", [-2 * HOUR_S, 2 * HOUR_S])
+def test_requests_survive_a_clock_step_that_a_restart_of_every_node_reverts(step_s):
+    with EntryCluster().start() as cluster:
+        request_ids, entries = cluster.complete_requests(3), cluster.entries
+        for entry in entries:
+            entry.process.clock.unix_offset_s = step_s
+        cluster.world.run_for(3)
+        for entry in entries:
+            entry.lose_power()
+        entries = [cluster.restart_entry(entry) for entry in entries]
+        cluster.world.run_for(3)
+        for entry, request_id in zip(entries, request_ids, strict=True):
+            cluster.verify_request(entry, request_id)
+
+
+def test_last_copy_of_an_unfinished_request_survives_a_long_outage_and_the_denial_of_a_new_store():
+    with EntryCluster(retention_s=30).start(entry_count=2) as cluster:
+        survivor, replaced = cluster.entries
+        cluster.world.run_for(2)
+        cluster.accept_request(survivor, "request", max_tokens=200)
+        for entry in cluster.entries:
+            entry.lose_power()
+        cluster.world.run_for(40)
+        survivor = cluster.restart_entry(survivor)
+        cluster.start_entry(host=replaced.host)
+        cluster.world.run_for(25)
+        cluster.verify_request(survivor, "request")
+
+
 def test_failed_read_fails_a_sync_and_not_the_actor():
     with EntryCluster().start() as cluster:
         disk = cluster.entries[0].disk

@@ -43,7 +43,7 @@ class RequestCopy(msgspec.Struct, frozen=True, array_like=True, gc=False):
     outcome: Outcome | None = None
     logprobs: list[bytes] = []  # See `compact_logprobs`.
     age_s: float = 0.0  # Of the outcome when the copy was read. Unlike a time, it means the same on every node.
-    is_dormant: bool = False  # See `RetentionPolicy.is_dormant`. It counts only if another store also has a copy.
+    is_dormant: bool = False  # See `RetentionPolicy.is_dormant`. Alone, it may have expired elsewhere.
 
     @property
     def is_tombstone(self) -> bool:

@@ -66,6 +66,7 @@ class LookupReply(msgspec.Struct, array_like=True, gc=False):
     copy: RequestCopy | None = None
     checkpoint: Checkpoint | None = None
     driver: DriverStatus | None = None  # Set if the sender drives the request.
+    can_have_expired_requests: bool = False
 
 
 class LookupReplies(Message, tag="lookup_replies"):

@@ -151,7 +151,8 @@ class Lookup:
     def _merge_replies(self) -> LookupResult:
         replies = sorted(self._replies.values(), key=_get_progress, reverse=True)
         copies = [reply.copy for reply in replies if reply.copy]
-        if len(copies) == 1 and copies[0].is_dormant:  # It has expired, unless a silent store also has it.
+        is_denied = any(reply.can_have_expired_requests and not reply.copy for reply in replies)
+        if len(copies) == 1 and copies[0].is_dormant and is_denied:  # It has expired, unless a silent store has it.
             return LookupResult(None, Checkpoint(), None, self._is_complete(), self._is_complete(), False)
         merge = partial(merge_copies, unix_time=self._context.clock.get_unix_time())
         copy = reduce(merge, copies) if copies else None

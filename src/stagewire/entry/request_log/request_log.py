@@ -51,6 +51,11 @@ class RequestLog:
         self._initial_metadata: dict[str, bytes | None] = {}
         self._runs: list[ChangeCursor] = []
 
+    @property
+    def can_have_expired_requests(self) -> bool:
+        """Whether this store has run for a whole retention period. A newer store's denial proves no expiry."""
+        return self._clock.get_run_time_s() > self._policy.retention_s
+
     async def open(self) -> None:
         try:
             version = await self._read(log_schema.read_version)

@@ -242,6 +242,7 @@ class LogActor(Actor):
             stores.list_lost_stores(),
             stores.is_roster_complete(),
             copy,
+            can_have_expired_requests=self.log.can_have_expired_requests,
         )
         if driver := self._drivers.get(request_id):
             reply.copy = copy if copy and copy.is_tombstone else driver.build_copy(driver.outcome)
