@@ -9,6 +9,7 @@ Each case prints one JSON line, and a table follows. Cases with network faults o
 import argparse
 import inspect
 import json
+import operator
 import os
 import random
 import shlex
@@ -23,7 +24,8 @@ from typing import NamedTuple
 
 import fault_cases as faults
 import load_cases as load
-from trial import Trial
+import psutil
+from trial import Trial, round_percent
 
 from stagewire.cli.cluster_options import interrupt_on_termination
 from stagewire.config import ModelConfig
@@ -166,6 +168,12 @@ def parse_options():
     return options
 
 
+def read_cpu_seconds(cores):
+    """Return the seconds for which `cores` ran, and those for which they waited for the hypervisor (steal time)."""
+    times = [item for core, item in enumerate(psutil.cpu_times(percpu=True)) if core in cores]
+    return sum(item.user + item.system + item.softirq for item in times), sum(item.steal for item in times)
+
+
 def run_job(options, case, source, seed, directory, cores):
     """Measure one case in this process, and save its figures."""
     os.sched_setaffinity(0, cores)
@@ -178,7 +186,10 @@ def run_job(options, case, source, seed, directory, cores):
     measure = CASES[case].measure
     if options.pipelines and "pipeline_count" in inspect.signature(measure).parameters:
         measure = partial(measure, pipeline_count=options.pipelines)
+    initial_seconds = read_cpu_seconds(cores)
     target = measure(trial)
+    busy_s, steal_s = map(operator.sub, read_cpu_seconds(cores), initial_seconds)
+    trial.figures["steal_percent"] = round_percent(steal_s / (busy_s + steal_s))
     Path(directory, "figures.json").write_text(json.dumps({"target": target, **trial.figures}))
 
 
