@@ -34,7 +34,6 @@ PROMPTS = (
     "How do bees find their way back to the hive?",
 )
 OUTPUT_TOKENS = 120
-SLOW_MODEL_OUTPUT_TOKENS = 64
 SLOW_MODEL_STREAM_COUNT = 2
 
 
@@ -60,7 +59,7 @@ def run_demo(config_path: ConfigOption = None, pipeline_count: PipelinesOption =
     console = Console(markup=False, highlight=False, emoji=False)
     config = load_config(config_path)
     is_slow = create_backend(config.model).is_blocking
-    max_tokens = min(SLOW_MODEL_OUTPUT_TOKENS if is_slow else OUTPUT_TOKENS, config.model.max_output_tokens)
+    max_tokens = min(OUTPUT_TOKENS, config.model.max_output_tokens)
     sampling = {"max_tokens": max_tokens, "min_tokens": max_tokens, "temperature": 0}
     prompts = PROMPTS[: SLOW_MODEL_STREAM_COUNT if is_slow else None]
     streams = [_Stream({"messages": [{"role": "user", "content": prompt}], **sampling}) for prompt in prompts]
@@ -75,7 +74,7 @@ def run_demo(config_path: ConfigOption = None, pipeline_count: PipelinesOption =
         console.print(f"\n> {prompt}", style="bold")
         console.print(stream.format_text(), no_wrap=not is_slow, overflow="ellipsis")
     if not interrupted:
-        problems.append("every stream ended before the kill; raise compute.delay_ms or model.max_output_tokens")
+        problems.append("every stream ended before the kill; raise model.max_output_tokens, or use a slower model")
     console.print()
     for problem in problems:
         console.print(f"FAIL: {problem}", style="bold red", soft_wrap=True)
