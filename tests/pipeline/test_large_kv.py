@@ -100,3 +100,19 @@ def test_distant_replacement_resumes_streams_within_few_round_trips(cluster):
     )
     assert cluster.world.now - started_at < 16 * round_trip_s
     cluster.verify_completion()
+
+
+def test_stream_does_not_move_while_it_fetches_its_blocks(cluster):
+    clients = start_streams(cluster.start(pipeline_count=1), 6, 4 * PROMPT_COUNT, 200)
+    cluster.limit_link_rate(1200)
+    cluster.find_holder(0, 1).process.kill()
+    for pipeline in (1, 2, 3):
+        for stage_index in range(CONFIG.model.stage_count):
+            cluster.start_stage(stage_index, pipeline)
+    cluster.world.run_for(0.2)
+    token_counts = [len(client.stream.texts) for client in clients]
+    cluster.wait_until(
+        lambda: all(len(client.stream.texts) > count for client, count in zip(clients, token_counts, strict=True))
+    )
+    assert len(cluster.world.get_events("attempt_started")) == 2 * len(clients)
+    cluster.verify_completion()

@@ -42,7 +42,8 @@ def estimate_next_token(
     own_count, has_capacity = None, demand.block_count <= count_free_blocks(view) or not view.sequence_count
     for prefill in status.prefills:
         if prefill.attempt_id == attempt_id:
-            own_count, has_capacity = prefill.position_count, not prefill.is_waiting_for_kv
+            own_count = prefill.position_count if prefill.is_opened else None
+            has_capacity = not prefill.is_waiting_for_kv
         elif view.received_at + prefill.due_in_s <= due_at:
             preceding_count += prefill.position_count
         else:

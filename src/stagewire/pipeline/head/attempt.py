@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from stagewire.actor import ActorAddress
+from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.messages import MAX_DEADLINE_S, OpenAttempt, SequenceSpec
 
 
@@ -41,3 +42,9 @@ class HeadAttempt:
     def remaining_count(self) -> int:
         """The positions of its input that have not passed the last stage."""
         return self.spec.input_count - self.processed_position
+
+    @property
+    def expected_count(self) -> int:
+        """The positions to compute. Until every stage has answered, an interrupted stream counts on its blocks."""
+        is_restoring = self.unopened_count != 0 and self.spec.input_count > self.spec.prompt_count
+        return min(self.remaining_count, BLOCK_POSITIONS) if is_restoring else self.remaining_count

@@ -82,7 +82,7 @@ class AttemptTable:
             Prefill(
                 attempt_id,
                 attempt.due_at - now,
-                attempt.remaining_count,
+                attempt.expected_count,
                 attempt.unopened_count is None,
                 now - attempt.waiting_since,
                 attempt.unopened_count == 0,
