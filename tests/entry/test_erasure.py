@@ -9,6 +9,7 @@ from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.records import Outcome
 from stagewire.entry.request_log.copies import create_tombstone
 from stagewire.entry.request_log.retention import MAX_NOT_STORED_UNFINISHED_AGE_S, MAX_UNFINISHED_AGE_S
+from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import UNIX_TIME, EntryCluster, create_copy, open_log
 
 PROMPT_BYTES = b"\x07" * 20
@@ -57,6 +58,17 @@ def test_acknowledged_delete_needs_two_stores_and_survives_a_power_loss():
             cluster.restart_entry(entry)
         cluster.world.run_for(5)
         assert_erased(cluster)
+
+
+@pytest.mark.parametrize("operation", [EntryCluster.find_request, EntryCluster.resume_request])
+def test_holder_behind_a_link_that_turned_slow_does_not_serve_a_deleted_request(operation):
+    with EntryCluster().start() as cluster:
+        cluster.accept_request(cluster.entries[0], "request", max_tokens=3)
+        cluster.world.run_for(1)
+        cluster.network.add_conditions(LinkConditions(delay_s=0.3), None, cluster.entries[0].host, one_way=True)
+        cluster.delete_request(cluster.entries[1], "request")
+        with pytest.raises(RequestNotFoundError):
+            operation(cluster, cluster.entries[0], "request")
 
 
 def test_request_with_store_false_is_erased_60_s_after_its_outcome():

@@ -85,7 +85,7 @@ class Lookup:
             is_found = any(reply.copy and not reply.copy.is_dormant for reply in self._replies.values())
             if self._has_enough_replies(mode, is_found):
                 break
-            if is_found and not (mode is LookupMode.INSPECT and self._may_miss_outcome()):
+            if is_found and not self._may_miss_change(mode):
                 has_tokens = any(reply.copy and reply.copy.token_ids for reply in self._replies.values())
                 is_urgent = has_tokens and mode is not LookupMode.INSPECT
                 straggler_timeout_s = STRAGGLER_TIMEOUT_S + (0 if is_urgent else network_time_s)
@@ -135,10 +135,14 @@ class Lookup:
             and is_conclusive(roster, replies, max_silent_count=0)
         )
 
-    def _may_miss_outcome(self) -> bool:
-        """Return whether two stores that have not answered may have acknowledged a cancel."""
+    def _may_miss_change(self, mode: LookupMode) -> bool:
+        """Return whether two stores that have not answered may have acknowledged a cancel or a delete.
+
+        The resume of an unfinished request does not wait for them, because its driver learns of either later.
+        """
         replies = self._replies.values()
-        return not (any(reply.copy and reply.copy.outcome for reply in replies) or is_conclusive(self._roster, replies))
+        is_finished = any(reply.copy and reply.copy.outcome for reply in replies)
+        return (mode is LookupMode.INSPECT or is_finished) and not is_conclusive(self._roster, replies)
 
     def _handle_reply(self, store_id: StoreId, reply: LookupReply | None) -> None:
         if reply is not None:
