@@ -1,4 +1,5 @@
 import asyncio
+import socket
 
 import pytest
 
@@ -12,6 +13,7 @@ from stagewire.client import (
     entry_monitor,
 )
 from stagewire.client.entry_monitor import compute_probe_deadline, compute_silence_timeout, compute_stall_timeout
+from stagewire.client.entry_pool import EntryPool
 from stagewire.errors import UsageError
 from tests.support.scripted_entry import (
     ALL_FRAMES,
@@ -235,3 +237,21 @@ async def test_accepted_stream_ends_with_404_only_if_every_entry_node_denies_it(
     async with serve_scripts([*ALL_FRAMES[:3], "reset"], 404, 404) as entries:
         with pytest.raises(StatusError, match="404"):
             await read_completion(entries.urls)
+
+
+async def test_connections_send_keepalive_probes():
+    connected = asyncio.Event()
+
+    async def answer_partly(reader, writer):
+        writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n")
+        await connected.wait()
+        writer.close()
+
+    async with await asyncio.start_server(answer_partly, "127.0.0.1", 0) as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        pool = EntryPool([url], None)
+        async with pool.session.get(url) as response:
+            connected.set()
+            stream_socket = response.connection.transport.get_extra_info("socket")
+            assert stream_socket.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
+        await pool.close()

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import socket
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -14,6 +15,7 @@ import aiohttp
 from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, EntryMonitor, Health
 from stagewire.client.errors import ClientError, StatusError, UnreachableError
 from stagewire.errors import UsageError
+from stagewire.transport.sockets import configure_stream_socket
 
 FALLBACK_PERIOD_S = 2.0  # After the healthier nodes refused a request, an unhealthy one keeps its own for this long.
 
@@ -40,8 +42,15 @@ def parse_entry_url(text: str) -> str:
     return url.rstrip("/").removesuffix("/v1")
 
 
+def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
+    """Without keepalive probes, a request would wait for ever on a machine that lost power and restarted."""
+    stream_socket = socket.socket(*address_info[:3])
+    configure_stream_socket(stream_socket)
+    return stream_socket
+
+
 def _create_session(ssl_context: ssl.SSLContext | None) -> aiohttp.ClientSession:
-    connector = aiohttp.TCPConnector(limit=0, ssl=ssl_context or True)
+    connector = aiohttp.TCPConnector(limit=0, ssl=ssl_context or True, socket_factory=_create_socket)
     timeout = aiohttp.ClientTimeout(total=None, sock_connect=5)
     return aiohttp.ClientSession(connector=connector, timeout=timeout, cookie_jar=aiohttp.DummyCookieJar())
 
