@@ -30,6 +30,7 @@ from stagewire.entry.requests.driver import Driver
 from stagewire.entry.requests.log_actor import LogActor
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.requests.state_factory import StateFactory
+from stagewire.entry.requests.time_slice import TimeSlice
 from stagewire.entry.routing.dispatcher import Dispatcher
 
 DRAIN_TIMEOUT_S = 20.0
@@ -54,7 +55,7 @@ class EntryService:
         self._dispatcher = dispatcher
         self._finish_reporter = self.actor.driver_table.finish_reporter
         self._finished_states: WeakValueDictionary[str, RequestState] = WeakValueDictionary()
-        self._takeover_lock = asyncio.Lock()
+        self._takeover_slice = TimeSlice(self._context.clock)
         self._accepted_count = 0
 
     @property
@@ -247,8 +248,7 @@ class EntryService:
     async def _resume_from_lookup(self, request_id: str, principal: str, result: LookupResult) -> RequestState:
         record, copy = _get_request(request_id, principal, result)
         if copy.outcome is None:
-            async with self._takeover_lock:  # One reply can wake many resumes. Tokens must flow between them.
-                await asyncio.sleep(0)
+            await self._takeover_slice.wait_for_turn()  # One reply can wake many resumes.
             self._check_serving()
             self._state_factory.check_model(record)
             driver = self._drivers.get(request_id) or self.actor.take_over_request(record, result, "resume")
