@@ -177,3 +177,18 @@ def test_finished_requests_expire_and_the_log_levels_off():
             with pytest.raises(RequestNotFoundError):
                 cluster.find_request(cluster.entries[0], request_ids[0])
         assert cluster.sum_statistic("request_replicas") == cluster.count_drivers() == 0
+
+
+def test_replacement_becomes_healthy_while_requests_of_the_lost_store_keep_finishing():
+    with EntryCluster().start(pipeline_count=3) as cluster:
+        *survivors, lost = cluster.entries
+        for index in range(40):
+            state = cluster.accept_request(survivors[index % 2], str(index), max_tokens=60 + 4 * index)
+            state.subscribe(lambda: None)
+        cluster.wait_until(lambda: cluster.count_drivers() < 40)
+        lost.process.kill()
+        cluster.world.run_for(2)
+        cluster.start_entry(host=lost.host)
+        cluster.wait_until(lambda: cluster.is_ready(3), 2)
+        assert cluster.count_drivers() > 10
+        assert cluster.sum_statistic("stores_in_roster") == 9

@@ -85,6 +85,7 @@ class StoreStatus(msgspec.Struct, frozen=True, array_like=True):
     is_draining: bool = False
     is_repairing: bool = False
     replicated_on: StoreSet = ()  # If not empty, these stores hold enough copies of each of the sender's requests.
+    awaits_syncs: bool = False  # A silent store can leave the roster once the peers have read the sender's feed.
 
 
 class SyncRequest(Message, tag="sync_request"):

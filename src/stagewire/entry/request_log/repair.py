@@ -24,6 +24,7 @@ class Repairer:
         self._log, self._stores = context.log, context.stores
         self._retirement_timeout_s = retirement_timeout_s
         self._repaired_stores: set[StoreId] = set()
+        self._status, self._status_expires_at = StoreStatus(), 0.0
         self._task: asyncio.Task[None] | None = None
 
     def check_stores(self) -> None:
@@ -38,9 +39,13 @@ class Repairer:
 
     def get_status(self) -> StoreStatus:
         is_repairing = bool(self._plan_repairs(delay_s=0))
-        replicated_on = () if self._stores.list_unsynced_stores() else self.find_replica_stores()
+        replica_stores = self.find_replica_stores()
+        replicated_on = () if self._stores.list_unsynced_stores() else replica_stores
         writable_stores = tuple(self._stores.list_writable_stores())
-        return StoreStatus(writable_stores, self._stores.is_draining, is_repairing, replicated_on)
+        awaits_syncs = not replica_stores and len(set(self._list_silent_stores()) - self._repaired_stores) == 1
+        self._status = StoreStatus(writable_stores, self._stores.is_draining, is_repairing, replicated_on, awaits_syncs)
+        self._status_expires_at = self._context.clock.now() + REPAIR_DELAY_S
+        return self._status
 
     def find_replica_stores(self) -> StoreSet:
         """Return the writable stores if they have fsynced all the copies that this log requires of them, else ()."""
@@ -134,7 +139,9 @@ class Repairer:
                 self._context.actor.send(peer.address, SyncNotice())
 
     def _is_repair_complete(self, store_id: StoreId) -> bool:
-        statuses = [self.get_status(), *(peer.status for peer in self._stores.responsive_peers.values())]
+        """Under load the peers trail the feed between their syncs, so this uses the status from the latest sync."""
+        status = self._status if self._context.clock.now() < self._status_expires_at else self.get_status()
+        statuses = [status, *(peer.status for peer in self._stores.responsive_peers.values())]
         return self._get_silence_s(store_id) > REPAIR_DELAY_S and all(
             len(status.replicated_on) >= QUORUM_SIZE and store_id not in status.replicated_on for status in statuses
         )

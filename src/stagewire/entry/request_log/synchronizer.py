@@ -156,7 +156,7 @@ class Synchronizer:
                     with suppress(DiskError):
                         while await self._sync_page(peer):
                             pass
-                    is_urgent = peer.status.is_draining or peer.status.is_repairing
+                    is_urgent = peer.status.is_draining or peer.status.is_repairing or peer.status.awaits_syncs
                 except CallError:
                     self._stores.mark_unresponsive(peer)
                     self._mark_peer_synced(peer)

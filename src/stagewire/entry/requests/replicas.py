@@ -26,7 +26,7 @@ from stagewire.entry.stall_timer import StallTimer
 from stagewire.transport.interface import NodeId
 
 SILENT_DRIVER_TIMEOUT_S = 2.0
-LOST_DRIVER_TIMEOUT_S = 0.5  # Lets the client resume first, so that the request moves once.
+LOST_DRIVER_TIMEOUT_S = 0.75  # Less up to one tick. It lets the client resume first, so that the request moves once.
 STALLED_DRIVER_TIMEOUT_S = 3.0  # The driver has no usable pipeline, and this node has one.
 RANK_DELAY_S = 1.0  # Between the timeouts of successive holders.
 
