@@ -1,5 +1,7 @@
 """Stages that answer heartbeats but cannot work, and requests that fail everywhere. Durations are virtual."""
 
+from random import Random
+
 import pytest
 
 from stagewire.pipeline.execution.device import InlineDevice
@@ -75,13 +77,14 @@ def test_request_that_fails_everywhere_ejects_no_stage_however_often_it_is_retri
     assert not cluster.world.get_events("stage_failed")
 
 
-def test_request_that_hangs_everywhere_fails_alone_and_ejects_no_stage(cluster, monkeypatch):
+@pytest.mark.parametrize("pipeline_count", [1, 2, 3, 5])
+def test_request_that_hangs_everywhere_fails_alone_and_ejects_no_stage(cluster, monkeypatch, pipeline_count):
     def start_pass(device, forward_pass, has_backlog, start_pass=InlineDevice.start_pass):
         is_hung = any(999_999 in item.chain.token_ids for work in forward_pass.works for item in work.sequences)
         return not is_hung and start_pass(device, forward_pass, has_backlog)
 
     monkeypatch.setattr(InlineDevice, "start_pass", start_pass)
-    start_streams(cluster.start(pipeline_count=2, spare_count=1), 6)
+    start_streams(cluster.start(pipeline_count=pipeline_count, spare_count=1), 6)
     epoch_count, client = len(cluster.world.get_events("epoch_started")), cluster.submit_request([999_999])
     cluster.wait_until(lambda: client.is_finished)
     assert client.stream.error_code == "generation_failed"
@@ -89,3 +92,16 @@ def test_request_that_hangs_everywhere_fails_alone_and_ejects_no_stage(cluster, 
     cluster.verify_completion()
     assert len(cluster.world.get_events("epoch_started")) == epoch_count
     assert not cluster.world.get_events("stage_failed")
+
+
+def test_requests_survive_passes_that_raise_at_random(cluster):
+    def raise_at_random(*_):
+        if random.random() < 0.02:
+            raise RuntimeError("transient error")
+
+    random, clients = Random(0), start_streams(cluster.start(pipeline_count=2), 12, prompt_count=1000, max_tokens=100)
+    for stage in cluster.stages:
+        stage.backend.handle_pass = raise_at_random
+    cluster.verify_completion(300)
+    assert len(cluster.world.get_events("model_failed")) > len(clients)
+    assert [client.stream.error_code for client in clients] == [None] * len(clients)

@@ -150,6 +150,7 @@ class Tokens(Message, tag="tokens", gc=False):
 class AttemptEnded(Message, tag="attempt_ended"):
     attempt_id: str
     reason: EndReason
+    position_count: int = 0  # That had passed the last stage.
 
 
 class Prefill(msgspec.Struct, array_like=True, gc=False):

@@ -190,7 +190,7 @@ class Dispatcher(Actor):
             self._abandon_pipeline(attempt.view, AttemptReason.PIPELINE_BROKEN)
             return
         if (reason := _ATTEMPT_REASONS.get(message.reason)) is None:
-            attempt.stream.record_failure(attempt.view, message.reason)
+            attempt.stream.record_failure(attempt.view, message.reason, message.position_count)
         self._failover.replace_attempts([attempt], reason or AttemptReason.ATTEMPT_FAILED)
 
     def _handle_tick(self) -> None:

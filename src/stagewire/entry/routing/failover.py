@@ -55,9 +55,11 @@ class FailoverPolicy:
 
     def hedge_attempts(self, view: PipelineView, now: float) -> None:
         """Hedge each overdue attempt on the silent `view`. The first new token decides which attempt continues."""
-        is_abandoned = now - view.progress_at > ABANDON_FACTOR * view.get_silence_timeout(now)
+        silence_ratio = (now - view.progress_at) / view.get_silence_timeout(now)
         for attempt in self._table.list_attempts(view):
             stream = attempt.stream
+            # The request may itself hang each pipeline. It stays ever longer, until a stage has time to report that.
+            is_abandoned = silence_ratio > ABANDON_FACTOR * 2**stream.move_count
             if attempt is stream.hedge:
                 self._table.close_attempt(attempt)
                 attempt = stream.attempt or attempt
@@ -65,10 +67,11 @@ class FailoverPolicy:
                 continue
             if stream.hedge is not None or attempt is not stream.attempt:
                 if is_abandoned and attempt is stream.attempt:
+                    stream.move_count += 1
                     self.replace_attempts([attempt], AttemptReason.SILENCE)
                 continue
             hedge_credit = HEDGE_BURST + HEDGES_PER_TOKEN * len(stream.token_ids) - stream.hedge_count
-            if hedge_credit >= 1 or is_abandoned:
+            if (hedge_credit >= 1 and not stream.failed_views) or is_abandoned:
                 self._open_hedge(stream, now)
 
     def _open_hedge(self, stream: Stream, now: float) -> None:

@@ -18,7 +18,7 @@ from stagewire.model.interface import FinishReason, SamplingParams
 from stagewire.pipeline.messages import EndReason, Location, count_blocks, pack_token_ids
 
 CACHE_BYPASS_FAILURE_COUNT = 2
-MAX_FAILURE_COUNT = 5  # Consecutive failed attempts on ready pipelines.
+MAX_FAILURE_COUNT = 5  # Consecutive failed attempts without progress on ready pipelines.
 MAX_LOCATION_COUNT = 5  # A pipeline, two standbys, and the most recent of those before them.
 
 
@@ -133,6 +133,7 @@ class Stream:
         self.is_parked = False  # It has no client, and waits for its turn.
         self.is_stopped = False
         self.is_finished = False  # The request needs no further attempt on any entry node.
+        self._failed_position = 0  # The furthest at which an attempt failed in this cache namespace.
         self._checkpoint = checkpoint
         self._checked_at = now
         self._listener: StreamListener | None = listener
@@ -195,15 +196,23 @@ class Stream:
         if len(self.token_ids) >= self.record.sampling.max_tokens:
             self._finish("length")
 
-    def record_failure(self, view: PipelineView, reason: EndReason) -> None:
-        """The next attempt shares no pass, so that its result shows whether this request was the cause."""
+    def record_failure(self, view: PipelineView, reason: EndReason, position_count: int) -> None:
+        """The next attempt shares no pass, so that its result shows whether this request was the cause.
+
+        An attempt that passed the position of the previous failure shows that it was not.
+        """
+        has_advanced = bool(self.failed_views) and position_count > self._failed_position
         self.is_isolated = True
         if reason is EndReason.BATCH_ERROR:
+            return
+        self._failed_position = max(self._failed_position, position_count)
+        if has_advanced:
             return
         self.failed_views.append(view)
         if len(self.failed_views) == CACHE_BYPASS_FAILURE_COUNT:
             self.cache_namespace = json.dumps([self.cache_namespace, self.record.request_id, len(self.token_ids)])
             self.demand.locations.clear()
+            self._failed_position = 0
         if len(self.failed_views) >= MAX_FAILURE_COUNT:
             self._fail("generation_failed", f"{MAX_FAILURE_COUNT} attempts failed, the last with reason {reason}")
 

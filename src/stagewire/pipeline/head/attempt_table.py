@@ -188,9 +188,9 @@ class AttemptTable:
             self._remove_attempt(attempt)
         self._start_waiting_attempts()
 
-    def report_end(self, entry: ActorAddress, attempt_id: str, reason: EndReason) -> None:
+    def report_end(self, entry: ActorAddress, attempt_id: str, reason: EndReason, position_count: int = 0) -> None:
         self.outbox.flush_tokens()
-        self._actor.send(entry, AttemptEnded(attempt_id, reason))
+        self._actor.send(entry, AttemptEnded(attempt_id, reason, position_count))
 
     def _start_waiting_attempts(self) -> None:
         while self._waiting:
@@ -231,7 +231,7 @@ class AttemptTable:
     def _end_attempt(self, attempt: HeadAttempt, reason: EndReason) -> None:
         if not attempt.is_closed:
             self._remove_attempt(attempt)
-            self.report_end(attempt.entry, attempt.spec.attempt_id, reason)
+            self.report_end(attempt.entry, attempt.spec.attempt_id, reason, attempt.processed_position)
 
     def _remove_attempt(self, attempt: HeadAttempt, *, is_finished: bool = False) -> None:
         spec, wiring, attempt.is_closed = attempt.spec, self._wiring, True
