@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from stagewire.config import ComputeConfig
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
-from tests.support.pipelines import get_attempt_reasons
+from tests.support.pipelines import count_processed_positions, get_attempt_reasons
 
 
 @pytest.mark.parametrize("prefill_delay_ms", [100, 400])
@@ -17,3 +17,16 @@ def test_slow_prefill_is_neither_hedged_nor_refused(prefill_delay_ms):
             cluster.submit_request(range(number, number + 200), SamplingParams(max_tokens=5, ignore_eos=True))
         cluster.verify_completion(timeout_s=200)
         assert get_attempt_reasons(cluster) == {"new"}
+
+
+def test_hedge_of_a_long_prompt_ends_once_its_pipeline_advances_again():
+    prompt_count, config = 2000, replace(SMALL_CONFIG, compute=ComputeConfig(prefill_delay_ms=5))
+    with SimulatedCluster(config=config).start(pipeline_count=2) as cluster:
+        cluster.submit_request(range(prompt_count), SamplingParams(max_tokens=5, ignore_eos=True))
+        cluster.world.run_for(1)
+        stage = cluster.find_holder(cluster.world.get_events("attempt_started")[0]["pipeline"], 0)
+        stage.process.pause()
+        cluster.wait_until(lambda: "silence" in get_attempt_reasons(cluster))
+        stage.process.resume()
+        cluster.verify_completion()
+        assert count_processed_positions(cluster) < 1.25 * prompt_count

@@ -42,7 +42,9 @@ class MigrationPolicy:
         stream, view = attempt.stream, attempt.view
         if attempt.has_token or not stream.token_ids:
             self._update_standbys(attempt, now)
-        if not attempt.has_token:
+        if not attempt.has_token and stream.hedge is not None:
+            self._resolve_hedge(attempt, stream.hedge, now)
+        elif not attempt.has_token:
             self._move_prefill(attempt, now)
         elif view.status.is_draining:
             attempt.move_reason = AttemptReason.DRAIN
@@ -65,11 +67,24 @@ class MigrationPolicy:
             attempt.checked_standbys_since = attempt.standbys_since
             stream.demand.locations = dict.fromkeys((*attempt.copy_targets, view.location), True)
 
+    def _resolve_hedge(self, attempt: Attempt, hedge: Attempt, now: float) -> None:
+        """Both pipelines advance again, so keep one attempt, rather than compute a long input twice."""
+        if now - hedge.opened_at < MIN_SLOW_DURATION_S or not attempt.is_confirmed or not hedge.is_confirmed:
+            return
+        own_s, hedge_s = (
+            estimate_next_token(item.view, item.stream.demand, now, attempt_id=item.attempt_id).total_s
+            for item in (attempt, hedge)
+        )
+        if hedge_s < own_s:
+            self._table.promote_attempt(hedge)
+        else:
+            self._table.close_attempt(hedge)
+
     def _move_prefill(self, attempt: Attempt, now: float) -> None:
         """Move a prompt or a replay with the blocks that it has. Each move doubles the time until the next."""
         stream, view = attempt.stream, attempt.view
         is_draining = view.status.is_draining
-        if stream.hedge or (not is_draining and now - attempt.opened_at < MIN_SLOW_DURATION_S / 2):
+        if not is_draining and now - attempt.opened_at < MIN_SLOW_DURATION_S / 2:
             return
         self._table.update_demand(stream)
         remaining_s = estimate_next_token(view, stream.demand, now, attempt_id=attempt.attempt_id).total_s
