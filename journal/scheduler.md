@@ -75,6 +75,10 @@ devices idle, and puts all prompts on one sixth of the links.
 | Real machines lost a fifth of their rate. | Rows were copied one by one, in hundreds of small packets each second. | Rows are copied only if their replay takes longer than a token. Single blocks wait four token times. |
 | One pipeline of three ran batches of 3 at default delays, at 60% of the roofline. | A busy machine slowed the warm-up of one stage, which left 5 ms as its fixed cost. Passes of one shape never correct that. | Known-good passes are timed again at growing intervals, and bound the fixed cost. |
 | Batches of one token were chosen with no delay. | A heartbeat takes each stage longer than a token does, so the ring seemed bound by latency. | The latency comes from the fastest token. |
+| With large KV rows, streams moved three or four times before their next token. | A running fetch was priced as a full replay, and the same fetch elsewhere as a fetch. | Both are priced as a fetch. The p99 gap fell from 3.6 to 1.9 s in one run each. |
+| With 2% of passes raising at random, 4 of 12 good requests failed. | After the cache bypass, a long replay rarely got through whole. | A failure counts only if the attempt got no further than the previous one. |
+| A request that hangs every stage moved between two pipelines without end. | It left each after 1 s of silence, and a stage reports a hang after 3 s. | It stays twice as long each time. |
+| Hedges cost 3.9% on relay links. | A hedged prompt ran twice until its first token. | One attempt ends once both pipelines advance: 1.4%. |
 
 Wrong guesses: that the ring's latency caused the idle stages on real machines (a sweep of chunk sizes and windows left the
 rate flat), and that chunks under 256 KiB would shorten gaps there (they tripled the time for a position).
