@@ -23,3 +23,25 @@ def test_streams_that_wait_for_kv_resume_in_time():
         replaced_at = cluster.world.now
         cluster.verify_completion(timeout_s=300)
         assert checks.find_resume_violations(streams, [(replaced_at, cluster.world.now)]) == []
+
+
+def test_requests_without_clients_do_not_preempt_each_other():
+    with SimulatedCluster(config=CONFIG).start() as cluster:
+        clients = [cluster.submit_request(entry=entry) for entry in cluster.entries]
+        for client in clients:
+            client.handle_acceptance = type(client).disconnect
+        cluster.wait_until(lambda: all(client.is_accepted for client in clients))
+        cluster.world.run_for(2)
+        cluster.find_holder(0, 1).process.kill()  # Then all of them open their attempts at once.
+        cluster.start_stage(1, 0)
+        cluster.world.run_for(5)
+        assert cluster.world.get_events("attempt_started", reason="pipeline_broken")
+        assert len(cluster.world.get_events("attempt_started", reason="preempted")) <= 2 * len(clients)
+
+
+def test_prompt_finishes_on_one_stage_that_is_faster_than_the_overhead_of_a_frame():
+    config = replace(SMALL_CONFIG, model=replace(SMALL_CONFIG.model, stage_count=1), compute=ComputeConfig(0, 0, 0))
+    with SimulatedCluster(config=config).start() as cluster:
+        for prompt_length in (1, 17, 33, 200):
+            cluster.submit_request(range(prompt_length))
+            cluster.verify_completion()

@@ -99,6 +99,7 @@ class OpenAttempt(EpochMessage, tag="open_attempt"):
     number: int  # Increases with each attempt of the sender.
     deadline: Deadline
     prefix_hashes: list[int]  # Announced to every entry node once the pipeline has the prompt's blocks.
+    is_preemptible: bool = False  # It has no client. `Credits` report later changes.
 
 
 class ReserveCapacity(Message, tag="reserve_capacity"):

@@ -81,9 +81,8 @@ class AttemptTable:
         request = OpenAttempt(
             status.pipeline, status.epoch, record.fingerprint, spec, token_limit, number, deadline, hashes
         )
+        request.is_preemptible = stream.detached_since is not None
         self._actor.send(view.head, request)
-        if stream.detached_since is not None:
-            self.send_credits(view)
         self._log_placement("attempt_started", attempt, reason=reason.value)
         self.counters["attempts_total"] += 1
         return attempt

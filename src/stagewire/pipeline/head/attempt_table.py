@@ -51,6 +51,7 @@ class AttemptTable:
     def open_attempt(self, entry: ActorAddress, request: OpenAttempt) -> None:
         spec, now = request.spec, self._clock.now()
         attempt = HeadAttempt(spec, request, entry, request.token_limit, now + request.deadline.remaining_s, now, now)
+        attempt.is_preemptible = request.is_preemptible
         self.attempts[spec.attempt_id] = attempt
         self.outbox.add_attempt(entry)
         self._reservations.pop(spec.request_id, None)
