@@ -1,6 +1,5 @@
 """The cases of `targets.py` with faults, under the `chat` workload. Each returns the figures that its target names."""
 
-import itertools
 import random
 import time
 
@@ -43,13 +42,12 @@ def open_cluster(trial, kinds, pipeline_count, model=DEFAULT_CONFIG.model, **opt
 
 
 def measure_faults(trial, kinds, pipeline_count=8, timing=SINGLE_FAULT_TIMING, workload_options=None, **options):
-    """Inject each kind in turn. Entry node faults must be far apart, so they alternate with those of stages."""
-    plans = {True: [], False: []}
-    for index, kind in enumerate(kinds):
-        plans[FAULT_KINDS[kind].is_entry_fault] += plan_faults(
-            [kind], trial.fault_count, STAGE_COUNT, trial.seed + index
-        )
-    plan = list(filter(None, itertools.chain.from_iterable(itertools.zip_longest(*plans.values()))))
+    """Inject each kind in turn. A gap also counts under a stream's previous fault, so list the slowest kind first."""
+    plan = [
+        fault
+        for index, kind in enumerate(kinds)
+        for fault in plan_faults([kind], trial.fault_count, STAGE_COUNT, trial.seed + index)
+    ]
     with (
         open_cluster(trial, kinds, pipeline_count, **options) as scenario,
         trial.send_load(scenario, **workload_options or {}),

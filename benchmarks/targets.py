@@ -39,13 +39,13 @@ class Case(NamedTuple):
 
 
 LOAD_CASES = {
-    "chat": Case(partial(load.measure_load, pipeline_count=8, duration_s=40), 20, 55),
+    "chat": Case(partial(load.measure_load, pipeline_count=8, duration_s=40), 24, 55),
     "mixed": Case(load.measure_mixed, 22, 55),
     "max-prompts": Case(load.measure_maximum_prompts, 10, 25),
     "long-prompts": Case(
         partial(load.measure_excess, pipeline_count=2, duration_s=25, warmup_s=12, prompt_tokens=8000), 10, 45
     ),
-    "overload": Case(load.measure_overload, 6, 45),
+    "overload": Case(load.measure_overload, 12, 45),
     "multi-turn": Case(load.measure_multi_turn, 6, 65),
     "fast-stages": Case(partial(load.measure_stage_speed, delay_factor=0.1, pipeline_count=1, duration_s=10), 10, 20),
     # A token takes 8 s here, so the lengths are a tenth of those of `chat`.
@@ -73,11 +73,11 @@ SPARSE_TIMING = FaultTiming(interval_s=6.0, replacement_delay_s=1.0)
 measure_large_kv = partial(faults.measure_faults, kinds=["kill"], pipeline_count=3, timing=SPARSE_TIMING)
 measure_partition = partial(faults.measure_mass_fault, pipeline_count=6, duration_s=60, entry_count=6)
 FAULT_CASES = {
-    "clean-faults": Case(partial(faults.measure_faults, kinds=["kill", "drain", "rolling", "entry-kill"]), 14, 85),
+    "clean-faults": Case(partial(faults.measure_faults, kinds=["entry-kill", "kill", "drain", "rolling"]), 24, 135),
     "silent-faults": Case(
-        partial(faults.measure_faults, kinds=["silent-loss", "pause", "one-way-cut", "entry-silent-loss"]), 14, 85
+        partial(faults.measure_faults, kinds=["entry-silent-loss", "one-way-cut", "silent-loss", "pause"]), 24, 135
     ),
-    "model-faults": Case(partial(faults.measure_faults, kinds=["forward-error", "forward-hang"]), 14, 65),
+    "model-faults": Case(partial(faults.measure_faults, kinds=["forward-hang", "forward-error"]), 24, 65),
     # A spare takes each name before the pinned replacement joins.
     "late-join": Case(
         partial(
@@ -87,7 +87,7 @@ FAULT_CASES = {
             timing=FaultTiming(interval_s=4.0, replacement_delay_s=12.0),
             spare_count=4,
         ),
-        8,
+        16,
         55,
     ),
     "long-context": Case(
@@ -101,13 +101,13 @@ FAULT_CASES = {
         12,
         65,
     ),
-    "large-kv": Case(partial(measure_large_kv, model=LARGE_KV_MODEL), 6, 60),
+    "large-kv": Case(partial(measure_large_kv, model=LARGE_KV_MODEL), 16, 60),
     "mass-loss": Case(
-        partial(faults.measure_mass_fault, kind="mass-loss", pipeline_count=8, duration_s=15, placement="free"), 14, 45
+        partial(faults.measure_mass_fault, kind="mass-loss", pipeline_count=8, duration_s=15, placement="free"), 24, 45
     ),
-    "site-cut": Case(partial(measure_partition, kind="pipeline-partition", sites=("a", "b", "c")), 9, 85),
-    "third-cut": Case(partial(measure_partition, kind="pipeline-partition"), 9, 85),
-    "random-cut": Case(partial(measure_partition, kind="random-partition", placement="free"), 9, 85),
+    "site-cut": Case(partial(measure_partition, kind="pipeline-partition", sites=("a", "b", "c")), 16, 95),
+    "third-cut": Case(partial(measure_partition, kind="pipeline-partition"), 16, 95),
+    "random-cut": Case(partial(measure_partition, kind="random-partition", placement="free"), 16, 95),
     "only-kill": Case(partial(faults.measure_only_pipeline, kind="kill"), 2, 110),
     "only-silent": Case(partial(faults.measure_only_pipeline, kind="silent-loss"), 2, 130),
 }
@@ -120,7 +120,7 @@ OTHER_CASES = {
     "bottleneck": Case(partial(load.measure_one_slow_stage, pipeline_count=1), 2, 50),
     # For comparing with release 0.2.0, which refuses the KV rows of large-kv.
     "equal-kv": Case(
-        partial(measure_large_kv, model=ModelConfig(activation_bytes=16384, kv_bytes_per_token=16384)), 6, 60
+        partial(measure_large_kv, model=ModelConfig(activation_bytes=16384, kv_bytes_per_token=16384)), 16, 60
     ),
     "idle": Case(load.measure_idle_cpu, 2, 20),
     "distant-replacement": Case(faults.measure_distant_replacement, 3, 70),
@@ -128,7 +128,7 @@ OTHER_CASES = {
     "hedge-relay": Case(partial(faults.measure_hedge_cost, condition="relay"), 6, 60),
     "hedge-cpu": Case(partial(faults.measure_hedge_cost, condition="cpu"), 8, 60),
     **{
-        kind: Case(partial(faults.measure_faults, kinds=[kind]), 14, 45)
+        kind: Case(partial(faults.measure_faults, kinds=[kind]), 24, 45)
         for kind in (
             *("kill", "drain", "rolling", "silent-loss", "pause", "one-way-cut", "large-packet-loss"),
             *("forward-error", "forward-hang", "entry-kill", "entry-silent-loss"),
