@@ -46,6 +46,25 @@ def test_480_noisy_hosts_are_grouped_with_a_few_probes_each(group_count, seed=0)
     assert probe_count <= 480 * (group_count / 2 + 2)
 
 
+def test_hosts_with_only_slow_links_do_not_restart_the_classification(seed=0):
+    random, classifier = Random(seed), LinkClassifier(min_group_size=8)
+    true_groups = {f"host-{index}": index % 2 if index < 380 else index for index in range(480)}
+    for host in [*list(true_groups)[:100], *true_groups]:  # The first probes may restart it once.
+        while host not in classifier.groups and (group := classifier.choose_group(host)) is not None:
+            member = next(other for other in classifier.groups if classifier.groups[other] == group)
+            rate = 3000 if true_groups[host] == true_groups[member] else 900
+            classifier.record_probe(host, member, rate * random.uniform(0.75, 1.25))
+    assert len(classifier.groups) == 480
+    assert [size for _, size in Counter(classifier.groups.values()).most_common(2)] == [190, 190]
+
+
+def test_confirmation_rarely_tests_small_groups(seed=0):
+    random, classifier = Random(seed), LinkClassifier(min_group_size=8)
+    classifier.restart({f"host-{index}": index % 2 if index < 380 else 2 + index % 6 for index in range(400)})
+    links = [classifier.choose_test_link(random, is_inside=True) for _ in range(100)]
+    assert sum(classifier.groups[host] < 2 for host, _ in links) >= 85
+
+
 def test_probes_are_bounded_when_every_host_is_its_own_group():
     classifier = LinkClassifier(min_group_size=8)
     classifier.restart(recent_rates=[100.0] * 256)

@@ -5,6 +5,7 @@ the faster of the recent probes, so no rate is built in.
 """
 
 import math
+import statistics
 from collections import Counter, deque
 from collections.abc import Iterable, Mapping
 from random import Random
@@ -38,8 +39,9 @@ class LinkClassifier:
         return len(self._sizes) > 1 and not self._sizes.keys() <= self.confirmed_groups
 
     def choose_test_link(self, random: Random, is_inside: bool) -> tuple[str, str] | None:
-        """Return two hosts of one group, or of two. Each group is equally likely, whatever its size."""
-        options = [group for group, size in self._sizes.items() if size >= (2 if is_inside else 1)]
+        """Return two hosts of one group, or of two. Each host is equally likely, since a small group may be noise."""
+        min_size = 2 if is_inside else 1
+        options = [group for group in self._sizes.elements() if self._sizes[group] >= min_size]
         if not options or len(self._sizes) < 2:
             return None
         group = random.choice(options)
@@ -83,7 +85,7 @@ class LinkClassifier:
 
     def record_probe(self, host: str, member_host: str, rate: float | None) -> None:
         """Record the `rate` from `host` to the classified `member_host`, or None if the probe gave no rate."""
-        if rate is not None:
+        if rate is not None and not self._is_surplus_slow_rate(rate):
             self.recent_rates.append(rate)
         threshold, group = self.threshold, self.groups.get(member_host)
         if not (
@@ -99,6 +101,11 @@ class LinkClassifier:
             self._classify_host(host, group)
         else:
             self._results.setdefault(host, []).append((group, rate))
+
+    def _is_surplus_slow_rate(self, rate: float) -> bool:
+        """Hosts that fit no group yield many slow rates, which would lower the threshold and force endless restarts."""
+        rates = self.recent_rates
+        return len(rates) == RATE_HISTORY_LENGTH and max(rate, statistics.median(rates)) < self.threshold
 
     def _classify_host(self, host: str, group: int | None) -> None:
         self._results.pop(host, None)

@@ -14,10 +14,10 @@ from stagewire.placement.messages import LINK_SURVEY_ACTOR_ID, SiteLinkGroups, T
 from stagewire.transport.address import parse_address
 from stagewire.transport.interface import NodeId
 
-MAX_CONCURRENT_PROBE_COUNT = 16  # Each host takes part in one probe at a time.
+MAX_CONCURRENT_PROBE_COUNT = 64  # Each host takes part in one probe at a time.
 # Busy CPUs also make links slow, at random. So a new group counts only if fresh probes agree with the classification.
-CONFIRMATION_PROBE_COUNT = 16
-MAX_DISAGREEMENT_COUNT = 2
+CONFIRMATION_PROBE_COUNT = 32
+MAX_DISAGREEMENT_COUNT = 10  # Random groups disagree with half of the probes, and real ones with far fewer.
 MIN_RESURVEY_INTERVAL_S = 60.0  # Doubles after each repeated survey, so one slow link cannot keep the probes running.
 
 
