@@ -3,6 +3,8 @@ from msgspec.structs import replace
 from stagewire.config import ComputeConfig, StageConfig
 from stagewire.testing import checks
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from stagewire.testing.simulation.livelock_checks import MAX_ATTEMPT_COUNT, find_livelocks
+from stagewire.testing.simulation.world import World
 
 # The KV budget holds one request of the default size, which takes a minute to generate.
 CONFIG = replace(
@@ -45,3 +47,13 @@ def test_prompt_finishes_on_one_stage_that_is_faster_than_the_overhead_of_a_fram
         for prompt_length in (1, 17, 33, 200):
             cluster.submit_request(range(prompt_length))
             cluster.verify_completion()
+
+
+def test_livelock_check_reports_a_request_whose_attempts_repeat():
+    with World() as world:
+        for _ in range(2 * MAX_ATTEMPT_COUNT):
+            world.write_event("attempt_started", request_id="slow")
+            world.run_for(0.05)
+        for _ in range(MAX_ATTEMPT_COUNT + 1):
+            world.write_event("attempt_started", request_id="fast")
+        assert find_livelocks(world) == ["livelock: fast had 251 attempts within 5 s"]

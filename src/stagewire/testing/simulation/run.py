@@ -16,6 +16,7 @@ from stagewire.testing.simulation.compute_checks import ComputeChecker
 from stagewire.testing.simulation.fault_injector import FaultInjector
 from stagewire.testing.simulation.lane_probe import LaneProbe
 from stagewire.testing.simulation.leak_checks import find_leaks
+from stagewire.testing.simulation.livelock_checks import find_livelocks
 from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMachine
 from stagewire.testing.simulation.shape import SHORT_SUSPICION_SETTINGS, RunShape, choose_shape, scale_delays
 from stagewire.testing.simulation.sites import SiteTable
@@ -70,7 +71,7 @@ class SeededRun:
                 self._run_liveness_phase()
             except Exception:
                 self._violations.append(f"exception: {traceback.format_exc()}")
-            violations = self.cluster.find_actor_failures() + self._violations
+            violations = self.cluster.find_actor_failures() + self._violations + find_livelocks(self._world)
         return RunResult(
             seed=self.seed,
             violations=violations,
