@@ -64,3 +64,9 @@ for an hour.
 
 The figures include checksums, the scan at each checkpoint, logprobs and the `request_finished` event. Their shares were
 not measured separately.
+
+A second comparison, at a lower load, gave 2,458, 2,584 and 1,893 against 1,690, 1,485 and 1,254 accepted/s. The event loop
+needs 80 to 100 µs more for each request, and the disk thread 70 µs more. The bytes written are equal. Removing the event,
+the scan or the checksums in turn changed less than the noise between two runs. In isolation, for each request: a
+protocol check in `OutputText` 13 µs, the event 7, decoding `is_stored` 7, the content hash 4, the checksums 2, and the scan 0.8 for each
+page. These explain under a third, and no single cause was found, so nothing was changed.

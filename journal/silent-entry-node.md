@@ -44,3 +44,29 @@ can still hedge away from a survivor.
 
 Probing only a wholly silent node missed the streams of a cut-off node whose other streams still flowed. A stream that is
 silent for 500 ms now causes a probe, and moves if the node answers 503. This did not change the measured p99.
+
+## Stalled, not lost
+
+With saturated cores, live entry nodes lost 56 to 189 requests in runs of 120 streams. Reproduced with 8 pipelines on 3
+cores: all 19 takeovers had the reason `resume`, so the client caused them, and the holders' 2 s timeout caused none. Every
+node's probes took 0.3 to 1.7 s, while the deadline was 0.05 to 0.3 s, and the client left whichever node answered last.
+
+Raising the deadline for all would slow the detection of a lost machine. A TCP connect separates the two cases, because
+a starved process's kernel still accepts it. Only such a node now waits, for twice the longest stall of any node in the
+last 5 s. Two further runs had 5 and 0 takeovers; the 5 came within a second of each other, in the cold burst. The cost:
+a frozen entry node is left after 200 ms at the earliest, not 50 ms.
+
+## Spreading takeovers
+
+`targets.py entry-kill`, 4 pipelines, 5 kills, one run each, on a shared machine:
+
+| Pacing | From the first takeover to the last | Gap p99 |
+|---|---|---|
+| A lock, which admits one for every two loop iterations | 41 in 260 ms; 22 in 89 and 102 ms | 477 ms |
+| Up to 10 ms in each iteration | 59 in 119 and 173 ms; 20 in 22 ms | 374 ms |
+
+A takeover needs about 1.5 ms under the profiler, so the lock's waits dominated. In both runs all streams of a killed
+node went to one survivor. The previous kill's replacement reported `entry_node_syncing` for 6 s: every outcome of the lost
+store's requests is a new change, so under load some peer always trailed some feed, and the store was never retired.
+In the simulator, with 10 outcomes a second, the replacement was healthy after 5.6 s. Faster syncs alone gave 2.4 s, and also
+using the status from the latest sync gave 0.4 s.

@@ -79,3 +79,29 @@ completion until a store records it.
 | 369bdfc | 0 to 1,999 | 0 |
 
 Seeds 0:10000 also pass at ec49d2b, after replays became movable: 156,811 faults and 4,462,169 tokens.
+
+## After the scheduler rewrite
+
+A seed now takes 1.6 CPU-seconds on a loaded machine. The profile is still flat (largest entry 3.5%), and running
+without the garbage collector gained nothing, so no seed was made cheaper.
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 105, 315, 1182 | A prompt never got a token | With one stage that is faster than a frame's overhead, the batches that fit in the ring rounded to 0. | At least one fits. |
+| 1170 | 404 for an accepted request | Two drained stores restarted with an older roster version than their own retirement. The asked node knew both processes, but did not wait for retired stores. | A new process makes its store active, and every peer must deny a request. |
+| 4532 | An accepted request was deleted | Of two holders, one got an empty disk, and the other restarted with its clock 2 h ahead. It took the empty store's denial as proof that the request had ended and expired. A real outage of over an hour has the same effect. | Only a store that has run for a retention period can show an expiry. |
+| 3390, 3457, 3906, 4300, 5904 | None: they passed, in 27 to 126 CPU-seconds | With KV full, two requests without clients preempted each other 1,800 times a second. `OpenAttempt` came first, and the message that marked it preemptible second. | `OpenAttempt` carries the flag. A new check limits a request's attempts. |
+
+Sorting the seeds by CPU time found the livelock that no check saw. Sorting them by their most frequent event found two
+bounded bursts, which were left: a client that retries a failing request while no quorum can record its failure (54
+attempts in 5 s), and a driver that reopens its attempt for each relayed batch that a healed cut delivers (24 at once).
+
+Reading around seed 4532 gave two more losses of its kind:
+
+- The clock was 2 h ahead because the previous run had saved its offset during a step, and the restart reverted the step.
+  On every holder at once, that expired finished requests. A store now assumes the shorter of the two possible downtimes.
+- A `store: false` request that had run for over an hour lost its copy at any restart. The limit now applies to the
+  store's downtime.
+
+Rejected for 4532: asking whether the denying store's clock agrees. It does after a real outage, and the request is
+still lost. The chosen rule can instead rerun a request that has ended and expired, if all other stores are new.
