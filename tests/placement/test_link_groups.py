@@ -151,6 +151,17 @@ def test_low_traffic_rate_that_probes_contradict_moves_nothing(seed=0):
         assert len(cluster.world.get_events("link_rates_measured")) == 1
 
 
+def test_one_slow_host_starts_no_new_survey(seed=0):
+    with open_cluster(seed, stage_count=4, activation_bytes=ACTIVATION_BYTES) as cluster:
+        cluster.start(6, placement="free")
+        cluster.world.run_for(3)
+        slow_host, *other_hosts = get_hosts(cluster.stages)
+        cluster.network.add_conditions(LinkConditions(bytes_per_s=900 * ACTIVATION_BYTES), [slow_host], other_hosts)
+        report_traffic_rates(cluster, 900 * ACTIVATION_BYTES)
+        cluster.world.run_for(15)
+        assert len(cluster.world.get_events("link_rates_measured")) == 1
+
+
 def test_rates_that_vary_at_random_move_nothing(seed=0):
     with open_cluster(seed, stage_count=4, activation_bytes=ACTIVATION_BYTES) as cluster:
         hosts, rules = [f"stage-{index}" for index in range(16)], []

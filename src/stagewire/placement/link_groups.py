@@ -42,7 +42,7 @@ class LinkClassifier:
         """Return two hosts of one group, or of two. Each host is equally likely, since a small group may be noise."""
         min_size = 2 if is_inside else 1
         options = [group for group in self._sizes.elements() if self._sizes[group] >= min_size]
-        if not options or len(self._sizes) < 2:
+        if not options or (len(self._sizes) < 2 and not is_inside):
             return None
         group = random.choice(options)
         members = [host for host in self.groups if self.groups[host] == group]

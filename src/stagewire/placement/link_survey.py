@@ -125,19 +125,25 @@ class LinkSurvey(Actor):
         if self._is_leader:
             self._start_probes()
 
-    async def _confirm_groups(self, site_name: str, site: _Site) -> None:
+    async def _check_groups(self, site: _Site, *, tests_crossing_links: bool) -> bool:
+        """Return whether fresh probes of random links agree with the classification."""
         classifier, disagreement_count = site.classifier, 0
-        groups, tested_groups = classifier.groups, {group for group in classifier.groups.values() if group is not None}
         for index in range(CONFIRMATION_PROBE_COUNT):
-            is_inside = index % 2 == 0
+            is_inside = index % 2 == 0 or not tests_crossing_links
             link = classifier.choose_test_link(self._environment.random, is_inside)
             if link and disagreement_count <= MAX_DISAGREEMENT_COUNT:
                 rate = await self._measure_rate(*(site.node_ids.get(host, "") for host in link))
                 disagreement_count += rate is None or (rate >= classifier.threshold) != is_inside
+        return disagreement_count <= MAX_DISAGREEMENT_COUNT
+
+    async def _confirm_groups(self, site_name: str, site: _Site) -> None:
+        classifier = site.classifier
+        groups, tested_groups = classifier.groups, {group for group in classifier.groups.values() if group is not None}
+        is_confirmed = await self._check_groups(site, tests_crossing_links=True)
         site.is_confirming = False
         if classifier.groups is not groups:  # The classification has restarted.
             return
-        if disagreement_count <= MAX_DISAGREEMENT_COUNT:
+        if is_confirmed:
             classifier.confirmed_groups |= tested_groups
             return
         self._environment.log.write_event("link_groups_rejected", site=site_name, group_count=len(tested_groups))
@@ -209,7 +215,8 @@ class LinkSurvey(Actor):
         now = self._environment.clock.now()
         if now >= self._resurvey_at and all(rate is not None and rate < site.classifier.threshold for rate in rates):
             self._postpone_resurvey()
-            site.classifier.restart()
+            if not await self._check_groups(site, tests_crossing_links=False):  # A large site always has a slow link.
+                site.classifier.restart()
 
 
 def _summarize_rates(rates: list[float]) -> dict[str, int] | None:
