@@ -250,13 +250,13 @@ def assert_valid_or_refused(body):
         assert all(text.encode() for text in (*sampling.stop, parsed.user or "none"))
 
 
-@settings(max_examples=500, deadline=None)
+@settings(max_examples=500)
 @given(VALID_BODIES, st.dictionaries(FIELD_NAMES | TEXTS, JSON_VALUES, max_size=3))
 def test_arbitrary_fields_are_valid_or_refused(body, fields):
     assert_valid_or_refused({**body, **fields})
 
 
-@settings(max_examples=500, deadline=None)
+@settings(max_examples=500)
 @given(VALID_BODIES, st.integers(0, 120), st.integers(0, 4), st.binary(max_size=6))
 def test_corrupted_bytes_are_valid_or_refused(body, offset, removed_count, inserted):
     encoded = json.dumps(body).encode()

@@ -1,7 +1,7 @@
 """Invariant I1: records merge in any order to the same result."""
 
 import msgspec
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from stagewire.membership import Claim, MemberRecord, MemberStatus
@@ -39,7 +39,6 @@ def test_the_merge_rule_keeps_the_newest_record_in_any_order(records):
     assert table == get_newest_records(records)
 
 
-@settings(deadline=None)
 @given(st.lists(RECORDS, max_size=12).flatmap(lambda records: st.tuples(st.just(records), st.permutations(records))))
 def test_nodes_that_merge_in_different_orders_agree_once_their_suspicions_expire(orders):
     expected = {
@@ -58,7 +57,6 @@ def test_nodes_that_merge_in_different_orders_agree_once_their_suspicions_expire
             assert node.membership._table.digest == initial_digest
 
 
-@settings(deadline=None)
 @given(st.lists(st.builds(Announcement, RECORDS) | STATUS_CHANGES, max_size=20))
 def test_updates_only_raise_precedence_and_never_mix_the_content_of_two_incarnations(updates):
     with World() as world:

@@ -1,7 +1,7 @@
 from types import SimpleNamespace
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from stagewire.model.interface import SamplingParams
@@ -32,7 +32,6 @@ def test_stop_prefix_is_held_back(stop, max_tokens, expected):
     assert (output.texts, output.get_held_text(), output.is_stopped) == expected
 
 
-@settings(deadline=None)
 @given(
     st.lists(st.text("ab波", max_size=3), max_size=12), st.lists(st.text("ab波", min_size=1, max_size=5), max_size=3)
 )

@@ -53,7 +53,7 @@ def test_finish_reason(sampling, expected_count, expected_reason):
     assert (len(output.token_ids), output.finish_reason) == (expected_count, expected_reason)
 
 
-@settings(deadline=None, max_examples=30)
+@settings(max_examples=30)
 @given(st.lists(st.integers(0, 2**30), min_size=2 * BLOCK_POSITIONS + 1, max_size=70), st.integers(0, 2))
 def test_decode_from_restored_blocks_equals_one_chunk(token_ids, block_count):
     stage = create_backend(SMALL_CONFIG).load_stage(0)

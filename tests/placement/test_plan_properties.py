@@ -11,7 +11,7 @@ from tests.placement.layouts import apply_plan, create_node, get_whole_pipelines
 
 seeds = st.integers(0, 2**32)
 stage_counts = st.integers(1, 5)
-many_examples = settings(max_examples=500, deadline=None)
+many_examples = settings(max_examples=500)
 
 
 def generate_nodes(random, stage_count, modes, unavailable_rate=0.0, distant_rate=0.2):

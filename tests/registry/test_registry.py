@@ -1,5 +1,5 @@
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from stagewire.actor import ActorAddress
@@ -109,7 +109,6 @@ member_states = st.tuples(
 )
 
 
-@settings(deadline=None)
 @given(st.lists(st.lists(member_states, min_size=1, max_size=3), max_size=5), st.randoms(use_true_random=False))
 def test_resolution_does_not_depend_on_the_order_of_records(histories, random):
     records, ranks = [], []

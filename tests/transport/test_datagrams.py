@@ -1,5 +1,5 @@
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from stagewire.transport import datagrams
@@ -12,7 +12,6 @@ KEYS = ClusterKeys((bytes(32),))
 SENDER = ("0123456789abcdef", "localhost:7000")
 
 
-@settings(deadline=None)
 @given(st.lists(st.integers(0, 19)))
 def test_reordered_and_duplicated_datagrams_are_delivered_once(arrival_order):
     encoder, decoder = DatagramEncoder(KEYS, *SENDER), DatagramDecoder(KEYS)
@@ -30,7 +29,6 @@ def test_every_bit_flip_and_truncation_is_rejected():
     assert decoder.decode_datagram(encoded).payload == b"payload"
 
 
-@settings(deadline=None)
 @given(st.sampled_from([b"", b"SW", b"SW\x01" + bytes(20)]), st.binary(max_size=2000))
 def test_arbitrary_bytes_raise_protocol_error(prefix, data):
     with pytest.raises(ProtocolError):

@@ -1,5 +1,5 @@
 import pytest
-from hypothesis import given, settings
+from hypothesis import given
 from hypothesis import strategies as st
 
 from stagewire.transport import frames as frames_module
@@ -20,7 +20,6 @@ def create_decoder():
     return FrameDecoder(KEY, lambda *frame: decoded.append(frame)), decoded
 
 
-@settings(deadline=None)
 @given(st.lists(st.tuples(st.binary(), st.none() | st.binary())), st.randoms(use_true_random=False))
 def test_any_segmentation_decodes_to_the_same_frames(frames, random):
     decoder, decoded = create_decoder()

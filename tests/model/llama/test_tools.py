@@ -195,7 +195,7 @@ FRAGMENTS = [
 ]
 
 
-@settings(max_examples=300, deadline=None)
+@settings(max_examples=300)
 @given(
     st.sampled_from(list(tiny_models.FAMILIES)),
     st.lists(st.sampled_from(FRAGMENTS), min_size=1, max_size=6),
