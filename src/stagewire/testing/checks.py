@@ -2,7 +2,7 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 
 from stagewire.launcher.event_logs import Event, select_events
 from stagewire.model.reference import ReferenceOutput
@@ -95,15 +95,22 @@ def find_epoch_violations(events: Sequence[Event], clock_skew_s: float = 0.0) ->
 
 
 def find_refusal_violations(
-    streams: Iterable[StreamRecord], outages: Sequence[Interval], stall_timeout_s: float
+    streams: Iterable[StreamRecord],
+    outages: Sequence[Interval],
+    stall_timeout_s: float,
+    failing_ids: Container[str | None] = (),
 ) -> list[str]:
-    """Find refusals before or after the stall timeout. In `outages`, no pipeline was ready."""
+    """Find refusals before or after the stall timeout. In `outages`, no pipeline was ready.
+
+    The requests in `failing_ids` made a ready pipeline raise. A client may receive that failure in a later outage.
+    """
     messages = []
     long_outages = _select_longer(outages, stall_timeout_s)
     for stream in streams:
         waited_s = stream.ended_at - (stream.token_times[-1] if stream.token_times else stream.sent_at)
         is_in_outage = any(start <= stream.ended_at <= end for start, end in outages)
-        is_refused = stream.error_code == "stage_unavailable" or (is_in_outage and stream.error_code != "cancelled")
+        own_codes = ("cancelled", "generation_failed") if stream.request_id in failing_ids else ("cancelled",)
+        is_refused = stream.error_code == "stage_unavailable" or (is_in_outage and stream.error_code not in own_codes)
         if stream.outcome == "failed" and is_refused and waited_s < stall_timeout_s - EARLY_REFUSAL_TOLERANCE_S:
             messages.append(
                 f"{stream.request_id} failed with {stream.error_code} after a pause of only {waited_s:.1f} s"

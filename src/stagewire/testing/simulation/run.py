@@ -11,6 +11,7 @@ from stagewire.entry.requests.request_state import RequestState
 from stagewire.testing import checks
 from stagewire.testing.history import StreamRecord
 from stagewire.testing.simulation.client import SimulatedClient
+from stagewire.testing.simulation.clock import START_UNIX_TIME
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.compute_checks import ComputeChecker
 from stagewire.testing.simulation.fault_injector import FaultInjector
@@ -197,9 +198,10 @@ class SeededRun:
         streams = [client.stream for client in self._get_attached_clients()]
         backdated = [self._backdate_last_token(client) for client in self._get_attached_clients()]
         outages, stall_timeout_s = checks.merge_intervals(self._outages), self.shape.config.entry.stall_timeout_s
+        refusals = checks.find_refusal_violations(backdated, outages, stall_timeout_s, self._list_failing_ids(outages))
         self._violations += [
             *self.cluster.find_stream_violations(),
-            *(f"I9: {message}" for message in checks.find_refusal_violations(backdated, outages, stall_timeout_s)),
+            *(f"I9: {message}" for message in refusals),
             *(
                 f"resume: {message}"
                 for message in checks.find_resume_violations(streams, [(healed_at, self._world.now)])
@@ -213,6 +215,14 @@ class SeededRun:
                 self._violations.append(f"resume: {stream.request_id} was never accepted: {client.error_codes[-3:]}")
             elif stream.error_code not in expected_codes:
                 self._violations.append(f"I9: {stream.request_id} failed: {stream.error_code}: {stream.error_message}")
+
+    def _list_failing_ids(self, outages: list[checks.Interval]) -> set[str]:
+        """Return the requests that make `forward` raise, and that had a failed attempt outside `outages`."""
+        return {client.record.request_id for client in self.cluster.clients if client.expected_error_code} & {
+            event["request_id"]
+            for event in self._world.get_events("attempt_started", reason="attempt_failed")
+            if not any(start <= event["time"] - START_UNIX_TIME <= end for start, end in outages)
+        }
 
     def _backdate_last_token(self, client: SimulatedClient) -> StreamRecord:
         """The stall timer starts when a token is generated. A client that attaches later receives that token late."""
