@@ -79,12 +79,16 @@ devices idle, and puts all prompts on one sixth of the links.
 | With 2% of passes raising at random, 4 of 12 good requests failed. | After the cache bypass, a long replay rarely got through whole. | A failure counts only if the attempt got no further than the previous one. |
 | A request that hangs every stage moved between two pipelines without end. | It left each after 1 s of silence, and a stage reports a hang after 3 s. | It stays twice as long each time. |
 | Hedges cost 3.9% on relay links. | A hedged prompt ran twice until its first token. | One attempt ends once both pipelines advance: 1.4%. |
+| On relay links and saturated cores, first tokens took 41 to 46 s. | A reservation that timed out counted as granted, so the prompt joined another pipeline's full queue. Hedges overtook that queue too. | Admission decides again without the silent pipeline, and a hedge's estimate includes the work that it overtakes: 24 s at most. |
 
 Wrong guesses: that the ring's latency caused the idle stages on real machines (a sweep of chunk sizes and windows left the
 rate flat), and that chunks under 256 KiB would shorten gaps there (they tripled the time for a position).
 
-One behaviour is slower than in 0.2.0. A short replay no longer precedes all work, only the work with later deadlines. In
+Two behaviours are slower than in 0.2.0. Late prompts get a larger share, which moved the p99 first token of `chat` from 3.0
+to 1.1 s, and its p99 longest gap from 115 to 227 ms. A narrower window and share gave 1.4 s and 193 ms. A short replay no longer precedes all work, only the work with later deadlines. In
 the simulated test of that case, the last of 15 moved streams gets its token 70 to 90 ms after the move, against under 55.
+The limit of the test for copies on a shared link rose from 0.15 to 0.2 s, when the window's target delay began to include
+the round trip. It measures 0.177 s.
 
 ## The profile with no delay
 

@@ -128,3 +128,17 @@ def test_pipeline_that_was_slow_receives_prompts_again(cluster):
         clients = submit_prompts(cluster, [1000] * 3)
         cluster.verify_completion()
     assert statistics.median(list_first_token_waits(clients)) < 1
+
+
+def test_prompt_is_refused_if_the_only_pipeline_with_room_does_not_answer(cluster):
+    cluster.start(pipeline_count=1, entry_count=3)
+    limit_pipeline(cluster, 0, 300)
+    submit_prompts(cluster, [7000])
+    cluster.world.run_for(0.5)
+    head, _ = (cluster.start_stage(stage_index, 1) for stage_index in range(2))
+    cluster.wait_until(lambda: cluster.is_ready(2))
+    head.process.pause()
+    (client,) = submit_prompts(cluster, [4000])
+    cluster.verify_completion()
+    assert set(client.error_codes) == {"overloaded"}
+    assert max(list_first_token_waits([client])) < MAX_STALL_S

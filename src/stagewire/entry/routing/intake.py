@@ -76,8 +76,12 @@ class Intake:
         with self._count_refusal():
             while views := self._list_views(record):
                 self._admission.check_request(record, views)
+                is_last_try = self._clock.now() - arrived_at > MAX_MEASUREMENT_WAIT_S
                 try:
-                    return await self._reserve_turn(record, views)
+                    if await self._reserve_turn(record, views):
+                        return
+                    if is_last_try:
+                        raise create_refusal("the pipelines that have room for the prompt do not answer")
                 except OverloadedError:
                     if not any(map(_is_measuring, views)) or self._clock.now() - arrived_at > MAX_MEASUREMENT_WAIT_S:
                         raise
@@ -134,12 +138,13 @@ class Intake:
         paused_s = position_count * max(times, default=self._assumed_position_time_s)
         self._admission.check_paused_request(record, paused_s, len(paused))
 
-    async def _reserve_turn(self, record: RequestRecord, views: list[PipelineView]) -> None:
+    async def _reserve_turn(self, record: RequestRecord, views: list[PipelineView]) -> bool:
+        """Return False if no feasible pipeline answered. The remaining ones may have no room for the request."""
         now = self._clock.now()
         demand = self._create_demand(record, pack_token_ids(record.prompt_ids), now)
         feasible = self._admission.list_feasible(demand, views, now)
         if self._has_room_for_all(next(iter(feasible)), demand, now):
-            return
+            return True
         is_refused = False
         for view, estimate in itertools.islice(feasible.items(), MAX_RESERVATION_ATTEMPTS):
             backlog_s = estimate.queue_s + estimate.overtaken_s + min(estimate.slack_s, MAX_TOKEN_WAIT_S)
@@ -154,10 +159,11 @@ class Intake:
                     self._reservations[record.request_id] = view
                     if len(self._reservations) > MAX_RESERVATION_COUNT:
                         self._reservations.popitem(last=False)
-                    return
+                    return True
                 is_refused = True
         if is_refused:
             raise create_refusal("other requests have just taken the remaining KV or prefill capacity")
+        return False
 
     def _has_room_for_all(self, view: PipelineView, demand: Demand, now: float) -> bool:
         """Return whether `view` could take it if every entry node had just sent it as much as this one."""

@@ -71,11 +71,9 @@ class MigrationPolicy:
         """Both pipelines advance again, so keep one attempt, rather than compute a long input twice."""
         if now - hedge.opened_at < MIN_SLOW_DURATION_S or not attempt.is_confirmed or not hedge.is_confirmed:
             return
-        own_s, hedge_s = (
-            estimate_next_token(item.view, item.stream.demand, now, attempt_id=item.attempt_id).total_s
-            for item in (attempt, hedge)
-        )
-        if hedge_s < own_s:
+        stream = attempt.stream
+        own_s = estimate_next_token(attempt.view, stream.demand, now, attempt_id=attempt.attempt_id).total_s
+        if self._estimate_move(stream, hedge.view, now, hedge.attempt_id) < own_s:
             self._table.promote_attempt(hedge)
         else:
             self._table.close_attempt(hedge)
@@ -101,9 +99,10 @@ class MigrationPolicy:
             stream.move_count += 1
             self._failover.replace_attempts([attempt], AttemptReason.REBALANCE, target)
 
-    def _estimate_move(self, stream: Stream, target: PipelineView, now: float) -> float:
+    def _estimate_move(self, stream: Stream, target: PipelineView, now: float, attempt_id: str | None = None) -> float:
         """A move must not gain its time from the prompts that it overtakes."""
-        estimate = estimate_next_token(target, stream.demand, now, burst_factor=self._router.entry_count)
+        burst_factor = self._router.entry_count
+        estimate = estimate_next_token(target, stream.demand, now, attempt_id=attempt_id, burst_factor=burst_factor)
         return estimate.total_s + estimate.overtaken_s
 
     def _rebalance_streams(self, views: list[PipelineView], now: float) -> None:
