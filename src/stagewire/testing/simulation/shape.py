@@ -97,8 +97,7 @@ def choose_shape(seed: int) -> RunShape:
     pipeline_count = random.choice((1, 1, 2, 2, 2, 3))
     stage_count = random.choice((1, 2, 2, 2, 3, 3, 3, 4, 8 if pipeline_count == 1 else 3))
     min_activations_per_s = random.choice((None, 300 * 1000 ** (random.random() ** 2)))
-    # Link probes have a fixed size in bytes, so smaller activations would make the slowest link carry only 5 kB/s.
-    activation_bytes = 1024 if min_activations_per_s else random.choice((16, 64, 1024))
+    activation_bytes = random.choice((16, 64, 1024))
     kv_bytes_per_token = random.choice((4, activation_bytes, activation_bytes * 5 // 2))
     block_bytes = BLOCK_POSITIONS * kv_bytes_per_token + BLOCK_OVERHEAD_BYTES
     context_mib = count_blocks(MAX_CONTEXT_TOKENS + MAX_OUTPUT_TOKENS) * block_bytes / 2**20
