@@ -87,8 +87,8 @@ rate flat), and that chunks under 256 KiB would shorten gaps there (they tripled
 Two behaviours are slower than in 0.2.0. Late prompts get a larger share, which moved the p99 first token of `chat` from 3.0
 to 1.1 s, and its p99 longest gap from 115 to 227 ms. A narrower window and share gave 1.4 s and 193 ms. A short replay no longer precedes all work, only the work with later deadlines. In
 the simulated test of that case, the last of 15 moved streams gets its token 70 to 90 ms after the move, against under 55.
-The limit of the test for copies on a shared link rose from 0.15 to 0.2 s, when the window's target delay began to include
-the round trip. It measures 0.177 s.
+The limit of the new test for copies on a shared link was raised from 0.15 to 0.2 s after it failed, in 370faef. While the
+copies flow, tokens come every 135 ms, and the first of those gaps takes up to 177 ms. The cause of that peak is not known.
 
 ## The profile with no delay
 
