@@ -16,6 +16,7 @@ from stagewire.pipeline.stage_messages import FetchBlocks
 from stagewire.transport.interface import Timer
 
 SETUP_ROUND_TRIPS = 4  # A new connection takes three, and the question takes one.
+MAX_ANSWER_TIME_S = 2.0  # Of a source that runs. It covers those round trips on a relay link.
 MIN_TRANSFER_TIMEOUT_S = 1.0  # For a source that has answered. It covers a TCP retransmission and a slower link.
 
 
@@ -34,10 +35,10 @@ class _Fetch:
 
     @property
     def deadline(self) -> float:
-        """Silence may last twice as long as the replay that an answer could still save."""
+        """Silence may last twice as long as a short replay that an answer could still save, but a part of a long one."""
         found_count = max(self.found_counts.values(), default=0) if self.source is None else 0
         saved_s = (len(self.missing_keys) - found_count) * self.block_replay_s
-        timeout_s = 2 * saved_s + SETUP_ROUND_TRIPS * self.ring_time_s
+        timeout_s = min(2 * saved_s, max(saved_s / 4, MAX_ANSWER_TIME_S)) + SETUP_ROUND_TRIPS * self.ring_time_s
         return self.progress_at + (timeout_s if self.source is None else max(timeout_s, MIN_TRANSFER_TIMEOUT_S))
 
 
