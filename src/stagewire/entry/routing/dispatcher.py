@@ -56,7 +56,7 @@ class Dispatcher(Actor):
         self.fingerprints = [backend.fingerprint]  # Of the models that this entry node serves.
         self.stall_timeout_s = config.entry.stall_timeout_s
         self.streams: dict[Stream, None] = {}
-        self.router = Router(system.environment.random)
+        self.router = Router(system.environment.random, system.membership.local_record.site)
         self._clock = system.environment.clock
         self._registry = registry
         self._stage_count = config.model.stage_count

@@ -23,11 +23,12 @@ def is_much_slower(time_s: float, other_time_s: float) -> bool:
 
 
 class Router:
-    def __init__(self, random: Random) -> None:
+    def __init__(self, random: Random, site: str) -> None:
         # Keyed by first stage, because two chains that cannot reach each other may share a number.
         self.views: dict[ActorAddress, PipelineView] = {}
         self.entry_count = 1  # Whatever this entry node has just done, each of the others is assumed to do too.
         self._random = random
+        self._site = site
         self._rotation_offset = random.getrandbits(16)  # Keeps entry nodes from choosing standbys in step.
 
     def list_usable(self, fingerprint: str, sampling_fields: frozenset[str] = frozenset()) -> list[PipelineView]:
@@ -62,7 +63,10 @@ class Router:
         return min(token_times, key=compute_cost, default=None)
 
     def choose_standbys(self, stream: Stream, primary: PipelineView, kept: list[PipelineView]) -> list[PipelineView]:
-        """Extend `kept` from a fixed set of the fast pipelines, at another site than `primary` if there is one (S7)."""
+        """Extend `kept` from a fixed set of the fast pipelines, at another site than `primary` if there is one (S7).
+
+        This entry node's site comes first, because it is the one that remains reachable in a partition.
+        """
         cost = primary.status.cost
         copy_count = 2 if cost.row_copy_s < MAX_COPY_COST_SHARE * cost.predict_position_time() else 1
         if len(kept) >= copy_count:
@@ -72,7 +76,9 @@ class Router:
         best_s = min(times.values(), default=0.0)
         fast = [view for view, time_s in times.items() if not is_much_slower(time_s, best_s)]
         remote = [view for view in fast if view.wiring.site != primary.wiring.site]
-        ordered = sorted(remote if len(remote) > 1 else fast, key=lambda view: view.status.pipeline)
+        local = [view for view in remote if view.wiring.site == self._site]
+        group = next((group for group in (local, remote) if len(group) > 1), fast)
+        ordered = sorted(group, key=lambda view: view.status.pipeline)
         # Pipelines with neighbouring numbers were formed together, so they are the likeliest to fail together.
         count, start = min(STANDBY_CANDIDATE_COUNT, len(ordered)), primary.status.pipeline
         candidates = [ordered[(start + (2 * i + 1) * len(ordered) // (2 * count)) % len(ordered)] for i in range(count)]
