@@ -35,7 +35,7 @@ class _Fetch:
 
     @property
     def deadline(self) -> float:
-        """Silence may last twice as long as a short replay that an answer could still save, but a part of a long one."""
+        """Silence may last twice as long as a short replay that an answer could save, or a part of a long one."""
         found_count = max(self.found_counts.values(), default=0) if self.source is None else 0
         saved_s = (len(self.missing_keys) - found_count) * self.block_replay_s
         timeout_s = min(2 * saved_s, max(saved_s / 4, MAX_ANSWER_TIME_S)) + SETUP_ROUND_TRIPS * self.ring_time_s
