@@ -88,6 +88,8 @@ class MigrationPolicy:
         remaining_s = estimate_next_token(view, stream.demand, now, attempt_id=attempt.attempt_id).total_s
         is_late = remaining_s > MIN_SLOW_DURATION_S and now + remaining_s > stream.demand.due_at
         views = self._router.list_alternatives(stream) if is_draining or is_late else []
+        if not is_draining and _is_fetching(attempt):  # A new fetch would wait for the same sources.
+            views = [other for other in views if stream.demand.locations.get(other.location)]
         target = self._router.choose_pipeline(stream, views, now)
         if target is not None and is_draining:
             self._failover.replace_attempts([attempt], AttemptReason.DRAIN, target)
@@ -125,6 +127,13 @@ class MigrationPolicy:
                 attempt.move_reason, attempt.move_target = AttemptReason.REBALANCE, target
                 if target not in attempt.standbys:
                     self._update_standbys(attempt, now, target)
+
+
+def _is_fetching(attempt: Attempt) -> bool:
+    return bool(attempt.stream.demand.stored_count) and any(
+        prefill.attempt_id == attempt.attempt_id and not (prefill.is_opened or prefill.is_waiting_for_kv)
+        for prefill in attempt.view.status.prefills
+    )
 
 
 def _get_next_time(view: PipelineView) -> float:
