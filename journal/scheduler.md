@@ -80,12 +80,16 @@ devices idle, and puts all prompts on one sixth of the links.
 | A request that hangs every stage moved between two pipelines without end. | It left each after 1 s of silence, and a stage reports a hang after 3 s. | It stays twice as long each time. |
 | Hedges cost 3.9% on relay links. | A hedged prompt ran twice until its first token. | One attempt ends once both pipelines advance: 1.4%. |
 | On relay links and saturated cores, first tokens took 41 to 46 s. | A reservation that timed out counted as granted, so the prompt joined another pipeline's full queue. Hedges overtook that queue too. | Admission decides again without the silent pipeline, and a hedge's estimate includes the work that it overtakes: 24 s at most. |
+| On 496 machines, two long prompts waited 31 and 41 s. | After each hedge, the new pipeline waited 8 to 13 s for a paused stage's answer: twice the replay that it might save. The first guess was that other prompts overtook them, but the pipelines' counters showed no prefill at all. | The wait is at most 2 s or a quarter of that replay. The simulated case fell from 45 to 19 s, of which 15 are prefill. Not repeated on 496 machines. |
+| When a site was cut off, its entry nodes' streams replayed from the start. | Their standbys were at the two other sites. | Standbys prefer the entry node's site. Tested only in the simulator. |
 
 Wrong guesses: that the ring's latency caused the idle stages on real machines (a sweep of chunk sizes and windows left the
 rate flat), and that chunks under 256 KiB would shorten gaps there (they tripled the time for a position).
 
-Two behaviours are slower than in 0.2.0. Late prompts get a larger share, which moved the p99 first token of `chat` from 3.0
-to 1.1 s, and its p99 longest gap from 115 to 227 ms. A narrower window and share gave 1.4 s and 193 ms. A short replay no longer precedes all work, only the work with later deadlines. In
+Two behaviours are slower than in 0.2.0. Prompts get a larger share. With a token interval of 5/3 of the token time, the p99
+first token of `chat` fell from 3.0 to 1.1 s, but its p99 longest gap rose from 115 to 227 ms, and the gaps of clean faults
+rose with it. The default is therefore 3/2; [targets.md](targets.md) has both.
+A short replay no longer precedes all work, only the work with later deadlines. In
 the simulated test of that case, the last of 15 moved streams gets its token 70 to 90 ms after the move, against under 55.
 The limit of the new test for copies on a shared link was raised from 0.15 to 0.2 s after it failed, in 370faef. While the
 copies flow, tokens come every 135 ms, and the first of those gaps takes up to 177 ms. The cause of that peak is not known.
