@@ -82,7 +82,7 @@ Seeds 0:10000 also pass at ec49d2b, after replays became movable: 156,811 faults
 
 ## After the scheduler rewrite
 
-A seed now takes 1.6 CPU-seconds on a loaded machine. The profile is still flat (largest entry 3.5%), and running
+A seed now takes 1.2 CPU-seconds, or 1.6 on a loaded machine. The profile is still flat (largest entry 3.5%), and running
 without the garbage collector gained nothing, so no seed was made cheaper.
 
 | Seeds | Symptom | Cause | Fix |
@@ -105,3 +105,16 @@ Reading around seed 4532 gave two more losses of its kind:
 
 Rejected for 4532: asking whether the denying store's clock agrees. It does after a real outage, and the request is
 still lost. The chosen rule can instead rerun a request that has ended and expired, if all other stores are new.
+
+Seeds 1482 and 2036 were false alarms. A request that fails on every pipeline had failed on a ready one, and its client
+received that result during a later outage, which the check took for an early refusal. The check now exempts only
+`generation_failed`, and only for such a request with a failed attempt outside every outage.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| f2f40b4 | About 0 to 3,300 | The two false alarms |
+| 9312bce | About 3,000 to 7,860 | 0 |
+| c4cc414, with small activations on slow links again | 0 to 9,999 | 0 |
+| 4958933 | 0 to 9,999 | 0 |
+
+The last row took 199 CPU-minutes, with 161,275 faults and 4,315,711 tokens.
