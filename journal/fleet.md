@@ -88,4 +88,5 @@ run 1, most streams counted under kills, drains and rolling replacements were mo
 - **Promises.** No stream failed, and neither run had a false death. In run 1, `stagewire verify` fails `resume` for 2 of
   17,347 streams: prompts of 4,876 and 4,081 tokens got their first token after 41 and 31 s. Each moved twice from silent
   pipelines. `durability`, `output` and `epochs` pass in both runs, and `resume` passes for the 8,378 streams of run 2,
-  which had no silent stage faults. `refusal` is untested.
+  which had no silent stage faults. `refusal` is untested. [scheduler.md](scheduler.md#what-went-wrong) has the cause and
+  the fix (5a2fe4a), and that of the partition's tail (9435e88). Neither was measured again at this size.
