@@ -74,3 +74,52 @@ To exercise the fix, a cut-off entry node rejoined 5 s into the outage. 27 strea
 
 A status read briefly lagged the ending that a client had received for 19 completed and 2 failed requests. All converged.
 The schedule replaced no disk, so it did not retest the second check's open finding.
+
+## The checks of 0.3.0
+
+A new client and checker, again with no code of the product, ran on 59 machines at two sites: 4 entry nodes with HTTPS, 36
+unpinned synthetic stages, 18 stages of SmolLM2-135M-Instruct as a second cluster, and a client. The real model's reference
+was `stagewire reference` on another machine. Clients changed entry nodes every 1 to 12 tokens, sent one request to two
+nodes at once, cancelled, deleted, left, or used the stock openai SDK directly and through the proxy.
+
+The first two runs each had over 9 minutes of faults: kills, pauses, drains, stages that raise, hang or never load, 220 to
+400 ms links, partitions in one and both directions, empty and old disks, power losses of all entry nodes, the loss of a
+third or more of the stages, and two total outages. Both rotated the API keys, the certificate and the cluster key. The
+long outage was 75 s with 7 stages alive in the first run, and 77 s with every synthetic stage raising in the second.
+
+| | 36211f0 | 9ee3d05, with new seeds and a new schedule |
+|---|---|---|
+| Accepted requests | 6,133 | 5,960 |
+| Durability | All on two disks after the power loss. No wrong 404 in 52,956 calls. | The same after two power losses, in 52,040 calls. |
+| Output | No wrong byte in 290,399 tokens, 9,337 resumes and 1,186 tool calls | None in 275,770 tokens, 10,080 resumes and 1,161 tool calls |
+| Epochs, with no allowance for clocks | No overlap in 87 | No overlap in 101 |
+| Refusal | 70, within 61.2 s of the outage's start or their acceptance | 69, within 61.7 s |
+| Resume after an outage | Within 11.4 s | Within 10.6 s |
+| Rotation | No wrong status or certificate in 6,097 probes | None in 6,410. A node with the old cluster key was rejected. |
+
+Five scheduler commits followed, so f6d37c8 had a short third run: 70 s of paused, broken and cut-off stages under prompts of
+up to 5,000 tokens, and a power loss of all entry nodes. Durability, output and epochs held for 904 requests, 38,517 tokens
+and 31 epochs. The longest wait for a token was 10.3 s. It had no total outage, so it did not test the refusal.
+
+| Finding | Result |
+|---|---|
+| A non-streaming request through the proxy hung for 200 s, until the SDK's timeout. Its entry node had lost power and was healthy again, so nothing exposed the half-open connection. | Fixed by keepalive probes (3f75dee). None in the second run, which had 4 more such clients. |
+| With 250 ms between sites, an entry node served a finished request after another had acknowledged its deletion. | Fixed (03f3e35). The second run's 7 such reads were all across a partition, as were its 3 reads that missed a cancel. |
+| A client that changes entry nodes can receive a token late, and was refused as little as 57.4 s after it. | Not changed: 2 and 3 cases. The timer starts when the token is generated, and docs/guarantees.md now says so. |
+| `test_slow_fetch` had been given another workload. With its own, a fetch of 15 s was abandoned for a replay of 68 s. | The system was fixed and the workload restored. |
+| Four tests of the prefill window were dropped with the old scheduler. | Ported to `test_link_window.py`. |
+| On one machine, with 1% of all passes raising, 2 of 309 good requests failed after five attempts. | Only failures without progress count (7a44522). None of 249 in a repetition. |
+
+The checker flagged three more things, and its rules were left as they were:
+
+- A stock SDK that is connected directly to a node that loses power waits for its own timeout. The request completes.
+- With every entry node down, the proxy answers a running non-streaming request with 503 at once. A stream waits 120 s.
+- Two non-streaming refusals looked early, because the client timed them from a reconnection. They came 61.4 s into the outage.
+
+A request whose client has left is slow under full load: the longest took 219 s, outages included. Two test limits remain
+looser than they were. A short replay takes 90 ms from its move, where 0.2.0 required 55 ms. Token gaps beside KV copies
+are 177 ms, and their limit rose from 150 to 200 ms.
+
+Data directories that d8d7149 left after SIGTERM and SIGKILL opened at 065e232 with all 22 requests each, for both models. The
+real model's unfinished requests ended with `stage_unavailable`, because its fingerprint changed. The changelog has that
+step. The examples of d8d7149 that need neither root nor several machines ran unchanged but for their ports.
