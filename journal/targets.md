@@ -1,0 +1,143 @@
+# Every run against the targets of 0.3.0
+
+`benchmarks/targets.py`, on fresh 32-core AMD EPYC virtual machines unless a series says "shared". OLD is d8d7149 under the same
+harness. Columns: cores, first token p50/p99 in ms, tokens/s, share of the roofline, share of 429s, and the case's own figure. Gaps
+are p50/p99 in ms. `verify` passed unless a row says otherwise. Final `chat` runs measured 30 s, and fault runs had 7 faults of a kind.
+
+## What went wrong in measuring
+
+- The plan was three alternating runs of both versions for every row. One run of everything takes about 13 minutes for each
+  version, and the scheduler changed until the last series. So only `chat` (series 4 to 6) and the no-delay cases have three
+  alternating pairs. The final scheduler has 3 `chat`, 2 `clean-faults`, 1 `silent-faults` and 1 `late-join` run, and no OLD run beside them.
+- Hosts differ more than commits do. Series 1 and 3 had 28% and 50% steal time. From series 4 on, each run records it.
+- Two 8-pipeline cases side by side on 14 cores each are core-bound: `chat` uses about 20. Too few cores also spoiled `overload`
+  (68% on 6, 93% on 12, a few commits later), and possibly `slow-links` (2) and `long-prompts` (10), which have no later run.
+- A gap that spans a stream's next fault also counts under its previous fault. Series 4 interleaved entry node faults with stage
+  faults, so its kill and silent figures include entry node gaps. Later series inject entry node faults first. The report is unchanged.
+- The 429 share leaves out the warm-up. The initial burst of 120 prompts got at least one or two in each `chat` run that was examined.
+- Never run here: `flapping.py`, and OLD for `mixed`, `max-prompts`, `long-prompts`, `overload`, `fast-stages`, `model-faults`,
+  `late-join`, `long-context`, `equal-kv`, the mass faults and the hedge cases.
+
+## The trade-off between first tokens and gaps
+
+In `chat`, each longest gap that was examined hit a whole pipeline during a prompt. That fault-free gap also bounds the gaps of drains and
+rolling replacements from below, which is why they are worse than OLD's. Shortening the token interval from 5/3 (series 4 to 6) to 3/2
+(series 7) gave p99 gaps of 254, 185 and 187 ms against 227, 238 and 394, at p99 first tokens of 1.23 to 1.33 s against 1.13 to 1.54.
+The hosts' steal time differed, so the gain is likely but not resolved.
+
+## Runs
+
+```
+case            cores first token  tokens/s roof% 429%  figure
+Series 1: df95d35, 28% steal time
+chat               32  750/4859      960  63    0   gap 279/489; 133 rebalancing moves
+kill               14  2212/13872    478  34  8.5   847/2033; FAILS resume (prompts of the initial burst waited 30-40 s)
+silent-loss        14  2097/17044    476  31  9.1   1192/7746; FAILS resume
+entry-kill         14  1760/8187     582  38    0   1454/5170; FAILS resume
+entry-silent-loss  14  1749/7157     563  37  2.4   1537/4456; FAILS resume
+no-delay-15        12  43/70        3447  50    0   0.59 of the floor
+no-delay-120       12  54/98        4880  70    0   0.86 of the floor
+first-token        10  261/324                      1.65 x the floor
+Shared machine: f370a3d
+small-chat (2)     14  290/893       370  97    0   gap 107/116
+one-slow-stage      4  507/3570      201  85   19
+multi-turn          6  246/2204      444  76    0   99.7% cached
+slow-links          2  4487/15102    103  60  5.6   31 false hedges
+slow-stages         1  7716/19366    4.0 105    0
+kill (3)           14  329/1687      382  78  5.1   354/440
+silent-loss (3)    14  361/1551      387  68    0   273/1065
+Shared machine at a load average of 59: 75c9887
+large-kv (2)        6  20159/20159    10   4    0   4 faults: 10053/23737; FAILS resume
+hedge-relay         6  13915/23297    53   7   81   7.8% extra work; FAILS resume
+overload (2)        6  2351/17334     85  24   87
+Series 2: fc48aa3, 2% steal time; 5 stage faults, 3 entry node faults
+chat               32  366/1378     1363  89    0   gap 149/193
+kill               32  472/4639     1254  88    0   165/224
+silent-loss        32  444/3551     1264  83    0   257/1055 (one stream exceeded the hedge budget)
+entry-kill         32  372/1520     1399  92    0   250/510
+first-token        32  185/213                      1.36 x the floor
+no-delay-15        32  batch size 1, 2, 3, 4, default: 4358, 5048, 4840, 3513, 4518 tokens/s; 0.61, 0.75, 0.70, 0.54, 0.68 of the floor
+Series 3: 24aebc7, 50% steal time; 5 faults
+mass-loss          32  1971/9261     437  31  8.2   p90 4445, p99 4833
+long-context       12  23036/41210    28  16   98   949/1702; FAILS resume
+large-kv            6  -              13   3  100   11504/23582; FAILS resume
+slow-links          2  6869/16771     42  31   58   88 false takeovers; FAILS resume
+random-cut          9  5170/28589    135  20   19   6125/28441; FAILS resume
+hedge-relay         6  4511/13064     81  11   11   6.0% extra work; FAILS resume
+one-slow-stage      4  980/5160      129  53    0
+long-prompts       10  13573/22911    59  28   96
+overload            6  8626/18497    113  32   82   slowest refusal 1074 ms
+max-prompts        10  1738/29314     51  30   26   2 of 4
+fast-stages        10  231/1372      502  32    0
+mixed              22  2646/23780    149  26   93   chat users 1100/8413, 23% 429
+Series 4: 180d614, under 1% steal time
+chat               32  330/1131     1419  93    0   gap 154/227
+chat OLD           32  582/3012     1427  94    0   gap 98/115
+clean-faults       32  318/1959     1339  90    0   kill 261/523, drain 152/228, rolling 162/221, entry 406/543
+silent-faults      32  362/2260     1218  80  0.5   loss 434/737, pause 228/445, one-way 243/694, entry 512/851
+mass-loss          32  331/1378     1172  83  6.1   p90 468, p99 806; rate 94%
+mixed              22  755/22288     277  50   89   chat users 580/4010, no 429; 98% busy; 189 MiB
+long-prompts       10  12419/14442   152  53   89   slowest refusal 58 ms
+max-prompts        10  359/12094      94  83   10   3 of 4; 128 MiB
+overload            6  601/7953      379  68   70   slowest refusal 31 ms
+multi-turn          6  214/2024      495  84    0   99.5% cached
+slow-stages         1  6574/7571     4.0 101    0
+one-slow-stage      4  416/2379      208  88    0
+slow-links          2  3022/9232     121  65    0   gap 824/1297; 9 moves
+long-context       12  4290/11499    216  72  4.3   248/426
+large-kv            6  1465/15483    142  29   16   3695/11889; 2095 MiB
+only-kill           2  941/4142       84  57    0   2174/2500
+only-silent         2  1246/16018     67  36  9.1   3307/3492
+hedge-relay         6  5542/14940    119  16  4.2   0.4% extra work; one first token of the warm-up took 38 s
+Shared machine: OLD
+only-kill          14  767/12428      59  74    0   7380/7572
+only-silent        14  848/11932      52  42    0   10482/10599
+multi-turn         14  227/2884      529  90    0   87.1% cached
+slow-stages        14  7684/16047    9.9 260    0   709 restarts, which produce tokens at the cost of prefill
+one-slow-stage     14  407/2930      229  97    0
+slow-links         14  12133/20254   146 105   42   gap 146/201
+Series 5: 32d003b, under 1% steal time, but 4% in the first row
+chat               32  339/1272     1402  92    0   gap 158/238
+chat OLD           32  578/2874     1439  94    0   gap 99/119
+clean-faults       32  331/2133     1335  89    0   kill 185/282, drain 188/256, rolling 150/215, entry 277/379
+clean-faults OLD   32  547/3400     1323  92    0   kill 170/237, drain 159/184, rolling 120/137, entry 262/338
+silent-faults      32  336/1812     1271  83    0   loss 241/444, pause 232/316, one-way 243/378, entry 336/588
+model-faults       32  395/1829     1206  82    0   hang 252/341, error 162/244
+no-delay-15        12  6768, 5193, 5026 tokens/s; floor 10669, 8388, 6212; Ray 4152, 4217, 3109
+no-delay-15 OLD    12  6610, 5788, 5117; floor 9754, 7246, 6738; Ray 4212, 4304, 4057
+no-delay-120       12  6678, 6511, 6728; floor 6398, 6999, 6528; Ray 3427, 3725, 3565
+no-delay-120 OLD   12  5146, 5634, 5907; floor 6393, 8307, 7050; Ray 3991, 3928, 4080
+first-token        10  198, 219, 181 ms; floor 148, 152, 155
+first-token OLD    10  193, 194, 184 ms; floor 154, 150, 147
+Series 6: c4cc414; steal time 9, 13, 11 and 6% in the first four rows, then under 3%
+chat               32  368/1536     1316  86    0   gap 185/394
+chat OLD           32  634/4836     1309  86    0   gap 117/217
+silent-faults      32  416/2207     1178  77  0.6   loss 276/378, pause 266/336, one-way 284/782, entry 412/786
+silent-faults OLD  32  693/4721     1172  80    0   loss 458/570, pause 432/541, one-way 427/509, entry 417/487
+site-cut           16  584/2017      834   -  0.8   299/433; rate 85%
+third-cut          16  541/2062      831   -  2.7   329/2838; rate 72%
+random-cut         16  421/2164      852   -  0.4   3111/10594; rate 74%
+large-kv           16  390/1734      363  68  3.2   1048/1251; 2462 MiB
+fast-stages        10  373/1194      688  36    0
+overload           12  320/1260      517  93   62   slowest refusal 36 ms
+hedge-cpu           8  578/5077      522  68    0   0.0% extra work
+kill, 78ddc20      32  542/9238      866  73    0   4285/12577
+Series 7: f6d37c8 (the scheduler of 4958933); steal time 3, 7, 2, 5, 3, 4 and 0%
+chat               32  365/1328     1405  92    0   gap 159/254
+chat               32  376/1280     1394  91    0   gap 147/185
+chat               32  322/1234     1450  94    0   gap 133/187
+clean-faults       32  343/1952     1321  88    0   kill 168/198, drain 183/293, rolling 183/291, entry 247/369
+clean-faults       32  347/1922     1334  90    0   kill 161/247, drain 151/224, rolling 149/207, entry 251/536
+silent-faults      32  370/1829     1257  82    0   loss 255/422, pause 244/356, one-way 221/381, entry 343/553
+late-join          16  396/3856      896  83    0   242/352
+slow-links             stopped at the series' time limit, with no result
+```
+
+The roofline of the three cuts counts only the pipelines that one entry node sees, so their shares (114 to 119%) mean nothing.
+The conditions of series 3 were not repeated after the fixes that followed it.
+
+## Leads
+
+- After an entry node's fault, the worst streams are taken over after 150 to 380 ms, and their token follows 90 to 390 ms later.
+- `fast-stages` and `long-prompts` are probably bound by a stage's CPU time, 170 to 190 µs per position, which the roofline puts lower.
+- The memory of `large-kv` was not traced.
