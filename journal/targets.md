@@ -134,7 +134,22 @@ slow-links             stopped at the series' time limit, with no result
 ```
 
 The roofline of the three cuts counts only the pipelines that one entry node sees, so their shares (114 to 119%) mean nothing.
-The conditions of series 3 were not repeated after the fixes that followed it.
+
+## Too few cores, on the final scheduler
+
+One run each at e33a1b3, with 3 faults, and with the whole cluster and its clients confined to 1 to 3 cores.
+
+| Case | Cores | `resume` | Waits over 30 s |
+|---|---|---|---|
+| `kill` | 3 | FAILS | 6 of 125 streams, up to 42 s or more |
+| `silent-loss` | 3 | FAILS | 2 of 125, up to 36 s |
+| `random-cut` | 3 | FAILS | 2 of 138, up to 41 s |
+| `large-kv` | 2 | FAILS | 7 of 46, up to 36 s or more |
+| `long-context`, `hedge-relay`, `slow-links` | 3, 2, 1 | Passes | |
+
+The 14 waits that were examined were all first tokens of prompts accepted in the first 7 s. The longest fault gap was 17 s.
+The likely cause: each idle pipeline is priced alone at 16 MB/s, but in `kill` all eight together finished about 330 prompt
+positions a second. This is not fixed. A lead is to price unconfirmed pipelines by the rate that the whole cluster achieves.
 
 ## Leads
 
