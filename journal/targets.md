@@ -156,3 +156,6 @@ positions a second. This is not fixed. A lead is to price unconfirmed pipelines 
 - After an entry node's fault, the worst streams are taken over after 150 to 380 ms, and their token follows 90 to 390 ms later.
 - `fast-stages` and `long-prompts` are probably bound by a stage's CPU time, 170 to 190 µs per position, which the roofline puts lower.
 - The memory of `large-kv` was not traced.
+
+It is partly a regression. On the same cores, d8d7149 passed `kill` and `silent-loss`, at 95 and 127 tokens/s against 51 and
+39, and refused 85 to 88% of the requests against 29 to 44%. It failed `random-cut`, with first tokens of up to 88 s.
