@@ -46,9 +46,9 @@ class AttemptTable:
             demand.stored_count = max(0, demand.position_count - BLOCK_POSITIONS // 2)
             demand.due_at = stream.waiting_since + compute_token_interval(self._config, attempt.view)
             return
-        for prefill in attempt.view.status.prefills:
-            if prefill.attempt_id == attempt.attempt_id and prefill.is_opened:
-                demand.stored_count = demand.position_count - prefill.position_count
+        prefill = attempt.view.find_prefill(attempt.attempt_id)
+        if prefill is not None and prefill.is_opened:
+            demand.stored_count = demand.position_count - prefill.position_count
 
     def open_attempt(
         self, stream: Stream, view: PipelineView, reason: AttemptReason, standbys: list[PipelineView] | None

@@ -130,10 +130,10 @@ class MigrationPolicy:
 
 
 def _is_fetching(attempt: Attempt) -> bool:
-    return bool(attempt.stream.demand.stored_count) and any(
-        prefill.attempt_id == attempt.attempt_id and not (prefill.is_opened or prefill.is_waiting_for_kv)
-        for prefill in attempt.view.status.prefills
-    )
+    if not attempt.stream.demand.stored_count:
+        return False
+    prefill = attempt.view.find_prefill(attempt.attempt_id)
+    return prefill is not None and not (prefill.is_opened or prefill.is_waiting_for_kv)
 
 
 def _get_next_time(view: PipelineView) -> float:

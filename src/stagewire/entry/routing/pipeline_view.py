@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from stagewire.actor import ActorAddress
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
-from stagewire.pipeline.messages import Location, PipelineStatus, WiringAnnouncement
+from stagewire.pipeline.messages import Location, PipelineStatus, Prefill, WiringAnnouncement
 
 SILENCE_FACTOR = 2  # A pipeline is silent after this multiple of the longest silence that it has recently ended.
 PEAK_HALF_LIFE_S = 10.0
@@ -59,6 +59,9 @@ class PipelineView:
         if (time_s := self._token_times.get(stream_count)) is None:
             time_s = self._token_times[stream_count] = self.status.cost.plan_decode(stream_count)[1]
         return time_s
+
+    def find_prefill(self, attempt_id: str) -> Prefill | None:
+        return next((prefill for prefill in self.status.prefills if prefill.attempt_id == attempt_id), None)
 
     def can_serve(self, fingerprint: str) -> bool:
         return self.is_ready and self.wiring.fingerprint == fingerprint
