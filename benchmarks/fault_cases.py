@@ -6,9 +6,12 @@ import time
 from trial import DEFAULT_CONFIG, round_percent, round_percentiles
 
 from stagewire.config import ClusterConfig, Config
+from stagewire.launcher.event_logs import select_events
+from stagewire.testing.attribution import FaultAttribution
+from stagewire.testing.degradation import measure_recovery_time
 from stagewire.testing.delay_relay import LinkConditions
 from stagewire.testing.fault_schedule import FAULT_KINDS, FaultTiming, ScheduleRunner, plan_faults
-from stagewire.testing.report import RECOVERY_S
+from stagewire.testing.report import RECOVERY_S, summarize_durations
 
 STAGE_COUNT = DEFAULT_CONFIG.model.stage_count
 SINGLE_FAULT_TIMING = FaultTiming(interval_s=3.0, duration_s=2.0, replacement_delay_s=1.0)
@@ -55,6 +58,35 @@ def measure_faults(trial, kinds, pipeline_count=8, timing=SINGLE_FAULT_TIMING, w
         ScheduleRunner(scenario.injector, plan, timing).run()
         time.sleep(timing.interval_s)  # The last replacement joins under load.
     return summarize_gaps(trial)
+
+
+def measure_degradation(trial, kind, duration_s, pipeline_count=8):
+    """`recovery_ms` (p50, p99) lasts from a fault until a stream that it touched has the normal token time again."""
+    timing = FaultTiming(interval_s=duration_s + RECOVERY_S, duration_s=duration_s)
+    gaps = measure_faults(trial, [kind], pipeline_count, timing)
+    attribution, normal_s = FaultAttribution(trial.history, trial.events), trial.report.token_time.p50_ms / 1000
+    recovery_times = summarize_durations(
+        measure_recovery_time(stream.token_times, normal_s, fault.time, fault.ended_at)
+        for fault in trial.history.faults
+        for stream, _ in attribution.find_touched_streams(fault)
+    )
+    return gaps | {"recovery_ms": round_percentiles(recovery_times, 50, 99)}
+
+
+def measure_slow_stage_with_spare(trial, slowdown_factor=20, duration_s=30):
+    """`swap_s` lasts from the slowdown of a stage of the only pipeline until the spare is wired."""
+    with open_cluster(trial, ["slow"], 1, spare_count=1) as scenario, trial.send_load(scenario):
+        node = scenario.cluster.find_stage(0, trial.seed % STAGE_COUNT)
+        scenario.injector.slowdown_factor = slowdown_factor
+        fault = scenario.injector.slow_forward(node)
+        time.sleep(duration_s)
+        fault.heal()
+    swap_times = [
+        round(event["time"] - fault.record.time, 1)
+        for event in select_events(trial.events, "epoch_started")
+        if event["time"] > fault.record.time and node.node_id not in event["members"]
+    ]
+    return summarize_gaps(trial) | {"swap_s": min(swap_times, default="inf")}
 
 
 def measure_mass_fault(trial, kind, pipeline_count, duration_s, **options):

@@ -17,15 +17,14 @@ import random
 import statistics
 import subprocess
 import sys
-import threading
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from stagewire.config import ComputeConfig, Config
 from stagewire.launcher.event_logs import select_events
 from stagewire.launcher.local_cluster import DEFAULT_NODE_COMMAND
+from stagewire.testing.degradation import DutyCycle
 from stagewire.testing.faults import BUSY_LOOP_COUNT
 from stagewire.testing.load import LoadRun
 from stagewire.testing.promises import is_verified, verify_promises
@@ -49,24 +48,16 @@ def saturate_cores(cluster, cores):
 
 @contextlib.contextmanager
 def starve_nodes(injector, nodes, seed):
-    is_finished = threading.Event()
+    def generate_cycles(generator):
+        while True:
+            yield DutyCycle(min(generator.expovariate(1 / MEAN_STALL_S), MAX_STALL_S), RUN_INTERVAL_S)
 
-    def starve_node(node, generator):
-        while not is_finished.wait(RUN_INTERVAL_S):
-            node.pause()
-            is_finished.wait(min(generator.expovariate(1 / MEAN_STALL_S), MAX_STALL_S))
-            node.resume()
-
-    records = [injector.record_fault("pause", [node]) for node in nodes]
-    with ThreadPoolExecutor(len(nodes) or 1) as pool:
-        futures = [pool.submit(starve_node, node, random.Random(f"{seed}/{index}")) for index, node in enumerate(nodes)]
-        try:
-            yield
-        finally:
-            is_finished.set()
-    for future, record in zip(futures, records, strict=True):
-        future.result()
-        record.ended_at = time.time()
+    with contextlib.ExitStack() as stack:
+        for index, node in enumerate(nodes):
+            stack.callback(
+                injector.pause_repeatedly("pause", node, generate_cycles(random.Random(f"{seed}/{index}"))).heal
+            )
+        yield
 
 
 def sample_load_averages(duration_s):

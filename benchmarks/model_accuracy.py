@@ -57,14 +57,19 @@ def main() -> None:
     chunks = torch.tensor(token_ids[: arguments.chunk_count * CHUNK_TOKENS]).reshape(-1, CHUNK_TOKENS)
     with torch.no_grad():
         model = transformers.AutoModelForCausalLM.from_pretrained(arguments.model, dtype=torch.float32)
-        expected = model(chunks).logits[:, SCORED_POSITIONS].double().log_softmax(-1)
+        expected_logits = model(chunks).logits[:, SCORED_POSITIONS]
+    expected = expected_logits.double().log_softmax(-1)
     del model
     for weight_format in ("checkpoint", "int8"):
         config = ModelConfig(backend="transformers", name=arguments.model, stage_count=1, weight_format=weight_format)
         stage = create_backend(config).load_stage(0)
-        actual = torch.stack([compute_logits(stage, chunk) for chunk in chunks.tolist()]).double().log_softmax(-1)
-        divergences = (expected.exp() * (expected - actual)).sum(-1)
-        print(f"{weight_format}: mean {divergences.mean():.2e}, maximum {divergences.max():.2e}")
+        logits = torch.stack([compute_logits(stage, chunk) for chunk in chunks.tolist()])
+        divergences = (expected.exp() * (expected - logits.double().log_softmax(-1))).sum(-1)
+        print(
+            f"{weight_format}: mean {divergences.mean():.2e}, maximum {divergences.max():.2e}, "
+            f"largest logit error {(logits - expected_logits).abs().max():.2e}, "
+            f"other top token at {(logits.argmax(-1) != expected.argmax(-1)).sum()} of {divergences.numel()} positions"
+        )
     if arguments.llama_cpp:
         print(f"llama.cpp Q8_0: mean {measure_llama_cpp(arguments.llama_cpp, arguments.text_file, len(chunks))}")
 

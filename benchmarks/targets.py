@@ -25,7 +25,7 @@ from typing import NamedTuple
 import fault_cases as faults
 import load_cases as load
 import psutil
-from trial import Trial, round_percent
+from trial import Trial, parse_source, round_percent
 
 from stagewire.cli.cluster_options import interrupt_on_termination
 from stagewire.config import ModelConfig
@@ -108,6 +108,10 @@ FAULT_CASES = {
     "site-cut": Case(partial(measure_partition, kind="pipeline-partition", sites=("a", "b", "c")), 16, 95),
     "third-cut": Case(partial(measure_partition, kind="pipeline-partition"), 16, 95),
     "random-cut": Case(partial(measure_partition, kind="random-partition", placement="free"), 16, 95),
+    "slow": Case(partial(faults.measure_degradation, kind="slow", duration_s=12), 24, 150),
+    "stutter": Case(partial(faults.measure_degradation, kind="stutter", duration_s=12), 24, 150),
+    "flap": Case(partial(faults.measure_degradation, kind="flap", duration_s=27), 24, 255),
+    "slow-with-spare": Case(faults.measure_slow_stage_with_spare, 2, 55),
     "only-kill": Case(partial(faults.measure_only_pipeline, kind="kill"), 2, 110),
     "only-silent": Case(partial(faults.measure_only_pipeline, kind="silent-loss"), 2, 130),
 }
@@ -150,7 +154,7 @@ class Job(NamedTuple):
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("cases", nargs="+", choices=[*GROUPS, *CASES], metavar="CASE", help="%(choices)s")
-    parser.add_argument("--source", type=Path, action="append", help="a src directory for the nodes; repeatable")
+    parser.add_argument("--source", type=parse_source, action="append", help="the nodes' checkout; repeatable")
     parser.add_argument("--node-command", type=shlex.split, help="runs the nodes in place of `python -m stagewire`")
     parser.add_argument("--repeat", type=int, default=1)
     parser.add_argument("--seed", type=int, default=random.getrandbits(31), help="of the first repetition")
@@ -161,11 +165,7 @@ def parse_options():
     parser.add_argument("--peer-python", help="an interpreter with ray[cgraph] and psutil, to measure Ray")
     parser.add_argument("--output-directory", type=Path, help="keeps the histories, logs and results.jsonl")
     parser.add_argument("--job", type=json.loads, help=argparse.SUPPRESS)
-    options = parser.parse_args()
-    for source in options.source or ():
-        if not (source / "stagewire").is_dir():
-            parser.error(f"--source {source} has no stagewire package")
-    return options
+    return parser.parse_args()
 
 
 def read_cpu_seconds(cores):
@@ -177,7 +177,7 @@ def read_cpu_seconds(cores):
 def run_job(options, case, source, seed, directory, cores):
     """Measure one case in this process, and save its figures."""
     os.sched_setaffinity(0, cores)
-    cluster_options = {"environment": {"PYTHONPATH": str(Path(source).resolve())}} if source else {}
+    cluster_options = {"environment": {"PYTHONPATH": source}} if source else {}
     if options.node_command:
         cluster_options["node_command"] = options.node_command
     trial = Trial(

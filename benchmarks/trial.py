@@ -1,5 +1,6 @@
 """One measurement on a local cluster of real processes, and the figures that every case of `targets.py` reports."""
 
+import argparse
 import contextlib
 import math
 import time
@@ -16,6 +17,14 @@ from stagewire.testing.workloads import WorkloadSpec
 
 WARMUP_S = 8.0  # A closed loop starts in its steady state, so this covers only the first prompts.
 DEFAULT_CONFIG = Config()
+
+
+def parse_source(text):
+    """Return the directory that holds the `stagewire` package, given that directory or the root of its checkout."""
+    for directory in (Path(text, "src"), Path(text)):
+        if (directory / "stagewire" / "__init__.py").is_file():
+            return directory.resolve()
+    raise argparse.ArgumentTypeError(f"{text} has no stagewire package")
 
 
 def round_percentiles(durations, *percents):

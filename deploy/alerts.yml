@@ -17,6 +17,13 @@ groups:
         annotations:
           summary: More than 1% of accepted requests fail.
           description: The `request_finished` events of the entry nodes list them.
+      - alert: StagewireCriticalProblem
+        expr: max(stagewire_cluster_problems{severity="critical"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster has a critical problem, such as an expired certificate or a refused key file.
+          description: "`stagewire status` names the cause and the remedy."
       - alert: StagewirePipelinesMissing
         expr: max(stagewire_pipelines_expected) - max(stagewire_pipelines_ready) > 0
         for: 5m

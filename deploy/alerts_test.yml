@@ -9,6 +9,8 @@ tests:
       - {series: 'stagewire_pipelines_expected{instance="entry"}', values: 3x40}
       - {series: 'stagewire_pipelines_ready{instance="entry"}', values: 3x34 2 2 3x3}
       - {series: 'stagewire_stores_writable{instance="entry"}', values: 3x40}
+      - {series: 'stagewire_cluster_problems{instance="entry", severity="critical"}', values: 0x40}
+      - {series: 'stagewire_cluster_problems{instance="entry", severity="notice"}', values: 1x40}
       - {series: 'stagewire_cluster_stage_nodes{instance="entry", state="spare"}', values: 1x40}
       - {series: 'stagewire_cluster_stage_nodes{instance="entry", state="dead"}', values: 0x40}
       - {series: 'stagewire_requests_accepted_total{instance="entry"}', values: 0+1000x40}
@@ -52,6 +54,7 @@ tests:
     input_series:
       - {series: 'stagewire_is_healthy{instance="entry"}', values: 1x40}
       - {series: 'stagewire_is_healthy{instance="stage"}', values: 0x40}
+      - {series: 'stagewire_cluster_problems{instance="entry", severity="critical"}', values: 1x40}
       - {series: 'stagewire_pipelines_expected{instance="entry"}', values: 16x40}
       - {series: 'stagewire_pipelines_ready{instance="entry"}', values: 2x40}
       - {series: 'stagewire_stores_writable{instance="entry"}', values: 2x40}
@@ -64,6 +67,7 @@ tests:
         eval_time: 35m
         exp_samples:
           - {labels: '{alertname="StagewireRequestsFailing"}', value: 1}
+          - {labels: '{alertname="StagewireCriticalProblem"}', value: 1}
           - {labels: '{alertname="StagewirePipelinesMissing"}', value: 1}
           - {labels: '{alertname="StagewireEntryRedundancyLost"}', value: 1}
           - {labels: '{alertname="StagewireNodeUnhealthy"}', value: 1}

@@ -123,3 +123,25 @@ are 177 ms, and their limit rose from 150 to 200 ms.
 Data directories that d8d7149 left after SIGTERM and SIGKILL opened at 065e232 with all 22 requests each, for both models. The
 real model's unfinished requests ended with `stage_unavailable`, because its fingerprint changed. The changelog has that
 step. The examples of d8d7149 that need neither root nor several machines ran unchanged but for their ports.
+
+## The checks of 0.4.0
+
+45 machines with 9 entry nodes. Each check has three phases: faults, a rolling upgrade from 7aa0ddd, and the real model. The faults
+include slow, stuttering and flapping nodes, saturated cores, partitions, waves of preemptions and power losses.
+
+| Promise | 085728d, seed 8101 | 9950dcf, seed 8102 |
+|---|---|---|
+| Durability | Faults: pass. Upgrade: 37 violations. One request was pending when the client stopped, and 36 final reads missed the checker's window. | Upgrade: pass. Faults: 1 violation. A request was still streaming when the client stopped, and completed 1.1 s later. |
+| Output | Pass | Pass: 237,582 tokens in the first two phases |
+| Epochs | Pass | Faults: pass. Upgrade: 1 overlap of 50.1 ms, between machines whose clocks differed by 99.9 ms three minutes later. |
+| Refusal | After 60.0 to 60.2 s | After 60.2 to 60.4 s |
+| Resume | **One first token after 32.6 s**: the check for shared cores had blocked the moves off the first recovered pipeline. | Pass: at most 24.7 s |
+
+In the second check, the partitions and power losses from 80 s on began 6 to 9 s late, so 10 s without an outage were excluded
+from `resume`.
+
+The third check ran against abe8ffb with seed 8103, and found no violation in 2,145 requests and 322,102 tokens. Its client waited for
+its open requests, and its checker corrected the measured clock offsets (-17 to 24 ms), so epochs had an allowance of 2 ms instead of 50.
+Refusals came after 60.1 to 60.3 s, and the longest wait outside an outage was 16.9 s. All 44 nodes upgraded with no failed request. The
+data directories of both releases opened whole, and the 13 examples of 0.3.0 ran. The later changes to starvation and to the hedges
+of prompts are not covered.

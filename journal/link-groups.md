@@ -1,5 +1,7 @@
 # Grouping by link rate
 
+The classifier described here was replaced: see [link-votes.md](link-votes.md).
+
 **Problem.** Rented machines fall into groups, with 2,500 to 3,800 activations/s inside one and about 900 between.
 Pipelines formed at random made 309 tokens/s, and grouped ones 461. All pairs of 480 hosts are 115,000 probes.
 

@@ -15,6 +15,7 @@ from stagewire.errors import UsageError
 MAX_ACTIVATION_BYTES = 2**20
 MAX_STAGE_COUNT = 128
 MAX_CONFIG_FILE_CHARACTERS = 2**20
+DEFAULT_OUTPUT_TOKENS = 512
 
 # The upper bounds also exclude TOML's inf and nan.
 Count = Annotated[int, Meta(ge=1, le=2**24)]
@@ -35,10 +36,20 @@ class ModelConfig(msgspec.Struct, frozen=True):
     activation_bytes: RowBytes = 65536
     kv_bytes_per_token: Annotated[int, Meta(ge=4, le=4 * MAX_ACTIVATION_BYTES, multiple_of=4)] = 256
     max_context_tokens: Annotated[int, Meta(ge=2, le=2**24)] = 32768
-    max_output_tokens: Count = 512
+    max_output_tokens: Count | None = None
     revision: Name | None = None  # A commit, tag or branch of the Hugging Face repository `name`.
     aliases: tuple[Name, ...] = ()  # Further ids of the model in the HTTP API.
     weight_format: Literal["checkpoint", "int8"] = "checkpoint"  # For `transformers`.
+
+    @property
+    def default_output_tokens(self) -> int:
+        """For a request that gives no limit. The rest of the context would reserve KV blocks that few answers use."""
+        return self.max_output_tokens or DEFAULT_OUTPUT_TOKENS
+
+    def get_output_limit(self, context_tokens: int) -> int:
+        """Return the largest limit that a request may give to a model with a context of `context_tokens`."""
+        is_limited = self.max_output_tokens or self.backend == "synthetic"
+        return self.default_output_tokens if is_limited else context_tokens
 
 
 class ComputeConfig(msgspec.Struct, frozen=True):
@@ -125,7 +136,13 @@ def _parse_section(section: str, table: object) -> Any:
         raise UsageError(_describe_unknown_key(section, _SECTION_TYPES if isinstance(table, dict) else _KEY_TYPES))
     if not isinstance(table, dict):
         raise UsageError(f"{section} must be a table, written as [{section}]")
-    return _SECTION_TYPES[section](**{key: _parse_value(f"{section}.{key}", value) for key, value in table.items()})
+    values = {key: _parse_value(f"{section}.{key}", value) for key, value in table.items()}
+    if "name" in values and "backend" not in values:
+        raise UsageError(
+            f'{section}.name is set without {section}.backend: add backend = "transformers" to load that model, '
+            'or backend = "synthetic" to serve random words under that name'
+        )
+    return _SECTION_TYPES[section](**values)
 
 
 def _parse_value(key: str, value: object) -> Any:

@@ -26,10 +26,46 @@ async def test_cache_namespaces_differ_unless_key_and_scope_are_equal(api):
         return (await api.service.submissions.get()).record.cache_namespace
 
     scopes = [{}, {"user": "a"}, {"user": "b"}, {"cache_salt": "a"}, {"cache_salt": "b"}]
+    scopes += [scope | {"prompt_cache_key": key} for scope in scopes for key in "ab"]
+    scopes += [{"store": False}] * 2
     namespaces = [await get_namespace(headers, **scope) for headers in (None, OTHER_HEADERS) for scope in scopes]
     assert len(set(namespaces)) == len(namespaces)
     assert await get_namespace(user="a") == namespaces[1]
     assert await get_namespace(user="b", cache_salt="a") == namespaces[3]
+    for index in (1, 3, 5):
+        assert await get_namespace(store=False, **scopes[index]) == namespaces[index]
+
+
+async def test_requests_of_a_name_outlast_the_rotation_of_its_key():
+    async with serve_scripted_api(NAMED_KEYS) as api:
+        path = f"/v1/requests/{(await api.session.post('/v1/completions', json=BODY)).headers['X-Request-Id']}"
+        for name, status in [("search", 404), ("unnamed", 404), ("payments", 200)]:
+            api.context.authenticator.set_keys([ApiKey(OTHER_API_KEY, name)])
+            assert (await api.session.delete(path, headers=OTHER_HEADERS)).status == status
+
+
+async def test_unnamed_keys_share_no_request_and_keep_theirs_when_they_get_a_name(api):
+    path = f"/v1/requests/{(await api.session.post('/v1/completions', json=BODY)).headers['X-Request-Id']}"
+    assert (await api.session.get(path, headers=OTHER_HEADERS)).status == 404
+    api.context.authenticator.set_keys(NAMED_KEYS)
+    assert (await api.session.get(path)).status == 200
+
+
+@pytest.mark.parametrize("is_background", [False, True])
+async def test_closed_stream_holds_no_limit_unless_it_is_background_and_can_always_be_resumed(is_background):
+    policy = KeyPolicy(max_streams=1, max_tokens_per_minute=200)
+    async with serve_scripted_api([ApiKey(API_KEY, "editor", policy)]) as api:
+        api.service.is_automatic = False
+        body = {"input": "Hello", "max_output_tokens": 500, "stream": True, "background": is_background}
+        statuses = []
+        for _ in range(4):
+            await wait_until(lambda: not any(state.subscribers for state in api.service.states.values()))
+            async with api.session.post("/v1/responses", json=body) as response:
+                statuses.append(response.status)
+        assert statuses == [200] + [429 if is_background else 200] * 3
+        resumes = [await api.session.get(f"/v1/requests/{request_id}/stream") for request_id in api.service.states]
+        assert {response.status for response in resumes} == {200}
+        assert (await api.session.post("/v1/responses", json=body)).status == 429
 
 
 async def test_store_and_background_reach_the_record(api):
@@ -57,11 +93,11 @@ async def test_revoked_key_finishes_its_open_stream_and_can_do_nothing_else(api)
 async def test_stream_limit_refuses_a_new_request_and_not_a_retry():
     async with serve_scripted_api(NAMED_KEYS) as api:
         api.service.is_automatic = False
-        statuses = []
+        responses = []
         for idempotency_key in "aab":
             headers = {"Idempotency-Key": idempotency_key}
-            async with api.session.post("/v1/completions", json=BODY, headers=headers) as response:
-                statuses.append((response.status, response.headers.get("Retry-After")))
+            responses.append(await api.session.post("/v1/completions", json=BODY, headers=headers))
+        statuses = [(response.status, response.headers.get("Retry-After")) for response in responses]
         assert statuses == [(200, None), (200, None), (429, "1")]
         [state] = api.service.states.values()
         assert (state.record.key_name, state.record.weight) == ("payments", 2.0)

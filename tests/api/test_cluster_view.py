@@ -7,11 +7,15 @@ import msgspec
 import pytest
 
 from stagewire import __version__
+from stagewire.api.authentication import Authenticator
+from stagewire.api.cluster_view.activity import PROMPT_WINDOW_S, NodeActivity
 from stagewire.api.cluster_view.capacity import PEAK_RETENTION_S, ExpectedCount
-from stagewire.api.cluster_view.events import describe_failover, group_events
+from stagewire.api.cluster_view.events import RequestEvent, describe_failover, group_events
 from stagewire.api.cluster_view.reporter import ClusterReporter
+from stagewire.api.cluster_view.request_history import RequestHistory
 from stagewire.api.cluster_view.vacancies import Vacancy, list_unfillable_vacancies
 from stagewire.api.latency import LatencyMetrics
+from stagewire.entry.errors import OverloadedError
 from stagewire.model.backends import create_backend
 from stagewire.node.entry_node import EntryNode
 from stagewire.placement.advertisement import Advertisement
@@ -40,7 +44,8 @@ class ObservedCluster(SimulatedCluster):
 
     def _create_reporter(self, machine):
         if isinstance(node := machine.node, EntryNode):
-            context = SimpleNamespace(**vars(node), get_statistics=node.get_statistics)
+            context = SimpleNamespace(**vars(node), get_statistics=node.get_statistics, config_path=None)
+            context.authenticator = Authenticator([])
             self.latencies[node] = LatencyMetrics()
             self.reporters[node] = ClusterReporter(context, self.latencies[node])
 
@@ -109,6 +114,16 @@ def test_a_killed_entry_node_is_missing_until_it_is_replaced(cluster):
     cluster.start_entry()  # Both are live members for some seconds, which must not raise the expected count.
     cluster.world.run_for(30)
     assert cluster.get_view().problems == []
+
+
+@pytest.mark.parametrize("uptime_s", [0.05, 1, 3])
+def test_an_entry_node_that_is_killed_just_after_it_joined_is_missing(cluster, uptime_s):
+    start_cluster(cluster, 1)
+    entry = cluster.start_entry()
+    cluster.wait_until(lambda: cluster.entries[0].node.membership.get_member(entry.node_id))
+    cluster.world.run_for(uptime_s)
+    entry.process.kill()
+    cluster.wait_for_problem("Missing: 1 of 4 entry nodes")
 
 
 @pytest.mark.parametrize("stage_index", [0, 1, 2])
@@ -209,7 +224,7 @@ def test_every_entry_node_shows_the_traffic_of_all(cluster):
     start_cluster(cluster, 1)
     for _ in range(50):
         for entry, duration_s in zip(cluster.entries[1:], [0.0099, 0.99], strict=True):
-            cluster.latencies[entry.node].token_count += 10
+            entry.node.service.actor.driver_table.received_token_count += 10
             cluster.latencies[entry.node].inter_token.record_duration(duration_s)
         cluster.latencies[cluster.entries[1].node].inter_token.record_duration(0.0099)
         cluster.world.run_for(0.1)
@@ -228,6 +243,68 @@ def test_one_kill_is_one_line_for_all_streams(cluster):
     cluster.world.run_for(3)
     messages = [event.message for event in cluster.get_view().events if "interrupted" in event.message]
     assert messages == [f"{stream_count} streams moved from pipeline 0 because the pipeline was interrupted"]
+
+
+@pytest.mark.parametrize(
+    ("code", "refused_count", "expected_severity", "expected_health"),
+    [
+        ("overloaded", 1, "notice", "healthy"),
+        ("overloaded", 3, "warning", "degraded"),
+        ("overloaded", 980, "critical", "degraded"),
+        ("stream_limit_exceeded", 3, "notice", "healthy"),
+        ("rate_limit_exceeded", 980, "warning", "degraded"),
+    ],
+)
+def test_refusals_are_a_problem_by_their_share(cluster, code, refused_count, expected_severity, expected_health):
+    start_cluster(cluster, 1)
+    for _ in range(20):
+        cluster.submit_request()
+        cluster.world.run_for(0.5)
+    for _ in range(refused_count):
+        cluster.reporters[cluster.entries[1].node].sampler.record_refusal(OverloadedError(code, "the cause"))
+    problem = cluster.wait_for_problem(f"({refused_count} of {refused_count + 20} prompts)")
+    assert (problem.severity, cluster.get_view().health) == (expected_severity, expected_health)
+    assert ("the cause" in problem.message) == (code == "overloaded")
+    cluster.world.run_for(PROMPT_WINDOW_S + 2)
+    assert cluster.get_view().problems == []
+
+
+def test_counts_outlast_the_entry_node_that_reported_them(cluster):
+    start_cluster(cluster, 2)
+    start_streams(cluster, 12, max_tokens=500)
+    cluster.find_holder(0, 1).process.kill()
+    cluster.world.run_for(3)
+    before = cluster.get_view()
+    for entry in cluster.entries[1:]:
+        entry.process.kill()
+    cluster.world.run_for(30)
+    after = cluster.get_view()
+    assert after.activity.failover_count >= before.activity.failover_count > 0
+    assert [event for event in before.events if event not in after.events] == []
+
+
+def test_a_report_that_is_repeated_late_or_truncated_is_counted_once():
+    history = RequestHistory()
+    for node_id, counts_by_time in [("a", {0: 2}), ("b", {1: 3}), ("a", {0: 2}), ("a", {0: 4, 20: 1}), ("a", {20: 1})]:
+        events = [RequestEvent(time, count, "request", "failed") for time, count in counts_by_time.items()]
+        history.record_activities({node_id: NodeActivity(failover_count=5, events=events)})
+    assert ([event.count for event in history.events], history.failover_count) == ([7, 1], 10)
+
+
+def test_events_name_each_spare_that_takes_over(cluster):
+    start_cluster(cluster, 1, spare_count=2)
+    expected_messages = []
+    for remainder in ("Spares left: 1", "It was the last spare"):
+        cluster.find_holder(0, 1).process.kill()
+        cluster.world.run_for(30)
+        address = cluster.find_holder(0, 1).node.membership.local_record.address
+        expected_messages.insert(0, f"The spare at {address} took over pipeline/0/stage/1. {remainder}")
+    assert [event.message for event in cluster.get_view().events if "spare" in event.message] == expected_messages
+
+
+def test_a_spare_fills_only_a_vacancy_of_its_own_model():
+    vacancies = [Vacancy(0, 0, "previous"), Vacancy(1, 0, "new")]
+    assert list_unfillable_vacancies(vacancies, [Advertisement("new")] * 2) == vacancies[:1]
 
 
 def test_a_failover_within_one_pipeline_is_a_restart():

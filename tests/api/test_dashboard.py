@@ -3,16 +3,21 @@
 import contextlib
 import re
 import shutil
+import signal
+import subprocess
+import sys
 
 import pytest
 from msgspec.structs import replace
 
 from stagewire import __version__
+from stagewire.api.api_keys import generate_api_key
 from stagewire.client import Client
 from stagewire.config import ComputeConfig, EntryConfig
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.testing.backend_faults import BackendFaults
-from tests.support.commands import run_command
+from tests.support.certificates import write_certificate
+from tests.support.commands import assert_error_line, build_command, run_command
 from tests.support.http_api import API_KEY, CONFIG, OTHER_API_KEY, compute_reference_text, create_cluster
 
 pytestmark = pytest.mark.extended
@@ -24,7 +29,7 @@ PHONE_VIEWPORT = {"width": 390, "height": 700}
 def expect(locator):
     from playwright import sync_api
 
-    sync_api.expect.set_options(timeout=45_000)
+    sync_api.expect.set_options(timeout=30_000)
     return sync_api.expect(locator)
 
 
@@ -33,7 +38,8 @@ def page():
     from playwright.sync_api import sync_playwright
 
     with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page(has_touch=True)
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        page = browser.new_page(has_touch=True, ignore_https_errors=True)
         errors = []
         page.on("pageerror", lambda error: errors.append(error))
         yield page
@@ -47,7 +53,7 @@ def submit_api_key(page, api_key):
 
 def open_dashboard(page, cluster):
     page.goto(cluster.entries[0].url)
-    submit_api_key(page, API_KEY)
+    submit_api_key(page, cluster.api_key)
     expect(page.locator("#health")).to_have_text("Healthy")
 
 
@@ -59,7 +65,7 @@ def expect_problem(page, cluster, *texts):
     """Wait until the dashboard shows each text, and check that `status` does too."""
     for text in texts:
         expect(page.locator("#problems")).to_contain_text(text)
-    output = run_command("status", "--entries", cluster.entries[0].url, STAGEWIRE_API_KEY=API_KEY).stdout
+    output = run_command("status", "--entries", cluster.entries[0].url, STAGEWIRE_API_KEY=cluster.api_key).stdout
     assert [text for text in texts if text not in output] == []
 
 
@@ -73,9 +79,8 @@ def start_streams(entry, count):
 
 
 def create_slow_cluster(pipeline_count=1, stall_timeout_s=60.0):
-    """Return a cluster in which an answer of 512 tokens takes at least 40 s, with a fixed stream limit."""
-    entry_config = EntryConfig(stall_timeout_s, max_streams_per_pipeline=64)
-    config = replace(CONFIG, compute=ComputeConfig(batch_delay_ms=40), entry=entry_config)
+    """Return a cluster in which an answer of 512 tokens takes at least 40 s."""
+    config = replace(CONFIG, compute=ComputeConfig(batch_delay_ms=40), entry=EntryConfig(stall_timeout_s))
     return LocalCluster(config, pipeline_count=pipeline_count, api_keys=[API_KEY, OTHER_API_KEY])
 
 
@@ -253,3 +258,177 @@ def test_charts_have_a_gap_for_an_outage(page):
         expect(page.locator("#problems")).to_contain_text("Open the dashboard of another entry node")
         cluster.entries[0].resume()
         expect(line).to_have_attribute("d", re.compile("L.*M.*L"))
+
+
+def submit_background_requests(page, entry, api_key, count):
+    """Submit `count` requests that run without a client, and return their HTTP statuses."""
+    headers, body = {"Authorization": f"Bearer {api_key}"}, {"input": "Hello", "background": True, "ignore_eos": True}
+    return [page.request.post(f"{entry.url}/v1/responses", headers=headers, data=body).status for _ in range(count)]
+
+
+def test_overload_is_not_healthy(page):
+    config = replace(CONFIG, compute=ComputeConfig(batch_delay_ms=40), entry=EntryConfig(max_streams_per_pipeline=1))
+    with LocalCluster(config, pipeline_count=1, api_keys=[API_KEY, OTHER_API_KEY]) as cluster:
+        open_dashboard(page, cluster)
+        with start_streams(cluster.entries[1], 1):
+            assert submit_background_requests(page, cluster.entries[1], API_KEY, 49) == [429] * 49
+            expect_problem(page, cluster, "98% of prompts got 429", "(49 of 50 prompts)", "Add pipelines")
+            expect(page.locator("#health")).to_have_text("Degraded")
+            expect(get_total(page, "429s")).to_have_text("49")
+
+
+def create_team_cluster(keys_path):
+    """Return a slow cluster whose second key, of the team `payments`, may have one stream."""
+    api_keys = [generate_api_key(), generate_api_key()]
+    keys_path.write_text(
+        f'[keys.admin]\nkey = "{api_keys[0]}"\n[keys.payments]\nkey = "{api_keys[1]}"\nmax_streams = 1'
+    )
+    config = replace(CONFIG, compute=ComputeConfig(batch_delay_ms=40))
+    return LocalCluster(config, pipeline_count=1, api_keys=api_keys, api_keys_path=keys_path)
+
+
+def test_refusals_by_the_limit_of_a_team(page, tmp_path):
+    with create_team_cluster(tmp_path / "keys.toml") as cluster:
+        open_dashboard(page, cluster)
+        assert submit_background_requests(page, cluster.entries[1], cluster.api_keys[1], 10) == [200] + [429] * 9
+        expect_problem(page, cluster, "(9 of 10 prompts) because an API key is at its own limit", "max_streams")
+        expect(page.locator("#events")).to_contain_text("9 requests got 429 (at the limit of an API key)")
+        assert "Overloaded" not in page.text_content("#problems") and "payments" not in page.content()
+
+
+def test_a_refused_key_file_is_critical_until_it_is_corrected(page, tmp_path):
+    with create_team_cluster(keys_path := tmp_path / "keys.toml") as cluster:
+        open_dashboard(page, cluster)
+        entry, valid_text = cluster.entries[1], keys_path.read_text().partition("[keys.payments]")[0]
+        keys_path.write_text(valid_text + "max_straems = 5")
+        entry.process.send_signal(signal.SIGHUP)
+        expect_problem(page, cluster, "the old keys still apply", entry.spec.address, "api_keys_reload_failed")
+        expect(page.locator("#problems .critical")).to_have_count(1)
+        expect(page.locator("#health")).to_have_text("Degraded")
+        assert submit_background_requests(page, entry, cluster.api_keys[1], 1) == [200]
+        keys_path.write_text(valid_text)
+        entry.process.send_signal(signal.SIGHUP)
+        expect(page.locator("#health")).to_have_text("Healthy")
+        assert submit_background_requests(page, entry, cluster.api_keys[1], 1) == [401]
+
+
+def test_a_certificate_that_expires_is_refused_and_is_renewed(page, tmp_path):
+    with create_cluster() as cluster:
+        write_certificate(pem_path := tmp_path / "server.pem", lifetime_s=3600)
+        cluster.node_command = (
+            "sh",
+            "-c",
+            f'exec "$@" --tls-cert {pem_path} --tls-key {pem_path}',
+            "sh",
+            *cluster.node_command,
+        )
+        entry = cluster.start_node(cluster.create_entry_spec())
+        url = entry.url.replace("http://127.0.0.1", "https://localhost")
+        open_dashboard(page, cluster)
+        expect_problem(page, cluster, "The TLS certificate expires at", entry.spec.address)
+
+        write_certificate(pem_path, lifetime_s=2)
+        entry.process.send_signal(signal.SIGHUP)
+        expect_problem(page, cluster, "The TLS certificate expired at", entry.spec.address, "Replace the files")
+        expect(page.locator("#health")).to_have_text("Degraded")
+        result = run_command("status", "--entries", url, STAGEWIRE_API_KEY=API_KEY, SSL_CERT_FILE=str(pem_path))
+        assert_error_line(result, "(certificate has expired): give the node a current certificate", exit_code=1)
+        page.goto(url)
+        submit_api_key(page, API_KEY)
+        expect(page.locator("#health")).to_have_text("Down")
+
+        pem_path.write_text("")
+        entry.process.send_signal(signal.SIGHUP)
+        expect_problem(page, cluster, "the old certificate is still served", "tls_certificate_reload_failed")
+        write_certificate(pem_path)
+        entry.process.send_signal(signal.SIGHUP)
+        expect(page.locator("#problems li")).to_have_count(0)
+
+
+def test_a_model_change_names_the_model_that_serves(page):
+    new_config = replace(CONFIG, model=replace(CONFIG.model, name="new", activation_bytes=2048))
+    new_config = replace(new_config, previous_model=CONFIG.model)
+    with create_cluster(get_node_config=lambda spec: new_config if spec.role == "entry" else CONFIG) as cluster:
+        page.goto(cluster.entries[0].url)
+        submit_api_key(page, API_KEY)
+        texts = "new model new has 0 ready pipelines and 0 stage nodes", "previous model synthetic has 1 ready pipeline"
+        expect_problem(page, cluster, *texts, "Only the previous model answers", "Drain each stage node")
+        expect(page.locator("#health")).to_have_text("Degraded")
+        expect(page.locator("#identity")).to_have_text(re.compile("from model synthetic .* to new"))
+        for stage in cluster.stages:
+            stage.drain()
+            cluster.start_node(cluster.create_stage_spec(), config=new_config)
+        expect_problem(page, cluster, "new model new has 1 ready pipeline", "remove [previous_model]")
+        expect(page.locator("#health")).to_have_text("Healthy")
+
+
+def test_requests_without_a_client_count_in_the_throughput(page):
+    with create_slow_cluster() as cluster:
+        open_dashboard(page, cluster)
+        assert submit_background_requests(page, cluster.entries[1], API_KEY, 2) == [200, 200]
+        expect(page.locator("#throughput-chart .chart-values")).to_have_text(re.compile(r"current [1-9]\d"))
+
+
+def test_past_counts_outlast_an_entry_node(page):
+    with create_slow_cluster(pipeline_count=2) as cluster:
+        open_dashboard(page, cluster)
+        with start_streams(cluster.entries[1], 4):
+            cluster.find_stage(0, 1).kill()
+            expect_problem(page, cluster, "1 vacant stage")
+            line, failovers = page.locator("#events li", has_text="interrupted"), get_total(page, "Failovers")
+            expect(failovers).not_to_have_text("0")
+            line_text, failover_count = line.text_content(), int(failovers.text_content())
+            cluster.entries[1].kill()
+            expect_problem(page, cluster, "Missing: 1 of 3 entry nodes")
+            page.wait_for_timeout(5000)  # The lost node's last report expires after 3 s.
+            assert line_text in line.all_text_contents() and int(failovers.text_content()) >= failover_count
+
+
+def test_a_lost_entry_node_links_to_the_others(page):
+    with create_cluster() as cluster:
+        open_dashboard(page, cluster)
+        expect(page.locator("#nodes a")).to_have_count(3)
+        output = run_command("status", "--entries", cluster.entries[0].url, STAGEWIRE_API_KEY=API_KEY).stdout
+        assert f"Entry URLs: {','.join(cluster.entry_urls)}" in output
+        cluster.entries[0].kill()
+        expect(page.locator("#problems a")).to_have_text(cluster.entry_urls)
+        page.locator("#problems a").first.click()
+        submit_api_key(page, API_KEY)
+        expect(page.locator("#problems")).to_contain_text("Missing: 1 of 3 entry nodes")
+
+
+@pytest.mark.parametrize("role", ["stage", "entry"])
+def test_the_shown_command_replaces_a_lost_node(page, tmp_path, role):
+    with create_cluster() as cluster:
+        open_dashboard(page, cluster)
+        (cluster.find_stage(0, 1) if role == "stage" else cluster.entries[1]).kill()
+        expect_problem(page, cluster, f"Start 1 {role} node", f"stagewire {role} ")
+        (tmp_path / "KEY_FILE").write_text(cluster.cluster_key)
+        (tmp_path / "API_KEY_FILE").write_text(generate_api_key())
+        command = re.sub(r"HOST:\w*PORT", "127.0.0.1:0", page.text_content("#problems code"))
+        command = command.replace(" stagewire ", f" {sys.executable} -m stagewire ")
+        options = {"cwd": tmp_path, "env": build_command()["env"], "stderr": subprocess.DEVNULL}
+        cluster.process_group.start_process(["sh", "-c", f"exec env {command}"], **options)
+        expect(page.locator("#health")).to_have_text("Healthy")
+
+
+def test_the_last_spare_takes_over(page):
+    with create_cluster(spare_count=1) as cluster:
+        open_dashboard(page, cluster)
+        expect(get_total(page, "Spares")).to_have_text("1")
+        holders = cluster.get_ready_pipelines()[0]
+        (spare,) = [stage for stage in cluster.stages if stage not in holders]
+        holders[1].kill()
+        expected_line = f"The spare at {spare.spec.address} took over pipeline/0/stage/1. It was the last spare"
+        expect(page.locator("#events")).to_contain_text(expected_line)
+
+
+def test_eight_stages_can_be_tapped_at_phone_width(page):
+    page.set_viewport_size(PHONE_VIEWPORT)
+    config = replace(CONFIG, model=replace(CONFIG.model, stage_count=8))
+    with LocalCluster(config, pipeline_count=1, api_keys=[API_KEY]) as cluster:
+        open_dashboard(page, cluster)
+        boxes = [cell.bounding_box() for cell in page.locator("#pipelines .stage").all()]
+        assert len(boxes) == 8 and len({box["y"] for box in boxes}) == 1
+        assert min(min(box["width"], box["height"]) for box in boxes) >= 24  # WCAG's minimum target size.
+        assert page.evaluate("document.documentElement.scrollWidth") <= PHONE_VIEWPORT["width"]

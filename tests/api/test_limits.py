@@ -5,12 +5,14 @@ import contextlib
 import gzip
 import io
 import json
+import socket
 
 import pytest
 
 from stagewire.api import body_reader, connection, listener
 from stagewire.entry.records import Outcome
-from tests.support.http_api import API_KEY, serve_scripted_api
+from tests.support.commands import run_command
+from tests.support.http_api import API_KEY, create_cluster, serve_scripted_api
 
 HEAD = f"POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {API_KEY}\r\n".encode()
 
@@ -88,6 +90,20 @@ async def test_stalled_uploads_are_evicted_for_a_complete_request(api, monkeypat
     assert await next(statuses) == 429
     for upload in uploads:
         upload.cancel()
+
+
+def test_status_shows_the_refusals_by_the_body_budget():
+    request = build_request(b" " * (body_reader.MAX_BODY_BYTES - 1), body_reader.MAX_BODY_BYTES)
+    with create_cluster() as cluster, contextlib.ExitStack() as uploads:
+        port = int(cluster.entries[1].url.rpartition(":")[2])
+        for _ in range(body_reader.BODY_BUDGET_BYTES // body_reader.MAX_BODY_BYTES + 1):
+            uploads.enter_context(socket.create_connection(("127.0.0.1", port))).sendall(request)
+        entry = cluster.entries[0]
+        cluster.wait_until(
+            lambda: cluster.fetch_json(entry, "/v1/cluster")["activity"]["prompts"]["overloaded"], "a 429"
+        )
+        output = run_command("status", "--entries", entry.url, STAGEWIRE_API_KEY=API_KEY).stdout
+    assert all(text in output for text in ("(1 of 1 prompt)", "Concurrent request bodies", "Add entry nodes"))
 
 
 async def test_connection_limit_closes_idle_connections_and_keeps_streams(monkeypatch):

@@ -10,8 +10,9 @@ import socket
 import subprocess
 import sys
 from pathlib import Path
+from urllib.error import HTTPError
 from urllib.parse import urlsplit
-from urllib.request import urlopen
+from urllib.request import Request, urlopen
 
 import openai
 import pytest
@@ -52,6 +53,22 @@ def test_sdk_text_equals_the_reference(cluster):
     chunks = client.completions.create(model="synthetic", prompt="Hello", max_tokens=20, seed=7, stream=True)
     text = "".join(chunk.choices[0].text for chunk in chunks)
     assert text == compute_reference_text(prompt="Hello", max_tokens=20, seed=7)
+
+
+def test_resume_with_the_digest_of_other_content_is_refused(cluster):
+    body = json.dumps({"prompt": "Hello", "max_tokens": 5, "ignore_eos": True, "stream": True}).encode()
+
+    def send_request(url, **headers):
+        headers |= {"Authorization": f"Bearer {API_KEY}", "Idempotency-Key": "digest"}
+        with urlopen(Request(f"{url}/v1/completions", body, headers)) as response:
+            return response.headers["X-Request-Digest"], response.read()
+
+    digest, _ = send_request(cluster.entry_urls[0])
+    assert b"id: 2\n" in send_request(cluster.entry_urls[1], **{"Last-Event-ID": "1", "X-Request-Digest": digest})[1]
+    with pytest.raises(HTTPError, match="503") as raised:
+        send_request(cluster.entry_urls[1], **{"Last-Event-ID": "1", "X-Request-Digest": "0" * 16})
+    with raised.value as response:
+        assert json.load(response)["error"]["code"] == "request_conflict"
 
 
 def test_sdk_resumes_a_response_on_another_entry_node(cluster):
@@ -194,14 +211,26 @@ def test_chat_keeps_history_and_omits_a_cancelled_turn(cluster):
     assert process.wait() == 0
 
 
+def run_node_script(cluster, directory, script_name, packages):
+    subprocess.run(["npm", "install", "--silent", "--prefix", directory, *packages], check=True)
+    script = shutil.copy(Path(__file__).with_name(script_name), directory)
+    environment = {**os.environ, "OPENAI_API_KEY": API_KEY}
+    return json.loads(subprocess.check_output(["node", script, *cluster.entry_urls], env=environment))
+
+
 @pytest.mark.extended
 def test_node_sdk(cluster, tmp_path):
-    subprocess.run(["npm", "install", "--silent", "--prefix", tmp_path, "openai"], check=True)
-    script = shutil.copy(Path(__file__).with_name("openai_client.mjs"), tmp_path)
-    environment = {**os.environ, "OPENAI_API_KEY": API_KEY}
-    result = json.loads(subprocess.check_output(["node", script, *cluster.entry_urls], env=environment))
+    result = run_node_script(cluster, tmp_path, "openai_client.mjs", ["openai"])
     expected = compute_reference_text(messages=MESSAGES, max_tokens=20, ignore_eos=True)
     assert result == {"streamed": expected, "resumed": expected, "errorCode": "cancelled"}
+
+
+@pytest.mark.extended
+def test_vercel_sdk_continues_a_conversation_on_another_entry_node(cluster, tmp_path):
+    first, second = run_node_script(cluster, tmp_path, "vercel_client.mjs", ["ai", "@ai-sdk/openai", "zod"])
+    turns = [("user", "Hello"), ("assistant", first), ("user", "Why?")]
+    messages = [{"role": role, "content": content} for role, content in turns]
+    assert [first, second] == [compute_reference_text(input=messages[:end], max_tokens=20) for end in (1, 3)]
 
 
 @pytest.mark.extended

@@ -246,7 +246,7 @@ def assert_valid_or_refused(body):
     else:
         sampling = parsed.sampling
         assert parsed.prompt_ids and 0 <= sampling.seed < 2**64
-        assert 0 <= sampling.min_tokens <= sampling.max_tokens <= CONFIG.model.max_output_tokens
+        assert 0 <= sampling.min_tokens <= sampling.max_tokens <= 512
         assert all(text.encode() for text in (*sampling.stop, parsed.user or "none"))
 
 
@@ -267,3 +267,21 @@ def test_corrupted_bytes_are_valid_or_refused(body, offset, removed_count, inser
 def test_body_with_a_schema_is_not_parsed_on_the_event_loop(name):
     assert may_have_schema(f'{{"prompt": "a", "{name}": {{}}}}'.encode())
     assert not may_have_schema(json.dumps({"prompt": "tools, wörld"}).encode())
+
+
+@pytest.mark.parametrize("name", ["max_tokens", "max_completion_tokens", "max_output_tokens"])
+def test_real_model_accepts_any_output_limit_that_fits_its_context(name):
+    backend = SimpleNamespace(model_id="real", max_context_tokens=8192)
+
+    def parse_limit(limit, **options):
+        config = Config(model=ModelConfig(backend="transformers", **options))
+        body = json.dumps({"prompt": "Hello", name: limit}).encode()
+        return parse_generation_request(body, None, backend, TOKENIZER, config).sampling.max_tokens
+
+    assert [parse_limit(limit) for limit in (1000, 4096, 8191, None)] == [1000, 4096, 8191, 512]
+    assert parse_limit(None, max_output_tokens=2000) == 2000
+    with pytest.raises(ApiError, match="limit of 2000"):
+        parse_limit(4096, max_output_tokens=2000)
+    for limit in (8192, 10**6):
+        with pytest.raises(ApiError, match="context_length_exceeded"):
+            parse_limit(limit)

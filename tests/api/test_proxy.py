@@ -26,8 +26,8 @@ async def open_proxy_session(*urls, **options):
 
 
 async def describe_response(response):
-    headers = [response.headers.get(name) for name in ("Content-Type", "X-Request-Id", "Retry-After")]
-    return response.status, headers, await response.read()
+    names = "Content-Type", "X-Request-Id", "X-Request-Digest", "Retry-After"
+    return response.status, [response.headers.get(name) for name in names], await response.read()
 
 
 @pytest.mark.parametrize(
@@ -48,6 +48,19 @@ async def test_proxy_is_transparent(api, path, body, headers):
         for api.service.error in (None, OverloadedError("overloaded", "Try later.")):
             expected = await describe_response(await api.session.post(path, **options))
             assert await describe_response(await session.post(path, **options)) == expected
+
+
+async def test_proxy_forwards_the_digest_of_a_resume(api, monkeypatch):
+    async def resume_request(request_id, owner, last_event_id, digest):
+        digests.append(digest)
+        return await api.service.find_request(request_id, owner)
+
+    digests = []
+    monkeypatch.setattr(api.service, "resume_request", resume_request)
+    path = f"/v1/requests/{(await api.session.post('/v1/completions', json=BODY)).headers['X-Request-Id']}/stream"
+    async with open_proxy_session(api.url) as session:
+        await (await session.get(path, headers={"Last-Event-ID": "1", "X-Request-Digest": "digest"})).read()
+    assert digests == ["digest"]
 
 
 async def test_proxy_forwards_a_paused_response_id_and_sends_keep_alives(api, monkeypatch):

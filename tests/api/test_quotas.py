@@ -1,28 +1,32 @@
 """The limits of a key name on two entry nodes whose reports arrive at once. Time is virtual."""
 
+import asyncio
+from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from stagewire.api.api_keys import KeyPolicy
 from stagewire.api.quotas import Quotas
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.model.interface import SamplingParams
+from tests.support.entry import EntryCluster
 from tests.support.http_api import ScriptedService
 
 
 class QuotaCluster:
     def __init__(self, **limits):
         self.now = 0.0
+        self.clients = {}  # By state. Closing one disconnects it.
         self._callbacks, self._reports, self._nodes = [], {}, []
-        clock = SimpleNamespace(now=lambda: self.now, call_soon=self._callbacks.append)
+        clock = SimpleNamespace(now=lambda: self.now)
         for index in range(2):
             service = ScriptedService()
             service.is_automatic = False
             quotas = Quotas(service, self._create_exchange(index), lambda: {"team": KeyPolicy(**limits)}, clock)
             self._nodes.append((service, quotas))
-        self._periodic_callbacks = list(self._callbacks)
         self.advance_time(1)
         self.advance_time(1)
 
@@ -40,7 +44,7 @@ class QuotaCluster:
         return SimpleNamespace(register_topic=register_topic)
 
     def advance_time(self, duration_s):
-        for send_report in self._periodic_callbacks:
+        for send_report in self._callbacks:
             send_report()
         self.now += duration_s
 
@@ -49,13 +53,23 @@ class QuotaCluster:
         service, quotas = self._nodes[index]
         sampling = SamplingParams(max_tokens=max_tokens)
         record = RequestRecord(str(len(service.states)), "", "", 0.0, "", [1] * 10, sampling, key_name=key_name)
-        self._callbacks.clear()
-        state = await service.submit_request(
-            record, is_idempotent=False, check_quota=lambda: quotas.admit_request(record)
-        )
-        for callback in self._callbacks:
-            callback()
+        with ExitStack() as client:
+            client.enter_context(quotas.attach_client(record.request_id))
+            state = await quotas.submit_request(record, is_idempotent=False)
+            self.clients[state] = client.pop_all()
         return state
+
+    def move_request(self, state, *, is_crash):
+        """Node 1 takes `state` over from node 0, and its client resumes there."""
+        self.advance_time(0)  # A report expires only after three periodic reports of its reader.
+        (service, _), (next_service, next_quotas) = self._nodes
+        next_service.states[state.record.request_id] = service.states.pop(state.record.request_id)
+        if is_crash:
+            del self._reports[0], self._callbacks[0]
+        client = self.clients[state.record.request_id] = ExitStack()
+        client.enter_context(next_quotas.attach_client(state.record.request_id))
+        self.advance_time(0)
+        return client
 
 
 async def test_stream_limit_counts_both_nodes_and_only_its_own_name():
@@ -104,3 +118,50 @@ async def test_unused_output_is_refunded_on_both_nodes():
         state.set_outcome(Outcome("completed"))
     with pytest.raises(OverloadedError):
         await cluster.submit_request(1)
+
+
+async def test_request_without_a_client_is_charged_only_its_prompt_and_its_tokens():
+    cluster = QuotaCluster(max_streams=1, max_tokens_per_minute=100)
+    for index in range(3):
+        state = await cluster.submit_request(index % 2, max_tokens=500)
+        cluster.clients[state].close()
+    state.append_tokens([1] * 70)
+    cluster.advance_time(0)
+    with pytest.raises(OverloadedError, match="tokens per minute"):
+        await cluster.submit_request(1)
+
+
+@pytest.mark.parametrize("is_crash", [False, True])
+async def test_takeover_charges_the_unused_output_once(is_crash):
+    cluster = QuotaCluster(max_tokens_per_minute=60)
+    client = cluster.move_request(await cluster.submit_request(0), is_crash=is_crash)
+    with pytest.raises(OverloadedError) as raised:
+        await cluster.submit_request(1)
+    assert raised.value.retry_after_s == pytest.approx(41)
+    client.close()
+    await cluster.submit_request(1)
+
+
+def test_submissions_beyond_the_limit_of_a_key_reserve_no_capacity():
+    with EntryCluster().start() as cluster:
+        entry, reserved_ids = cluster.entries[0], []
+        node, policies = entry.node, {"team": KeyPolicy(max_streams=2, max_tokens_per_minute=200)}
+        quotas = entry.process.run(Quotas, node.service, node.exchange, lambda: policies, entry.process.clock)
+
+        async def refuse_slowly(record, *arguments):
+            reserved_ids.append(record.request_id)
+            await asyncio.sleep(1)
+            raise OverloadedError("overloaded", "no capacity")
+
+        async def submit_request(request_id):
+            record = replace(cluster.create_record(request_id), key_name="team")
+            with quotas.attach_client(request_id), pytest.raises(OverloadedError) as raised:
+                await quotas.submit_request(record, is_idempotent=False)
+            return raised.value.code
+
+        node.dispatcher.reserve_capacity = refuse_slowly
+        for round_index in range(4):  # A refused request is refunded.
+            calls = [entry.process.spawn(submit_request(f"{round_index}-{index}")) for index in range(10)]
+            cluster.world.run_for(1.1)
+            assert [call.result() for call in calls] == ["overloaded"] * 2 + ["stream_limit_exceeded"] * 8
+        assert len(reserved_ids) == 8

@@ -37,7 +37,8 @@ def create_state(endpoint, token_count=None, outcome=COMPLETED, syntax=SYNTAX):
     state = RequestState(record, SimpleNamespace(decode_token=PIECES.__getitem__))
     for token_id, piece in enumerate(PIECES[:token_count]):
         state.append_token(token_id, encode_logprobs([TokenLogprob(piece.encode(), -1.0), TokenLogprob(b"\xe6", -0.5)]))
-    state.set_outcome(outcome)
+    if outcome:
+        state.set_outcome(outcome)
     return state
 
 
@@ -87,9 +88,23 @@ def test_text_completion_has_the_legacy_logprobs():
     assert choice["logprobs"] == {
         "tokens": PIECES[:2],
         "token_logprobs": [-1.0, -1.0],
-        "top_logprobs": [{"\ufffd": -0.5, piece: -1.0} for piece in PIECES[:2]],
+        "top_logprobs": [{r"bytes:\xe6": -0.5, piece: -1.0} for piece in PIECES[:2]],
         "text_offset": [0, 7],
     }
+
+
+@pytest.mark.parametrize("sampled_index", range(7))
+def test_legacy_logprobs_keep_every_alternative(sampled_index):
+    """Tokens collide if they end inside a character, or if a byte fallback has the bytes of another token."""
+    token_bytes = [b"\xe6", b" \xe6\xb3", b"\xe7", b"A", b"A", b"", b""]
+    entries = [TokenLogprob(data, -1.0 - index) for index, data in enumerate(token_bytes)]
+    state = create_state("completions", 0, None, OutputSyntax())
+    state.append_token(0, encode_logprobs([entries[sampled_index], *entries]))
+    logprobs = create_format(state).build_result()["choices"][0]["logprobs"]
+    [alternatives] = logprobs["top_logprobs"]
+    assert list(alternatives.values()) == [entry.logprob for entry in entries]
+    assert list(alternatives)[:4] == [r"bytes:\xe6", r"bytes:\x20\xe6\xb3", r"bytes:\xe7", "A"]
+    assert alternatives[logprobs["tokens"][0]] == logprobs["token_logprobs"][0]
 
 
 @pytest.mark.parametrize("endpoint", ["chat", "completions", "responses"])

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import signal
 import socket
 import ssl
@@ -11,6 +12,7 @@ import subprocess
 
 import pytest
 
+from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.launcher.processes import PortAllocator
 from stagewire.transport.keys import generate_cluster_key
 from tests.support.certificates import write_certificate
@@ -127,6 +129,32 @@ def test_sighup_reloads_api_keys_and_the_certificate_unless_they_are_invalid(arg
             assert removed_key not in read_event(process, "api_keys_reload_failed")["detail"]
             read_event(process, "tls_certificate_reload_failed")
             assert list_accepted_keys(new_context) == [kept_key, added_key]
+
+
+def test_status_reports_refused_key_files_of_every_role_and_the_url_of_a_wildcard_address(arguments, tmp_path):
+    paths = {"STAGEWIRE_CLUSTER_KEY_FILE": tmp_path / "cluster.key", "STAGEWIRE_API_KEYS_FILE": tmp_path / "api.keys"}
+    for path in paths.values():
+        path.write_text(key := KEY["STAGEWIRE_CLUSTER_KEY"])
+    variables = {name: str(path) for name, path in paths.items()}
+    with (
+        run_node(*arguments["entry"], "--http", "0.0.0.0:0", **variables) as (entry, started),
+        run_node(*arguments["stage"], "--listen", "127.0.0.1:0", **variables) as (stage, _),
+    ):
+        assert started["url"].startswith("http://127.0.0.1:")
+
+        def wait_for_refused_files(expected_counts):
+            def list_refused_files():
+                output = run_command("status", "--entries", started["url"], STAGEWIRE_API_KEY=key).stdout
+                return re.findall(r"Critical: The (.*) file was refused.* On (\d)", output)
+
+            LocalCluster().wait_until(lambda: list_refused_files() == expected_counts, "the problems", timeout_s=30)
+
+        for text, expected_counts in [("typo", [("API key", "1"), ("cluster key", "2")]), (key, [])]:
+            for path in paths.values():
+                path.write_text(text)
+            for process in (entry, stage):
+                process.send_signal(signal.SIGHUP)
+            wait_for_refused_files(expected_counts)
 
 
 def test_repeated_actor_failure_exits_with_code_1(arguments):

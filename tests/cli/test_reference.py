@@ -47,3 +47,9 @@ def test_min_tokens_outranks_an_earlier_stop_string():
         "reference", "Hello, world", "--stop", "kazévo", "--min-tokens", 10, "--max-tokens", 10, "--json"
     )
     assert json.loads(result.stdout)["completion_tokens"] == 10
+
+
+def test_request_file_without_requests_is_an_error():
+    result = run_command("reference", "--requests", "-", input_text="\n")
+    assert (result.returncode, result.stdout) == (2, "")
+    assert "has no requests" in result.stderr

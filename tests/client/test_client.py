@@ -57,6 +57,7 @@ async def test_stream_leaves_a_silent_entry_node(failure):
         assert await read_completion(entries.urls) == FULL_TEXT
     resume = entries.requests[1]
     assert (resume.path, resume.headers["Last-Event-ID"]) == (f"/v1/requests/{REQUEST_ID}/stream", "1")
+    assert resume.headers["X-Request-Digest"] == "digest"
 
 
 async def test_stream_stays_on_a_stalled_entry_node_that_delivers_before_its_hedge():
@@ -86,6 +87,21 @@ async def test_only_a_node_that_accepts_connections_gets_the_stall_timeout(monke
 @pytest.mark.parametrize(("stalls_s", "expected_s"), [([], 0.2), ([0.01, 0.05], 0.2), ([0.1, 0.8], 1.6), ([2.5], 3)])
 def test_stall_timeout_follows_the_longest_recent_stall(stalls_s, expected_s):
     assert compute_stall_timeout(stalls_s) == pytest.approx(expected_s)
+
+
+@pytest.mark.parametrize(("stalled_count", "request_count"), [(1, 2), (3, 1)])
+async def test_stream_stays_on_a_stalled_node_only_if_the_others_stall_too(monkeypatch, stalled_count, request_count):
+    monkeypatch.setattr(entry_monitor, "PROBE_TIMEOUT_S", 0.3)
+    async with (
+        serve_scripts([*ALL_FRAMES[:3], "freeze", *ALL_FRAMES[3:]], entry_count=3) as entries,
+        AsyncClient(entries.urls) as client,
+    ):
+        for entry in client._get_pool().entries[:stalled_count]:
+            entry.record_round_trip(0.001)
+            entry.record_round_trip(5)
+        asyncio.get_running_loop().call_later(2, entries.is_released.set)
+        assert await client.stream_completion("prompt").read_text() == FULL_TEXT
+    assert len(entries.requests) == request_count
 
 
 async def test_silent_stream_leaves_an_unhealthy_entry_node_that_still_serves_another():
@@ -165,7 +181,7 @@ async def test_slow_streams_stay_on_a_healthy_entry_node_and_share_its_probe():
     assert texts == [FULL_TEXT] * stream_count
     assert len(entries.requests) == stream_count
     assert len({request.host for request in entries.requests}) == 2
-    assert entries.probe_count < stream_count
+    assert 0 < entries.probe_count < stream_count
 
 
 @pytest.mark.parametrize("status", [400, 401, 429])

@@ -3,8 +3,10 @@
 import contextlib
 import json
 import os
+import random
 import re
 import shlex
+import shutil
 import signal
 import string
 import subprocess
@@ -18,6 +20,8 @@ import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
+from stagewire.client import Client
+from stagewire.config import ComputeConfig
 from stagewire.launcher.event_logs import read_events
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.launcher.processes import PortAllocator, ProcessGroup
@@ -45,8 +49,7 @@ def test_every_node_has_probes_and_the_alerts_use_exported_metrics():
         exported_names = set()
         for node in cluster.nodes:
             assert [fetch_metrics_route(node, path)[0] for path in ("/health", "/live")] == [200, 200]
-            families = text_string_to_metric_families(fetch_metrics_route(node, "/metrics")[1])
-            exported_names |= {sample.name for family in families for sample in family.samples}
+            exported_names |= read_metrics(node).keys()
         used_names = set(re.findall(r"stagewire_\w+", (DEPLOY_DIRECTORY / "alerts.yml").read_text()))
         assert used_names and used_names - exported_names == set()
 
@@ -66,6 +69,23 @@ def test_every_node_has_probes_and_the_alerts_use_exported_metrics():
         assert fetch_metrics_route(entry, "/live")[0] == 200
 
 
+def read_metrics(node):
+    families = text_string_to_metric_families(fetch_metrics_route(node, "/metrics")[1])
+    return {sample.name: sample.value for family in families for sample in family.samples}
+
+
+def test_the_metrics_of_stages_identify_a_slow_machine():
+    def get_node_config(spec):
+        return replace(CONFIG, compute=ComputeConfig(delay_ms=50 if spec.stage_index == 1 else 1))
+
+    with create_cluster(entry_count=2, has_metrics=True, get_node_config=get_node_config) as cluster:
+        with Client(cluster.entry_urls, cluster.api_key) as client:
+            list(client.stream_completion("Hello " * 500, max_tokens=20, ignore_eos=True))
+        fast, slow = map(read_metrics, cluster.get_ready_pipelines()[0])
+        assert 0 < fast["stagewire_pass_seconds"] < 0.04 < slow["stagewire_pass_seconds"]
+        assert fast["stagewire_link_activation_seconds"] > 0
+
+
 @pytest.mark.extended
 @pytest.mark.parametrize("arguments", ["check config prometheus.yml", "test rules alerts_test.yml"])
 def test_promtool(arguments):
@@ -80,57 +100,78 @@ def test_systemd_accepts_the_units(tmp_path):
     assert (result.returncode, [line for line in result.stderr.splitlines() if "stagewire" in line]) == (0, [])
 
 
-def expand_unit(role, replacements):
-    """Return the arguments and the environment that systemd derives from the role's unit and node.env."""
-    unit, variable_file = ((DEPLOY_DIRECTORY / name).read_text() for name in (f"stagewire-{role}.service", "node.env"))
+def replace_patterns(text, replacements):
     for pattern, replacement in replacements.items():
-        unit, variable_file = (re.sub(pattern, replacement, text) for text in (unit, variable_file))
+        text = re.sub(pattern, replacement, text)
+    return text
+
+
+def expand_unit(role, replacements):
+    """Return the arguments and the variables that systemd derives from the role's unit and node.env."""
+    paths = [DEPLOY_DIRECTORY / name for name in (f"stagewire-{role}.service", "node.env")]
+    unit, variable_file = (replace_patterns(path.read_text(), replacements) for path in paths)
     assignments = [*re.findall(r"^Environment=(.*)", unit, re.MULTILINE), *shlex.split(variable_file, comments=True)]
     variables = dict(assignment.split("=", 1) for assignment in assignments)
-    command = string.Template(re.findall(rf"^ExecStart={EXECUTABLE} (.*)", unit, re.MULTILINE)[0]).substitute(variables)
-    return build_command(*command.split(), **variables)
+    command = string.Template(re.findall(r"^ExecStart=(.*)", unit, re.MULTILINE)[0]).substitute(variables)
+    return command.split(), variables
 
 
 @pytest.mark.extended
 def test_the_installation_steps_and_unit_commands_start_an_https_cluster(tmp_path):
-    """Runs each unit's command directly, because a test cannot assume that systemd is the init system."""
-    scripts = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/operations.md").read_text(), re.DOTALL)
-    create_secrets, _, check_cluster = map(textwrap.dedent, scripts[:3])
+    """Runs the page's commands, with a loopback address for each machine and its directories under `tmp_path`.
 
-    def run_script(script):
-        function = f'stagewire() {{ {shlex.quote(sys.executable)} -m stagewire "$@"; }}\n'
-        environment = build_command(ENTRY_HOST="localhost")["env"]
-        return subprocess.run(["bash", "-ec", function + script], cwd=tmp_path, env=environment, capture_output=True)
+    Each unit's command runs directly, because a test cannot assume that systemd is the init system.
+    """
+    network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}."
+    replacements = {"/(opt|etc|usr/local)/": rf"{tmp_path}/\1/", r"192\.0\.2\.": network}
+    page = replace_patterns((ROOT / "docs/operations.md").read_text(), replacements)
+    install, create_secrets, configure, use_cluster = map(
+        textwrap.dedent, re.findall(r"```sh\n(.*?)```", page, re.DOTALL)
+    )
+    checkout = tmp_path / "checkout"
+    for name in ("src", "deploy"):
+        shutil.copytree(ROOT / name, checkout / name)
+    for name in ("pyproject.toml", "README.md"):
+        shutil.copy(ROOT / name, checkout)
+    for name in ("usr/local/bin", "etc/systemd/system"):
+        (tmp_path / name).mkdir(parents=True)
+    (tmp_path / "python3").symlink_to(Path(sys.executable).resolve())
+    environment = build_command(PYTHONPATH="", PATH=f"{tmp_path}:{tmp_path}/usr/local/bin:/usr/bin:/bin")["env"]
 
-    assert run_script(create_secrets).returncode == 0
+    def run_script(script, check=True):
+        script = re.sub(r"^ *(useradd|editor|systemctl) .*|-g stagewire", "", script, flags=re.MULTILINE)
+        return subprocess.run(["bash", "-ec", script], cwd=checkout, env=environment, capture_output=True, check=check)
+
+    def wait_until(predicate):
+        LocalCluster().wait_until(predicate, "the cluster", timeout_s=60)
+
+    def has_event(log_path, name):
+        return any(event["event"] == name for event in read_events(log_path))
+
+    run_script(install + create_secrets + configure)
+    expected_answer = run_script("stagewire reference --config config.toml --chat Hello").stdout.decode()
+    assert expected_answer.strip()
     with contextlib.closing(PortAllocator()) as ports, contextlib.closing(ProcessGroup()) as group:
-        seed_port, http_port = ports.allocate_port(), ports.allocate_port()
         processes = {}
-        for index, role in enumerate(["entry"] * 3 + ["stage"] * 8):
-            fixed_ports = {"7001": seed_port, "8000": http_port} if index == 0 else {}
-            replacements = {
-                "SEEDS=.*": f"SEEDS=127.0.0.1:{seed_port}",
-                r"192\.0\.2\.10:(\d+)": lambda match, fixed_ports=fixed_ports: (
-                    f"127.0.0.1:{fixed_ports.get(match[1]) or ports.allocate_port()}"
-                ),
-                "/etc/stagewire": str(tmp_path),
-                "%[SC]": str(tmp_path / str(index)),
-            }
-            command, log_path = expand_unit(role, replacements), tmp_path / f"{index}.log"
-            with log_path.open("wb") as log_file:
-                processes[log_path] = group.start_process(command["args"], env=command["env"], stderr=log_file)
-
-        def wait_until(predicate):
-            LocalCluster().wait_until(predicate, "the cluster", timeout_s=60)
-
-        def has_event(log_path, name):
-            return any(event["event"] == name for event in read_events(log_path))
-
-        check_cluster = check_cluster.replace(":8000", f":{http_port}")
+        for number, role in enumerate(["entry"] * 3 + ["stage"] * 8, start=1):
+            machine = {r"192\.0\.2\.10": f"{network}{number}", "%[SC]": str(tmp_path / str(number))}
+            arguments, variables = expand_unit(role, replacements={**machine, **replacements})
+            with (log_path := tmp_path / f"{number}.log").open("wb") as log_file:
+                processes[log_path] = group.start_process(arguments, env=environment | variables, stderr=log_file)
         wait_until(lambda: all(has_event(log_path, "node_started") for log_path in processes))
-        wait_until(
-            lambda: (result := run_script(check_cluster)).returncode == 0 and b"Healthy: 1 of 1" in result.stdout
-        )
+
+        *check_lines, proxy_line = use_cluster.strip().split("\n")
+        wait_until(lambda: b"Healthy: 1 of 1" in run_script("\n".join(check_lines), check=False).stdout)
+        output = run_script("\n".join(check_lines)).stdout.decode()
+        assert expected_answer in output
+        for url in re.findall(r"Entry URLs: (.*)", output)[0].split(","):
+            run_script(f"{check_lines[0]}; SSL_CERT_FILE=tls.crt stagewire status --entries {url}")
+        proxy_address = f"127.0.0.1:{ports.allocate_port()}"
+        script = "\n".join([*check_lines[:2], f"exec env {proxy_line} --http {proxy_address}"])
+        group.start_process(["bash", "-ec", script], cwd=checkout, env=environment)
+        script = f"{check_lines[0]}; stagewire chat --entries {proxy_address} Hello"
+        wait_until(lambda: expected_answer.encode() in run_script(script, check=False).stdout)
+
         for process in processes.values():
             os.kill(process.pid, signal.SIGHUP)  # ExecReload.
         wait_until(lambda: all(has_event(log_path, "cluster_keys_reloaded") for log_path in processes))

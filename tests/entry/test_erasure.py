@@ -1,6 +1,7 @@
 """A deleted request, or one with `store: false`, leaves every store and never returns."""
 
 import re
+from contextlib import suppress
 from random import Random
 
 import pytest
@@ -8,9 +9,11 @@ import pytest
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.records import Outcome
 from stagewire.entry.request_log.copies import create_tombstone
+from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.retention import MAX_NOT_STORED_UNFINISHED_AGE_S, MAX_UNFINISHED_AGE_S
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import UNIX_TIME, EntryCluster, create_copy, open_log
+from tests.support.filesystems import mount_tmpfs, requires_mount
 
 PROMPT_BYTES = b"\x07" * 20
 COMPLETED = Outcome("completed", "length", finished_at=UNIX_TIME)
@@ -150,3 +153,95 @@ async def test_erased_content_leaves_the_files_of_a_running_log(tmp_path, seed):
             await log.truncate_wal()
             data = b"".join(path.read_bytes() for path in tmp_path.iterdir())
             assert {key.decode() for key in re.findall(rb"<secret (\d+-\d+)>", data)} == contents.keys() - erased_ids
+
+
+@pytest.mark.parametrize("max_tokens", [3, 400])
+@pytest.mark.parametrize("full_count", [1, 3])
+def test_full_disks_erase_a_deleted_request(full_count, max_tokens):
+    with EntryCluster().start() as cluster:
+        cluster.accept_request(cluster.entries[0], "request", max_tokens=max_tokens)
+        cluster.world.run_for(1)
+        for entry in cluster.entries[:full_count]:
+            entry.disk.is_full = True
+        cluster.world.run_for(2)
+        with suppress(UnavailableError):
+            cluster.accept_request(cluster.entries[0], "other", prompt_length=0, max_tokens=1)
+        cluster.world.run_for(1)
+        cluster.delete_request(cluster.entries[2], "request")
+        cluster.isolate_machines(cluster.entries[0])
+        with pytest.raises(RequestNotFoundError):
+            cluster.resume_request(cluster.entries[0], "request")
+        cluster.network.heal()
+        assert_erased(cluster)
+        assert len(cluster.world.get_events("request_finished", request_id="request")) == 1
+
+
+def test_full_disk_erases_a_request_that_was_deleted_while_it_was_cut_off():
+    with EntryCluster().start() as cluster:
+        entry = cluster.entries[0]
+        cluster.accept_request(entry, "request", max_tokens=3)
+        cluster.world.run_for(1)
+        entry.disk.is_full = True
+        cluster.isolate_machines(entry)
+        store_ids = tuple(sorted(other.node.service.store_id for other in cluster.entries))
+        copies = [create_copy(str(index), store_ids, outcome=COMPLETED) for index in range(300)]
+        for other in cluster.entries[1:]:  # The tombstone is not on the first page of a feed.
+            other.process.run_until_complete(other.node.service.actor.log.write_copies(copies))
+        cluster.world.run_for(3)
+        cluster.delete_request(cluster.entries[1], "request")
+        cluster.world.run_for(3)
+        cluster.network.heal()
+        cluster.world.run_for(10)
+        assert PROMPT_BYTES not in entry.disk.durable_image
+        entry.disk.is_full = False
+        cluster.wait_until(lambda: len(cluster.count_copies([entry])) > 300)
+
+
+def test_store_whose_fsyncs_fail_serves_no_deleted_request_and_erases_it_once_they_succeed():
+    with EntryCluster().start() as cluster:
+        entry = cluster.entries[0]
+        cluster.accept_request(entry, "request", max_tokens=3)
+        cluster.world.run_for(1)
+        entry.disk.failing_fsync_count = 1000
+        cluster.delete_request(cluster.entries[1], "request")
+        cluster.isolate_machines(entry)
+        with pytest.raises(RequestNotFoundError):
+            cluster.resume_request(entry, "request")
+        with pytest.raises(UnavailableError):  # It cannot confirm that two stores have the tombstone.
+            cluster.delete_request(entry, "request")
+        entry.disk.failing_fsync_count = 0
+        cluster.world.run_for(3)
+        assert PROMPT_BYTES not in entry.disk.durable_image
+
+
+@requires_mount
+@pytest.mark.parametrize("is_filled_by_log", [False, True])
+async def test_log_on_a_full_filesystem_erases_its_requests(tmp_path, is_filled_by_log):
+    directory = tmp_path / "data"
+    with mount_tmpfs(directory, 8):
+        async with open_log(directory) as log:
+            copies = [create_copy(str(index), token_ids=[*b"secret"] * index) for index in range(300)]
+            await log.write_copies(copies)
+            await log.truncate_wal()
+            if not is_filled_by_log:
+                with pytest.raises(OSError, match="No space"):
+                    (directory / "other").write_bytes(bytes(2**23))
+            with pytest.raises(DiskError, match="full"):
+                for index in range(10_000):
+                    await log.write_copies([create_copy(f"filler-{index}", token_ids=[1] * 1500)])
+            for copy in copies:
+                await log.write_copies([create_tombstone(copy, "deleted", UNIX_TIME)])
+            await log.truncate_wal()
+            assert not any(b"secret" in path.read_bytes() for path in directory.iterdir())
+
+
+@pytest.mark.parametrize("entry_index", range(3))
+def test_resume_directly_after_a_delete_is_404_although_the_driver_is_distant(entry_index):
+    with EntryCluster().start() as cluster:
+        cluster.network.add_conditions(LinkConditions(delay_s=0.3), cluster.entries[0].host)
+        cluster.world.run_for(8)
+        state = cluster.accept_request(cluster.entries[0], "request", max_tokens=400)
+        cluster.wait_until(lambda: state.texts)
+        cluster.delete_request(cluster.entries[1], "request")
+        with pytest.raises(RequestNotFoundError):
+            cluster.resume_request(cluster.entries[entry_index], "request")

@@ -76,7 +76,7 @@ async def test_shared_directory_keeps_its_mode(tmp_path):
     tmp_path.chmod(0o755)
     async with open_log(tmp_path):
         assert stat.S_IMODE(tmp_path.stat().st_mode) == 0o755
-        assert [stat.S_IMODE(path.stat().st_mode) for path in tmp_path.glob(f"{DATABASE_NAME}*")] == [0o600, 0o600]
+        assert [stat.S_IMODE(path.stat().st_mode) for path in tmp_path.glob(f"{DATABASE_NAME}*")] == [0o600] * 3
 
 
 async def test_repeated_write_still_commits_a_page_so_that_it_is_fsynced(tmp_path):

@@ -58,6 +58,18 @@ def test_resume_and_acceptance_do_not_wait_for_a_silent_peer(entry_count):
             assert cluster.world.now - started_at < 0.05
 
 
+@pytest.mark.parametrize("token_count", range(20, 23))
+def test_takeover_recomputes_no_token_that_is_15_ms_old(token_count):
+    with EntryCluster().start() as cluster:
+        client = cluster.submit_request()
+        cluster.world.run_until(lambda: len(client.stream.texts) >= token_count, 10, interval_s=0)
+        cluster.world.run_for(0.015)
+        client.entry.process.kill(silent=True)
+        client.connect()
+        cluster.verify_completion()
+        assert cluster.world.get_events("request_taken_over")[0]["token_count"] >= token_count
+
+
 def test_drain_leaves_the_kv_blocks_to_the_next_driver():
     """The KV budget has room for the requests, but the prefix cache, which takes finished ones, does not."""
     config = replace(SMALL_CONFIG, model=replace(SMALL_CONFIG.model, max_context_tokens=1000))

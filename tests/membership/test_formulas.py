@@ -18,10 +18,10 @@ SETTINGS = MembershipSettings()
 @pytest.mark.parametrize(
     ("estimate", "sample_s", "expected"),
     [
-        (None, 0.4, (0.4, 0.2, 0.4)),
-        (RoundTripEstimate(0.4, 0.2, 0.4), 0.4, (0.4, 0.15, 0.4)),
-        (RoundTripEstimate(0.4, 0.2, 0.4), 1.2, (0.5, 0.35, 0.6)),
-        (RoundTripEstimate(0.4, 0.2, 0.4), 0.0, (0.35, 0.25, 0.0)),
+        (None, 0.4, (0.4, 0.2)),
+        (RoundTripEstimate(0.4, 0.2), 0.4, (0.4, 0.15)),
+        (RoundTripEstimate(0.4, 0.2), 1.2, (0.5, 0.35)),
+        (RoundTripEstimate(0.4, 0.2), 0.0, (0.35, 0.25)),
     ],
 )
 def test_round_trip_estimate(estimate, sample_s, expected):

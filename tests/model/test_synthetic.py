@@ -90,3 +90,11 @@ def test_backend_is_loaded_by_import_path():
 def test_unknown_backend_is_named(name):
     with pytest.raises(UsageError, match=name):
         create_backend(ModelConfig(backend=name))
+
+
+@pytest.mark.parametrize(
+    "change", [{"name": "owner/model"}, {"name": "."}, {"revision": "main"}, {"weight_format": "int8"}]
+)
+def test_settings_of_a_real_model_are_refused(change):
+    with pytest.raises(UsageError, match=f'model.{next(iter(change))} .* backend = "transformers"'):
+        create_backend(ModelConfig(**change))

@@ -74,11 +74,12 @@ def test_prompt_that_would_miss_the_promise_is_admitted_only_after_the_backlog(c
     assert max(list_first_token_waits(clients)) < MAX_STALL_S
 
 
-def test_prompt_behind_a_long_backlog_is_refused_at_once_and_never_starts(cluster):
+@pytest.mark.parametrize("token_count", [3000, 4000])
+def test_prompt_behind_a_long_backlog_is_refused_at_once_and_never_starts(cluster, token_count):
     start_cluster(cluster, [300])
-    (accepted,) = submit_prompts(cluster, [4000])
+    (accepted,) = submit_prompts(cluster, [token_count])
     cluster.world.run_for(1)
-    (refused,) = submit_prompts(cluster, [4000])
+    (refused,) = submit_prompts(cluster, [token_count])
     cluster.world.run_for(0.5)
     assert set(refused.error_codes) == {"overloaded"}
     refused.disconnect()
@@ -86,7 +87,7 @@ def test_prompt_behind_a_long_backlog_is_refused_at_once_and_never_starts(cluste
     assert len(cluster.world.get_events("attempt_started")) == 1
 
 
-@pytest.mark.parametrize(("token_counts", "max_wait_s"), [([40] * 6, 5), ([600], 10)])
+@pytest.mark.parametrize(("token_counts", "max_wait_s"), [([40] * 6, 5), ([600], 10), ([700], 11)])
 def test_short_prompts_overtake_a_very_long_one(cluster, token_counts, max_wait_s):
     start_cluster(cluster, [300])
     long_clients = submit_prompts(cluster, [15_000])

@@ -2,11 +2,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from stagewire.config import Config, StageConfig
+from stagewire.config import Config, ModelConfig, StageConfig
 from stagewire.errors import UsageError
 from stagewire.model.backends import create_backend
 from stagewire.pipeline.kv_cache.block_manager import RETENTION_S, BlockManager, compute_root_key
 from stagewire.pipeline.kv_cache.budget import compute_budget_limit, compute_capacities, read_memory_limit
+from stagewire.pipeline.messages import count_blocks
 
 
 def create_manager(capacity, cache_capacity):
@@ -73,6 +74,21 @@ def test_budget_below_one_context_is_refused():
     config = Config(stage=StageConfig(kv_budget_mib=1))
     with pytest.raises(UsageError, match="kv_budget_mib is 1"):
         compute_capacities(config, create_backend(config.model))
+
+
+REAL_MODEL = ModelConfig(backend="transformers")
+REAL_BACKEND = SimpleNamespace(max_context_tokens=8192, kv_bytes_per_token=256)
+
+
+def test_budget_of_one_context_is_enough_for_any_output_limit():
+    config = Config(model=REAL_MODEL, stage=StageConfig(kv_budget_mib=2.2))
+    assert compute_capacities(config, REAL_BACKEND)[0] >= count_blocks(8192)
+
+
+def test_large_output_limits_fit_the_default_budget_without_enlarging_the_prefix_cache():
+    capacity, cache_capacity = compute_capacities(Config(model=REAL_MODEL), REAL_BACKEND)
+    assert capacity >= 200 * count_blocks(1000 + 4096)
+    assert cache_capacity == 8 * count_blocks(8192)
 
 
 def test_released_copy_is_evicted_before_a_cached_prefix():

@@ -4,7 +4,6 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.kv_cache.standby_copies import RELEASE_DELAY_S
 from stagewire.pipeline.stage_messages import StoreBlocks
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
@@ -32,7 +31,7 @@ def test_broken_pipeline_releases_the_blocks_of_requests_that_continue_elsewhere
     blocks = get_table(cluster, 0).manager.blocks
     assert any(block.request_id for block in blocks.values())
     cluster.find_holder(0, 1).process.kill()
-    cluster.world.run_for(1 + 2 * RELEASE_DELAY_S)
+    cluster.world.run_for(2)
     assert not any(block.request_id for block in blocks.values())
     cluster.verify_completion()
 
@@ -64,8 +63,7 @@ def test_copies_after_a_failover_do_not_delay_tokens_on_a_shared_link(cluster):
     copied_bytes = get_table(cluster, 1).sender.copied_bytes
     cluster.verify_completion()
     assert get_table(cluster, 1).sender.copied_bytes - copied_bytes > len(clients) * PROMPT_COUNT * ROW_BYTES
-    # Each of the three links holds about five blocks of 8 ms. Without a window, it would hold 960 ms of copies.
-    assert find_longest_gap(clients) < 0.2
+    assert find_longest_gap(clients) < 0.15  # Without a window, a link would hold 960 ms of copies.
 
 
 @pytest.mark.parametrize("fault", ["source_killed", "source_paused", "blocks_dropped", "blocks_corrupted"])

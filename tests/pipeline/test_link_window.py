@@ -49,7 +49,7 @@ def test_slow_link_stays_busy_with_a_short_queue_and_shows_its_rate():
     utilization, queue_s = link.send_frames(33e6, 4)
     assert utilization > 0.95
     assert queue_s < 0.04
-    assert link.window.limited_bytes_per_s == pytest.approx(33e6, rel=0.15)
+    assert 1 / link.window.byte_time_s == pytest.approx(33e6, rel=0.15)
 
 
 @pytest.mark.parametrize("round_trip_s", [0.001, 0.14, 0.4])

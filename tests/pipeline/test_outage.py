@@ -73,3 +73,21 @@ def test_streams_that_wait_for_kv_capacity_move_to_a_repaired_pipeline():
         cluster.wait_until(lambda: cluster.is_ready(2))
         cluster.wait_until(lambda: all(len(client.stream.texts) > count for client, count in token_counts.items()), 10)
         cluster.verify_completion(timeout_s=200)
+
+
+def test_prompt_leaves_the_replays_that_fill_the_first_pipeline_to_recover():
+    model = replace(CONFIG.model, activation_bytes=65536, kv_bytes_per_token=16)
+    with SimulatedCluster(config=replace(CONFIG, model=model, compute=ComputeConfig())) as cluster:
+        cluster.limit_link_rate(1000)
+        cluster.start(pipeline_count=3)
+        start_streams(cluster, 24, prompt_count=1000, max_tokens=512)
+        prompt = cluster.submit_request(range(5000, 9000), SamplingParams(max_tokens=1))
+        cluster.wait_until(lambda: prompt.is_accepted)
+        for stage in cluster.stages:
+            stage.process.kill()
+        cluster.world.run_for(3)
+        for pipeline in range(3):
+            for stage_index in range(2):
+                cluster.start_stage(stage_index, pipeline)
+            cluster.wait_until(lambda pipeline=pipeline: cluster.is_ready(pipeline + 1))
+        cluster.wait_until(lambda: prompt.stream.texts, 18)  # The work is 28 s for one pipeline, and 10 s for three.

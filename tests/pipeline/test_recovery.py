@@ -1,10 +1,14 @@
 """Failover, KV copies and the prefix cache on a simulated cluster. All durations are virtual."""
 
 import pytest
+from msgspec.structs import replace
 
+from stagewire.config import ComputeConfig
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.model.synthetic import SyntheticStage
+from stagewire.pipeline.kv_cache.block_receiver import BlockReceiver
 from stagewire.pipeline.stage_messages import StoreBlocks
+from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.pipelines import (
     count_processed_positions,
@@ -138,3 +142,18 @@ def test_entry_node_behind_its_client_adopts_a_peers_tokens_when_a_partition_hea
     cluster.network.heal()
     cluster.verify_completion(timeout_s=120)
     assert find_longest_gap([client]) < 15  # Regenerating 2,000 tokens takes 32 s.
+
+
+@pytest.mark.parametrize("method", ["_store_range", "_store_rows"])
+def test_memory_error_while_storing_a_copy_drops_only_that_copy(monkeypatch, method):
+    def raise_memory_error(*arguments):
+        calls.append(arguments)
+        raise MemoryError
+
+    calls, config = [], replace(SMALL_CONFIG, compute=ComputeConfig(delay_ms=10, prefill_delay_ms=10))
+    monkeypatch.setattr(BlockReceiver, method, raise_memory_error)
+    with SimulatedCluster(config=config).start(pipeline_count=2) as cluster:
+        start_streams(cluster, 4, max_tokens=60)
+        assert calls and get_attempt_reasons(cluster) == {"new"}
+        cluster.find_holder(0, 1).process.kill()
+        cluster.verify_completion()

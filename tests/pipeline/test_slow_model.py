@@ -33,6 +33,19 @@ def test_hedge_of_a_long_prompt_ends_once_its_pipeline_advances_again():
         assert count_processed_positions(cluster) < 1.25 * prompt_count
 
 
+def test_prompt_is_not_computed_again_after_a_pause_of_half_a_second():
+    config = replace(SMALL_CONFIG, compute=ComputeConfig(prefill_delay_ms=1))
+    with SimulatedCluster(config=config).start(pipeline_count=2) as cluster:
+        cluster.submit_request(range(2000), SamplingParams(max_tokens=1))
+        cluster.world.run_for(1)
+        stage = cluster.find_holder(cluster.world.get_events("attempt_started")[0]["pipeline"], 1)
+        stage.process.pause()
+        cluster.world.run_for(0.5)
+        stage.process.resume()
+        cluster.verify_completion()
+        assert get_attempt_reasons(cluster) == {"new"}
+
+
 def test_hedge_of_a_long_prompt_does_not_wait_long_for_the_silent_stage():
     config = replace(SMALL_CONFIG, compute=ComputeConfig(prefill_delay_ms=5))
     with SimulatedCluster(config=config).start(pipeline_count=2) as cluster:

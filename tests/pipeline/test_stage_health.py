@@ -79,9 +79,9 @@ def test_request_that_fails_everywhere_ejects_no_stage_however_often_it_is_retri
 
 @pytest.mark.parametrize("pipeline_count", [1, 2, 3, 5])
 def test_request_that_hangs_everywhere_fails_alone_and_ejects_no_stage(cluster, monkeypatch, pipeline_count):
-    def start_pass(device, forward_pass, has_backlog, start_pass=InlineDevice.start_pass):
-        is_hung = any(999_999 in item.chain.token_ids for work in forward_pass.works for item in work.sequences)
-        return not is_hung and start_pass(device, forward_pass, has_backlog)
+    def start_pass(device, forward_pass, start_pass=InlineDevice.start_pass):
+        is_hung = any(999_999 in item.chain.token_ids for work in forward_pass.items for item in work.sequences)
+        return not is_hung and start_pass(device, forward_pass)
 
     monkeypatch.setattr(InlineDevice, "start_pass", start_pass)
     start_streams(cluster.start(pipeline_count=pipeline_count, spare_count=1), 6)

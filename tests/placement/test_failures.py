@@ -117,6 +117,18 @@ def test_spares_preload_different_stages():
         assert loads == [[], [], []]
 
 
+@pytest.mark.parametrize(("stage_index", "expected_loads", "timeout_s"), [(0, [0], 21), (1, [0, 1], 31)])
+def test_vacancy_continues_a_preload_of_its_stage_and_interrupts_any_other(stage_index, expected_loads, timeout_s):
+    with open_cluster() as cluster:
+        cluster.start(1)
+        loads = delay_model_loads(spare := cluster.start_stage(), 30)
+        cluster.wait_until(lambda: loads, 5)
+        cluster.world.run_for(10)
+        cluster.find_holder(0, stage_index).drain()
+        cluster.wait_until(lambda: spare in get_ready_pipelines(cluster).get(0, ()), timeout_s)
+        assert loads == expected_loads
+
+
 @pytest.mark.parametrize("placement", ["pinned", "free"])
 @pytest.mark.parametrize("link", [(0, 1), (1, 2), (3, 0)])
 def test_one_end_of_a_blocked_link_is_replaced(placement, link, seed=0):
@@ -133,7 +145,7 @@ def test_one_end_of_a_blocked_link_is_replaced(placement, link, seed=0):
 
 
 @pytest.mark.parametrize("placement", ["pinned", "free"])
-@pytest.mark.parametrize("stage_index", [0, 1, 3])
+@pytest.mark.parametrize("stage_index", range(4))
 def test_node_without_working_connections_is_replaced_and_no_other(placement, stage_index, seed=0):
     with open_cluster(seed, stage_count=4) as cluster:
         cluster.start(spare_count=1, placement=placement)

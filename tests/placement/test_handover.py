@@ -53,7 +53,8 @@ def test_pinned_joiners_interrupt_no_stream_of_pipelines_that_spares_repaired(se
         assert_placement_is_stable(cluster)
 
 
-@pytest.mark.parametrize(("placement", "pipeline_count"), [("pinned", 1), ("free", 1), ("free", 2)])
+@pytest.mark.parametrize("placement", ["pinned", "free"])
+@pytest.mark.parametrize("pipeline_count", [1, 2, 3])
 def test_rolling_replacement_is_hidden(placement, pipeline_count, seed=0):
     with open_cluster(seed, pipeline_count=pipeline_count) as cluster:
         cluster.start(pipeline_count, placement=placement)

@@ -64,7 +64,7 @@ def test_relayed_member_serves_until_its_replacement_has_loaded(seed=0):
         relayed, spare = cluster.find_holder(0, 1), cluster.start_stage()
         loads = delay_model_loads(spare, 30)
         cluster.network.add_conditions(RELAY_LINK, relayed.process.host)
-        cluster.wait_until(lambda: loads[-1:] == [1], 60)
+        cluster.wait_until(lambda: loads[-1:] == [1], 30)
         cluster.world.run_for(29)
         assert relayed in get_ready_pipelines(cluster)[0]
         cluster.wait_until(lambda: spare in get_ready_pipelines(cluster).get(0, ()), 4)

@@ -5,6 +5,8 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
+from stagewire.entry.errors import UnavailableError
+from stagewire.entry.request_log.copies import compute_digest
 from stagewire.errors import UsageError
 from stagewire.model.interface import SamplingParams
 from stagewire.model.reference import ReferenceModel
@@ -12,6 +14,7 @@ from stagewire.testing.checks import describe_mismatch
 from stagewire.testing.simulation.backend import SimulatedBackend
 from stagewire.testing.simulation.cluster import SMALL_CONFIG
 from tests.placement.clusters import get_ready_pipelines, open_cluster, wait_for_pipelines
+from tests.support.entry import create_record
 
 OLD_MODEL = SMALL_CONFIG.model
 NEW_MODEL = replace(OLD_MODEL, activation_bytes=128)
@@ -78,7 +81,7 @@ def list_fingerprints(cluster):
     return sorted(members[0].node.backend.fingerprint for members in get_ready_pipelines(cluster).values())
 
 
-@pytest.mark.parametrize("placement", [pytest.param("pinned", marks=pytest.mark.extended), "free"])
+@pytest.mark.parametrize("placement", ["pinned", "free"])
 def test_model_change_and_rollback_under_load_fail_no_request(placement, seed=0):
     with open_cluster(seed, pipeline_count=2) as cluster:
         cluster.start(2, placement=placement)
@@ -153,6 +156,70 @@ def test_sigterm_ends_the_last_pipeline_of_a_model_within_25_s(cluster):
     cluster.world.run_for(20)
     assert stage in get_ready_pipelines(cluster)[0]
     cluster.wait_until(lambda: not stage.process.is_alive, 3)
+
+
+def choose_model(entry):
+    """Return the fingerprint that the HTTP API gives a new prompt, or None for 503 `model_retiring`."""
+    selector = entry.node.model_selector
+    entry.process.run_until_complete(selector.wait_for_stage_nodes())
+    return next((model.backend.fingerprint for model in selector.rank_models(40)), None)
+
+
+@pytest.mark.parametrize("is_drained", [False, True])
+@pytest.mark.parametrize(
+    ("model", "downtime_s", "expected"),
+    [(OLD_MODEL, 3, OLD_FINGERPRINT), (OLD_MODEL, 30, OLD_FINGERPRINT), (NEW_MODEL, 3, NEW_FINGERPRINT)],
+)
+def test_prompt_during_a_restart_of_the_only_pipeline_gets_the_model_that_returns(
+    cluster, model, downtime_s, expected, is_drained
+):
+    stage = cluster.find_holder(0, 1)
+    if is_drained:
+        drain_node(cluster, stage)
+    else:
+        stage.process.kill()
+    configure_models(cluster, model, OLD_MODEL if model is NEW_MODEL else None)
+    cluster.world.call_later(downtime_s, cluster.start_stage)
+    cluster.world.run_for(1)
+    assert choose_model(cluster.entries[0]) == expected
+
+
+def test_prompt_is_refused_while_the_last_pipeline_drains_and_the_other_model_has_no_node(cluster):
+    for _ in range(12):
+        submit_request(cluster, 512)
+    cluster.world.run_for(0.5)
+    cluster.find_holder(0, 1).drain()
+    cluster.world.run_for(1)
+    assert choose_model(cluster.entries[0]) is None
+
+
+@pytest.mark.parametrize("has_digest", [False, True])
+def test_resume_never_continues_with_the_model_of_a_retry_beyond_a_partition(cluster, has_digest):
+    old_stages = cluster.stages
+    cluster.start_entry()
+    start_new_pipeline(cluster)
+    cluster.world.run_for(2)
+    first, second = cluster.entries[0], cluster.entries[2]
+    hosts = [machine.host for machine in (*cluster.entries[:2], *old_stages)]
+    cluster.network.partition(hosts, [other.host for other in cluster.live_machines if other.host not in hosts])
+    cluster.world.run_for(4)
+    records = [create_record("request", fingerprint=fingerprint, max_tokens=400) for fingerprint in REFERENCES]
+    for entry, record in zip((first, second), records, strict=True):
+        state = entry.process.run_until_complete(entry.node.service.submit_request(record, is_idempotent=True))
+    cluster.wait_until(lambda: len(state.texts) >= 10)
+    digests = [compute_digest(state.record)] if has_digest else []
+
+    def resume_request(entry):
+        return entry.process.run_until_complete(entry.node.service.resume_request("request", "principal", 9, *digests))
+
+    with pytest.raises(UnavailableError):
+        resume_request(first)
+    if has_digest:
+        assert resume_request(second) is state
+    cluster.network.heal()
+    cluster.world.run_for(10)
+    digests.clear()
+    assert [resume_request(entry).outcome.error_code for entry in (first, second)] == ["token_mismatch"] * 2
 
 
 def test_previous_model_with_the_same_fingerprint_is_refused():

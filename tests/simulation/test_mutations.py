@@ -8,7 +8,6 @@ from stagewire.pipeline.execution.worker import Worker
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.compute_checks import ComputeChecker
 from stagewire.testing.simulation.run import run_seed
-from stagewire.testing.simulation.shape import choose_shape
 from tests.support import mutations
 
 
@@ -79,12 +78,6 @@ def test_scenario_detects_the_removal(monkeypatch, mutate, inject_fault, invaria
     assert find_violated_invariants(inject_fault, monkeypatch) == {invariant}
 
 
-def can_replace_stage_within_lease(seed):
-    """Only about 3 seeds in 1,000 detect a missing lease wait, so the search starts with these."""
-    shape = choose_shape(seed)
-    return shape.has_short_suspicions and shape.config.model.stage_count > 1 and shape.spare_count > 0
-
-
 @pytest.mark.parametrize(
     ("mutate", "expected_text"),
     [
@@ -95,8 +88,6 @@ def can_replace_stage_within_lease(seed):
         pytest.param(mutations.remove_lease_wait, "superseded", marks=pytest.mark.extended),
     ],
 )
-@pytest.mark.timeout(1200)
 def test_random_seeds_detect_the_removal(monkeypatch, mutate, expected_text):
     mutate(monkeypatch)
-    seeds = sorted(range(1000), key=can_replace_stage_within_lease, reverse=True)
-    assert any(expected_text in violation for seed in seeds for violation in run_seed(seed).violations)
+    assert any(expected_text in violation for seed in range(300) for violation in run_seed(seed).violations)

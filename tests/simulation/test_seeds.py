@@ -8,18 +8,17 @@ import typer
 from stagewire.cli.simulate import parse_seed_range, run_simulate
 from stagewire.errors import UsageError
 from stagewire.testing.simulation.run import run_seed
+from stagewire.testing.simulation.shape import FIRST_DEGRADATION_SEED
 from tests.support import mutations
 
-QUICK_SEED_COUNT = 30
-EXTENDED_SEED_COUNT = 500
+DEGRADATION_SEEDS = range(FIRST_DEGRADATION_SEED, FIRST_DEGRADATION_SEED + 100)
+QUICK_SEEDS = (*range(30), *DEGRADATION_SEEDS[:5])
+EXTENDED_SEEDS = (*range(500), *DEGRADATION_SEEDS)
 
 
 @pytest.mark.parametrize(
     "seed",
-    [
-        pytest.param(seed, marks=[pytest.mark.extended] * (seed >= QUICK_SEED_COUNT))
-        for seed in range(EXTENDED_SEED_COUNT)
-    ],
+    [pytest.param(seed, marks=[pytest.mark.extended] * (seed not in QUICK_SEEDS)) for seed in EXTENDED_SEEDS],
 )
 def test_seed_keeps_every_invariant(seed):
     assert run_seed(seed).violations == []

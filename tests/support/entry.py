@@ -59,8 +59,11 @@ class EntryCluster(SimulatedCluster):
         super().__exit__(*exception_info)
         assert not self.find_actor_failures()
 
+    def create_record(self, request_id, **fields):
+        return create_record(request_id, fingerprint=self.reference.backend.fingerprint, **fields)
+
     def accept_request(self, entry, request_id, *, is_idempotent=False, **fields):
-        record = create_record(request_id, fingerprint=self.reference.backend.fingerprint, **fields)
+        record = self.create_record(request_id, **fields)
         return entry.process.run_until_complete(entry.node.service.submit_request(record, is_idempotent=is_idempotent))
 
     def complete_requests(self, request_count, prefix="finished"):

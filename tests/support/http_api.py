@@ -68,13 +68,16 @@ class ScriptedService:
                 state.set_outcome(Outcome("completed", output.finish_reason))
         return self.states[record.request_id]
 
+    async def has_request(self, request_id):
+        return request_id in self.states
+
     async def find_request(self, request_id, principal):
         state = self.states.get(request_id)
-        if state is None or state.record.principal != principal:
+        if state is None or not state.record.belongs_to(principal):
             raise RequestNotFoundError("request_not_found", "No such request.")
         return state
 
-    async def resume_request(self, request_id, principal, last_event_id=None):
+    async def resume_request(self, request_id, principal, last_event_id=None, digest=None):
         return await self.find_request(request_id, principal)
 
     async def cancel_request(self, request_id, principal):
@@ -114,6 +117,7 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
         membership=SimpleNamespace(environment=environment, get_members=list, subscribe=lambda callback: None),
         models=models,
         rank_models=lambda position_count: service.ranked_models,
+        wait_for_stage_nodes=lambda: asyncio.sleep(0),
         config=CONFIG,
         authenticator=Authenticator([ApiKey(key) if isinstance(key, str) else key for key in api_keys]),
         exchange=SimpleNamespace(register_topic=lambda *arguments: topic),

@@ -54,7 +54,7 @@ class ScriptedEntries:
         script = self.scripts.pop(0) if self.scripts else ALL_FRAMES[next_index + 1 if next_index else 0 :]
         if isinstance(script, int):
             return web.json_response({"error": {"message": "refused", "code": "scripted"}}, status=script)
-        response = web.StreamResponse(headers={"X-Request-Id": REQUEST_ID})
+        response = web.StreamResponse(headers={"X-Request-Id": REQUEST_ID, "X-Request-Digest": "digest"})
         for step in script:
             if isinstance(step, bytes):
                 await response.prepare(request)

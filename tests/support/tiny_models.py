@@ -122,13 +122,13 @@ class TinyModel:
     def decode_prompt(self, **body):
         return self.encoder.decode(self.parse_request(**body).prompt_ids, skip_special_tokens=False)
 
-    def generate(self, request, preferred_text="", *, is_recovering=False):
+    def generate(self, request, preferred_text="", *, is_recovering=False, max_tokens=None):
         """The logits favour `preferred_text` and then the end of sequence. Otherwise they are pseudorandom."""
         preferred_ids = self.encoder.encode(f"{self.encoder.id_to_token(self.eos_id)}{preferred_text}").ids[2:]
         state = SamplingState(request.sampling, list(request.prompt_ids), len(request.prompt_ids))
         output = OutputText(self.tokenizer.create_detokenizer(), request.sampling)
         logprobs, finish_reason = [], "length"
-        while (index := state.token_index) < request.sampling.max_tokens and not output.is_stopped:
+        while (index := state.token_index) < (max_tokens or request.sampling.max_tokens) and not output.is_stopped:
             generator = np.random.default_rng([request.sampling.seed, index])
             logits = generator.standard_normal(self.encoder.get_vocab_size() + 7, np.float32)
             if preferred_text:

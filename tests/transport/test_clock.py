@@ -2,20 +2,17 @@ import asyncio
 
 import pytest
 
-from stagewire.transport import clock as clock_module
 from stagewire.transport.clock import RearmingTimer, SystemClock
 
 pytestmark = pytest.mark.parametrize("create_timer", [SystemClock.create_precise_timer, RearmingTimer])
 
 
-@pytest.mark.parametrize("is_urgent", [False, True])
-async def test_precise_timer_never_fires_early(create_timer, is_urgent, monkeypatch):
-    monkeypatch.setattr(clock_module, "MEAN_SPIN_S", 1.0)  # Drives the lead to its maximum.
+async def test_precise_timer_never_fires_early(create_timer):
     clock, expirations = SystemClock(), asyncio.Queue()
     timer = create_timer(clock, lambda: expirations.put_nowait(clock.now()))
     for delay_us in range(-100, 3000, 31):
         deadline = clock.now() + delay_us / 1e6
-        timer.start(deadline, is_urgent)
+        timer.start(deadline)
         assert await expirations.get() >= deadline
     timer.start(0)
     await asyncio.wait_for(expirations.get(), 10)

@@ -10,9 +10,10 @@ from urllib.parse import urlsplit
 import msgspec
 from aiohttp import web
 
-from stagewire.api.api_keys import ApiKey
+from stagewire.api.api_keys import UNNAMED_KEY_NAME, ApiKey
 from stagewire.api.errors import ApiError
-from stagewire.api.parsing import Endpoint
+from stagewire.api.parsing import Endpoint, ParsedRequest
+from stagewire.entry.records import format_owner
 from stagewire.errors import UsageError
 
 REQUEST_ID_PREFIXES: dict[Endpoint, str] = {"chat": "chatcmpl-", "completions": "cmpl-", "responses": "resp_"}
@@ -27,11 +28,17 @@ class Caller:
         self._api_key = _encode_header(api_key.token)
         self.principal = hmac.digest(self._api_key, b"principal", "sha256")[:16].hex()
         self.name = api_key.name
+        # Requests belong to the name, so that they outlast a rotation of its key.
+        self.owner = self.principal if self.name == UNNAMED_KEY_NAME else format_owner(self.principal, self.name)
         self.weight = api_key.policy.weight
 
-    def create_cache_namespace(self, user: str, cache_salt: str | None) -> str:
-        """Requests of this key share cached prefixes if they have equal salts, or no salt and equal users."""
-        scope = ("cache_salt", cache_salt) if cache_salt else ("user", user)
+    def create_cache_namespace(self, parsed: ParsedRequest, request_id: str) -> str:
+        """Requests of this key share cached prefixes if their cache keys are equal, and their salts or else users."""
+        scope = ["cache_salt", parsed.cache_salt] if parsed.cache_salt else ["user", parsed.user]
+        if parsed.prompt_cache_key:
+            scope += ["prompt_cache_key", parsed.prompt_cache_key]
+        elif not (parsed.is_stored or parsed.cache_salt or parsed.user):  # Nothing tells its user from the others.
+            scope = ["request_id", request_id]
         return hashlib.sha256(msgspec.json.encode((self.principal, *scope))).digest()[:16].hex()
 
     def create_request_id(self, endpoint: Endpoint, idempotency_key: str | None, body: bytes) -> str:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from aiohttp import StreamReader, web
 from aiohttp.http import HttpProcessingError
@@ -12,6 +12,7 @@ from stagewire.api.errors import RETRY_HEADERS, ApiError, InvalidRequestError
 MAX_BODY_BYTES = 8 * 2**20
 SMALL_BODY_BYTES = 16 * 2**10
 BODY_BUDGET_BYTES = 64 * 2**20
+BUDGET_MESSAGE = f"Concurrent request bodies exceed this node's budget of {BODY_BUDGET_BYTES} bytes."
 BODY_IDLE_TIMEOUT_S = 10.0
 BODY_TOTAL_TIMEOUT_S = 30.0
 DISCARD_TIMEOUT_S = 5.0
@@ -41,7 +42,8 @@ class ReadPacer:
 class BodyReader:
     """When the budget is exceeded, the largest unfinished upload is refused, so stalled uploads cannot exhaust it."""
 
-    def __init__(self) -> None:
+    def __init__(self, record_refusal: Callable[[ApiError], None] = lambda error: None) -> None:
+        self._record_refusal = record_refusal
         self._buffered_bytes = 0
         self._uploads: dict[asyncio.Timeout, bytearray] = {}  # Expiring the timeout interrupts the upload.
         self._pacer = ReadPacer()
@@ -79,8 +81,9 @@ class BodyReader:
                         timeout.reschedule(min(deadline, loop.time() + BODY_IDLE_TIMEOUT_S))
                         self._append_chunk(timeout, await self._pacer.read_chunk(content))
             if timeout not in self._uploads:
-                message = f"Concurrent request bodies exceed this node's budget of {BODY_BUDGET_BYTES} bytes."
-                raise ApiError(429, "body_budget_exceeded", message, headers=RETRY_HEADERS)
+                error = ApiError(429, "body_budget_exceeded", BUDGET_MESSAGE, headers=RETRY_HEADERS)
+                self._record_refusal(error)
+                raise error
             if timeout.expired():
                 message = f"The body stalled for {BODY_IDLE_TIMEOUT_S:g} s, or took over {BODY_TOTAL_TIMEOUT_S:g} s."
                 raise ApiError(408, "request_timeout", message)

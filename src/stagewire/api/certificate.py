@@ -3,6 +3,8 @@
 import ssl
 from pathlib import Path
 
+from cryptography import x509
+
 from stagewire.errors import UsageError
 
 
@@ -17,9 +19,12 @@ class ServerCertificate:
         context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
         try:
             context.load_cert_chain(self._certificate_path, self._key_path, password="")  # None would prompt.
-        except OSError as error:
-            is_invalid = isinstance(error, ssl.SSLError)
-            reason = "expected a PEM certificate and its unencrypted private key" if is_invalid else error.strerror
+            chain = x509.load_pem_x509_certificates(self._certificate_path.read_bytes())
+        except (OSError, ValueError) as error:
+            reason = "expected a PEM certificate and its unencrypted private key"
+            if isinstance(error, OSError) and not isinstance(error, ssl.SSLError):
+                reason = str(error.strerror)
             paths = f"--tls-cert {self._certificate_path} and --tls-key {self._key_path}"
             raise UsageError(f"cannot load {paths}: {reason}") from error
         self.ssl_context = context
+        self.expires_at = int(min(certificate.not_valid_after_utc for certificate in chain).timestamp())

@@ -1,7 +1,8 @@
 """The parts of an entry node that the HTTP API serves."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 
 from stagewire.api.authentication import Authenticator
 from stagewire.api.peer_exchange import PeerExchange
@@ -19,7 +20,9 @@ class ApiContext:
     membership: Membership
     models: Sequence[ServedModel]  # That of `[model]`, then that of `[previous_model]`, if any.
     rank_models: Callable[[int], Sequence[ServedModel]]  # As `ModelSelector.rank_models`.
+    wait_for_stage_nodes: Callable[[], Awaitable[None]]  # As `ModelSelector.wait_for_stage_nodes`.
     config: Config
     authenticator: Authenticator
     exchange: PeerExchange
     get_statistics: Callable[[], dict[str, float]]
+    config_path: Path | None = None

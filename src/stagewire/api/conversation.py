@@ -43,6 +43,11 @@ def read_response_schema(fields: RequestFields) -> JsonObject | None:
     return response_format.get_schema() if response_format else None
 
 
+def create_reference_error(reason: str, code: str = "invalid_value") -> InvalidRequestError:
+    remedy = "Send the item itself. The Vercel AI SDK does so with `providerOptions: {openai: {store: false}}`."
+    return InvalidRequestError("input", f"{reason} {remedy}", code)
+
+
 def _convert_items(items: list[InputItem]) -> list[ChatMessage]:
     """The Responses API splits one assistant message into items: its reasoning, its content, then its calls."""
     messages: list[ChatMessage] = []
@@ -60,6 +65,8 @@ def _convert_items(items: list[InputItem]) -> list[ChatMessage]:
 
 
 def _convert_item(item: InputItem) -> ChatMessage:
+    if item.type == "item_reference":
+        raise create_reference_error("An `item_reference` is resolved only in `input` of a cluster's /v1/responses.")
     if item.type == "function_call":
         call = ToolCall(item.call_id or "", item.name or "", item.arguments or "")
         return ChatMessage("assistant", "", tool_calls=(call,))

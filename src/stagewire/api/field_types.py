@@ -28,7 +28,8 @@ class ToolCallItem(msgspec.Struct):
 
 
 class InputItem(msgspec.Struct):
-    type: Literal["message", "function_call", "function_call_output", "reasoning"] | None = None
+    type: Literal["message", "function_call", "function_call_output", "reasoning", "item_reference"] | None = None
+    id: str | None = None
     role: Literal["system", "developer", "user", "assistant", "tool"] | None = None
     content: str | list[ContentPart] | UnsetType | None = UNSET
     name: str | None = None
@@ -54,6 +55,7 @@ class InputItem(msgspec.Struct):
 _REQUIRED_ITEM_FIELDS: dict[str, tuple[str, ...]] = {
     "message": ("role",),
     "reasoning": (),
+    "item_reference": ("id",),
     "function_call": ("call_id", "name", "arguments"),
     "function_call_output": ("call_id", "output"),
 }
@@ -61,7 +63,7 @@ _REQUIRED_ITEM_FIELDS: dict[str, tuple[str, ...]] = {
 ACCEPTED_ITEM_FIELDS = frozenset(
     [
         *InputItem.__struct_fields__,
-        *("id", "status", "phase", "annotations", "summary", "encrypted_content", "cache_control"),
+        *("status", "phase", "annotations", "summary", "encrypted_content", "cache_control"),
         *("parsed", "parsed_arguments", "provider_specific_fields"),
     ]
 )

@@ -3,6 +3,7 @@
 import difflib
 import functools
 import re
+from collections.abc import Mapping
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -69,6 +70,7 @@ _FIELD_TYPES: dict[str, Any] = {
     "user": _ShortString,
     "safety_identifier": _ShortString,
     "cache_salt": Annotated[str, Meta(min_length=1, max_length=512)],
+    "prompt_cache_key": str,
     "store": bool,
     "metadata": Annotated[dict[_ShortString, _ShortString], Meta(max_length=16)],
 }
@@ -98,7 +100,7 @@ _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
 _IGNORED_FIELDS = frozenset(
     [
         *("service_tier", "priority", "prediction", "keep_alive", "max_tool_calls", "cache_prompt", "cache_control"),
-        *("prompt_cache_key", "prompt_cache_options", "prompt_cache_retention"),
+        *("prompt_cache_options", "prompt_cache_retention"),
         *("client_metadata", "request_id", "chat_id", "session_id"),
     ]
 )
@@ -159,6 +161,11 @@ class RequestFields:
                     message = f"`{name}[{index}].{key[:_MAX_NAME_CHARACTERS]}` is not supported."
                     raise InvalidRequestError(name, message, "unsupported_parameter")
         return items
+
+    def replace_items(self, name: str, replacements: Mapping[int, field_types.InputItem]) -> bytes:
+        """Return the body with `replacements`, by index, in the list `name`. Call `read_items` first."""
+        items = [replacements.get(index, item) for index, item in enumerate(self._decode_value(name, _ITEMS_DECODER))]
+        return msgspec.json.encode({**self._values, name: items})
 
     def check_supported(self) -> None:
         """Refuse every field that is neither honoured nor known to leave the answer unchanged."""

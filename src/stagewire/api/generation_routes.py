@@ -6,10 +6,11 @@ aiohttp cancels a handler when its client disconnects, so calls that change the 
 import asyncio
 import functools
 import re
-from collections.abc import Awaitable
+import weakref
+from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor
 from time import monotonic
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import msgspec
 from aiohttp import web
@@ -18,14 +19,15 @@ from stagewire.api.authentication import REQUEST_ID_BYTES, REQUEST_ID_PREFIXES, 
 from stagewire.api.body_reader import SMALL_BODY_BYTES, BodyReader
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import ApiError, InvalidRequestError
-from stagewire.api.fields import may_have_schema
+from stagewire.api.fields import RequestFields, may_have_schema
 from stagewire.api.formats.interface import get_error
+from stagewire.api.item_references import resolve_references
 from stagewire.api.latency import LatencyMetrics, RequestTimer
 from stagewire.api.parsing import Endpoint, ParsedRequest
 from stagewire.api.quotas import Quotas
 from stagewire.api.rendering import create_format, describe_request, find_last_event_id
-from stagewire.api.sse import parse_index, read_last_event_id
-from stagewire.api.streaming import FlushQueue, TokenStream, wait_for_outcome
+from stagewire.api.sse import DIGEST_HEADER, parse_index, read_last_event_id
+from stagewire.api.streaming import FlushQueue, SseWriter, wait_for_outcome
 from stagewire.api.submission import create_record
 from stagewire.entry.errors import EntryError
 from stagewire.entry.records import RequestRecord
@@ -37,15 +39,30 @@ _BYTES_PER_TOKEN = 4  # Estimates the length of a prompt before its model, and s
 T = TypeVar("T")
 
 
+class _Submission(NamedTuple):
+    request_id: str
+    is_streaming: bool
+    is_background: bool
+    record: RequestRecord | None  # None for a request that exists, and whose body this node refuses.
+
+
 class GenerationRoutes:
-    def __init__(self, context: ApiContext, quotas: Quotas, latency: LatencyMetrics, parser_executor: Executor) -> None:
+    def __init__(
+        self,
+        context: ApiContext,
+        quotas: Quotas,
+        latency: LatencyMetrics,
+        parser_executor: Executor,
+        body_reader: BodyReader,
+    ) -> None:
         self._context = context
         self._service = context.service
         self._authenticator = context.authenticator
         self._quotas = quotas
         self._latency = latency
         self._parser_executor = parser_executor
-        self._body_reader = BodyReader()
+        self._parser_locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._body_reader = body_reader
         self._flush_queue = FlushQueue()
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -70,35 +87,70 @@ class GenerationRoutes:
         is_resume = last_event_id is not None
         if is_resume and not is_idempotent:
             raise InvalidRequestError("Last-Event-ID", "A POST with `Last-Event-ID` requires `Idempotency-Key`.")
-        parsed, record = await self._read_record(request, endpoint, caller, is_resume)
-        check_quota = functools.partial(self._quotas.admit_request, record)
-        state = await _shield_call(
-            self._service.submit_request(
-                record, is_idempotent=is_idempotent, last_event_id=last_event_id, check_quota=check_quota
-            )
+        request_id, is_streaming, is_background, record = await self._read_submission(
+            request, endpoint, caller, is_resume
         )
-        timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
-        output_format = create_format(state, last_event_id)
-        if parsed.is_streaming:
-            stream = TokenStream(request, state, output_format, last_event_id, timer)
-            return await stream.send_response(self._flush_queue)
-        if not parsed.presentation.background:
-            outcome = await wait_for_outcome(state, timer)
-            if outcome.status != "completed":
-                headers = {"X-Request-Id": record.request_id, "x-should-retry": "false"}
-                raise ApiError(503, *get_error(outcome), headers=headers)
-        return _create_response(state, output_format.build_result())
+        with self._quotas.attach_client(request_id):
+            if is_resume or record is None:
+                state = await self._resume_request(request, request_id, caller.owner, last_event_id)
+            else:
+                state = await _shield_call(self._quotas.submit_request(record, is_idempotent=is_idempotent))
+            timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
+            output_format = create_format(state, last_event_id)
+            if is_streaming:
+                stream = SseWriter(request, state, output_format, last_event_id, timer)
+                return await stream.send_response(self._flush_queue)
+            if not is_background:
+                outcome = await wait_for_outcome(state, timer)
+                if outcome.status != "completed":
+                    headers = {"X-Request-Id": request_id, "x-should-retry": "false"}
+                    raise ApiError(503, *get_error(outcome), headers=headers)
+            return _create_response(state, output_format.build_result())
 
-    async def _read_record(
+    async def _read_submission(
         self, request: web.Request, endpoint: Endpoint, caller: Caller, is_resume: bool
-    ) -> tuple[ParsedRequest, RequestRecord]:
+    ) -> _Submission:
         context, idempotency_key = self._context, request.headers.get("Idempotency-Key")
+        if not is_resume:
+            await context.wait_for_stage_nodes()
         async with self._body_reader.read_body(request) as body:
-            models = context.models if is_resume else context.rank_models(len(body) // _BYTES_PER_TOKEN)
-            parse_body = functools.partial(create_record, context, caller, endpoint, idempotency_key, body, models)
-            if len(body) <= SMALL_BODY_BYTES and not may_have_schema(body):
-                return parse_body()
-            return await asyncio.get_running_loop().run_in_executor(self._parser_executor, parse_body)
+            create_id = functools.partial(caller.create_request_id, endpoint, idempotency_key, body)
+            request_id = create_id() if len(body) <= SMALL_BODY_BYTES else await asyncio.to_thread(create_id)
+            try:
+                parsed, record = await self._parse_body(
+                    caller, endpoint, request_id, bool(idempotency_key), body, is_resume
+                )
+            except ApiError:
+                # A body that was accepted may be refused later: by another release, or for a deleted item.
+                if not idempotency_key or not await self._service.has_request(request_id):
+                    raise
+                fields = await self._run_parser(caller, functools.partial(RequestFields, body))
+                return _Submission(
+                    request_id, fields.read_value("stream", False), fields.read_value("background", False), None
+                )
+            return _Submission(request_id, parsed.is_streaming, parsed.presentation.background, record)
+
+    async def _parse_body(
+        self, caller: Caller, endpoint: Endpoint, request_id: str, is_idempotent: bool, body: bytes, is_resume: bool
+    ) -> tuple[ParsedRequest, RequestRecord]:
+        context = self._context
+        if endpoint == "responses":
+            body = await resolve_references(
+                body,
+                lambda response_id: _shield_call(self._service.find_request(response_id, caller.owner)),
+                self._parser_executor,
+            )
+        models = context.models if is_resume else context.rank_models(len(body) // _BYTES_PER_TOKEN)
+        parse_body = functools.partial(
+            create_record, context, caller, endpoint, request_id, is_idempotent, body, models
+        )
+        if len(body) <= SMALL_BODY_BYTES and not may_have_schema(body):
+            return parse_body()
+        return await self._run_parser(caller, parse_body)
+
+    async def _run_parser(self, caller: Caller, function: Callable[[], T]) -> T:
+        async with self._parser_locks.setdefault(caller.principal, asyncio.Lock()):  # API keys take turns.
+            return await asyncio.get_running_loop().run_in_executor(self._parser_executor, function)
 
     async def _get_request(self, request: web.Request) -> web.Response:
         state = await _shield_call(self._service.find_request(*self._identify_request(request)))
@@ -109,8 +161,8 @@ class GenerationRoutes:
         return _create_response(state, describe_request(state))
 
     async def _delete_request(self, object_name: str, request: web.Request) -> web.Response:
-        request_id, principal = self._identify_request(request)
-        await _shield_call(self._service.delete_request(request_id, principal))
+        request_id, owner = self._identify_request(request)
+        await _shield_call(self._service.delete_request(request_id, owner))
         return web.json_response({"id": request_id, "object": object_name, "deleted": True})
 
     async def _get_response(self, request: web.Request) -> web.StreamResponse:
@@ -124,27 +176,37 @@ class GenerationRoutes:
         return _create_response(state, create_format(state).build_result())
 
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
-        request_id, principal = self._identify_request(request)
+        request_id, owner = self._identify_request(request)
         last_event_id = read_last_event_id(request.headers)
         starting_after = -1
         if request_id.startswith(REQUEST_ID_PREFIXES["responses"]):
             starting_after = parse_index("starting_after", request.query.get("starting_after"))
             if starting_after >= 0:
-                found = await _shield_call(self._service.find_request(request_id, principal))
+                found = await _shield_call(self._service.find_request(request_id, owner))
                 last_event_id = find_last_event_id(found.record, last_event_id, starting_after)
-        state = await _shield_call(self._service.resume_request(request_id, principal, last_event_id))
+        # -1 stands for a client that has events, but whose token count is unknown.
+        token_index = -1 if last_event_id is None and starting_after >= 0 else last_event_id
+        state = await self._resume_request(request, request_id, owner, token_index)
         timer = RequestTimer(self._latency, state, None)
         output_format = create_format(state, last_event_id, starting_after)
-        return await TokenStream(request, state, output_format, last_event_id, timer).send_response(self._flush_queue)
+        stream = SseWriter(request, state, output_format, last_event_id, timer)
+        with self._quotas.attach_client(request_id):
+            return await stream.send_response(self._flush_queue)
+
+    async def _resume_request(
+        self, request: web.Request, request_id: str, owner: str, last_event_id: int | None
+    ) -> RequestState:
+        digest = request.headers.get(DIGEST_HEADER)
+        return await _shield_call(self._service.resume_request(request_id, owner, last_event_id, digest))
 
     def _identify_request(self, request: web.Request) -> tuple[str, str]:
-        """Return the request id in the path, and the caller's principal."""
-        principal = self._authenticator.identify_caller(request).principal
+        """Return the request id in the path, and the caller as an owner of requests."""
+        owner = self._authenticator.identify_caller(request).owner
         request_id = request.match_info["id"]
         expected_prefix = REQUEST_ID_PREFIXES["responses"] if request.path.startswith("/v1/responses/") else ""
         if not _REQUEST_ID_PATTERN.fullmatch(request_id) or not request_id.startswith(expected_prefix):
             raise ApiError(404, "request_not_found", f"No request has the id {request_id[:64]!r}.")
-        return request_id, principal
+        return request_id, owner
 
 
 async def _shield_call(call: Awaitable[T]) -> T:

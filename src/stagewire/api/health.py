@@ -2,9 +2,14 @@
 
 from collections.abc import Callable, Sequence
 
+from stagewire.membership import Membership
 from stagewire.pipeline.summary import PipelineSummary
 
-VERSION_TAG = "version"  # In the member record.
+# Tags of the member record.
+URL_TAG = "url"  # Of an entry node's HTTP API.
+CERTIFICATE_EXPIRY_TAG = "certificate_expiry"  # Unix seconds.
+FAILED_RELOADS_TAG = "failed_reloads"  # The secrets whose last reload failed, separated by spaces.
+
 MAX_LISTED_PIPELINES = 8
 
 _EXPLANATIONS = {
@@ -13,6 +18,14 @@ _EXPLANATIONS = {
     "entry_node_syncing": "This entry node is copying requests from the other entry nodes.",
     "no_pipeline_ready": "No pipeline is ready.",
 }
+
+
+def publish_tag(membership: Membership, name: str, value: str) -> None:
+    """An empty `value` removes the tag."""
+    record = membership.local_record
+    if record.is_live and record.tags.get(name, "") != value:
+        other_tags = {key: item for key, item in record.tags.items() if key != name}
+        membership.update_local_record(tags=other_tags | ({name: value} if value else {}))
 
 
 def explain_health_reason(reason: str) -> str:

@@ -37,7 +37,6 @@ class LatencyMetrics(Collector):
         self.inter_token = Histogram("inter_token_latency_seconds", "Time between two arrivals of tokens")
         self.end_to_end = Histogram("e2e_request_latency_seconds", "Time from a prompt's arrival to its outcome")
         self.histograms = (self.first_token, self.inter_token, self.end_to_end)
-        self.token_count = 0
 
     def collect(self) -> list[Metric]:
         return [histogram.build_metric() for histogram in self.histograms]
@@ -56,9 +55,8 @@ class RequestTimer:
 
     def record_progress(self, now: float) -> None:
         metrics = self._metrics
-        if new_token_count := len(self._state.texts) - self._token_count:
-            self._token_count += new_token_count
-            metrics.token_count += new_token_count
+        if len(self._state.texts) > self._token_count:
+            self._token_count = len(self._state.texts)
             if self._last_token_at is not None:
                 metrics.inter_token.record_duration(now - self._last_token_at)
             elif self._arrived_at is not None:

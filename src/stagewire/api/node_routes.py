@@ -100,7 +100,7 @@ class NodeRoutes:
             "created": self._started_at,
             "owned_by": "stagewire",
             "max_model_len": model.backend.max_context_tokens,
-            "max_output_tokens": model.config.model.max_output_tokens,
+            "max_output_tokens": model.config.model.get_output_limit(model.backend.max_context_tokens),
         }
 
 

@@ -8,7 +8,7 @@ from stagewire.api.errors import ApiError, InvalidRequestError
 from stagewire.api.field_types import StreamOptions
 from stagewire.api.fields import Endpoint, RequestFields, create_unsupported_error
 from stagewire.api.prompts import PROMPT_FIELDS, UNSUPPORTED_BY_MODEL, create_context_error, encode_prompt
-from stagewire.config import Config
+from stagewire.config import Config, ModelConfig
 from stagewire.model.chat import OutputSyntax, Prompt, is_chat_tokenizer
 from stagewire.model.interface import ModelBackend, SamplingParams, Tokenizer
 from stagewire.model.synthetic_tokenizer import SyntheticTokenizer
@@ -41,7 +41,9 @@ class ParsedRequest(msgspec.Struct, frozen=True):
     is_streaming: bool
     user: str
     cache_salt: str
+    prompt_cache_key: str
     is_stored: bool
+    has_date: bool
 
 
 def parse_generation_request(
@@ -63,9 +65,7 @@ def parse_generation_request(
     check_model_id(fields.read_value("model") or backend.model_id, backend, config.model.aliases)
     fields.check_supported()
     prompt = encode_prompt(fields, endpoint, tokenizer, backend.max_context_tokens, created_at)
-    max_tokens = _read_max_tokens(
-        fields, len(prompt.token_ids), backend.max_context_tokens, config.model.max_output_tokens
-    )
+    max_tokens = _read_max_tokens(fields, len(prompt.token_ids), backend.max_context_tokens, config.model)
     sampling = _read_sampling(
         fields, prompt, max_tokens, "" if isinstance(tokenizer, SyntheticTokenizer) else request_id
     )
@@ -78,7 +78,9 @@ def parse_generation_request(
         is_streaming=fields.read_value("stream", False),
         user=fields.read_value("user") or fields.read_value("safety_identifier", ""),
         cache_salt=fields.read_value("cache_salt", ""),
+        prompt_cache_key=fields.read_value("prompt_cache_key", ""),
         is_stored=fields.read_value("store", True),
+        has_date=prompt.has_date,
     )
 
 
@@ -123,13 +125,13 @@ def _read_presentation(
     )
 
 
-def _read_max_tokens(fields: RequestFields, prompt_tokens: int, context_tokens: int, max_output_tokens: int) -> int:
+def _read_max_tokens(fields: RequestFields, prompt_tokens: int, context_tokens: int, config: ModelConfig) -> int:
     name = next((name for name in _LIMIT_FIELDS if name in fields), None)
     if name is None:
-        return min(max_output_tokens, context_tokens - prompt_tokens)
+        return min(config.default_output_tokens, context_tokens - prompt_tokens)
     max_tokens: int = fields.read_value(name)
-    if max_tokens > max_output_tokens:
-        raise InvalidRequestError(name, f"`{name}` is {max_tokens}, above this cluster's limit of {max_output_tokens}.")
+    if (limit := config.get_output_limit(context_tokens)) < min(max_tokens, context_tokens):
+        raise InvalidRequestError(name, f"`{name}` is {max_tokens}, above this cluster's limit of {limit}.")
     if prompt_tokens + max_tokens > context_tokens:
         detail = f"The prompt has {prompt_tokens} tokens, and `{name}` is {max_tokens}."
         raise create_context_error(name, context_tokens, detail)

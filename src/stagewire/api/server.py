@@ -7,7 +7,9 @@ from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 
 from stagewire.api.authentication import Authenticator
+from stagewire.api.body_reader import BodyReader
 from stagewire.api.certificate import ServerCertificate
+from stagewire.api.cluster_view.activity import ActivitySampler
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import RETRY_HEADERS, ApiError
 from stagewire.api.generation_routes import GenerationRoutes
@@ -39,16 +41,17 @@ async def serve_api(
     latency, usage = LatencyMetrics(), UsageMetrics()
     context.service.subscribe_finished(usage.count_tokens)
     quotas = Quotas(context.service, context.exchange, lambda: authenticator.policies, environment.clock)
-    translate_error = functools.partial(_translate_error, environment.log)
     with contextlib.ExitStack() as cleanup:
         # With one thread, only one large body is expanded in memory at a time.
         parser_executor = cleanup.enter_context(ThreadPoolExecutor(max_workers=1, thread_name_prefix="request-parser"))
         node_routes = NodeRoutes(context, authenticator, latency)
+        translate_error = functools.partial(_translate_error, environment.log, node_routes.reporter.sampler)
         for collector in (latency, usage, node_routes.reporter):
             PROCESS_REGISTRY.register(collector)
             cleanup.callback(PROCESS_REGISTRY.unregister, collector)
+        body_reader = BodyReader(node_routes.reporter.sampler.record_refusal)
         routes = [
-            *GenerationRoutes(context, quotas, latency, parser_executor).list_routes(),
+            *GenerationRoutes(context, quotas, latency, parser_executor, body_reader).list_routes(),
             *node_routes.list_routes(),
         ]
         async with serve_routes(
@@ -57,10 +60,11 @@ async def serve_api(
             yield listener.port
 
 
-def _translate_error(log: EventLog, error: Exception) -> ApiError:
+def _translate_error(log: EventLog, sampler: ActivitySampler, error: Exception) -> ApiError:
     if isinstance(error, RequestNotFoundError):
         return ApiError(404, error.code, error.message)
     if isinstance(error, OverloadedError):
+        sampler.record_refusal(error)
         headers = {"Retry-After": str(max(1, math.ceil(error.retry_after_s)))}
         return ApiError(429, error.code, error.message, headers=headers)
     if isinstance(error, EntryError):

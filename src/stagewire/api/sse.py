@@ -12,6 +12,7 @@ SSE_HEADERS = {
     "Cache-Control": "no-store",
     "X-Accel-Buffering": "no",
 }
+DIGEST_HEADER = "X-Request-Digest"
 DONE_FRAME = b"data: [DONE]\n\n"
 KEEP_ALIVE_FRAME = b": keep-alive\n"  # A blank line would make the openai SDK decode an event with empty data.
 KEEP_ALIVE_INTERVAL_S = 5.0

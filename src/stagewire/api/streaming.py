@@ -9,8 +9,9 @@ from aiohttp import HttpVersion11, web
 
 from stagewire.api.formats.interface import OutputFormat
 from stagewire.api.latency import RequestTimer
-from stagewire.api.sse import KEEP_ALIVE_FRAME, KEEP_ALIVE_INTERVAL_S, SSE_HEADERS
+from stagewire.api.sse import DIGEST_HEADER, KEEP_ALIVE_FRAME, KEEP_ALIVE_INTERVAL_S, SSE_HEADERS
 from stagewire.entry.records import Outcome
+from stagewire.entry.request_log.copies import compute_digest
 from stagewire.entry.requests.request_state import RequestState, StreamCursor
 
 MAX_TOKENS_PER_WRITE = 128
@@ -29,9 +30,9 @@ class FlushQueue:
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self._streams: dict[TokenStream, None] = {}
+        self._streams: dict[SseWriter, None] = {}
 
-    def add_stream(self, stream: "TokenStream") -> None:
+    def add_stream(self, stream: "SseWriter") -> None:
         if not self._streams:
             self._loop.call_soon(self._flush_streams)
         self._streams[stream] = None
@@ -42,7 +43,7 @@ class FlushQueue:
             stream.flush_tokens()
 
 
-class TokenStream:
+class SseWriter:
     """Writes tokens directly to the transport, with no task switch.
 
     The handler's task wakes only for keep-alives, back-pressure and the ending. There is no queue: the cursor of a
@@ -72,7 +73,9 @@ class TokenStream:
         self._written_at = monotonic()
 
     async def send_response(self, flush_queue: FlushQueue) -> web.StreamResponse:
-        response = web.StreamResponse(headers={**SSE_HEADERS, "X-Request-Id": self._state.record.request_id})
+        record = self._state.record
+        headers = {**SSE_HEADERS, "X-Request-Id": record.request_id, DIGEST_HEADER: compute_digest(record)}
+        response = web.StreamResponse(headers=headers)
         if self._is_chunked:
             response.enable_chunked_encoding()
         else:

@@ -17,7 +17,8 @@ def create_record(
     context: ApiContext,
     caller: Caller,
     endpoint: Endpoint,
-    idempotency_key: str | None,
+    request_id: str,
+    is_idempotent: bool,
     body: bytes,
     ranked_models: Sequence[ServedModel],
 ) -> tuple[ParsedRequest, RequestRecord]:
@@ -25,7 +26,6 @@ def create_record(
 
     For a `body` that is large or has a schema, this runs outside the event loop's thread.
     """
-    request_id = caller.create_request_id(endpoint, idempotency_key, body)
     created_at = context.membership.environment.clock.get_unix_time()
     parse_body = functools.partial(
         parse_generation_request, body, endpoint, request_id=request_id, created_at=created_at
@@ -33,7 +33,7 @@ def create_record(
     retiring_models = [model for model in context.models if model not in ranked_models]
     model, parsed = _choose_model([*ranked_models, *retiring_models], parse_body)
     if model in retiring_models:
-        message = f"The last pipeline of the model {model.backend.model_id!r} is shutting down."
+        message = "The last pipeline that can serve this request is shutting down."
         raise ApiError(503, "model_retiring", message, parameter="model", headers=RETRY_HEADERS)
     return parsed, RequestRecord(
         request_id=request_id,
@@ -44,11 +44,13 @@ def create_record(
         prompt_ids=parsed.prompt_ids,
         sampling=parsed.sampling,
         presentation=msgspec.json.encode(parsed.presentation),
-        cache_namespace=caller.create_cache_namespace(parsed.user, parsed.cache_salt or None),
+        cache_namespace=caller.create_cache_namespace(parsed, request_id),
         key_name=caller.name,
         weight=caller.weight,
         is_stored=parsed.is_stored,
         is_background=parsed.presentation.background,
+        has_random_id=not is_idempotent,
+        has_date=parsed.has_date,
     )
 
 

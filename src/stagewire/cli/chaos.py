@@ -22,6 +22,7 @@ from stagewire.config import load_config
 from stagewire.errors import UsageError
 from stagewire.launcher.local_cluster import DEFAULT_NODE_COMMAND, ClusterError, Placement
 from stagewire.testing.checks import RESUME_DEADLINE_S
+from stagewire.testing.degradation import SLOWDOWN_FACTOR
 from stagewire.testing.delay_relay import LinkConditions
 from stagewire.testing.fault_schedule import FAULT_KINDS, FaultTiming, ScheduleRunner, parse_fault_kinds, plan_faults
 from stagewire.testing.faults import FaultInjector
@@ -35,13 +36,13 @@ from stagewire.testing.workloads import WorkloadSpec
 _KINDS_HELP = (
     f"Comma-separated: {', '.join(name for name, kind in FAULT_KINDS.items() if not kind.needs_network)}. "
     f"These need root: {', '.join(name for name, kind in FAULT_KINDS.items() if kind.needs_network)}. "
-    "Groups: none, process, model, and with root churn, mass and all."
+    "Groups: none, process, model, degraded, and with root churn, mass and all."
 )
 
 
-def _create_fault_option(name: str, help_text: str, maximum: float | None = None) -> Any:
+def _create_fault_option(name: str, help_text: str, maximum: float | None = None, minimum: float = 0) -> Any:
     return typer.Option(
-        name, min=0, max=maximum, callback=options.check_finite, help=help_text, rich_help_panel="Faults"
+        name, min=minimum, max=maximum, callback=options.check_finite, help=help_text, rich_help_panel="Faults"
     )
 
 
@@ -70,11 +71,14 @@ def run_chaos(
         float, _create_fault_option("--interval", "Seconds between faults.")
     ] = FaultTiming.interval_s,
     fault_duration_s: Annotated[
-        float, _create_fault_option("--fault-duration", "Seconds of a pause, a network fault or CPU saturation.")
+        float, _create_fault_option("--fault-duration", "Seconds of a fault that loses no node.")
     ] = FaultTiming.duration_s,
     replacement_delay_s: Annotated[
         float, _create_fault_option("--replacement-delay", "Seconds until a lost node's replacement starts.")
     ] = FaultTiming.replacement_delay_s,
+    slowdown_factor: Annotated[
+        float, _create_fault_option("--slowdown", "How many times slower the slow fault makes a stage.", 1000, 1)
+    ] = SLOWDOWN_FACTOR,
     relay_share: Annotated[
         float,
         _create_fault_option(
@@ -148,6 +152,7 @@ def run_chaos(
         def print_fault(record: FaultRecord) -> None:
             progress_console.print(f"{record.time - load.started_at:7.1f} s  {record.kind} ({record.description})")
 
+        scenario.injector.slowdown_factor = slowdown_factor
         _apply_standing_faults(scenario.injector, relay_share, saturated_share, seed)
         load.wait_for_warmup()
         measured_until = time.time() + duration_s

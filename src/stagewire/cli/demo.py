@@ -59,7 +59,7 @@ def run_demo(config_path: ConfigOption = None, pipeline_count: PipelinesOption =
     console = Console(markup=False, highlight=False, emoji=False)
     config = load_config(config_path)
     is_slow = create_backend(config.model).is_blocking
-    max_tokens = min(OUTPUT_TOKENS, config.model.max_output_tokens)
+    max_tokens = min(OUTPUT_TOKENS, config.model.default_output_tokens)
     sampling = {"max_tokens": max_tokens, "min_tokens": max_tokens, "temperature": 0}
     prompts = PROMPTS[: SLOW_MODEL_STREAM_COUNT if is_slow else None]
     streams = [_Stream({"messages": [{"role": "user", "content": prompt}], **sampling}) for prompt in prompts]

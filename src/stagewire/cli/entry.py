@@ -2,12 +2,14 @@
 
 import contextlib
 import gc
+import ipaddress
 from pathlib import Path
 
 from stagewire.api.api_keys import API_KEYS_VARIABLE, load_api_keys
 from stagewire.api.authentication import Authenticator
 from stagewire.api.certificate import ServerCertificate
 from stagewire.api.context import ApiContext
+from stagewire.api.health import CERTIFICATE_EXPIRY_TAG, URL_TAG, publish_tag
 from stagewire.api.server import check_http_address, serve_api
 from stagewire.api.sockets import open_listening_socket
 from stagewire.cli.node_lifecycle import run_node_process, serve_until_stopped, start_node
@@ -19,7 +21,6 @@ from stagewire.model.backends import create_backend
 from stagewire.node.entry_node import EntryNode
 from stagewire.transport.address import format_address, parse_address
 from stagewire.transport.environment import open_environment
-from stagewire.transport.interface import EventLog
 from stagewire.transport.keys import CLUSTER_KEY_VARIABLE, load_cluster_keys
 
 GC_THRESHOLD = 10_000  # At Python's default, collections of requests in progress take a tenth of a saturated node.
@@ -38,7 +39,8 @@ def run_entry(arguments: list[str]) -> None:
     certificate = _load_certificate(options.tls_cert, options.tls_key)
     # Fail before the node joins, because the other entry nodes would add its store to their rosters.
     check_http_address(options.http, authenticator)
-    open_listening_socket(options.http).close()
+    with open_listening_socket(options.http) as http_socket:
+        is_wildcard = ipaddress.ip_address(http_socket.getsockname()[0]).is_unspecified
     backend = create_backend(config.model)
 
     async def serve_entry() -> int:
@@ -48,29 +50,33 @@ def run_entry(arguments: list[str]) -> None:
             disk = open_disk(options.data_dir)
             cleanup.push_async_callback(disk.close)
             node = EntryNode(environment, config, disk, seeds=options.seeds, site=options.site, backend=backend)
-            await start_node(
-                node, options.metrics, cleanup, lambda: _reload_secrets(environment.log, authenticator, certificate)
-            )
-            context = _create_api_context(node, authenticator)
+            await start_node(node, options.metrics, cleanup, lambda: _reload_secrets(node, authenticator, certificate))
+            context = _create_api_context(node, authenticator, options.config)
             port = await cleanup.enter_async_context(serve_api(context, options.http, certificate=certificate))
-            url = f"{'https' if certificate else 'http'}://{format_address(parse_address(options.http)[0], port)}"
+            host = parse_address(node.membership.local_record.address if is_wildcard else options.http)[0]
+            url = f"{'https' if certificate else 'http'}://{format_address(host, port)}"
+            publish_tag(node.membership, URL_TAG, url)
+            if certificate is not None:
+                publish_tag(node.membership, CERTIFICATE_EXPIRY_TAG, str(certificate.expires_at))
             return await serve_until_stopped(node, url=url)
 
     gc.set_threshold(GC_THRESHOLD)
     run_node_process(serve_entry())
 
 
-def _create_api_context(node: EntryNode, authenticator: Authenticator) -> ApiContext:
+def _create_api_context(node: EntryNode, authenticator: Authenticator, config_path: Path | None) -> ApiContext:
     return ApiContext(
         service=node.service,
         dispatcher=node.dispatcher,
         membership=node.membership,
         models=node.models,
         rank_models=node.model_selector.rank_models,
+        wait_for_stage_nodes=node.model_selector.wait_for_stage_nodes,
         config=node.config,
         authenticator=authenticator,
         exchange=node.exchange,
         get_statistics=node.get_statistics,
+        config_path=config_path.absolute() if config_path else None,
     )
 
 
@@ -82,8 +88,9 @@ def _load_certificate(certificate_path: Path | None, key_path: Path | None) -> S
     return ServerCertificate(certificate_path, key_path)
 
 
-def _reload_secrets(log: EventLog, authenticator: Authenticator, certificate: ServerCertificate | None) -> None:
-    """Read the API keys and the certificate again. An invalid file changes nothing, and does not affect the other."""
+def _reload_secrets(node: EntryNode, authenticator: Authenticator, certificate: ServerCertificate | None) -> list[str]:
+    """Read the API keys and the certificate again, and return the names of those whose file is invalid."""
+    log, failed_secrets = node.environment.log, []
     if authenticator.is_key_required:
         try:
             api_keys = load_api_keys()
@@ -91,9 +98,13 @@ def _reload_secrets(log: EventLog, authenticator: Authenticator, certificate: Se
             log.write_event("api_keys_reloaded", key_count=len(api_keys))
         except UsageError as error:
             log.write_event("api_keys_reload_failed", detail=str(error))
+            failed_secrets.append("api_keys")
     if certificate is not None:
         try:
             certificate.load_files()
+            publish_tag(node.membership, CERTIFICATE_EXPIRY_TAG, str(certificate.expires_at))
             log.write_event("tls_certificate_reloaded")
         except UsageError as error:
             log.write_event("tls_certificate_reload_failed", detail=str(error))
+            failed_secrets.append("tls_certificate")
+    return failed_secrets

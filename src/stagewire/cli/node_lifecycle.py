@@ -9,6 +9,7 @@ import threading
 from collections.abc import Callable, Coroutine
 from typing import Any
 
+from stagewire.api.health import FAILED_RELOADS_TAG, publish_tag
 from stagewire.node.base import Node
 from stagewire.transport.environment import log_unhandled_exceptions, reload_cluster_keys, run_event_loop
 
@@ -32,9 +33,12 @@ async def start_node(
     node: Node,
     metrics_address: str | None,
     cleanup: contextlib.AsyncExitStack,
-    reload_secrets: Callable[[], None] = lambda: None,
+    reload_secrets: Callable[[], list[str]] = list,
 ) -> None:
-    """Install the signal handlers, serve the metrics and join the cluster. SIGHUP calls `reload_secrets`."""
+    """Install the signal handlers, serve the metrics and join the cluster.
+
+    SIGHUP calls `reload_secrets`, which returns the names of the secrets that it could not reload.
+    """
     loop = asyncio.get_running_loop()
 
     def handle_interrupt() -> None:
@@ -42,8 +46,8 @@ async def start_node(
         signal.signal(signal.SIGINT, signal.SIG_DFL)  # A second Ctrl-C ends the process at once.
 
     def handle_hangup() -> None:
-        reload_cluster_keys(node.environment)
-        reload_secrets()
+        failed_secrets = [] if reload_cluster_keys(node.environment) else ["cluster_keys"]
+        publish_tag(node.membership, FAILED_RELOADS_TAG, " ".join(failed_secrets + reload_secrets()))
 
     loop.add_signal_handler(signal.SIGINT, handle_interrupt)
     loop.add_signal_handler(signal.SIGTERM, node.control.drain_requested.set)

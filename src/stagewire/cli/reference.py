@@ -41,7 +41,7 @@ def run_reference(
         typer.Option(metavar="FILE", help="Request bodies as JSON Lines, or - for standard input. Prints JSON Lines."),
     ] = None,
     chat: Annotated[bool, typer.Option("--chat", help="Send PROMPT as a user message.")] = False,
-    max_tokens: Annotated[int | None, typer.Option(help="Default: model.max_output_tokens.")] = None,
+    max_tokens: Annotated[int | None, typer.Option(help="Default: model.max_output_tokens, or 512.")] = None,
     min_tokens: Annotated[int | None, typer.Option(help="Suppress the end of sequence until then.")] = None,
     seed: Annotated[int | None, typer.Option(help="The sampling seed. Default: 0.")] = None,
     temperature: Annotated[float | None, typer.Option(help="0 selects greedy decoding.")] = None,
@@ -84,7 +84,7 @@ def run_reference(
 
 def _answer_requests(path: Path, generate_result: Callable[[bytes], ReferenceResult]) -> int:
     """Write one line per request, so that an invalid request does not misalign the rest. Return the exit code."""
-    exit_code = 0
+    exit_code = line_number = 0
     for line_number, body in _read_bodies(path):
         try:
             _write_line(msgspec.json.encode(generate_result(body)))
@@ -92,6 +92,8 @@ def _answer_requests(path: Path, generate_result: Callable[[bytes], ReferenceRes
             _write_line(msgspec.json.encode({"error": error.message}))
             print(f"error: {path}, line {line_number}: {error.message}", file=sys.stderr)
             exit_code = 2
+    if not line_number:
+        raise UsageError(f"--requests {path} has no requests")
     return exit_code
 
 

@@ -49,7 +49,7 @@ def run_status(
             if as_json:
                 print(json.dumps(view), flush=True)
             else:
-                console.print(render_view(view, members))
+                console.print(render_view(view, members), crop=False)
             if not watch:
                 return
             time.sleep(WATCH_INTERVAL_S)
@@ -76,6 +76,8 @@ def render_view(view: Json, lists_all_members: bool) -> RenderableType:
     for problem in view["problems"]:
         severity = (f"{problem['severity'].capitalize()}: ", _SEVERITY_STYLES[problem["severity"]])
         sections += ["", Text.assemble(severity, problem["message"], f"\n  Remedy: {problem['remedy']}")]
+        if command := problem.get("command"):
+            sections.append(Text(f"  $ {command}", no_wrap=True, overflow="ignore"))  # A line break would split it.
     if view["pipelines"]:
         sections += ["", _render_pipelines(view), Text(_LEGEND, "dim")]
     hidden_states = () if lists_all_members else ("serving", "spare", "left")
@@ -94,11 +96,20 @@ def _render_summary(view: Json) -> Text:
         if state in ("serving", "spare") or (count and state != "left")
     )
     versions = sorted({str(member["version"]) for member in view["members"] if member["status"] == "alive"})
+    urls = sorted(member["url"] for member in view["members"] if member.get("url") and member["status"] == "alive")
     return Text.assemble(
         (view["health"].capitalize(), _HEALTH_STYLES[view["health"]]),
         (f": {totals['ready_pipelines']} of {totals['expected_pipelines']} pipelines ready.\n", "bold"),
-        f"Model {view['model']}, fingerprint {view['fingerprint']}. Version {', '.join(versions)}.\n",
+        f"{_describe_models(view)} Version {', '.join(versions)}.\n",
         f"Stage nodes: {stage_counts}. Entry nodes: {totals['entry_nodes']}.",
+        f"\nEntry URLs: {','.join(urls)}" if urls else "",
+    )
+
+
+def _describe_models(view: Json) -> str:
+    labelled_models = zip(["Model", "Previous model"], view.get("models", [view]), strict=False)
+    return " ".join(
+        f"{label} {model['model']}, fingerprint {model['fingerprint']}." for label, model in labelled_models
     )
 
 

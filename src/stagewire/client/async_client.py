@@ -8,6 +8,7 @@ from urllib.parse import quote
 
 import msgspec
 
+from stagewire.api.sse import DIGEST_HEADER
 from stagewire.client.entry_monitor import Entry
 from stagewire.client.entry_pool import EntryPool, HttpResponse, parse_entry_url
 from stagewire.client.errors import ProtocolError, StatusError
@@ -86,9 +87,12 @@ class AsyncClient:
         api_key: str | None = None,
         idempotency_key: str | None = None,
         last_event_id: int | None = None,
+        digest: str | None = None,
     ) -> EventStream:
-        """Return the raw events of a POST of `body`, or of a GET if it is None."""
+        """Return the raw events of a POST of `body`, or of a GET if it is None. `digest` is an earlier stream's."""
         headers = self._build_headers(body, api_key, idempotency_key)
+        if digest is not None:
+            headers[DIGEST_HEADER] = digest
         return EventStream(self._get_pool(), path, body, headers, last_event_id, self._resume_timeout_s)
 
     async def send_request(

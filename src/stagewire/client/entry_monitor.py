@@ -4,6 +4,7 @@ A node is probed when all its streams have been silent for longer than their rec
 probe is later than its recent round trips or reports it unhealthy, and a later probe of another node does better. The
 last condition rules out a stalled client and a failure of the client's own network. A node whose port still accepts
 connections is only short of CPU time or frozen, so it gets twice as long as any node has recently stalled.
+While most of the other nodes stall too, no node is worse than the rest, and every timeout on a live process grows.
 
 A stream that is silent while others of its node flow is suspected alone, and only if the node reports itself unhealthy.
 """
@@ -11,6 +12,7 @@ A stream that is silent while others of its node flow is suspected alone, and on
 import asyncio
 import enum
 import math
+import statistics
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
@@ -26,8 +28,11 @@ MAX_TOLERATED_STALL_S = 0.2  # A resume takes about this long, so waiting out a 
 # The survivors of a loss stall while they take over its streams. Leaving them as well would multiply that work.
 TAKEOVER_PERIOD_S = 2.0
 TAKEOVER_PROBE_DEADLINE_S = 1.0
+TAKEOVER_HOP_COUNT = 4  # The resume, a lookup and its reply, and the first token each wait for an entry node.
 PROBE_TIMEOUT_S = 3.0
 STALL_MEMORY_S = 5.0
+SHARED_STALL_MEMORY_S = 30.0
+MAX_SHARED_STALL_TIMEOUT_S = 20.0
 RECOVERY_PROBE_INTERVAL_S = 1.0
 IDLE_PROBE_INTERVAL_S = 5.0  # Keeps a connection open to each node, and its round trip measured.
 CONNECTION_ERRORS = (aiohttp.ClientError, OSError)
@@ -61,6 +66,11 @@ def compute_stall_timeout(stalls_s: Iterable[float]) -> float:
     return min(max(2 * max(stalls_s, default=0.0), MAX_TOLERATED_STALL_S), PROBE_TIMEOUT_S)
 
 
+def compute_shared_stall_timeout(longest_stalls_s: Sequence[float]) -> float:
+    """Return how long a live process may take to answer, given the longest recent stall of each of the other nodes."""
+    return min(TAKEOVER_HOP_COUNT * statistics.median_low(longest_stalls_s or [0.0]), MAX_SHARED_STALL_TIMEOUT_S)
+
+
 async def check_port(url: str) -> bool:
     """Return whether the node's kernel accepts a connection, which needs no CPU time in its process."""
     parts = urlsplit(url)
@@ -85,10 +95,12 @@ class Entry:
     health: Health = Health.HEALTHY
     heard_at: float = 0.0  # Of its last chunk, or of its first open request if that is later.
     probed_at: float = -math.inf  # When its last probe ended.
+    probe_started_at: float = math.inf  # Of the probe that is outstanding.
     checked_at: float = 0.0  # When the last check of its silence ended.
     fallback_ends_at: float = 0.0  # Until then it is not suspected for being unhealthy.
     intervals_s: deque[float] = field(default_factory=lambda: deque(maxlen=_SAMPLE_COUNT))
     round_trips_s: deque[float] = field(default_factory=lambda: deque(maxlen=_SAMPLE_COUNT))
+    stalls: deque[tuple[float, float]] = field(default_factory=deque)  # End time and duration, the longest first.
     # One for each open request, with the time of its last chunk. That is infinite for a request that is not a stream.
     suspicion_callbacks: dict[Callable[[], object], float] = field(default_factory=dict)
     probe_task: asyncio.Task[None] | None = None
@@ -100,6 +112,18 @@ class Entry:
         if not is_first:
             self.intervals_s.append(now - self.heard_at)
         self.heard_at = self.suspicion_callbacks[handle_suspicion] = now
+
+    def record_round_trip(self, duration_s: float) -> None:
+        self.round_trips_s.append(duration_s)
+        now, stall_s = monotonic(), duration_s - min(self.round_trips_s)
+        while self.stalls and self.stalls[-1][1] <= stall_s:
+            self.stalls.pop()
+        self.stalls.append((now, stall_s))
+        while self.stalls[0][0] < now - SHARED_STALL_MEMORY_S:
+            self.stalls.popleft()
+
+    def get_longest_stall_s(self, since: float) -> float:
+        return next((stall_s for ended_at, stall_s in self.stalls if ended_at > since), 0.0)
 
     def list_silent_streams(self, now: float) -> list[Callable[[], object]]:
         return [callback for callback, heard_at in self.suspicion_callbacks.items() if now - heard_at > MAX_SILENCE_S]
@@ -124,7 +148,6 @@ class EntryMonitor:
         self._session = session
         self._task: asyncio.Task[None] | None = None
         self._takeover_ends_at = 0.0
-        self._stalls: deque[tuple[float, float]] = deque(maxlen=_SAMPLE_COUNT * len(entries))  # End time and duration.
 
     async def close(self) -> None:
         tasks = [task for entry in self._entries for task in (self._task, entry.probe_task, entry.check_task) if task]
@@ -180,8 +203,10 @@ class EntryMonitor:
             port_check = asyncio.create_task(check_port(entry.url))
             try:
                 required_health = await self._probe_other_entries(entry, get_health, required_health)
+                if get_health() < required_health and not port_check.done() and self._has_stalled(started_at):
+                    await asyncio.wait([port_check], timeout=MIN_PROBE_DEADLINE_S)
                 if get_health() < required_health and port_check.done() and port_check.result():
-                    await self._wait_for_stall_end(probe, started_at)
+                    await self._wait_for_stall_end(entry, probe, started_at)
             finally:
                 port_check.cancel()
             if (health := get_health()) < required_health:
@@ -200,25 +225,47 @@ class EntryMonitor:
                 return min(health, max_health)
         return Health.UNREACHABLE
 
-    async def _wait_for_stall_end(self, probe: asyncio.Task[None], started_at: float) -> None:
+    def _has_stalled(self, since: float) -> bool:
+        """Return whether a probe was late. If this client was the cause, it has not finished its port check either."""
+        return any(entry.get_longest_stall_s(since) > MIN_PROBE_DEADLINE_S for entry in self._entries)
+
+    def _get_shared_stall_timeout(self, entry: Entry) -> float:
+        """A probe that is still outstanding counts too, because a sudden overload has no history."""
+        now, others = monotonic(), (other for other in self._entries if other is not entry)
+        since = now - SHARED_STALL_MEMORY_S
+        return compute_shared_stall_timeout(
+            [max(other.get_longest_stall_s(since), now - other.probe_started_at) for other in others]
+        )
+
+    async def _wait_for_stall_end(self, entry: Entry, probe: asyncio.Task[None], started_at: float) -> None:
         """The timeout rises if other probes turn out late meanwhile."""
         while not probe.done():
-            stalls_s = (stall_s for ended_at, stall_s in self._stalls if ended_at > started_at - STALL_MEMORY_S)
-            if (remaining_s := started_at + compute_stall_timeout(stalls_s) - monotonic()) <= 0:
+            stalls_s = (other.get_longest_stall_s(started_at - STALL_MEMORY_S) for other in self._entries)
+            timeout_s = max(compute_stall_timeout(stalls_s), self._get_shared_stall_timeout(entry))
+            if (remaining_s := started_at + timeout_s - monotonic()) <= 0:
                 return
             await asyncio.wait([probe], timeout=remaining_s)
 
     async def _probe_entry(self, entry: Entry) -> None:
-        started_at = monotonic()
+        started_at = entry.probe_started_at = monotonic()
+
+        async def expire_probe() -> None:
+            await asyncio.sleep(PROBE_TIMEOUT_S)
+            while monotonic() - started_at < self._get_shared_stall_timeout(entry):
+                await asyncio.sleep(PROBE_TIMEOUT_S)
+            timeout.reschedule(0)
+
+        timer = asyncio.create_task(expire_probe())
         try:
-            async with asyncio.timeout(PROBE_TIMEOUT_S), self._session.get(f"{entry.url}/health") as response:
+            async with asyncio.timeout(None) as timeout, self._session.get(f"{entry.url}/health") as response:
                 await response.read()
             entry.health = Health.HEALTHY if response.status == 200 else Health.UNHEALTHY
-            entry.round_trips_s.append(monotonic() - started_at)
-            self._stalls.append((monotonic(), entry.round_trips_s[-1] - min(entry.round_trips_s)))
+            entry.record_round_trip(monotonic() - started_at)
         except CONNECTION_ERRORS:
             entry.health = Health.UNREACHABLE
-        entry.probed_at = monotonic()
+        finally:
+            timer.cancel()
+        entry.probed_at, entry.probe_started_at = monotonic(), math.inf
         if entry.health == Health.UNHEALTHY:
             for handle_suspicion in entry.list_silent_streams(entry.probed_at):
                 handle_suspicion()

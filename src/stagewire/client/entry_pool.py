@@ -55,6 +55,16 @@ def _create_session(ssl_context: ssl.SSLContext | None) -> aiohttp.ClientSession
     return aiohttp.ClientSession(connector=connector, timeout=timeout, cookie_jar=aiohttp.DummyCookieJar())
 
 
+def _describe_connection_error(url: str, error: BaseException) -> UnreachableError:
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        reason = getattr(error.certificate_error, "verify_message", error)
+        return UnreachableError(
+            f"the TLS certificate of {url} was refused ({reason}): give the node a current certificate for that host"
+            " and send it SIGHUP, or set SSL_CERT_FILE for this command if the certificate is self-signed"
+        )
+    return UnreachableError(f"{url} did not answer: {str(error) or 'timeout'}")
+
+
 class EntryPool:
     def __init__(self, urls: Sequence[str], ssl_context: ssl.SSLContext | None) -> None:
         self.session = _create_session(ssl_context)
@@ -92,7 +102,7 @@ class EntryPool:
                 last_error = error
             except CONNECTION_ERRORS as error:
                 entry.health = Health.UNREACHABLE
-                last_error = last_error or UnreachableError(f"{entry.url} did not answer: {str(error) or 'timeout'}")
+                last_error = last_error or _describe_connection_error(entry.url, error)
         assert last_error is not None
         raise last_error
 

@@ -9,6 +9,7 @@ from typing import Self
 import aiohttp
 import msgspec
 
+from stagewire.api.sse import DIGEST_HEADER
 from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, Health
 from stagewire.client.entry_pool import EntryPool
 from stagewire.client.errors import ClientError, StatusError, UnreachableError
@@ -136,6 +137,8 @@ class EventStream:
             path, body = f"/v1/requests/{self.request_id}/stream", None
         if self.last_event_id is not None:
             headers["Last-Event-ID"] = str(self.last_event_id)
+            if digest := self.response_headers.get(DIGEST_HEADER):
+                headers[DIGEST_HEADER] = digest
         response = await self._pool.session.request(
             "GET" if body is None else "POST", entry.url + path, data=body, headers=headers, timeout=_STREAM_TIMEOUT
         )

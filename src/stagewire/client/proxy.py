@@ -14,6 +14,7 @@ from stagewire.api.body_reader import BodyReader
 from stagewire.api.errors import RETRY_HEADERS, ApiError
 from stagewire.api.listener import Listener, serve_routes
 from stagewire.api.sse import (
+    DIGEST_HEADER,
     KEEP_ALIVE_FRAME,
     KEEP_ALIVE_INTERVAL_S,
     SSE_HEADERS,
@@ -24,7 +25,10 @@ from stagewire.client.async_client import AsyncClient
 from stagewire.client.errors import ClientError, StatusError, UnreachableError
 from stagewire.client.event_stream import EventStream
 
-_FORWARDED_HEADERS = ("Content-Type", "X-Request-Id", "Retry-After", "x-should-retry", "WWW-Authenticate", "Allow")
+_FORWARDED_HEADERS = (
+    *("Content-Type", "X-Request-Id", DIGEST_HEADER),
+    *("Retry-After", "x-should-retry", "WWW-Authenticate", "Allow"),
+)
 _KEY_CHECK_INTERVAL_S = 5.0
 
 
@@ -51,9 +55,13 @@ class _Proxy:
                         request.method, path, body, api_key=api_key, idempotency_key=idempotency_key
                     )
                     return web.Response(status=result.status, body=result.body, headers=_select_headers(result.headers))
-                last_event_id = read_last_event_id(request.headers)
                 stream = self._client.stream_events(
-                    path, body, api_key=api_key, idempotency_key=idempotency_key, last_event_id=last_event_id
+                    path,
+                    body,
+                    api_key=api_key,
+                    idempotency_key=idempotency_key,
+                    last_event_id=read_last_event_id(request.headers),
+                    digest=request.headers.get(DIGEST_HEADER),
                 )
                 await exit_stack.enter_async_context(stream)
             del content, body

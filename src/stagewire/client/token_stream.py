@@ -21,6 +21,7 @@ class GenerationOptions(TypedDict, total=False):
     stop: Sequence[str]
     user: str
     cache_salt: str
+    prompt_cache_key: str
     store: bool
 
 

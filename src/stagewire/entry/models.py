@@ -1,7 +1,8 @@
 """The models that an entry node serves, and the choice between two of them while one replaces the other."""
 
+import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Protocol, Self
 
@@ -10,14 +11,18 @@ from msgspec.structs import replace
 from stagewire.actor import Actor, ActorAddress, ActorSystem
 from stagewire.config import Config
 from stagewire.errors import UsageError
+from stagewire.membership import MemberRecord
 from stagewire.model.backends import create_backend
 from stagewire.model.interface import ModelBackend, Tokenizer
-from stagewire.placement.advertisement import compute_model_digest
+from stagewire.pipeline.names import STAGE_ROLE
+from stagewire.placement.advertisement import compute_model_digest, parse_advertisement
 from stagewire.placement.messages import MODEL_SELECTOR_ACTOR_ID, RequestCount, RetireModel
 from stagewire.placement.peers import has_whole_pipeline, iterate_stages
 
 # `[model]` has capacity until its first token would take this many times as long as that of `[previous_model]`.
 MAX_FIRST_TOKEN_RATIO = 2.0
+STAGE_RESTART_TIMEOUT_S = 10.0
+POLL_INTERVAL_S = 0.1
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -50,6 +55,14 @@ def load_models(config: Config, backend: ModelBackend) -> list[ServedModel]:
     return models
 
 
+def is_model_changing(entry_records: Iterable[MemberRecord]) -> bool:
+    """Return whether these entry nodes serve more than one model between them."""
+    entries = filter(None, (parse_advertisement(record.tags) for record in entry_records))
+    return (
+        len({digest for entry in entries for digest in (entry.model_digest, entry.previous_model_digest) if digest}) > 1
+    )
+
+
 class ModelLoad(Protocol):
     def estimate_first_token(self, fingerprint: str, position_count: int) -> float | None: ...
 
@@ -68,23 +81,48 @@ class ModelSelector(Actor):
         self._clock = system.environment.clock
         self._retiring_until: dict[str, float] = {}  # By fingerprint.
 
+    async def wait_for_stage_nodes(self) -> None:
+        """Wait briefly while neither model can form a pipeline, because a stopped stage may return with either one."""
+        deadline = self._clock.now() + STAGE_RESTART_TIMEOUT_S
+        while len(self._models) > 1 and self._clock.now() < deadline:
+            if any(map(self._can_form_pipeline, self._list_open_models())):
+                return
+            await asyncio.sleep(POLL_INTERVAL_S)
+
     def rank_models(self, position_count: int) -> Sequence[ServedModel]:
         """Return the models that take a new prompt of about `position_count`, the preferred one first."""
         if len(self._models) == 1:
             return self._models
-        now = self._clock.now()
-        models = [model for model in self._models if now >= self._retiring_until.get(model.backend.fingerprint, now)]
-        if len(models) < 2:
-            return models or self._models
+        models = self._list_open_models()
+        if len(models) == 1:  # Stage nodes are restarted with `[model]`, so one of them is evidence of more to come.
+            is_expected = models[0] is self._models[0] and self._has_stage_node(models[0])
+            return models if is_expected or self._can_form_pipeline(models[0]) else []
+        if not models:
+            return self._models
         current_s, previous_s = (self._estimate_first_token(model, position_count) for model in models)
         if current_s == previous_s == math.inf:  # This node has just started, or both models have an outage.
-            return sorted(models, key=self._rate_stage_nodes, reverse=True)
+            return sorted(
+                models, key=lambda model: (*self._rate_stage_nodes(model), self._has_stage_node(model)), reverse=True
+            )
         return models[::-1] if current_s > MAX_FIRST_TOKEN_RATIO * previous_s else models
 
     async def handle_call(self, sender: ActorAddress, message: RetireModel) -> RequestCount:
         if any(model.backend.fingerprint == message.fingerprint for model in self._models):
             self._retiring_until[message.fingerprint] = self._clock.now() + message.duration_s
         return RequestCount(self._load.count_streams(message.fingerprint))
+
+    def _list_open_models(self) -> list[ServedModel]:
+        now = self._clock.now()
+        return [model for model in self._models if now >= self._retiring_until.get(model.backend.fingerprint, now)]
+
+    def _can_form_pipeline(self, model: ServedModel) -> bool:
+        return self._estimate_first_token(model, 1) < math.inf or any(self._rate_stage_nodes(model))
+
+    def _has_stage_node(self, model: ServedModel) -> bool:
+        """A node that has recently stopped counts, because it may restart."""
+        digest, records = compute_model_digest(model.backend.fingerprint), self.system.membership.get_members()
+        stages = (parse_advertisement(record.tags) for record in records if record.role == STAGE_ROLE)
+        return any(stage and stage.model_digest == digest for stage in stages)
 
     def _rate_stage_nodes(self, model: ServedModel) -> tuple[bool, bool]:
         """Return whether the stage nodes of `model` hold every name of a pipeline, and whether they could."""

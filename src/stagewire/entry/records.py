@@ -24,6 +24,18 @@ class RequestRecord(msgspec.Struct, frozen=True):
     weight: float = 1.0  # Of the API key's fair share.
     is_stored: bool = True  # False erases the request from every store shortly after its outcome.
     is_background: bool = False  # It keeps its priority with no client attached.
+    has_random_id: bool = False  # Otherwise a retry may have created another request with this id.
+    has_date: bool = False  # The prompt may contain the day of `created_at`.
+
+    def belongs_to(self, owner: str) -> bool:
+        """`owner` is a principal, or a result of `format_owner`."""
+        principal, _, key_name = owner.partition(":")
+        return principal == self.principal or (bool(key_name) and key_name == self.key_name)
+
+
+def format_owner(principal: str, key_name: str) -> str:
+    """Return an owner of the requests of `principal`, and of those of every key named `key_name`."""
+    return f"{principal}:{key_name}"
 
 
 class Outcome(msgspec.Struct, frozen=True, omit_defaults=True):

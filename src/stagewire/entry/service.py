@@ -2,19 +2,24 @@
 
 import asyncio
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
+from stagewire import VERSION_TAG
 from stagewire.actor import ActorSystem
 from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
-from stagewire.entry.models import ServedModel
+from stagewire.entry.models import ServedModel, is_model_changing
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.copies import (
     QUORUM_SIZE,
+    TOKEN_MISMATCH,
     RequestCopy,
+    StoreId,
+    compute_digest,
     create_cancel_outcome,
     create_tombstone,
     decode_record,
@@ -84,7 +89,7 @@ class EntryService:
         """Return once two stores have fsynced the request. An id that already exists resumes that request.
 
         A `last_event_id` means that the client has received tokens, so the request is never created anew.
-        `check_quota` runs just before a new request starts, and refuses it by raising `OverloadedError`.
+        `check_quota` runs before a new request takes any capacity, and refuses it by raising `OverloadedError`.
         """
         if last_event_id is not None:
             return await self.resume_request(record.request_id, record.principal, last_event_id)
@@ -94,30 +99,71 @@ class EntryService:
             if result.copy is not None:
                 return await self._resume_from_lookup(record.request_id, record.principal, result)
         if record.request_id not in self._drivers:
+            check_quota()
             await self._wait_for_writable_stores()
             await self._dispatcher.reserve_capacity(record, len(self._stores.responsive_peers) + 1)
         if driver := self._drivers.get(record.request_id):
             return await self._attach_client(driver, record.principal)
         self._check_serving()
-        self._dispatcher.check_admission(record, len(self._stores.responsive_peers) + 1)
-        check_quota()
         return await self._accept_request(record, is_idempotent)
 
-    async def resume_request(self, request_id: str, principal: str, last_event_id: int | None = None) -> RequestState:
-        """Return the request's live state. If it is unfinished, this node takes it over at once."""
+    async def resume_request(
+        self, request_id: str, owner: str, last_event_id: int | None = None, digest: str | None = None
+    ) -> RequestState:
+        """Return the request's live state. If it is unfinished, this node takes it over at once.
+
+        Nodes that cannot reach each other may accept one idempotent id with different models or prompts. `digest`
+        names the one that the client's tokens belong to. Without it, the other stores must rule out a second.
+        """
+        state = await self._resume_request(request_id, owner, last_event_id)
+        if last_event_id is None or state.record.has_random_id or (state.outcome and not state.token_ids):
+            return state
+        if digest is not None:
+            if digest != compute_digest(state.record):
+                raise UnavailableError("request_conflict", "this entry node has another model or prompt for that id")
+        elif self._may_content_differ(state.record) and self._may_miss_acceptance(state.recorded_on):
+            result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
+            if result.copy is not None and result.copy.outcome and result.copy.outcome.error_code == TOKEN_MISMATCH:
+                self.actor.replicator.replicate_in_background(result.copy)
+                return self._create_snapshot(state.record, result.copy)
+            if not result.is_conclusive or self._may_miss_acceptance([*state.recorded_on, *result.answering_stores]):
+                message = (
+                    "too few entry nodes answered to tell which model and prompt the client's tokens came from; "
+                    "send the stream's X-Request-Digest header"
+                )
+                raise UnavailableError("insufficient_entry_nodes", message)
+        return state
+
+    def _may_content_differ(self, record: RequestRecord) -> bool:
+        """Return whether one body may give another record. Releases differ in their grammars and prompts."""
+        entries = self._stores.entry_records.values()
+        versions = {entry.tags.get(VERSION_TAG) for entry in entries} - {None}
+        return record.has_date or len(versions) > 1 or is_model_changing(entries)
+
+    def _may_miss_acceptance(self, known_stores: Sequence[StoreId]) -> bool:
+        """Return whether the stores outside `known_stores` could form a quorum. A lost store may be alive."""
+        stores = {*self._stores.roster.active_stores, *self._stores.list_lost_stores()}
+        return len(stores.difference(known_stores)) >= QUORUM_SIZE
+
+    async def _resume_request(self, request_id: str, owner: str, last_event_id: int | None) -> RequestState:
         self._check_serving()
         if driver := self._drivers.get(request_id):
-            return await self._attach_client(driver, principal)
+            return await self._attach_client(driver, owner)
         result = await self.actor.look_up_request(request_id, LookupMode.RESUME)
         if last_event_id is not None:
             result = result.discard_stale_failure(last_event_id + 1)
-        return await self._resume_from_lookup(request_id, principal, result)
+        return await self._resume_from_lookup(request_id, owner, result)
 
-    async def find_request(self, request_id: str, principal: str) -> RequestState:
+    async def has_request(self, request_id: str) -> bool:
+        """Return whether `submit_request` would resume an idempotent `request_id`."""
+        copy = (await self.actor.look_up_request(request_id, LookupMode.SUBMIT)).copy
+        return copy is not None and not copy.is_tombstone
+
+    async def find_request(self, request_id: str, owner: str) -> RequestState:
         """Ask the other stores even if this node drives the request, because they may have acknowledged a cancel."""
         result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
         if driver := self._drivers.get(request_id):
-            _check_principal(driver.state.record, principal)
+            _check_owner(driver.state.record, owner)
             if result.copy is not None:
                 driver.handle_copy(result.copy)
                 _check_not_erased(result.copy)
@@ -127,7 +173,7 @@ class EntryService:
             self._state_factory.check_model(driver.state.record)
             driver.update_state()
             return driver.state
-        state = await self._create_recorded_snapshot(*_get_request(request_id, principal, result))
+        state = await self._create_recorded_snapshot(*_get_request(request_id, owner, result))
         if state.outcome is None:
             orphan_status = "queued" if self._dispatcher.has_ready_pipeline() else "paused"
             state.status = result.driver.status if result.driver else orphan_status
@@ -135,22 +181,32 @@ class EntryService:
             state.cached_token_count = result.checkpoint.cached_token_count or 0
         return state
 
-    async def cancel_request(self, request_id: str, principal: str) -> RequestState:
+    async def cancel_request(self, request_id: str, owner: str) -> RequestState:
         """Return once two stores have fsynced the cancel. A request that has already ended keeps its outcome."""
-        record, copy = await self._find_copy(request_id, principal)
+        if driver := self._drivers.get(request_id):
+            _check_owner(driver.state.record, owner)
+            record, copy = driver.state.record, driver.build_copy(driver.outcome)
+        else:
+            result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
+            record, copy = _get_request(request_id, owner, result)
         if copy.outcome is None or copy.outcome.status == "cancelled":
             copy = await self._record_cancel(record, copy)
         return self._create_snapshot(record, copy)
 
-    async def delete_request(self, request_id: str, principal: str) -> None:
+    async def delete_request(self, request_id: str, owner: str) -> None:
         """Cancel the request and erase its content. Return once two stores have fsynced the tombstone."""
-        record, copy = await self._find_copy(request_id, principal)
+        replicator, unix_time = self.actor.replicator, self._context.clock.get_unix_time()
+        result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
+        if result.copy is not None and result.copy.is_tombstone:  # The call that created it may have failed.
+            await replicator.replicate_tombstone(result.copy)
+        record, copy = _get_request(request_id, owner, result)
+        if copy.outcome is None and len(self._stores.list_writable_stores()) >= QUORUM_SIZE:
+            with suppress(UnavailableError):  # A disk that has just filled up still takes the tombstone.
+                copy = await self._record_cancel(record, copy)
+        await replicator.replicate_tombstone(create_tombstone(copy, "deleted", unix_time))
         if copy.outcome is None:
-            copy = await self._record_cancel(record, copy)
-        await self._wait_for_writable_stores()
-        await self.actor.replicator.replicate_copy(
-            create_tombstone(copy, "deleted", self._context.clock.get_unix_time())
-        )
+            cancelled = replace(copy, outcome=create_cancel_outcome(unix_time))
+            self._finish_reporter.report_request(self._create_snapshot(record, cancelled))
 
     def check_health(self) -> str | None:
         """Return why this node should receive no prompts, or None."""
@@ -203,12 +259,6 @@ class EntryService:
             self.actor.synchronizer.publish_store()
         return True
 
-    async def _find_copy(self, request_id: str, principal: str) -> tuple[RequestRecord, RequestCopy]:
-        if driver := self._drivers.get(request_id):
-            _check_principal(driver.state.record, principal)
-            return driver.state.record, driver.build_copy(driver.outcome)
-        return _get_request(request_id, principal, await self.actor.look_up_request(request_id, LookupMode.INSPECT))
-
     async def _record_cancel(self, record: RequestRecord, copy: RequestCopy) -> RequestCopy:
         await self._wait_for_writable_stores()
         outcome = create_cancel_outcome(self._context.clock.get_unix_time())
@@ -232,12 +282,13 @@ class EntryService:
         self._accepted_count += 1
         return state
 
-    async def _attach_client(self, driver: Driver, principal: str) -> RequestState:
-        _check_principal(driver.state.record, principal)
+    async def _attach_client(self, driver: Driver, owner: str) -> RequestState:
+        _check_owner(driver.state.record, owner)
         self._state_factory.check_model(driver.state.record)
-        driver.expect_client()
-        await self._wait_for_quorum(driver)
-        driver.expect_client()
+        with driver.expect_client():
+            await self._wait_for_quorum(driver)
+        if driver.outcome is not None:
+            _check_not_erased(driver.build_copy(driver.outcome))
         return driver.state
 
     async def _wait_for_quorum(self, driver: Driver) -> None:
@@ -245,14 +296,14 @@ class EntryService:
             copy = await self.actor.replicator.replicate_copy(driver.build_copy())
             driver.state.recorded_on = list(merge_store_sets(driver.recorded_on, copy.recorded_on))
 
-    async def _resume_from_lookup(self, request_id: str, principal: str, result: LookupResult) -> RequestState:
-        record, copy = _get_request(request_id, principal, result)
+    async def _resume_from_lookup(self, request_id: str, owner: str, result: LookupResult) -> RequestState:
+        record, copy = _get_request(request_id, owner, result)
         if copy.outcome is None:
             await self._takeover_slice.wait_for_turn()  # One reply can wake many resumes.
             self._check_serving()
             self._state_factory.check_model(record)
             driver = self._drivers.get(request_id) or self.actor.take_over_request(record, result, "resume")
-            return await self._attach_client(driver, principal)
+            return await self._attach_client(driver, owner)
         return await self._create_recorded_snapshot(record, copy)
 
     async def _create_recorded_snapshot(self, record: RequestRecord, copy: RequestCopy) -> RequestState:
@@ -289,11 +340,11 @@ class EntryService:
             raise UnavailableError("draining", "this entry node is shutting down; use another entry node")
 
 
-def _get_request(request_id: str, principal: str, result: LookupResult) -> tuple[RequestRecord, RequestCopy]:
+def _get_request(request_id: str, owner: str, result: LookupResult) -> tuple[RequestRecord, RequestCopy]:
     if result.copy is not None:
         _check_not_erased(result.copy)
         record = decode_record(result.copy.record)
-        _check_principal(record, principal)
+        _check_owner(record, owner)
         return record, result.copy
     if result.is_complete:
         raise _create_not_found_error(request_id)
@@ -307,8 +358,8 @@ def _check_not_erased(copy: RequestCopy) -> None:
         raise _create_not_found_error(copy.request_id)
 
 
-def _check_principal(record: RequestRecord, principal: str) -> None:
-    if record.principal != principal:
+def _check_owner(record: RequestRecord, owner: str) -> None:
+    if not record.belongs_to(owner):
         raise _create_not_found_error(record.request_id)
 
 

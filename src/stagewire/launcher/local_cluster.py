@@ -280,6 +280,7 @@ class LocalCluster:
         """Default values are omitted, so that the nodes of an older release accept the file."""
         if config not in self._config_paths:
             default_lines = {line for line in format_config(Config()).split("\n") if " = " in line}
+            default_lines.remove('backend = "synthetic"')  # `model.name` is refused without it.
             lines = [line for line in format_config(config).split("\n") if line not in default_lines]
             suffix = f"-{len(self._config_paths)}" if self._config_paths else ""
             path = self._config_paths[config] = self.root_directory / f"node-config{suffix}.toml"

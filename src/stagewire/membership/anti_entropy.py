@@ -4,6 +4,7 @@ Every ack carries the digest of its sender's table. After repeated mismatches th
 the responder returns its records in the buckets that differ, and the initiator returns those that it has newer.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from typing import Annotated
@@ -22,6 +23,9 @@ SYNC_TIMEOUT_S = 10.0
 MAX_OUTBOUND_SYNC_COUNT = 3
 # One mismatch is normal while an update spreads.
 MISMATCH_THRESHOLD = 2
+# Mismatches start one exchange in this time, after a burst of 2. On busy CPUs some update is always spreading, and a
+# handshake for each mismatch would cause further suspicions and updates.
+SYNC_INTERVAL_S = 10.0
 # After a bulk repair, other peers probably lack the same records.
 FOLLOW_UP_DELAY_S = 0.25
 
@@ -79,6 +83,7 @@ class AntiEntropy:
         self._inbound: dict[_Exchange, None] = {}
         self._outbound: dict[_Exchange, None] = {}
         self._mismatch_count = 0
+        self._next_sync_time = -math.inf
         self._follow_up_timer: Timer | None = None
         self.has_synced = False
 
@@ -96,8 +101,10 @@ class AntiEntropy:
             exchange.handle_close(CloseReason.RESET)
 
     def compare_digest(self, peer: MemberRecord, digest: int) -> None:
+        now = self._environment.clock.now()
         self._mismatch_count = 0 if digest == self._table.digest else self._mismatch_count + 1
-        if self._mismatch_count >= MISMATCH_THRESHOLD or not self.has_synced:
+        if (self._mismatch_count >= MISMATCH_THRESHOLD and now >= self._next_sync_time) or not self.has_synced:
+            self._next_sync_time = max(self._next_sync_time + SYNC_INTERVAL_S, now) if self.has_synced else -math.inf
             self.start_sync(peer.address, peer.node_id)
 
     def start_sync(self, address: Address, node_id: NodeId) -> None:
@@ -149,7 +156,8 @@ class AntiEntropy:
         self._send_state(exchange, indexes, self._table.get_bucket_records(indexes))
 
     def _handle_state(self, exchange: _Exchange, state: SyncState) -> None:
-        difference_count = self._merger.merge_state(state.live_records, state.tombstones)
+        live_ids, sent_count = set(self._table.live_ids), 0
+        self._merger.merge_state(state.live_records, state.tombstones)
         if exchange in self._outbound:
             peer_records = {record.node_id: record for record in state.live_records}
             peer_records.update((t.record.node_id, t.record) for t in state.tombstones if not t.is_provisional)
@@ -159,16 +167,19 @@ class AntiEntropy:
                 if is_newer_record(record, peer_records.get(record.node_id))
             ]
             self._send_state(exchange, [], records)
-            difference_count += sum(record.is_live for record in records)
+            peer_ids = {record.node_id for record in state.live_records}
+            sent_count = sum(record.is_live and record.node_id not in peer_ids for record in records)
         elif exchange.joiner_id:
             # Until its first probe it is no other node's contact, and the digest cannot reveal a missed suspicion.
             self._contacts.add_contact(exchange.joiner_id)
             self._merger.repeat_suspicions(exchange.start_time)
         exchange.connection.close()
         self.remove_exchange(exchange)
-        if difference_count >= BULK_RECORD_COUNT and self._follow_up_timer is None:
-            self._mismatch_count = MISMATCH_THRESHOLD
-            self._follow_up_timer = self._environment.clock.call_later(FOLLOW_UP_DELAY_S, self._start_follow_up)
+        # Only joins, deaths and revivals count. Busy CPUs change the records of live members all the time.
+        if len(live_ids.symmetric_difference(self._table.live_ids)) + sent_count >= BULK_RECORD_COUNT:
+            self._mismatch_count, self._next_sync_time = MISMATCH_THRESHOLD, -math.inf
+            if self._follow_up_timer is None:
+                self._follow_up_timer = self._environment.clock.call_later(FOLLOW_UP_DELAY_S, self._start_follow_up)
         if not self.has_synced:
             self.has_synced = True
             self._on_first_sync()

@@ -16,6 +16,8 @@ from stagewire.transport.interface import Address, Environment, NodeId
 # Counted in periods that ran, so that a pause of this node does not discard the pings whose acks are buffered.
 PING_EXPIRY_PERIOD_COUNT = 5
 MAX_ROUND_TRIP_S = 5.0  # A longer sample measures a pause.
+DISTANCE_SAMPLE_COUNT = 3
+NEAR_ROUND_TRIP_S = 0.01  # Queueing only lengthens a sample, so a shorter one needs no repetition.
 
 AckCallback = Callable[[NodeId, Ack], None]
 
@@ -40,7 +42,8 @@ class Channel:
         self._sequence = 0
         self._period_index = 0
         self._pending_pings: dict[int, _PendingPing] = {}
-        self.round_trips: dict[NodeId, RoundTripEstimate] = {}
+        self.round_trips: dict[NodeId, RoundTripEstimate] = {}  # With the waits at both ends, as timeouts need them.
+        self.distance_samples: dict[NodeId, tuple[float, ...]] = {}  # The last round trips, without those waits.
         self._cluster_round_trip: RoundTripEstimate | None = None  # Of periodic probes, whose targets are random.
         self._close_time = -math.inf
         table.subscribe(self._handle_change)
@@ -91,13 +94,19 @@ class Channel:
         return self._sequence
 
     def send_ack(self, address: Address, recipient_id: NodeId, ping: Ping) -> None:
-        self.send_message(address, recipient_id, Ack(ping.sequence, self._get_view(recipient_id), self._table.digest))
+        wait_s = self._environment.network.get_datagram_wait_s()
+        ack = Ack(ping.sequence, self._get_view(recipient_id), self._table.digest, wait_s)
+        self.send_message(address, recipient_id, ack)
 
     def handle_ack(self, sender_id: NodeId, ack: Ack) -> None:
         ping = self._pending_pings.pop(ack.sequence, None)
         if ping is None:
             return
         sample_s = self._environment.clock.now() - ping.send_time
+        if self._table.get_live_peer(sender_id):
+            distance_s = max(0.0, sample_s - ack.wait_s - self._environment.network.get_datagram_wait_s())
+            samples = *self.distance_samples.get(sender_id, ()), distance_s
+            self.distance_samples[sender_id] = samples[-DISTANCE_SAMPLE_COUNT:]
         if sample_s <= MAX_ROUND_TRIP_S and self._table.get_live_peer(sender_id):
             self.round_trips[sender_id] = update_round_trip(self.round_trips.get(sender_id), sample_s)
             if ping.is_periodic:
@@ -126,3 +135,4 @@ class Channel:
     def _handle_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
         if old and new is None:
             self.round_trips.pop(old.node_id, None)
+            self.distance_samples.pop(old.node_id, None)

@@ -13,8 +13,9 @@ from stagewire.transport.interface import Environment, Timer
 class PredecessorMonitor:
     """Each node is responsible for the members before it in id order, up to `monitored_member_count` unsuspected ones.
 
-    It confirms the suspects among them. While several members are suspects, more have probably failed, so it probes
-    the unsuspected ones too. Ids are random, so a member's monitors are unlikely to fail with it.
+    It confirms the suspects among them. While several suspects are unreachable, more have probably failed, so it probes
+    the unsuspected ones too. Suspects with open ports do not count: they may share busy CPUs, which probes would load
+    further. Ids are random, so a member's monitors are unlikely to fail with it.
     """
 
     def __init__(
@@ -45,13 +46,14 @@ class PredecessorMonitor:
         self._timer = None
         live_ids, remaining_count = self._table.live_ids, self._settings.monitored_member_count
         local_index = bisect.bisect_left(live_ids, self._environment.node_id)
+        is_mass_failure = self._suspicions.count_unreachable() > 1
         for distance in range(1, len(live_ids)):
             if remaining_count == 0:
                 return
             record = self._table.records[live_ids[local_index - distance]]
             if record.status is MemberStatus.ALIVE:
                 remaining_count -= 1
-                if len(self._suspicions) > 1:
+                if is_mass_failure:
                     self._prober.probe_member(record)
             elif self._suspicions.needs_local_report(record.node_id):
                 self._prober.probe_indirectly(record)

@@ -69,8 +69,8 @@ class RecordMerger:
                 self._broadcasts.add_update(node_id, Announcement(record))
             self._table.store_record(record, age_s=age_s)
 
-    def merge_state(self, live_records: Iterable[MemberRecord], tombstones: Iterable[Tombstone]) -> int:
-        """Merge a peer's anti-entropy state. Return the number of differences that concern live members."""
+    def merge_state(self, live_records: Iterable[MemberRecord], tombstones: Iterable[Tombstone]) -> None:
+        """Merge a peer's anti-entropy state."""
         table = self._table
         new_records = []
         for record in live_records:
@@ -81,7 +81,8 @@ class RecordMerger:
                 table.store_record(record)  # Retract a death that was declared in isolation.
         for record in new_records:
             self.merge_record(record, should_gossip=len(new_records) < BULK_RECORD_COUNT)
-        return len(new_records) + sum(self._merge_tombstone(tombstone) for tombstone in tombstones)
+        for tombstone in tombstones:
+            self._merge_tombstone(tombstone)
 
     def merge_status_change(self, change: StatusChange) -> None:
         if change.node_id == self._environment.node_id:
@@ -130,17 +131,14 @@ class RecordMerger:
                 self._table.store_record(record.replace_status(MemberStatus.DEAD), age_s=age_s)
         self._table.collect_tombstones()
 
-    def _merge_tombstone(self, tombstone: Tombstone) -> bool:
-        """Return whether the record of a live member changed."""
+    def _merge_tombstone(self, tombstone: Tombstone) -> None:
         record = tombstone.record
         current = self._table.records.get(record.node_id)
         if current is None:
             if tombstone.age_s < self._settings.max_shared_age_s:
                 self._table.store_record(record, age_s=tombstone.age_s, is_provisional=tombstone.is_provisional)
-            return False
-        if not tombstone.is_provisional:
+        elif not tombstone.is_provisional:
             self.merge_record(record, should_gossip=False, age_s=tombstone.age_s)
-        return current.is_live and self._table.records[record.node_id] is not current
 
     def _declare_death(self, record: MemberRecord) -> None:
         self._counters["declared_deaths"] += 1

@@ -53,6 +53,7 @@ class Ack(_Tagged, frozen=True, tag=3):
     sequence: int
     recipient_view: RecipientView
     digest: int
+    wait_s: float = 0.0  # For which the ping waited in the sender's socket.
 
 
 class PingRequest(_Tagged, frozen=True, tag=4):

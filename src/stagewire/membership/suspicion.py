@@ -80,6 +80,9 @@ class SuspicionTimers:
         suspicion = self._suspicions.get(node_id)
         return suspicion is not None and bool(suspicion.is_unreachable)
 
+    def count_unreachable(self) -> int:
+        return sum(bool(suspicion.is_unreachable) for suspicion in self._suspicions.values())
+
     def needs_local_report(self, node_id: NodeId) -> bool:
         """Return whether the failure of this node's probe would be a confirmation that the suspicion still lacks."""
         reporter_ids = self.get_reporter_ids(node_id)

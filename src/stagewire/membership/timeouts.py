@@ -9,8 +9,6 @@ from stagewire.membership.settings import MembershipSettings
 class RoundTripEstimate(NamedTuple):
     smoothed_s: float
     deviation_s: float
-    # Follows a lower sample at once and a higher one slowly, so it excludes queueing and path setup.
-    baseline_s: float
 
     @property
     def upper_bound_s(self) -> float:
@@ -20,12 +18,11 @@ class RoundTripEstimate(NamedTuple):
 def update_round_trip(estimate: RoundTripEstimate | None, sample_s: float) -> RoundTripEstimate:
     """Apply TCP's estimator (RFC 6298) to `sample_s`."""
     if estimate is None:
-        return RoundTripEstimate(sample_s, sample_s / 2, sample_s)
+        return RoundTripEstimate(sample_s, sample_s / 2)
     error_s = sample_s - estimate.smoothed_s
     return RoundTripEstimate(
         estimate.smoothed_s + error_s / 8,
         estimate.deviation_s + (abs(error_s) - estimate.deviation_s) / 4,
-        min(sample_s, estimate.baseline_s + (sample_s - estimate.baseline_s) / 4),
     )
 
 

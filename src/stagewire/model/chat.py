@@ -74,12 +74,14 @@ class OutputSyntax(msgspec.Struct, frozen=True, omit_defaults=True):
     reasoning_end: Marker | None = None
     call_start: Marker | None = None
     call_headers: tuple[str, ...] = ()  # An answer that begins with one of these is a call, with no marker.
+    call_names: tuple[str, ...] = ()  # So is one that begins with any spelling of the header of one of these tools.
 
 
 class Prompt(msgspec.Struct, frozen=True):
     token_ids: list[int]
     grammar: str = ""
     syntax: OutputSyntax | None = None  # None means that all of the output is content.
+    has_date: bool = False  # The chat template reads `Conversation.created_at`.
 
 
 class ChatTokenizer(Tokenizer, Protocol):

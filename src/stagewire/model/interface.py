@@ -1,6 +1,7 @@
 """The interface between the runtime and a model backend."""
 
 from collections.abc import Mapping, Sequence
+from concurrent.futures import Future
 from typing import Any, Literal, Protocol, runtime_checkable
 
 import msgspec
@@ -82,6 +83,10 @@ class Sample(msgspec.Struct, array_like=True, gc=False):
     logprobs: bytes = b""  # Opaque to the runtime, and empty unless the request asks for them.
 
 
+def wait_for_sample(sample: Sample | Future[Sample]) -> Sample:
+    return sample.result() if isinstance(sample, Future) else sample
+
+
 class StageModel(Protocol):
     """The layers of one stage. No result may depend on how positions and sequences are grouped into calls."""
 
@@ -97,8 +102,13 @@ class StageModel(Protocol):
         `activations` holds the next `position_counts[i]` positions of `caches[i]`, for each i in turn.
         """
 
-    def sample_tokens(self, states: Sequence[SamplingState], activations: Sequence[memoryview]) -> list[Sample]:
-        """On the last stage, return each sequence's next token, from the activation of its last position."""
+    def sample_tokens(
+        self, states: Sequence[SamplingState], activations: Sequence[memoryview]
+    ) -> Sequence[Sample | Future[Sample]]:
+        """On the last stage, return each sequence's next token, from the activation of its last position.
+
+        A future delays or fails only its own sequence, and is cancelled if that closes. It must not read `activations`.
+        """
 
 
 class Detokenizer(Protocol):

@@ -1,6 +1,8 @@
 """The content of `Sample.logprobs`. It is part of the request log's format."""
 
-from collections.abc import Sequence
+import contextlib
+import itertools
+from collections.abc import Iterator, Sequence
 
 import msgspec
 
@@ -33,3 +35,23 @@ def describe_logprobs(data: bytes) -> dict[str, object]:
 
 def _describe_logprob(entry: TokenLogprob) -> dict[str, object]:
     return {"token": entry.get_text(), "logprob": entry.logprob, "bytes": list(entry.token_bytes)}
+
+
+def label_logprobs(data: bytes) -> tuple[str, float, dict[str, float]]:
+    """Return the sampled token's label and logprob, and the logprobs of it and its alternatives by distinct labels."""
+    sampled, *alternatives = decode_logprobs(data)
+    logprobs: dict[str, float] = {}
+    labels = {}
+    for entry in alternatives if sampled in alternatives else [*alternatives, sampled]:
+        labels[entry] = label = next(label for label in _generate_labels(entry.token_bytes) if label not in logprobs)
+        logprobs[label] = entry.logprob
+    return labels[sampled], sampled.logprob, logprobs
+
+
+def _generate_labels(token_bytes: bytes) -> Iterator[str]:
+    """Yield the text if it is valid UTF-8, then OpenAI's escaped form, then that form with a number."""
+    with contextlib.suppress(UnicodeDecodeError):
+        yield token_bytes.decode()
+    escaped = "bytes:" + "".join(f"\\x{byte:02x}" for byte in token_bytes)
+    yield escaped
+    yield from (f"{escaped}#{number}" for number in itertools.count(2))

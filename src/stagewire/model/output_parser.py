@@ -1,5 +1,6 @@
 """Splits a request's output into reasoning, content and tool calls, one token at a time."""
 
+import itertools
 import re
 from collections.abc import Callable
 from typing import Literal
@@ -11,7 +12,12 @@ from stagewire.model.chat import Marker, OutputSyntax
 ItemKind = Literal["reasoning", "content", "call"]
 Delta = tuple[int, str]  # The index of an item, and the text that is appended to it.
 
-_CALL_HEADER = re.compile(r'\{"name": "([^"]+)", "\w+": ')
+# Models spell a header in several ways. These are its JSON tokens, between which any whitespace may stand.
+_TYPE_TOKENS = ("{", '"type"', ":", '"function"', ",")
+HEADER_OPENINGS = (("{",), _TYPE_TOKENS, (*_TYPE_TOKENS, '"function"', ":", "{"))  # They precede `"name"`.
+ARGUMENTS_KEYS = ('"arguments"', '"parameters"')
+_CALL_HEADER = re.compile(r'"name"\s*:\s*"([^"]+)"\s*,\s*"\w+"\s*:(?: |(?=\{))')
+_STRING_OR_WHITESPACE = re.compile(r'("[^"]*"?)|[ \t\n]+')
 
 
 class OutputItem(msgspec.Struct):
@@ -37,6 +43,10 @@ class OutputParser:
     def __init__(self, syntax: OutputSyntax) -> None:
         self.items: list[OutputItem] = []
         self._syntax = syntax
+        self._compact_headers = tuple(
+            f'{"".join(opening)}"name":"{name}",{key}:'
+            for name, opening, key in itertools.product(syntax.call_names, HEADER_OPENINGS, ARGUMENTS_KEYS)
+        )
         self._parse_section: Callable[[str], None] = self._parse_answer_start
         if syntax.reasoning_end and not syntax.reasoning_start:
             self._parse_section = self._parse_reasoning
@@ -102,9 +112,12 @@ class OutputParser:
     def _parse_answer_start(self, text: str) -> None:
         text = self._take_held_text() + text
         text, start = text.lstrip("\n") if self._has_reasoned else text, text.lstrip(" \n")
-        if start.startswith(self._syntax.call_headers):
+        headers = self._syntax.call_headers
+        if self._compact_headers and start.startswith("{"):
+            start, headers = _STRING_OR_WHITESPACE.sub(r"\1", start), self._compact_headers
+        if start.startswith(headers):
             self._parse_section = self._parse_separator
-        elif not start or any(header.startswith(start) for header in self._syntax.call_headers):
+        elif not start or any(header.startswith(start) for header in headers):
             self._held_text = text
             return
         else:

@@ -7,7 +7,7 @@ import msgspec
 from stagewire.config import ModelConfig
 from stagewire.model.backends import create_backend
 from stagewire.model.chat import OutputSyntax
-from stagewire.model.interface import FinishReason, SamplingParams, SamplingState
+from stagewire.model.interface import FinishReason, SamplingParams, SamplingState, wait_for_sample
 from stagewire.model.output_parser import Delta, OutputParser
 from stagewire.model.output_text import OutputText
 
@@ -64,7 +64,7 @@ class ReferenceModel:
                 activations = self._stages[0].embed_tokens(pending_ids[start : start + chunk_positions])
                 for forward, cache in steps:
                     forward([cache], [len(activations) // activation_bytes], activations)
-            sample = self._stages[-1].sample_tokens([state], [activations[-activation_bytes:]])[0]
+            sample = wait_for_sample(self._stages[-1].sample_tokens([state], [activations[-activation_bytes:]])[0])
             if (token_id := sample.token_id) is None:
                 return
             yield token_id, sample.logprobs

@@ -1,6 +1,7 @@
 """The synthetic model: integer arithmetic in which each output depends on every input byte and every KV row."""
 
 import hashlib
+import os
 import struct
 from collections.abc import Sequence
 
@@ -10,6 +11,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64, xxh3_64_intdigest
 
 from stagewire.config import ModelConfig
+from stagewire.errors import UsageError
 from stagewire.model.block_pool import PooledBlock, create_block
 from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, Sample, SamplingState
 from stagewire.model.synthetic_tokenizer import VOCABULARY_SIZE, SyntheticTokenizer
@@ -132,6 +134,7 @@ class SyntheticBackend:
     is_blocking = False
 
     def __init__(self, config: ModelConfig) -> None:
+        _check_config(config)
         self._config = config
         self.model_id = config.name or "synthetic"
         self.activation_bytes = config.activation_bytes
@@ -154,6 +157,20 @@ class SyntheticBackend:
             digest.update(data)
             block.backend_state = digest
         return block
+
+
+def _check_config(config: ModelConfig) -> None:
+    """Refuse the settings that select a real model, so that random words are never mistaken for its output."""
+    is_real_by_key = {
+        "name": config.name is not None and ("/" in config.name or os.path.isdir(config.name)),
+        "revision": config.revision is not None,
+        "weight_format": config.weight_format != "checkpoint",
+    }
+    if key := next((key for key, is_real in is_real_by_key.items() if is_real), None):
+        raise UsageError(
+            f"model.{key} = {getattr(config, key)!r} selects a real model, but the synthetic backend writes random "
+            'words: set backend = "transformers"'
+        )
 
 
 def _copy_digest(block: KvBlock | None) -> xxh3_64 | None:

@@ -3,9 +3,9 @@
 import abc
 from collections.abc import Callable, Sequence
 
-from stagewire import __version__
+from stagewire import VERSION_TAG, __version__
 from stagewire.actor import ActorSystem
-from stagewire.api.health import VERSION_TAG, build_health_body
+from stagewire.api.health import build_health_body
 from stagewire.config import Config
 from stagewire.membership import Membership, MembershipSettings
 from stagewire.model.backends import create_backend

@@ -41,12 +41,11 @@ class StageNode(Node):
             stage_index=stage_index,
             pipeline=pipeline,
         )
-        self.link_prober = LinkProber(self.system, self.backend.activation_bytes, lambda: self.stage.link_rates)
+        self.link_prober = LinkProber(self.system, self.backend.activation_bytes)
 
     async def start(self) -> None:
         self.membership.start()
         self.claimant.start()
-        self.link_prober.start()
 
     async def prepare_drain(self, report_delay: Callable[[str], None]) -> None:
         self.claimant.begin_drain()

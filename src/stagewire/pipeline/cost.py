@@ -10,22 +10,14 @@ from stagewire.transport.buffers import MAX_POOLED_BYTES
 ASSUMED_LINK_BYTES_PER_S = 16e6  # For a link that has no measurement.
 # Waking the receiver of a frame and dispatching it. This precedes the pass, so no pass time includes it.
 FRAME_OVERHEAD_S = 50e-6
-EFFICIENT_FRAME_BYTES = 2**18  # The transport decrypts this much without a copy. Smaller frames cost more CPU time.
+EFFICIENT_FRAME_BYTES = 2**19  # Smaller frames cost more CPU time for each byte.
 FRAME_HEADER_BYTES = 200  # Of a micro-batch, with those of TCP and IP.
 NOTICEABLE_DELAY_S = 0.1  # A user does not notice a shorter pause in a stream, so none is worth a reaction.
-TOKEN_INTERVAL_FACTOR = 3 / 2  # The default token interval target, as a multiple of the token time without prefill.
+PROMPT_SHARE = 1 / 3  # Of a device, while tokens wait too, unless a token interval is configured.
+REPLAY_SHARE = 3 / 4  # Replays cannot be refused. The remainder keeps a mass replay from silencing healthy streams.
 MAX_FIXED_COST_SHARE = 1 / 16  # A larger batch saves too little to repay the time for which it holds a stage.
 MIN_BATCHING_GAIN = 1.03
-MIN_DECODE_SHARE = 1 / 4  # So that a mass replay cannot silence healthy streams.
-MAX_DECODE_SHARE = 9 / 10
-
-
-def compute_decode_share(lateness: float, on_time_share: float = 1 / TOKEN_INTERVAL_FACTOR) -> float:
-    """Return decode's share of a stage while prompts wait that would take `lateness` times their allowed time.
-
-    With the square root, tokens and prompts miss their targets by about the same factor.
-    """
-    return max(min(on_time_share, MAX_DECODE_SHARE) / math.sqrt(max(1.0, lateness)), MIN_DECODE_SHARE)
+SETUP_ROUND_TRIPS = 4  # Of a fetch. A new connection takes three, and the question takes one.
 
 
 class PassCost(msgspec.Struct, array_like=True, gc=False):
@@ -35,6 +27,10 @@ class PassCost(msgspec.Struct, array_like=True, gc=False):
     token_s: float = 0.0  # For each decoded token.
     position_s: float = 0.0  # For each position of a prompt or a replay.
     context_s: float = 0.0  # For each pair of a new position and an earlier position of its sequence.
+
+    def predict_pass(self, batch_count: int, token_count: int, position_count: int, context_count: int) -> float:
+        variable_s = token_count * self.token_s + position_count * self.position_s + context_count * self.context_s
+        return batch_count * self.fixed_s + variable_s
 
 
 class PipelineCost(msgspec.Struct, array_like=True):
@@ -49,7 +45,7 @@ class PipelineCost(msgspec.Struct, array_like=True):
     ring_time_s: float = 0.0  # For a small message to pass every stage.
     kv_capacity: int = 0  # In blocks: the smallest of the stages.
     activation_bytes: int = 1
-    is_stale: bool = False  # No recent prompt has shown the rate of the pipeline, or of one of its links.
+    is_stale: bool = False  # Unused. It keeps the later fields at their index on the wire.
     achieved_position_s: float = 0.0  # The time for one position during recent backlogs.
     min_ring_time_s: float = 0.0  # In this epoch. `ring_time_s` also includes the waits at busy stages and links.
 
@@ -108,32 +104,29 @@ class PipelineCost(msgspec.Struct, array_like=True):
         # Fewer frames also save CPU time, so a larger chunk is better unless it leaves the later stages idle.
         size = max(size, min(self.get_min_chunk_size(), spread_count / 4))
         # Powers of two fill the tiles of a model's kernels, and let frames reuse each other's buffers.
-        return max(1, min(1 << int(size * 2**0.5).bit_length() >> 1, MAX_POOLED_BYTES // self.activation_bytes))
+        return max(1, min(1 << round(math.log2(max(size, 1))), MAX_POOLED_BYTES // self.activation_bytes))
 
-    def estimate_position_time(self, stream_count: int, context_count: float = 0.0, lateness: float = 1.0) -> float:
+    def estimate_position_time(self, stream_count: int = 0, context_count: float = 0.0) -> float:
         """Return the predicted time for one prompt position, or the achieved one if that is longer."""
-        return max(self.predict_position_time(stream_count, context_count, lateness), self.achieved_position_s)
+        return max(self.predict_position_time(stream_count, context_count), self.achieved_position_s)
 
-    def get_assumed_position_time(self) -> float:
-        """Return what a queued position may cost, as long as no recent prompt has confirmed the pipeline's rate."""
-        return self.activation_bytes / ASSUMED_LINK_BYTES_PER_S if self.is_stale else 0.0
+    def get_assumed_rate(self) -> float:
+        """Return the positions per second of a link that has no measurement."""
+        return ASSUMED_LINK_BYTES_PER_S / self.activation_bytes
 
     def get_min_chunk_size(self) -> float:
         """Return the positions of a frame that repays its system calls, or fewer if a user would notice their time."""
-        position_s = max(self.slowest.position_s, self.slowest_link_s)
-        return min(EFFICIENT_FRAME_BYTES / self.activation_bytes, NOTICEABLE_DELAY_S / 4 / position_s, BLOCK_POSITIONS)
+        # A token may wait for two frames on each link. On saturated cores, smaller frames would only add work (S8).
+        link_size = max(NOTICEABLE_DELAY_S / 4, self.ring_time_s) / 4 / max(self.slowest_link_s, FRAME_OVERHEAD_S)
+        device_size = NOTICEABLE_DELAY_S / 4 / self.slowest.position_s
+        frame_bytes = EFFICIENT_FRAME_BYTES * max(1.0, (self.ring_time_s - self.min_ring_time_s) / NOTICEABLE_DELAY_S)
+        return min(frame_bytes / self.activation_bytes, link_size, device_size, BLOCK_POSITIONS)
 
-    def postpone_deadline(self, started_at: float, due_at: float, position_count: int) -> float:
-        """No deadline precedes the end of the prompt's own work, or one hopeless prompt would make all others late."""
-        return max(due_at, started_at + position_count * self.predict_position_time())
-
-    def predict_position_time(self, stream_count: int = 0, context_count: float = 0.0, lateness: float = 1.0) -> float:
+    def predict_position_time(self, stream_count: int = 0, context_count: float = 0.0) -> float:
         """Return the seconds between two prompt positions, beside `stream_count` decoding streams."""
         slowest = self.slowest
         device_s = (slowest.position_s + context_count * slowest.context_s) * (1 + MAX_FIXED_COST_SHARE)
         if stream_count:
-            batch_size, token_time_s = self.plan_decode(stream_count)
-            utilization = -(-stream_count // batch_size) * self.predict_occupancy(batch_size) / token_time_s
-            device_s /= 1 - utilization * compute_decode_share(lateness)
+            device_s /= 1 - min(stream_count / self.stage_count, 1) * (1 - PROMPT_SHARE)
         chunk_overhead_s = (slowest.fixed_s + FRAME_OVERHEAD_S) * self.activation_bytes / MAX_POOLED_BYTES
         return max(device_s + chunk_overhead_s, self.slowest_link_s)

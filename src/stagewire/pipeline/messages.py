@@ -9,6 +9,7 @@ import msgspec
 from stagewire.actor import ActorAddress, Message
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.pipeline.cost import PipelineCost
+from stagewire.pipeline.speed import StageSpeed
 from stagewire.transport.interface import NodeId
 
 DECODE_LANE = 1
@@ -16,7 +17,11 @@ BULK_LANES = range(16, 24)  # Prompt chunks and KV blocks are striped over these
 TOKEN_ID_BYTES = 4
 MAX_RUNNING_ATTEMPTS = 512  # On one pipeline.
 MAX_TOKEN_WAIT_S = 20.0  # As planned. The rest of the promised 30 s is for wrong estimates and for a failover.
-MAX_DEADLINE_S = 15.0  # For a prompt whose user has no others waiting, unless its own work takes longer.
+MAX_QUEUE_TIME_S = MAX_TOKEN_WAIT_S / 2  # A longer queue would add no throughput, and leave no time for a failover.
+# A prompt's position in the queue is its arrival plus this multiple of its own time. So shorter prompts overtake it,
+# but only for a bounded time (S2).
+PROMPT_LENGTH_FACTOR = 2
+MAX_STALL_FACTOR = 3 / 2  # Of a prompt's own time: its longest planned wait, if that exceeds `MAX_TOKEN_WAIT_S`.
 
 Location = tuple[NodeId, ...]  # For each stage index, a node that stores a request's KV blocks of that stage.
 
@@ -27,6 +32,11 @@ def pack_token_ids(token_ids: Sequence[int]) -> bytes:
 
 def count_blocks(position_count: int) -> int:
     return -(-position_count // BLOCK_POSITIONS)
+
+
+def compute_queue_offset(own_time_s: float, is_replay: bool) -> float:
+    """Return what stage 0 adds to an input's deadline. A replay precedes every prompt that can still wait (S2)."""
+    return -MAX_TOKEN_WAIT_S if is_replay else PROMPT_LENGTH_FACTOR * own_time_s
 
 
 class EpochMessage(Message):
@@ -49,6 +59,7 @@ class RingReport(msgspec.Struct, array_like=True):
     blocked_link: tuple[NodeId, NodeId] | None = None
     failures: dict[int, str] = msgspec.field(default_factory=dict)  # By stage index.
     uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # A stage's KV copy is incomplete.
+    stage_speeds: list[StageSpeed] = msgspec.field(default_factory=list)  # Of the stages so far.
 
 
 class EndReason(enum.StrEnum):
@@ -60,6 +71,7 @@ class EndReason(enum.StrEnum):
     MODEL_ERROR = "model_error"  # The attempt's pass failed or hung with no other sequence in it.
     BATCH_ERROR = "batch_error"  # It failed or hung with other sequences, any of which may be the cause.
     STALLED = "stalled"
+    DECLINED = "declined"
 
 
 class SequenceSpec(msgspec.Struct, array_like=True):
@@ -85,11 +97,11 @@ class SequenceSpec(msgspec.Struct, array_like=True):
 
 
 class Deadline(msgspec.Struct, array_like=True):
-    """When an attempt's first token is due. It travels as remaining time, because clocks differ."""
+    """An attempt's position in the queue, before its length is added. It is relative, because clocks differ."""
 
     remaining_s: float
     allowed_s: float  # From the request's previous token, or from its arrival.
-    token_interval_s: float | None = None  # For the later tokens. None derives it from the measured token time.
+    token_interval_s: float | None = None  # As configured. It sets the share of prompts.
 
 
 class OpenAttempt(EpochMessage, tag="open_attempt"):
@@ -100,21 +112,8 @@ class OpenAttempt(EpochMessage, tag="open_attempt"):
     deadline: Deadline
     prefix_hashes: list[int]  # Announced to every entry node once the pipeline has the prompt's blocks.
     is_preemptible: bool = False  # It has no client. `Credits` report later changes.
-
-
-class ReserveCapacity(Message, tag="reserve_capacity"):
-    """Holds KV blocks and a turn for a request that is about to be accepted, unless too many positions precede it."""
-
-    request_id: str
-    block_count: int
-    position_count: int
-    due_in_s: float
-    max_preceding_count: int
-    max_backlog_count: int  # With the positions that have later deadlines.
-
-
-class CapacityReserved(Message, tag="capacity_reserved"):
-    is_granted: bool
+    # Set while the request is not yet accepted. Stage 0 declines it if more positions wait, or if KV blocks lack (S3).
+    max_backlog_count: int | None = None
 
 
 class Credits(Message, tag="credits"):
@@ -163,6 +162,7 @@ class Prefill(msgspec.Struct, array_like=True, gc=False):
     is_waiting_for_kv: bool
     waited_s: float = 0.0
     is_opened: bool = False  # Every stage has said what it stores, so `position_count` leaves that out.
+    total_count: int = 0  # With the finished positions.
 
 
 class PipelineStatus(EpochMessage, tag="pipeline_status"):
@@ -180,6 +180,7 @@ class PipelineStatus(EpochMessage, tag="pipeline_status"):
     failures: dict[int, str] = msgspec.field(default_factory=dict)  # Why each of these stages cannot work.
     uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # As in `RingReport`.
     prefix_hashes: list[int] = msgspec.field(default_factory=list)  # Stored since the previous status.
+    stage_speeds: list[StageSpeed] = msgspec.field(default_factory=list)  # Empty unless every stage reported one.
 
     @property
     def ring_time_s(self) -> float:

@@ -3,7 +3,7 @@
 from stagewire.actor import CONTROL_LANE
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.links.bulk import BulkLinks
-from stagewire.pipeline.messages import BULK_LANES, DECODE_LANE
+from stagewire.pipeline.messages import DECODE_LANE
 from stagewire.pipeline.names import StageName
 
 
@@ -16,7 +16,7 @@ def open_neighbor_lanes(context: StageContext, links: BulkLinks, name: StageName
         if 0 in (stage, name.stage) or abs(stage - name.stage) == 1:
             context.actor.open_lane(holder.node_id, CONTROL_LANE)
         if stage == name.stage + 1:
-            for lane in (DECODE_LANE, *BULK_LANES):
-                context.actor.open_lane(holder.node_id, lane)
+            links.get_link(holder.node_id).is_successor = True  # Its round trip takes several samples.
+            context.actor.open_lane(holder.node_id, DECODE_LANE)
         if stage == (name.stage - 1) % len(holders):  # With no other pipeline, a new predecessor fetches from here.
             links.get_link(holder.node_id)

@@ -10,12 +10,11 @@ from stagewire.membership.records import MemberRecord
 from stagewire.model.interface import ModelBackend
 from stagewire.pipeline import messages, stage_messages
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.execution.health import StageHealth
 from stagewire.pipeline.execution.sequence_table import SequenceTable
 from stagewire.pipeline.execution.stage_report import StageReporter
 from stagewire.pipeline.execution.worker import Worker
-from stagewire.pipeline.head.attempt_table import AttemptTable
+from stagewire.pipeline.head.attempt_table import HeadAttemptTable
 from stagewire.pipeline.head.head import PipelineHead
 from stagewire.pipeline.links.bulk import BulkLinks
 from stagewire.pipeline.links.ring_links import RingLinks
@@ -33,13 +32,13 @@ DRAIN_POLL_INTERVAL_S = 0.02
 
 Handlers = dict[type[Message], Callable[[ActorAddress, Any], None]]
 
-_TABLE_HANDLERS: dict[type[Message], Callable[[AttemptTable, ActorAddress, Any], None]] = {
-    stage_messages.BatchFinished: AttemptTable.handle_batch,
-    stage_messages.SequenceOpened: AttemptTable.handle_opened,
-    stage_messages.SequenceFailed: AttemptTable.handle_failed,
-    messages.Credits: AttemptTable.grant_credits,
-    messages.CloseAttempt: AttemptTable.close_attempt,
-    messages.SetStandbys: AttemptTable.set_standbys,
+_TABLE_HANDLERS: dict[type[Message], Callable[[HeadAttemptTable, ActorAddress, Any], None]] = {
+    stage_messages.BatchFinished: HeadAttemptTable.handle_batch,
+    stage_messages.SequenceOpened: HeadAttemptTable.handle_opened,
+    stage_messages.SequenceFailed: HeadAttemptTable.handle_failed,
+    messages.Credits: HeadAttemptTable.grant_credits,
+    messages.CloseAttempt: HeadAttemptTable.close_attempt,
+    messages.SetStandbys: HeadAttemptTable.set_standbys,
 }
 
 
@@ -56,7 +55,6 @@ class StageActor(Actor):
         wiring_messages.Heartbeat,
         wiring_messages.EpochLeft,
         messages.OpenAttempt,
-        messages.ReserveCapacity,
         stage_messages.OpenSequence,
         stage_messages.CloseSequence,
         stage_messages.SetCopyTargets,
@@ -89,11 +87,6 @@ class StageActor(Actor):
             self._handle_member_change(None, record)
         system.membership.subscribe(self._handle_member_change)
         registry.subscribe(self._handle_name_change)
-
-    @property
-    def link_rates(self) -> dict[NodeId, float]:
-        """Bytes per second to each peer, as traffic has measured them."""
-        return self._bulk_links.get_rates()
 
     async def load_model(self, stage_index: int) -> None:
         """Load the weights of `stage_index`. Call this before claiming a name, while holding none."""
@@ -148,6 +141,7 @@ class StageActor(Actor):
             "activations_rejected_total": self.worker.rejected_count,
             "num_requests_running": len(self.worker.sequences),
             "has_lease": float(self.fence.check_lease() is not None),
+            **self.worker.speed_meter.get_statistics(),
         }
 
     def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None:
@@ -162,12 +156,6 @@ class StageActor(Actor):
                 table_handler(self.head.table, sender, message)
         elif handler := self._handlers.get(message_type):
             handler(sender, message)
-
-    async def handle_call(self, sender: ActorAddress, message: messages.ReserveCapacity) -> Message:
-        """Attempts that entry nodes opened while capacity was not yet scarce arrive during the wait."""
-        await asyncio.sleep(NOTICEABLE_DELAY_S / 4)
-        table = self.head.table if self.head else None
-        return messages.CapacityReserved(table is not None and table.reserve_capacity(message))
 
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         if address.actor_id == STAGE_ACTOR_ID:

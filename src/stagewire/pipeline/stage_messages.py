@@ -48,7 +48,7 @@ class Batch(EpochMessage, tag="batch", gc=False):
 
     number: int
     segments: list[Segment]
-    due_in_s: float = 0.0  # Orders the batches on the decode lane.
+    due_in_s: float = 0.0  # Unused. It keeps the later fields at their index on the wire.
     prefill_share: float = 0.0  # Positive on the bulk lanes: their share of a stage's time while both kinds wait.
 
 

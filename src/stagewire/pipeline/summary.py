@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from stagewire.pipeline.speed import StageSpeed
 from stagewire.transport.interface import NodeId
 
 PipelineState = Literal["ready", "other_model", "vacant", "unresponsive", "failed", "blocked", "wiring"]
@@ -22,3 +23,4 @@ class PipelineSummary(msgspec.Struct):
     failures: dict[int, str] = {}  # Why each of these stages cannot work.
     state: PipelineState = "wiring"
     fingerprint: str | None = None  # Of the model in its latest wiring.
+    stage_speeds: list[StageSpeed] = []  # By stage index, or empty.

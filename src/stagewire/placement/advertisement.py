@@ -26,6 +26,7 @@ class Advertisement(msgspec.Struct, frozen=True, omit_defaults=True):
     loading_stage: int | None = msgspec.field(name="loading", default=None)
     load_time_s: float = msgspec.field(name="load_time", default=0.0)  # Of the last load that succeeded.
     failure: str | None = None  # Why the node cannot load its weights or compute.
+    slowness: str | None = None  # The planner's verdict: how the node is much slower than its peers.
     # Of an entry node.
     previous_model_digest: str | None = msgspec.field(name="previous_model", default=None)
     stage_count: int | None = None

@@ -27,6 +27,7 @@ Members = tuple[NodeId, ...]
 @dataclass(slots=True)
 class _Outage:
     started_at: float
+    tested_at: float
     reported_link: Link | None = None
     reported_at: float = 0.0
 
@@ -42,17 +43,22 @@ class BlockedLinkMonitor:
         self._outages: dict[Members, _Outage] = {}
         self._tested_pipelines: set[Members] = set()  # Those with a test in progress.
 
-    def review_pipelines(self, summaries: Sequence[PipelineSummary]) -> None:
+    def review_pipelines(self, summaries: Sequence[PipelineSummary], max_test_count: int) -> None:
         now, old_outages, self._outages = self._environment.clock.now(), self._outages, {}
         for summary in summaries:
             if summary.state not in ("wiring", "unresponsive", "blocked") or not self._are_active(summary.stages):
                 continue
             members = tuple(filter(None, summary.stages))
-            outage = self._outages[members] = old_outages.get(members) or _Outage(now)
+            outage = self._outages[members] = old_outages.get(members) or _Outage(now, now)
             if summary.blocked_link != outage.reported_link:
                 outage.reported_link, outage.reported_at = summary.blocked_link, now
-            is_due = outage.reported_link or now - outage.started_at >= UNREADY_TIMEOUT_S
-            if is_due and members not in self._tested_pipelines:
+        # A probe opens connections, and busy CPUs make many pipelines unready at once. So few are tested at a time, and
+        # the wait before an unreported outage's next test doubles.
+        for members, outage in sorted(self._outages.items(), key=lambda item: item[1].tested_at):
+            wait_s = max(UNREADY_TIMEOUT_S, outage.tested_at - outage.started_at)
+            is_due = outage.reported_link or now - outage.tested_at >= wait_s
+            if is_due and members not in self._tested_pipelines and len(self._tested_pipelines) < max_test_count:
+                outage.tested_at = now
                 self._tested_pipelines.add(members)
                 self._actor.spawn_task(self._test_pipeline(members, outage))
 

@@ -19,13 +19,14 @@ from stagewire.placement.advertisement import (
     shorten_failure,
 )
 from stagewire.placement.drain import DrainGate
-from stagewire.placement.messages import CLAIMANT_ACTOR_ID, Suggestion
+from stagewire.placement.messages import CLAIMANT_ACTOR_ID, SpeedVerdict, Suggestion
 from stagewire.placement.peers import PeerDirectory
 from stagewire.registry import Registry
 from stagewire.transport.interface import NodeId, Timer
 
 HANDOVER_TIMEOUT_S = 5.0  # How long either side of a handover waits for the other to begin its part.
 LOAD_RETRY_INTERVAL_S = 10.0
+MIN_EJECTION_TIME_S = 60.0  # For which a spare keeps a slow verdict. It doubles until the node measures well.
 MIN_ADVERTISED_LOAD_TIME_S = 0.1  # A shorter load is not worth two more updates of the member record.
 
 
@@ -49,7 +50,7 @@ class Claimant(Actor):
     A holder learns that its successor has loaded from member records, so a handover needs no connection to it.
     """
 
-    message_types = (Suggestion,)
+    message_types = (Suggestion, SpeedVerdict)
 
     def __init__(
         self,
@@ -78,9 +79,12 @@ class Claimant(Actor):
         self._suggestion = Suggestion(None, 0, [], [])  # The last one accepted.
         self._stage_to_load = stage_index
         self._load_failure: str | None = None
+        self._load_timeout: asyncio.Timeout | None = None  # Expiring it interrupts the load in progress.
         self._replacement_ids: set[NodeId] = set()  # The nodes that advertise this one as their `replaced_id`.
         self._release_task: asyncio.Task[None] | None = None
         self._handover_timer: Timer | None = None
+        self._ejection_time_s = MIN_EJECTION_TIME_S
+        self._ejection_timer: Timer | None = None
         self._has_model_conflict = False
         self._changed = asyncio.Event()
         publish_advertisement(self._membership, self._advertisement)
@@ -117,11 +121,20 @@ class Claimant(Actor):
     def get_statistics(self) -> dict[str, float]:
         return {"is_spare": float(self._claimed_name is None)}
 
-    def receive(self, sender: ActorAddress, message: Suggestion, payload: memoryview | None) -> None:
+    def receive(self, sender: ActorAddress, message: Suggestion | SpeedVerdict, payload: memoryview | None) -> None:
+        if isinstance(message, SpeedVerdict):
+            if message.slowness is None:
+                self._ejection_time_s = MIN_EJECTION_TIME_S
+            if self._claimed_name:
+                self._publish_slowness(message.slowness)
+            return
         if self._can_accept(message):
             self._suggestion = message
-            if message.name or message.preloaded_stage is not None:
-                self._stage_to_load = message.name.stage if message.name else message.preloaded_stage
+            stage_index = message.name.stage if message.name else message.preloaded_stage
+            if stage_index not in (None, self._stage_to_load):
+                self._stage_to_load = stage_index
+                if self._load_timeout and not self._load_timeout.expired():
+                    self._load_timeout.reschedule(0)
             reason = "releasing" if self._claimed_name else None
             self._set_target(message.name, replaced_id=message.replaced_id, unavailable_reason=reason)
             self._changed.set()
@@ -180,14 +193,20 @@ class Claimant(Actor):
         clock = self.system.environment.clock
         started_at, timer = clock.now(), self.call_later(MIN_ADVERTISED_LOAD_TIME_S, self._publish_load, stage_index)
         try:
-            await self._stage.load_model(stage_index)
+            async with asyncio.timeout(None) as self._load_timeout:
+                await self._stage.load_model(stage_index)
         except Exception as error:
+            if self._load_timeout and self._load_timeout.expired():
+                self._update_advertisement(loading_stage=None, loaded_stage=None)
+                return
             description = f"{type(error).__name__}: {error}"
             self._log.write_event("model_load_failed", stage=stage_index, error=description)
             self._load_failure = f"loading stage {stage_index} failed: {description}"
         else:
             self._load_failure = None
-        timer.cancel()
+        finally:
+            self._load_timeout = None
+            timer.cancel()
         if self._load_failure:
             self._publish_failure(loading_stage=None, loaded_stage=None)
             await asyncio.sleep(LOAD_RETRY_INTERVAL_S)
@@ -208,9 +227,15 @@ class Claimant(Actor):
         self._changed.set()
         self._announce_record(self._claimed_name or self._advertisement.intended_name)
 
+    def _publish_slowness(self, slowness: str | None) -> None:
+        self._update_advertisement(slowness=slowness and shorten_failure(slowness))
+        self._announce_record(None)
+
     def _claim_name(self, name: StageName) -> None:
         if not self._detect_model_conflict(name) and self._registry.claim_name(str(name), STAGE_ACTOR_ID):
             self._claimed_name = name
+            if self._ejection_timer is not None:  # Traffic now decides when the verdict ends.
+                self._ejection_timer.cancel()
             self._set_target(None)
             self._log.write_event("name_claimed", name=str(name))
             self._announce_record(name)
@@ -251,6 +276,9 @@ class Claimant(Actor):
     def _withdraw_claim(self, reason: str) -> None:
         if name := self._claimed_name:
             self._claimed_name = None
+            if self._advertisement.slowness:
+                self._ejection_timer = self.call_later(self._ejection_time_s, self._publish_slowness, None)
+                self._ejection_time_s *= 2
             self._registry.withdraw_claim(str(name))
             self._cancel_release()
             self._clear_unavailable_reason("releasing")

@@ -36,6 +36,7 @@ class Candidate(msgspec.Struct, frozen=True, gc=False):
     model_digest: str = ""
     link_group: int | None = None  # Within its site. Links between groups are slow. None if it is unknown.
     is_slow_to_load: bool = False  # If True, a change of its stage index is a noticeable outage.
+    is_slow: bool = False  # It is much slower than its peers, and so also unreliable.
 
     @property
     def is_movable(self) -> bool:

@@ -1,19 +1,10 @@
-"""Measures a stage node's link to a peer with short trains of frames, and reports the rates of its real traffic."""
+"""Measures a stage node's link to a peer with short trains of frames."""
 
 import asyncio
 import math
-from collections.abc import Callable, Mapping
 
 from stagewire.actor import Actor, ActorAddress, ActorSystem, CallError, Message
-from stagewire.pipeline.names import ENTRY_ROLE
-from stagewire.placement.messages import (
-    LINK_SURVEY_ACTOR_ID,
-    PROBER_ACTOR_ID,
-    LinkRate,
-    ProbeFrame,
-    ProbeLink,
-    TrafficRates,
-)
+from stagewire.placement.messages import PROBER_ACTOR_ID, LinkRate, ProbeFrame, ProbeLink
 from stagewire.transport.interface import NodeId
 
 PROBE_LANE = 31
@@ -25,23 +16,14 @@ MAX_TRAIN_GROWTH = 4
 MAX_TRAIN_COUNT = 8
 SAMPLE_COUNT = 3  # Competing work only lowers a train's rate, so the estimate is the maximum of this many.
 MAX_FRAMES_PER_S = MAX_TRAIN_FRAME_COUNT / (TRAIN_TIME_S / 2)  # The longest train cannot tell faster links apart.
-REPORT_INTERVAL_S = 5.0
-REPORT_TOLERANCE = 0.25  # A rate that changed by a smaller fraction is not reported again.
 
 
 class LinkProber(Actor):
     message_types = (ProbeLink, ProbeFrame)
 
-    def __init__(
-        self, system: ActorSystem, activation_bytes: int, get_traffic_rates: Callable[[], Mapping[NodeId, float]]
-    ) -> None:
+    def __init__(self, system: ActorSystem, activation_bytes: int) -> None:
         super().__init__(system, PROBER_ACTOR_ID)
         self._payload = bytes(min(activation_bytes, MAX_FRAME_BYTES))
-        self._get_traffic_rates = get_traffic_rates
-        self._reported_rates: dict[NodeId, float] = {}
-
-    def start(self) -> None:
-        self.call_every(REPORT_INTERVAL_S, self._report_traffic_rates)
 
     def receive(self, sender: ActorAddress, message: ProbeFrame, payload: memoryview | None) -> None:
         """Discard the payload."""
@@ -86,19 +68,6 @@ class LinkProber(Actor):
             self.send(peer, ProbeFrame(), self._payload, PROBE_LANE)
         await self.call(peer, ProbeFrame(), ProbeFrame, PROBE_TIMEOUT_S, PROBE_LANE)
         return clock.now() - started_at
-
-    def _report_traffic_rates(self) -> None:
-        rates, reported = self._get_traffic_rates(), self._reported_rates
-        changes = {
-            peer_id: rate
-            for peer_id, rate in rates.items()
-            if not math.isclose(rate, reported.get(peer_id, 0.0), rel_tol=REPORT_TOLERANCE)
-        }
-        if changes:
-            self._reported_rates = {peer_id: reported.get(peer_id, 0.0) for peer_id in rates} | changes
-            for record in self.system.membership.get_members():
-                if record.role == ENTRY_ROLE and record.is_live:
-                    self.send(ActorAddress(record.node_id, LINK_SURVEY_ACTOR_ID), TrafficRates(changes))
 
 
 async def probe_link(actor: Actor, source_id: NodeId, target_id: NodeId, *, is_rate_needed: bool) -> LinkRate | None:

@@ -1,5 +1,7 @@
-"""Runs the probes that `LinkClassifier` asks for, and repeats them when real traffic contradicts the result."""
+"""Runs the probes that `LinkClassifier` asks for. A grouped host is never probed again for its own sake."""
 
+import asyncio
+import math
 import statistics
 from collections import Counter
 from collections.abc import Callable
@@ -8,167 +10,144 @@ from dataclasses import dataclass, field
 from stagewire.actor import Actor, ActorAddress, ActorSystem
 from stagewire.membership.records import MemberRecord
 from stagewire.pipeline.names import ENTRY_ROLE
-from stagewire.placement.link_groups import ATTEMPT_COUNT, LinkClassifier
+from stagewire.placement.link_groups import MAX_GROUP_COUNT, Link, LinkClassifier, RateScale, choose_test_link
 from stagewire.placement.link_prober import probe_link
-from stagewire.placement.messages import LINK_SURVEY_ACTOR_ID, SiteLinkGroups, TrafficRates
+from stagewire.placement.messages import LINK_SURVEY_ACTOR_ID, SiteLinkGroups
 from stagewire.transport.address import parse_address
 from stagewire.transport.interface import NodeId
 
-MAX_CONCURRENT_PROBE_COUNT = 64  # Each host takes part in one probe at a time.
+MAX_CONCURRENT_PROBE_COUNT = 64  # In one site. Each host takes part in one probe at a time.
+BATCH_INTERVAL_S = 0.05  # The probes that end within it are evaluated together.
+MIN_GROUP_NODE_COUNT = 4  # A cluster with fewer nodes may be noise, and is a group only if it fills a pipeline.
 # Busy CPUs also make links slow, at random. So a new group counts only if fresh probes agree with the classification.
-CONFIRMATION_PROBE_COUNT = 32
-MAX_DISAGREEMENT_COUNT = 10  # Random groups disagree with half of the probes, and real ones with far fewer.
-MIN_RESURVEY_INTERVAL_S = 60.0  # Doubles after each repeated survey, so one slow link cannot keep the probes running.
+MAX_CONFIRMATION_PROBE_COUNT = 48
+CONFIRMATION_SCORE = 12  # An agreement adds 1, and a disagreement subtracts 2. Random groups reach it in 0.3% of tests.
+RETRY_INTERVAL_S = 60.0  # After a rejection, or if load left hosts ungrouped. The retry also awaits an idle cluster.
 
 
 @dataclass(slots=True)
 class _Site:
-    classifier: LinkClassifier
-    node_ids: dict[str, NodeId] = field(default_factory=dict)  # One node of each host.
-    published_groups: dict[str, int | None] = field(default_factory=dict)  # The last complete classification.
-    probes: list[tuple[str, str, float]] = field(default_factory=list)  # The hosts and rates since then.
-    is_confirming: bool = False
-    needs_resurvey: bool = False
+    node_ids: dict[str, list[NodeId]] = field(default_factory=dict)  # By host.
+    groups: dict[str, int | None] = field(default_factory=dict)  # None for a host that fits no group.
+    rates: list[float] = field(default_factory=list)
+    is_surveying: bool = False
+    retry_at: float = math.inf
 
 
 class LinkSurvey(Actor):
     """Calls `handle_change(node_id)` when a node's group changes. Nodes on one host share a group without a probe."""
 
-    message_types = (TrafficRates, SiteLinkGroups)
+    message_types = (SiteLinkGroups,)
 
     def __init__(self, system: ActorSystem, stage_count: int, handle_change: Callable[[NodeId], None]) -> None:
         super().__init__(system, LINK_SURVEY_ACTOR_ID)
         self.probe_count = 0
         self._environment = system.environment
-        self._stage_count = stage_count
+        self._min_node_count = min(stage_count, MIN_GROUP_NODE_COUNT)
         self._handle_change = handle_change
         self._sites: dict[str, _Site] = {}
-        self._locations: dict[NodeId, tuple[str, str]] = {}  # The site and host of each surveyed node.
-        self._busy_hosts: set[str] = set()
-        self._is_leader = False
+        self._is_leader = self._is_idle = False
         self._informed_ids: set[NodeId] = set()
-        self._resurvey_at, self._resurvey_interval_s = float("-inf"), MIN_RESURVEY_INTERVAL_S
 
     def get_group(self, record: MemberRecord) -> int | None:
         site = self._sites.get(record.site)
-        return site.published_groups.get(parse_address(record.address)[0]) if site else None
+        return site.groups.get(parse_address(record.address)[0]) if site else None
 
-    def survey_nodes(self, records: list[MemberRecord]) -> None:
+    def survey_nodes(self, records: list[MemberRecord], *, is_idle: bool) -> None:
         """Classify the hosts of `records`, and forget all others. Only the leader calls this."""
-        self._is_leader = True
-        self._locations = {record.node_id: (record.site, parse_address(record.address)[0]) for record in records}
+        self._is_leader, self._is_idle = True, is_idle
         for site in self._sites.values():
             site.node_ids = {}
-        for node_id, (site_name, host) in self._locations.items():
-            self._get_site(site_name).node_ids[host] = node_id
-        for site in self._sites.values():
-            if site.needs_resurvey and self._environment.clock.now() >= self._resurvey_at:
-                site.needs_resurvey = False
-                site.classifier.restart()
-            for host in [host for host in site.classifier.groups if host not in site.node_ids]:
-                site.classifier.remove_host(host)
-        self._start_probes()
+        for record in records:
+            site = self._sites.setdefault(record.site, _Site())
+            site.node_ids.setdefault(parse_address(record.address)[0], []).append(record.node_id)
+        for name, site in self._sites.items():
+            if site.is_surveying:
+                continue
+            self._publish_groups(name, {host: group for host, group in site.groups.items() if host in site.node_ids})
+            new_count = len(site.node_ids) - len(site.groups)
+            is_retry = is_idle and self._environment.clock.now() >= site.retry_at
+            if new_count or is_retry:
+                # Ungrouped hosts may form a group with new ones, but the work stays in proportion to the new ones.
+                skipped_hosts = {host for host, group in site.groups.items() if group is None}
+                if is_retry or len(skipped_hosts) <= MAX_GROUP_COUNT * new_count:
+                    skipped_hosts, site.retry_at = set(), math.inf
+                site.is_surveying = True
+                self.spawn_task(self._survey_site(name, site, skipped_hosts))
         self._inform_planners()
 
     def pause(self) -> None:
         self._is_leader = False
         self._informed_ids.clear()
 
-    def receive(self, sender: ActorAddress, message: TrafficRates | SiteLinkGroups, payload: memoryview | None) -> None:
-        if isinstance(message, TrafficRates):
-            for peer_id, rate in message.bytes_per_s.items():
-                self._check_traffic_rate(sender.node_id, peer_id, rate)
-        elif not self._is_leader:
-            self._get_site(message.site).classifier.restart(message.groups, message.recent_rates)
-            self._publish_groups(message.site)
+    def receive(self, sender: ActorAddress, message: SiteLinkGroups, payload: memoryview | None) -> None:
+        if not self._is_leader:
+            site = self._sites.setdefault(message.site, _Site())
+            site.rates = message.recent_rates
+            if None in message.groups.values():  # The leader may die before its retry.
+                site.retry_at = self._environment.clock.now() + RETRY_INTERVAL_S
+            self._publish_groups(message.site, message.groups)
 
-    def _get_site(self, name: str) -> _Site:
-        if name not in self._sites:
-            self._sites[name] = _Site(LinkClassifier(self._stage_count))
-        return self._sites[name]
+    async def _survey_site(self, name: str, site: _Site, skipped_hosts: set[str]) -> None:
+        classifier, busy_hosts = LinkClassifier(site.groups, site.rates), set[str]()
 
-    def _start_probes(self) -> None:
-        for name, site in self._sites.items():
-            classifier = site.classifier
-            idle_hosts: dict[int | None, list[str]] = {}
-            for host, group in classifier.groups.items():
-                if host in site.node_ids and host not in self._busy_hosts:
-                    idle_hosts.setdefault(group, []).append(host)
-            for host in site.node_ids:
-                if len(self._busy_hosts) >= 2 * MAX_CONCURRENT_PROBE_COUNT:
-                    break
-                if host in classifier.groups or host in self._busy_hosts:
-                    continue
-                if (group := classifier.choose_group(host)) is None:
-                    idle_hosts.setdefault(classifier.groups[host], []).append(host)
-                elif members := idle_hosts.get(group):
-                    member_host = members.pop(self._environment.random.randrange(len(members)))
-                    self._busy_hosts |= {host, member_host}
-                    self.spawn_task(self._probe_hosts(site, host, member_host))
-            if site.is_confirming or not site.node_ids.keys() <= classifier.groups.keys():
-                continue
-            if classifier.needs_confirmation:
-                site.is_confirming = True
-                self.spawn_task(self._confirm_groups(name, site))
-            elif classifier.groups != site.published_groups:
-                self._log_rates(name)
-                self._publish_groups(name)
-                self._informed_ids.clear()
+        async def record_probe(link: Link) -> None:
+            classifier.probes.append((*link, await self._measure_rate(site, link)))
+            busy_hosts.difference_update(link)
 
-    async def _probe_hosts(self, site: _Site, host: str, member_host: str) -> None:
-        rate = await self._measure_rate(site.node_ids.get(host, ""), site.node_ids.get(member_host, ""))
-        self._busy_hosts -= {host, member_host}
-        if host in site.node_ids:
-            site.classifier.record_probe(host, member_host, rate)
-        if rate is not None:
-            site.probes.append((host, member_host, rate))
-        if self._is_leader:
-            self._start_probes()
-
-    async def _check_groups(self, site: _Site, *, tests_crossing_links: bool) -> bool:
-        """Return whether fresh probes of random links agree with the classification."""
-        classifier, disagreement_count = site.classifier, 0
-        for index in range(CONFIRMATION_PROBE_COUNT):
-            is_inside = index % 2 == 0 or not tests_crossing_links
-            link = classifier.choose_test_link(self._environment.random, is_inside)
-            if link and disagreement_count <= MAX_DISAGREEMENT_COUNT:
-                rate = await self._measure_rate(*(site.node_ids.get(host, "") for host in link))
-                disagreement_count += rate is None or (rate >= classifier.threshold) != is_inside
-        return disagreement_count <= MAX_DISAGREEMENT_COUNT
-
-    async def _confirm_groups(self, site_name: str, site: _Site) -> None:
-        classifier = site.classifier
-        groups, tested_groups = classifier.groups, {group for group in classifier.groups.values() if group is not None}
-        is_confirmed = await self._check_groups(site, tests_crossing_links=True)
-        site.is_confirming = False
-        if classifier.groups is not groups:  # The classification has restarted.
+        while True:
+            node_counts = {host: len(ids) for host, ids in site.node_ids.items() if host not in skipped_hosts}
+            links = classifier.choose_links(node_counts, busy_hosts, self._environment.random)
+            if not self._is_leader or not (links or busy_hosts):
+                break
+            for link in links[: MAX_CONCURRENT_PROBE_COUNT - len(busy_hosts) // 2]:
+                busy_hosts.update(link)
+                self.spawn_task(record_probe(link))
+            probe_count = len(classifier.probes)
+            while len(classifier.probes) == probe_count:
+                await asyncio.sleep(BATCH_INTERVAL_S)
+        groups = dict.fromkeys(skipped_hosts) | classifier.find_groups(node_counts, self._min_node_count)
+        is_confirmed = self._is_leader and await self._confirm_groups(site, classifier, groups)
+        site.is_surveying = False
+        if not self._is_leader:
             return
         if is_confirmed:
-            classifier.confirmed_groups |= tested_groups
-            return
-        self._environment.log.write_event("link_groups_rejected", site=site_name, group_count=len(tested_groups))
-        classifier.restart(dict.fromkeys(groups) | site.published_groups, classifier.recent_rates)
-        site.probes, site.needs_resurvey = [], True
-        self._postpone_resurvey()
+            site.rates = classifier.list_rates()
+            self._log_rates(name, classifier, groups)
+        else:
+            self._environment.log.write_event("link_groups_rejected", site=name, group_count=len(_count_hosts(groups)))
+            groups = dict.fromkeys(groups) | site.groups
+        if not is_confirmed or (None in groups.values() and not self._is_idle):
+            site.retry_at = self._environment.clock.now() + RETRY_INTERVAL_S
+        self._publish_groups(name, groups)
 
-    def _postpone_resurvey(self) -> None:
-        now = self._environment.clock.now()
-        is_repeated = now < self._resurvey_at + self._resurvey_interval_s
-        self._resurvey_interval_s = 2 * self._resurvey_interval_s if is_repeated else MIN_RESURVEY_INTERVAL_S
-        self._resurvey_at = now + self._resurvey_interval_s
+    async def _confirm_groups(self, site: _Site, classifier: LinkClassifier, groups: dict[str, int | None]) -> bool:
+        """Return whether `groups` has no new division, or fresh probes of random links agree with it."""
+        numbers, threshold, score = _count_hosts(groups).keys(), RateScale(classifier.list_rates()).threshold, 0
+        if len(numbers) < 2 or numbers <= set(classifier.known_groups.values()):
+            return True
+        for is_inside in (True, False) * (MAX_CONFIRMATION_PROBE_COUNT // 2):
+            link = choose_test_link(groups, self._environment.random, is_inside)
+            if link and abs(score) < CONFIRMATION_SCORE:
+                rate = await self._measure_rate(site, link)
+                score += 1 if rate is not None and (rate >= threshold) == is_inside else -2
+        return score >= CONFIRMATION_SCORE
 
-    async def _measure_rate(self, source_id: NodeId, target_id: NodeId) -> float | None:
+    async def _measure_rate(self, site: _Site, link: Link) -> float | None:
         self.probe_count += 1
+        source_id, target_id = (site.node_ids.get(host, [""])[-1] for host in link)
         result = await probe_link(self, source_id, target_id, is_rate_needed=True)
         return result.bytes_per_s if result else None
 
-    def _publish_groups(self, site_name: str) -> None:
+    def _publish_groups(self, site_name: str, groups: dict[str, int | None]) -> None:
         site = self._sites[site_name]
-        old_groups, site.published_groups = site.published_groups, dict(site.classifier.groups)
-        for record in self.system.membership.get_members():
-            host = parse_address(record.address)[0]
-            if record.site == site_name and old_groups.get(host) != site.published_groups.get(host):
-                self._handle_change(record.node_id)
+        if groups != site.groups:
+            old_groups, site.groups = site.groups, groups
+            self._informed_ids.clear()
+            for record in self.system.membership.get_members():
+                host = parse_address(record.address)[0]
+                if record.site == site_name and old_groups.get(host) != groups.get(host):
+                    self._handle_change(record.node_id)
 
     def _inform_planners(self) -> None:
         members = self.system.membership.get_members()
@@ -176,47 +155,26 @@ class LinkSurvey(Actor):
         for node_id in node_ids:
             if node_id not in self._informed_ids and node_id != self.address.node_id:
                 for name, site in self._sites.items():
-                    message = SiteLinkGroups(name, site.published_groups, list(site.classifier.recent_rates))
+                    message = SiteLinkGroups(name, site.groups, site.rates)
                     self.send(ActorAddress(node_id, LINK_SURVEY_ACTOR_ID), message)
         self._informed_ids = set(node_ids)
 
-    def _log_rates(self, site_name: str) -> None:
-        site = self._sites[site_name]
-        groups, probes, site.probes = site.classifier.groups, site.probes, []
-        if probes:
-            inside_rates = [rate for host, other, rate in probes if groups.get(host) == groups.get(other)]
-            crossing_rates = [rate for host, other, rate in probes if groups.get(host) != groups.get(other)]
-            sizes = Counter(group for group in groups.values() if group is not None)
+    def _log_rates(self, site_name: str, classifier: LinkClassifier, groups: dict[str, int | None]) -> None:
+        if probes := [(groups.get(a) == groups.get(b), rate) for a, b, rate in classifier.probes if rate]:
+            sizes = _count_hosts(groups)
             self._environment.log.write_event(
                 "link_rates_measured",
                 site=site_name,
                 probe_count=len(probes),
                 group_sizes=sorted(sizes.values(), reverse=True),
                 ungrouped_count=len(groups) - sizes.total(),
-                inside_bytes_per_s=_summarize_rates(inside_rates),
-                between_bytes_per_s=_summarize_rates(crossing_rates),
+                inside_bytes_per_s=_summarize_rates([rate for is_inside, rate in probes if is_inside]),
+                between_bytes_per_s=_summarize_rates([rate for is_inside, rate in probes if not is_inside]),
             )
 
-    def _check_traffic_rate(self, source_id: NodeId, target_id: NodeId, rate: float) -> None:
-        source, target = self._locations.get(source_id), self._locations.get(target_id)
-        if not self._is_leader or source is None or target is None or source == target or source[0] != target[0]:
-            return
-        site, hosts = self._sites[source[0]], {source[1], target[1]}
-        is_inside_group = len({site.classifier.groups.get(host) for host in hosts}) == 1
-        is_due = self._environment.clock.now() >= self._resurvey_at and not hosts & self._busy_hosts
-        if is_inside_group and is_due and rate < site.classifier.threshold:
-            self._busy_hosts |= hosts
-            self.spawn_task(self._verify_slow_link(site, source_id, target_id, hosts))
 
-    async def _verify_slow_link(self, site: _Site, source_id: NodeId, target_id: NodeId, hosts: set[str]) -> None:
-        """A busy CPU also limits real traffic, so only probes can restart the survey."""
-        rates = [await self._measure_rate(source_id, target_id) for _ in range(ATTEMPT_COUNT)]
-        self._busy_hosts -= hosts
-        now = self._environment.clock.now()
-        if now >= self._resurvey_at and all(rate is not None and rate < site.classifier.threshold for rate in rates):
-            self._postpone_resurvey()
-            if not await self._check_groups(site, tests_crossing_links=False):  # A large site always has a slow link.
-                site.classifier.restart()
+def _count_hosts(groups: dict[str, int | None]) -> Counter[int]:
+    return Counter(group for group in groups.values() if group is not None)
 
 
 def _summarize_rates(rates: list[float]) -> dict[str, int] | None:

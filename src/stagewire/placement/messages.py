@@ -28,6 +28,12 @@ class Suggestion(Message, tag="suggestion"):
     preloaded_stage: int | None = None  # With no `name`: the weights to load while the node is a spare.
 
 
+class SpeedVerdict(Message, tag="speed_verdict"):
+    """Tells a holder what to advertise, so that every entry node and every later planner knows it."""
+
+    slowness: str | None  # None if it has measured well again.
+
+
 class ProbeLink(Message, tag="probe_link"):
     """Asks a stage node to send bulk data to `peer`. The reply is a `LinkRate`."""
 
@@ -42,12 +48,6 @@ class LinkRate(Message, tag="link_rate"):
 
 class ProbeFrame(Message, tag="probe_frame"):
     """Carries the payload of a probe. Sent as a call it has none, and its reply acknowledges the earlier frames."""
-
-
-class TrafficRates(Message, tag="traffic_rates"):
-    """The rates of a stage's links that have limited its real traffic."""
-
-    bytes_per_s: dict[NodeId, float]
 
 
 class SiteLinkGroups(Message, tag="site_link_groups"):

@@ -13,7 +13,8 @@ from stagewire.pipeline.summary import PipelineSummary
 from stagewire.placement.advertisement import Advertisement, compute_model_digest, publish_advertisement
 from stagewire.placement.blocked_links import BlockedLinkMonitor
 from stagewire.placement.latency import DISTANT_ROUND_TRIP_S
-from stagewire.placement.messages import PLANNER_ACTOR_ID
+from stagewire.placement.messages import CLAIMANT_ACTOR_ID, PLANNER_ACTOR_ID, SpeedVerdict
+from stagewire.placement.outliers import OutlierDetector
 from stagewire.placement.plan import Plan, plan_models, plan_preloads
 from stagewire.placement.suggestions import SuggestionTracker
 from stagewire.placement.view import ClusterView
@@ -48,6 +49,7 @@ class Planner(Actor):
         self._view = ClusterView(self, registry, config, self._schedule_update)
         self._suggestions = SuggestionTracker(self, self._view, self._stage_count)
         self._blocked_links = BlockedLinkMonitor(self, self._view, self._replace_member)
+        self._outliers = OutlierDetector(self._view.latency.get_round_trip_s, self._view.link_faults)
         self._limits = self._view.get_limits()
         self._model_digests: list[str] = []
         self._plan: Plan = {}  # Computed and not yet submitted.
@@ -155,18 +157,28 @@ class Planner(Actor):
         self._view.expire_hold_downs()
         self._update_plan()
         if self._view.rank > 0:
-            self._blocked_links.review_pipelines([])
+            self._blocked_links.review_pipelines([], 0)
             self._view.links.pause()
             return
         summaries = self._describe_pipelines()
-        self._blocked_links.review_pipelines(summaries)
-        self._survey_links()
-        self._view.latency.update_baselines()
+        self._blocked_links.review_pipelines(summaries, _get_budget(summaries))
+        self._survey_links(is_idle=not any(summary.sequence_count for summary in summaries))
+        self._view.latency.review_nodes()
+        self._send_verdicts(summaries)
         # One review later, the pipelines of the last change are wired, and can receive the streams of the next.
         is_changing = self._is_changing()
         if not is_changing and not self._was_changing and self._death_timer is None:
             self._improve_pipelines(summaries)
         self._was_changing = is_changing
+
+    def _send_verdicts(self, summaries: Sequence[PipelineSummary]) -> None:
+        nodes, log = self._view.candidates, self.system.environment.log
+        slow_ids = [node_id for node_id, node in nodes.items() if node.is_slow]
+        for node_id, slowness in self._outliers.review_pipelines(summaries, slow_ids).items():
+            if (node := nodes.get(node_id)) and (record := self.system.membership.get_member(node_id)):
+                fields = {"member_id": node_id, "address": record.address, "name": str(node.held_name)}
+                log.write_event("member_slow" if slowness else "member_speed_restored", **fields, reason=slowness)
+                self.send(ActorAddress(node_id, CLAIMANT_ACTOR_ID), SpeedVerdict(slowness))
 
     def _is_changing(self) -> bool:
         """Return whether a node is on its way to a name."""
@@ -175,11 +187,11 @@ class Planner(Actor):
             node.name and node.name != node.held_name and node.pinned_name is None for node in nodes
         )
 
-    def _survey_links(self) -> None:
+    def _survey_links(self, *, is_idle: bool) -> None:
         view = self._view
         nodes = [node for node in view.candidates.values() if not node.is_distant]
         has_choice = len(nodes) > self._stage_count and any(node.pinned_name is None for node in nodes)
-        view.links.survey_nodes(view.list_records(nodes) if has_choice else [])
+        view.links.survey_nodes(view.list_records(nodes) if has_choice else [], is_idle=is_idle)
 
     def _replace_member(self, node_ids: list[NodeId]) -> None:
         self._update_plan()
@@ -199,9 +211,15 @@ class Planner(Actor):
         is_free_of_cost = not any(summary.sequence_count for summary in summaries) and not any(
             node.is_slow_to_load for node in self._view.candidates.values()
         )
-        max_count = None if is_free_of_cost else max(1, int(INTERRUPTED_FRACTION * len(summaries)))
+        max_count = None if is_free_of_cost else _get_budget(summaries)
         if plan := self._compute_plan(max_count):
             self._submit_plan(plan, "substitution")
         else:
             plan = self._compute_plan(max_count, slow_pipelines=slow_pipelines, may_rebalance=True)
-            self._submit_plan(plan, "locality")
+            is_ejection = any(name is None and self._view.candidates[node_id].is_slow for node_id, name in plan.items())
+            self._submit_plan(plan, "slow_member" if is_ejection else "locality")
+
+
+def _get_budget(summaries: Sequence[PipelineSummary]) -> int:
+    """Return how many pipelines may be probed or changed at once."""
+    return max(1, int(INTERRUPTED_FRACTION * len(summaries)))

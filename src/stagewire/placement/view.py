@@ -21,7 +21,7 @@ from stagewire.registry import Registry
 from stagewire.registry.registry import MAX_REMEMBERED_NAMES
 from stagewire.transport.interface import NodeId
 
-UNRELIABLE_DEATH_COUNT = 2  # Recent deaths at one address after which other spares are preferred.
+UNRELIABLE_DEATH_COUNT = 2  # Recent deaths or failures at one address after which other spares are preferred.
 FLAPPING_DEATH_COUNT = 3  # Recent deaths after which a node must also stay up for FLAP_HOLD_DOWN_S.
 FLAP_HOLD_DOWN_S = 10.0
 UNRESPONSIVE_HOLD_DOWN_S = 3.0
@@ -44,7 +44,7 @@ class ClusterView:
         self.candidates: dict[NodeId, Candidate] = {}
         self.rank = 0  # The number of live planners for this stage count with a lower node id.
         self.model_digests: list[str] = []  # Of the models that any of those planners' entry nodes serves.
-        self.latency = LatencyMonitor(actor, self._invalidate_node)
+        self.latency = LatencyMonitor(self._membership, self._invalidate_node)
         self.links = LinkSurvey(actor.system, config.model.stage_count, self._invalidate_node)
         self.link_faults = FaultHistory(self._clock)  # By node id.
         self._deaths = FaultHistory(self._clock)  # By address, which a restart keeps.
@@ -172,7 +172,7 @@ class ClusterView:
         if old is not None and new.incarnation > old.incarnation:
             self._unresponsive_until.pop(new.node_id, None)
         is_dead = new.status is MemberStatus.DEAD
-        if is_dead and old is not None and old.is_live:
+        if old is not None and old.is_live and (is_dead or _has_failure(new) > _has_failure(old)):
             self._deaths.record_fault(new.address)
         for claim in (*new.claims, *(old.claims if old and not is_dead else ())):
             if (name := parse_stage_name(claim.name)) is None:
@@ -203,7 +203,9 @@ class ClusterView:
             advertisement = _predict_advertisement(advertisement, suggestion)
         if advertisement.loading_stage is not None:
             self._time_dependent_ids[node_id] = None
-        if is_load_overdue:  # Another node may load the same weights. The first to finish claims the name.
+        # Another node may load the same weights, and the first to finish claims the name. No name awaits a preload.
+        awaited_stages = advertisement.required_stage, advertisement.target_stage
+        if is_load_overdue and advertisement.loading_stage in awaited_stages:
             advertisement = replace(advertisement, failure="overdue load")
         self._set_replaced_id(node_id, advertisement.replaced_id if advertisement.is_working else None)
         if node_id in self._replaced_ids.values() and not advertisement.is_leaving:
@@ -241,6 +243,7 @@ class ClusterView:
         is_new_free_spare = is_free and name is None and age_s < MAX_STARTUP_WAIT_S
         is_unreliable = (
             death_count >= UNRELIABLE_DEATH_COUNT
+            or advertisement.slowness is not None
             or node_id in self._unresponsive_until
             or self.link_faults.count_faults(node_id) > 0
         )
@@ -273,7 +276,12 @@ class ClusterView:
             model_digest=advertisement.model_digest,
             link_group=self.links.get_group(record),
             is_slow_to_load=advertisement.load_time_s > SLOW_LOAD_TIME_S,
+            is_slow=advertisement.slowness is not None,
         )
+
+
+def _has_failure(record: MemberRecord) -> bool:
+    return (advertisement := parse_advertisement(record.tags)) is not None and advertisement.failure is not None
 
 
 def _predict_advertisement(advertisement: Advertisement, suggestion: Suggestion) -> Advertisement:

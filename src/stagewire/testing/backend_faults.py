@@ -33,14 +33,20 @@ class BackendFaults:
         cluster.environment = {**cluster.environment, "PYTHONPATH": os.pathsep.join(filter(None, search_paths))}
         stage_config = _select_backend(cluster.config, faulty_backend.FaultyBackend)
         cluster.get_node_config = lambda spec: stage_config if spec.role == STAGE_ROLE else cluster.config
+        self._compute = cluster.config.compute
         self.hanging_load_config = _select_backend(cluster.config, faulty_backend.HangingLoadBackend)
 
     def fail_forward(self, node: NodeProcess, max_position_count: int = 0) -> None:
         """Make `forward` raise for every sequence that exceeds `max_position_count`."""
-        self._write_fault(node, str(max_position_count))
+        self._write_fault(node, f"{faulty_backend.FAIL} {max_position_count}")
 
     def hang_forward(self, node: NodeProcess) -> None:
         self._write_fault(node, faulty_backend.HANG)
+
+    def slow_forward(self, node: NodeProcess, factor: float) -> None:
+        """Make `forward` take `factor` times the configured delays."""
+        delays_ms = self._compute.batch_delay_ms, self._compute.delay_ms, self._compute.prefill_delay_ms
+        self._write_fault(node, " ".join([faulty_backend.SLOW, *(str(factor * delay / 1000) for delay in delays_ms)]))
 
     def clear_fault(self, node: NodeProcess) -> None:
         self._write_fault(node, "")

@@ -13,6 +13,7 @@ from stagewire.errors import UsageError
 from stagewire.launcher.local_cluster import ClusterError
 from stagewire.launcher.node_process import NodeProcess
 from stagewire.testing.checks import RESUME_DEADLINE_S
+from stagewire.testing.degradation import FLAP_CYCLE, STUTTER_CYCLE, DutyCycle
 from stagewire.testing.delay_relay import LinkConditions
 from stagewire.testing.faults import ActiveFault, FaultInjector
 from stagewire.testing.history import FaultRecord
@@ -62,6 +63,10 @@ def _inject_random_partition(injector: FaultInjector, target: Target) -> ActiveF
     return injector.partition_nodes(list(itertools.chain.from_iterable(samples)), kind="random-partition")
 
 
+def _create_cyclic_fault(kind: str, cycle: DutyCycle) -> FaultKind:
+    return FaultKind(lambda injector, target: injector.pause_repeatedly(kind, target.node, itertools.repeat(cycle)))
+
+
 _NODE_FAULT_KINDS = {
     "kill": FaultKind(lambda injector, target: injector.kill_node(target.node), is_loss=True),
     "silent-loss": FaultKind(
@@ -69,6 +74,11 @@ _NODE_FAULT_KINDS = {
     ),
     "pause": FaultKind(lambda injector, target: injector.pause_node(target.node)),
     "drain": FaultKind(lambda injector, target: injector.drain_node(target.node), is_loss=True),
+}
+_DEGRADATION_KINDS = {
+    "slow": FaultKind(lambda injector, target: injector.slow_forward(target.node), needs_faulty_backend=True),
+    "stutter": _create_cyclic_fault("stutter", STUTTER_CYCLE),
+    "flap": _create_cyclic_fault("flap", FLAP_CYCLE),
 }
 _create_entry_restart = functools.partial(FaultKind, is_entry_fault=True, is_restart=True)
 _create_network_fault = functools.partial(FaultKind, needs_network=True)
@@ -102,15 +112,19 @@ FAULT_KINDS = {
     "mass-loss": _create_mass_fault(_inject_mass_loss, is_loss=True),
     "pipeline-partition": _create_mass_fault(_inject_pipeline_partition),
     "random-partition": _create_mass_fault(_inject_random_partition),
+    **_DEGRADATION_KINDS,
 }
 FAULT_GROUPS = {
     "none": [],
     "process": [
         name
         for name, kind in FAULT_KINDS.items()
-        if not kind.needs_network and not kind.needs_faulty_backend and name != "cpu-saturation"
+        if not kind.needs_network
+        and not kind.needs_faulty_backend
+        and name not in ("cpu-saturation", *_DEGRADATION_KINDS)
     ],
-    "model": [name for name, kind in FAULT_KINDS.items() if kind.needs_faulty_backend],
+    "model": [name for name, kind in FAULT_KINDS.items() if kind.needs_faulty_backend and name != "slow"],
+    "degraded": list(_DEGRADATION_KINDS),
     "mass": [name for name, kind in FAULT_KINDS.items() if kind.is_mass_fault],
     "churn": ["kill", "silent-loss", "pause", "drain", "partition"],
     "all": list(FAULT_KINDS),
@@ -126,7 +140,7 @@ class PlannedFault(NamedTuple):
 @dataclass(frozen=True)
 class FaultTiming:
     interval_s: float = 5.0
-    duration_s: float = 10.0  # Of a pause, a network fault or CPU saturation.
+    duration_s: float = 10.0  # Of a fault that loses no node.
     replacement_delay_s: float = 40.0
 
     def get_duration_s(self, kind: FaultKind) -> float:

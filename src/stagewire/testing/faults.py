@@ -4,8 +4,9 @@ import contextlib
 import itertools
 import os
 import secrets
+import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
@@ -16,6 +17,7 @@ from stagewire.launcher.local_cluster import DiskState, LocalCluster
 from stagewire.launcher.node_process import Host, NodeProcess
 from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.testing.backend_faults import BackendFaults
+from stagewire.testing.degradation import SLOWDOWN_FACTOR, DutyCycle
 from stagewire.testing.delay_relay import LinkConditions
 from stagewire.testing.history import FaultRecord
 from stagewire.testing.namespace_network import RELAY_LINK, NamespaceNetwork
@@ -49,6 +51,7 @@ class FaultInjector:
     ) -> None:
         self.cluster = cluster
         self.records: list[FaultRecord] = []
+        self.slowdown_factor = SLOWDOWN_FACTOR
         self._network = network
         self._backend_faults = backend_faults
         self._core_indexes = itertools.count(os.getpid())  # Concurrent runs start at different cores.
@@ -86,6 +89,12 @@ class FaultInjector:
     def hang_forward(self, node: NodeProcess) -> ActiveFault:
         record = self.record_fault("forward-hang", [node])
         self.backend_faults.hang_forward(node)
+        return ActiveFault(record, lambda: self.backend_faults.clear_fault(node))
+
+    def slow_forward(self, node: NodeProcess) -> ActiveFault:
+        """Make the stage `slowdown_factor` times slower."""
+        record = self.record_fault("slow", [node])
+        self.backend_faults.slow_forward(node, self.slowdown_factor)
         return ActiveFault(record, lambda: self.backend_faults.clear_fault(node))
 
     def hang_load(self, node: NodeProcess) -> ActiveFault:
@@ -132,6 +141,25 @@ class FaultInjector:
         record = self._record_node_fault("pause", node)
         node.pause()
         return ActiveFault(record, node.resume)
+
+    def pause_repeatedly(self, kind: str, node: NodeProcess, cycles: Iterable[DutyCycle]) -> ActiveFault:
+        record, is_healed = self.record_fault(kind, [node]), threading.Event()
+
+        def run_cycles() -> None:
+            for cycle in cycles:
+                node.pause()
+                is_healed.wait(cycle.stopped_s)
+                node.resume()
+                if is_healed.wait(cycle.running_s) or node.is_exit_expected:
+                    return
+
+        def stop_cycles() -> None:
+            is_healed.set()
+            thread.join()
+
+        thread = threading.Thread(target=run_cycles, daemon=True)
+        thread.start()
+        return ActiveFault(record, stop_cycles)
 
     def drain_node(self, node: NodeProcess) -> ActiveFault:
         record = self._record_node_fault("drain", node)

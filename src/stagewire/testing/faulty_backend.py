@@ -4,6 +4,7 @@
 depends only on the names that every release has, and passes the arguments of `forward` through.
 """
 
+import operator
 import os
 import threading
 import time
@@ -13,7 +14,10 @@ from typing import Any
 
 from stagewire.model.synthetic import SyntheticBackend, SyntheticStage
 
-HANG = "hang"  # Any other content of the file is a number: `forward` raises for a sequence with more positions.
+# The file holds one of these words, then its numbers.
+HANG = "hang"
+FAIL = "fail"  # `forward` raises for a sequence with more than this many positions.
+SLOW = "slow"  # `forward` takes these seconds for each sequence, each token and each prompt position.
 _POLL_INTERVAL_S = 0.01
 _CONTROL_PATH = str(Path(__file__).with_name(str(os.getpid())))
 
@@ -22,9 +26,16 @@ class FaultyStage(SyntheticStage):
     def forward(self, caches: Any, *arguments: Any) -> None:
         while (fault := _read_fault()) == HANG:
             time.sleep(_POLL_INTERVAL_S)
+        kind, *values = fault.split(" ")
+        started_at, initial_counts = time.monotonic(), _list_row_counts(caches)
         super().forward(caches, *arguments)
-        if fault and any(cache.row_count > int(fault) for cache in _list_caches(caches)):
-            raise RuntimeError(f"injected failure of a sequence with more than {fault} positions")
+        if kind == FAIL and max(_list_row_counts(caches)) > int(values[0]):
+            raise RuntimeError(f"injected failure of a sequence with more than {values[0]} positions")
+        if kind == SLOW:
+            sequence_s, token_s, position_s = map(float, values)
+            counts = map(operator.sub, _list_row_counts(caches), initial_counts)
+            duration_s = sum(sequence_s + (token_s if count == 1 else count * position_s) for count in counts)
+            time.sleep(max(0.0, started_at + duration_s - time.monotonic()))
 
 
 class FaultyBackend(SyntheticBackend):
@@ -40,8 +51,9 @@ class HangingLoadBackend(FaultyBackend):
         raise AssertionError("unreachable")
 
 
-def _list_caches(caches: Any) -> Sequence[Any]:
-    return caches if isinstance(caches, Sequence) else [caches]  # Release 0.2.0 passes a single cache.
+def _list_row_counts(caches: Any) -> list[int]:
+    """Release 0.2.0 passes a single cache."""
+    return [cache.row_count for cache in (caches if isinstance(caches, Sequence) else [caches])]
 
 
 def _read_fault() -> str:

@@ -65,6 +65,11 @@ class _WorkerProcess:
         self.input.write(msgspec.json.encode(value) + b"\n")
         self.input.flush()
 
+    def wait_until_started(self) -> None:
+        if not (line := self.output.readline()):
+            raise UsageError("a load generator process did not start")
+        self.progress = msgspec.json.decode(line, type=WorkerProgress)
+
     def copy_output(self, writer: HistoryWriter) -> None:
         with self.output:
             for record in map(_WORKER_OUTPUT_DECODER.decode, self.output):
@@ -92,6 +97,7 @@ class LoadRun:
     is_fault_list_complete: bool = False
     should_poll_pipelines: bool = False  # Needed to attribute faults to streams without event logs.
     should_cancel_at_stop: bool = False  # Cancels each open stream after its next token, instead of awaiting its end.
+    stop_timeout_s: float | None = None  # Streams that are still open this long after the stop are saved unfinished.
     sample_resources: Callable[[], ResourceSample] | None = None
 
     def __enter__(self) -> Self:
@@ -115,8 +121,8 @@ class LoadRun:
             stack.callback(self._closed.set)
             group = stack.enter_context(contextlib.closing(ProcessGroup()))
             self._workers = [_WorkerProcess(group, plan) for plan in plans]
-            if not all(worker.output.readline() for worker in self._workers):
-                raise UsageError("a load generator process did not start")
+            for worker in self._workers:
+                worker.wait_until_started()
             self.started_at = time.time()
             self.writer.write_record(
                 RunStart(
@@ -204,6 +210,7 @@ class LoadRun:
                 ramp_s=self.warmup_s / 2,
                 should_poll_pipelines=self.should_poll_pipelines,
                 should_cancel_at_stop=self.should_cancel_at_stop,
+                stop_timeout_s=self.stop_timeout_s,
             )
             for worker_index in range(worker_count)
         ]

@@ -43,6 +43,7 @@ class WorkerPlan(msgspec.Struct):
     ramp_s: float
     should_poll_pipelines: bool
     should_cancel_at_stop: bool
+    stop_timeout_s: float | None = None
 
 
 class WorkerProgress(msgspec.Struct, tag="progress"):
@@ -72,18 +73,23 @@ class LoadWorker:
         plan = self._plan
         cpu_started_s = time.process_time()
         monitor = asyncio.create_task(self._monitor_streams())
-        async with self._client:
-            async with self._tasks:
-                if plan.workload.requests_per_s:
-                    self._tasks.create_task(self._run_open_loop(started_at))
-                else:
-                    for _ in range(self._loop_count):
-                        self._tasks.create_task(self._run_closed_loop())
-                await asyncio.to_thread(sys.stdin.buffer.read)
-                self._stop_requested.set()
-                self._stopped_at = time.time()
-                self._progress.utilization = (time.process_time() - cpu_started_s) / (time.time() - started_at)
-            await asyncio.gather(*(self._audit_streams(0) for _ in range(AUDIT_CONCURRENCY)))
+        with contextlib.suppress(TimeoutError):
+            async with self._client, asyncio.timeout(None) as stop_timeout:
+                async with self._tasks:
+                    if plan.workload.requests_per_s:
+                        self._tasks.create_task(self._run_open_loop(started_at))
+                    else:
+                        for _ in range(self._loop_count):
+                            self._tasks.create_task(self._run_closed_loop())
+                    await asyncio.to_thread(sys.stdin.buffer.read)
+                    self._stop_requested.set()
+                    self._stopped_at = time.time()
+                    if plan.stop_timeout_s is not None:
+                        stop_timeout.reschedule(asyncio.get_running_loop().time() + plan.stop_timeout_s)
+                    self._progress.utilization = (time.process_time() - cpu_started_s) / (time.time() - started_at)
+                await asyncio.gather(*(self._audit_streams(0) for _ in range(AUDIT_CONCURRENCY)))
+        for record in [*self._unaudited, *self._open_streams.values()]:  # Only after `stop_timeout_s`.
+            _write_line(record)
         monitor.cancel()
         self.report_progress()
 
@@ -156,9 +162,11 @@ class LoadWorker:
         """Look ended requests up once more, as late as possible, to find any that a later fault erased."""
         while len(self._unaudited) > remaining_count:
             record = self._unaudited.popleft()
-            if record.request_id and time.time() - record.sent_at < self._plan.config.entry.retention_s / 2:
-                await look_up_request(self._client, record)
-            _write_line(record)
+            try:
+                if record.request_id and time.time() - record.sent_at < self._plan.config.entry.retention_s / 2:
+                    await look_up_request(self._client, record)
+            finally:
+                _write_line(record)
 
     async def _monitor_streams(self) -> None:
         while True:

@@ -16,7 +16,16 @@ from stagewire.testing.history import FaultRecord, History, StreamRecord
 from stagewire.testing.roofline import compute_bounds
 
 # Faults that leave a node running and reachable, so that a declaration of its death is false.
-_SURVIVABLE_FAULT_KINDS = ("delay", "cpu-saturation", "tcp-block", "large-packet-loss", "forward-error", "forward-hang")
+_SURVIVABLE_FAULT_KINDS = (
+    "delay",
+    "cpu-saturation",
+    "tcp-block",
+    "large-packet-loss",
+    "forward-error",
+    "forward-hang",
+    "slow",
+    "stutter",
+)
 _MAX_SUSPICION_S = 30.0
 RECOVERY_S = 5.0
 

@@ -52,6 +52,7 @@ class WorkloadSpec(msgspec.Struct, frozen=True, kw_only=True):
     heavy_user_share: float = 0.0  # The share of requests from one further user, named "heavy".
     cache_salt: str | None = None  # Lets different users share cached prefixes.
     seed: int = 0
+    first_prompt_tokens: int | None = None  # Of each client's first request. Short ones start a loop with no backlog.
 
     def __post_init__(self) -> None:
         if self.stream_count and self.requests_per_s:
@@ -71,7 +72,7 @@ class Workload:
     def __init__(self, spec: WorkloadSpec, model: ModelConfig, worker_index: int = 0, worker_count: int = 1) -> None:
         self._spec = spec
         self._model = model
-        self._output_limit = min(MAX_OUTPUT_TOKENS, model.max_output_tokens, model.max_context_tokens // 2)
+        self._output_limit = min(MAX_OUTPUT_TOKENS, model.default_output_tokens, model.max_context_tokens // 2)
         self._worker_slice = worker_index, None, worker_count
         self._random = random.Random(f"{spec.seed}/{worker_index}")
         self._trace = load_trace(Path(spec.trace_path)) if spec.trace_path else sample_trace(spec.seed)
@@ -120,6 +121,8 @@ class Workload:
             body = self.create_request()
             remaining_count = self._random.randint(1, self._spec.output_tokens or self._output_limit)
             if remaining_count <= body["max_tokens"]:
+                if prompt_tokens := self._spec.first_prompt_tokens:
+                    return self._build_request(body["user"], [], prompt_tokens, remaining_count)
                 return body | {"max_tokens": remaining_count}
 
     def record_reply(self, body: dict[str, Any], text: str) -> None:
@@ -168,8 +171,8 @@ class Workload:
 
     def _check_limits(self) -> None:
         spec, model = self._spec, self._model
-        if (spec.output_tokens or 0) > model.max_output_tokens:
-            raise UsageError(f"{spec.output_tokens} output tokens exceed max_output_tokens = {model.max_output_tokens}")
+        if (spec.output_tokens or 0) > (output_limit := model.get_output_limit(model.max_context_tokens)):
+            raise UsageError(f"{spec.output_tokens} output tokens exceed max_output_tokens = {output_limit}")
         if (token_count := (spec.prompt_tokens or 1) + (spec.output_tokens or 1)) > model.max_context_tokens:
             raise UsageError(f"{token_count} tokens exceed max_context_tokens = {model.max_context_tokens}")
         if spec.requests_per_s and not any(row.interval_s for row in self._trace):

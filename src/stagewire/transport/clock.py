@@ -12,8 +12,6 @@ from typing import Any
 
 from stagewire.transport.interface import Clock, PreciseTimer, Timer
 
-MEAN_SPIN_S = 15e-6
-MAX_LEAD_S = 400e-6
 MIN_POLLING_UTILIZATION = 0.5  # Of one core, without the polling. A process that shares its core stays below it.
 UTILIZATION_WINDOW_S = 0.02
 MAX_POLLING_S = 600e-6
@@ -22,7 +20,6 @@ MAX_POLLING_S = 600e-6
 _CLOCK_ID: int = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 _read_clock = partial(time.clock_gettime, _CLOCK_ID)
 
-_LEAD_GAIN = 0.1
 _TFD_TIMER_ABSTIME = 1
 _TimerSpecification = ctypes.c_long * 4  # struct itimerspec: interval, then expiration, in seconds and nanoseconds.
 
@@ -90,11 +87,7 @@ def _check_result(result: int) -> int:
 
 
 class DescriptorTimer:
-    """A precise timer on Linux's timerfd.
-
-    A virtual machine takes 50 to 300 microseconds to wake. For an urgent deadline the timer therefore expires early and
-    spins for the remainder. The lead adapts so that the spin averages `MEAN_SPIN_S`, however loaded the machine is.
-    """
+    """A precise timer on Linux's timerfd."""
 
     def __init__(self, callback: Callable[[], None]) -> None:
         libc = _load_libc()
@@ -106,16 +99,11 @@ class DescriptorTimer:
         self._is_closed = False
         self._is_armed = False
         self._overdue_call: Timer | None = None
-        self._urgent_deadline: float | None = None
-        self._lead_s = 0.0
         self._loop.add_reader(self._descriptor, self._handle_expiration)
 
-    def start(self, deadline: float, is_urgent: bool = False) -> None:
+    def start(self, deadline: float) -> None:
         if self._is_closed:
             return
-        self._urgent_deadline = deadline if is_urgent else None
-        if is_urgent:
-            deadline -= self._lead_s
         self._cancel_overdue_call()
         self._is_armed = deadline > _read_clock()
         if self._is_armed:
@@ -145,11 +133,6 @@ class DescriptorTimer:
 
     def _run_callback(self) -> None:
         self._overdue_call = None
-        if (deadline := self._urgent_deadline) is not None:
-            spin_s = max(deadline - _read_clock(), 0.0)
-            self._lead_s = min(self._lead_s + (MEAN_SPIN_S - spin_s) * _LEAD_GAIN, MAX_LEAD_S)
-            while _read_clock() < deadline:
-                pass
         self._callback()
 
 
@@ -162,7 +145,7 @@ class RearmingTimer:
         self._timer: Timer | None = None
         self._is_closed = False
 
-    def start(self, deadline: float, is_urgent: bool = False) -> None:
+    def start(self, deadline: float) -> None:
         if self._timer is not None:
             self._timer.cancel()
         if not self._is_closed:

@@ -62,16 +62,17 @@ async def open_environment(
         yield environment
 
 
-def reload_cluster_keys(environment: Environment, environ: Mapping[str, str] = os.environ) -> None:
-    """Read the cluster keys again for an environment from `open_environment`. Invalid keys change nothing."""
+def reload_cluster_keys(environment: Environment, environ: Mapping[str, str] = os.environ) -> bool:
+    """Read the cluster keys again for an environment from `open_environment`. Invalid keys return False."""
     assert isinstance(environment.network, SocketNetwork)
     try:
         keys = load_cluster_keys(environ)
     except UsageError as error:
         environment.log.write_event("cluster_keys_reload_failed", detail=str(error))
-        return
+        return False
     environment.network.set_keys(keys)
     environment.log.write_event("cluster_keys_reloaded", key_count=len(keys.accepted_keys))
+    return True
 
 
 def log_unhandled_exceptions(environment: Environment) -> None:

@@ -82,6 +82,35 @@ def test_filled_cache_works_offline_with_the_online_fingerprint(tmp_path, hub_ur
     assert offline.stdout.split()[1] == "False", "creating a backend imported numba"
 
 
+def fill_snapshot(hub_directory):
+    """A download by commit writes no file in `refs`."""
+    snapshot = hub_directory / f"models--owner--model/snapshots/{COMMIT}"
+    snapshot.mkdir(parents=True)
+    (snapshot / "config.json").write_text(json.dumps(CONFIG_JSON))
+
+
+def test_cache_that_another_user_filled_works_offline(tmp_path, hub_url):
+    """The users share only the directory of models."""
+    fill_snapshot(hub_directory := tmp_path / "shared")
+    online = create_hub_backend(tmp_path / "first", "main", hub_url, HF_HUB_CACHE=str(hub_directory))
+    modes = {path.stat().st_mode for path in tmp_path.rglob("*") if path.is_file()}
+    assert len(modes) == 1, "a file does not have the mode that the umask gives"
+    offline = create_hub_backend(
+        tmp_path / "second", "main", hub_url, HF_HUB_CACHE=str(hub_directory), HF_HUB_OFFLINE="1"
+    )
+    assert (offline.returncode, offline.stdout) == (0, online.stdout), offline.stderr
+
+
+@pytest.mark.parametrize("is_readable", [True, False])
+def test_commit_file_of_release_0_3_is_used_if_it_is_readable(tmp_path, hub_url, is_readable):
+    fill_snapshot(tmp_path / "hub")
+    revision = "main" if is_readable else COMMIT
+    (path := tmp_path / f"assets/stagewire/owner--model/{revision}/commit.json").parent.mkdir(parents=True)
+    path.write_text(json.dumps({"sha": COMMIT, "file_names": ["config.json"]}) if is_readable else "")
+    result = create_hub_backend(tmp_path, revision, hub_url, HF_HUB_OFFLINE="1")
+    assert result.returncode == 0, result.stderr
+
+
 @pytest.mark.parametrize("variables", [{}, {"HF_HUB_ETAG_TIMEOUT": "1500000000"}])
 def test_gated_repository_error_keeps_its_explanation(tmp_path, hub_url, variables):
     """A timeout of decades must not fail the request before it reaches the Hub."""

@@ -150,3 +150,10 @@ def test_output_text_equals_the_encoded_text(smollm2_tokenizer, text, spare_coun
     for token_id in token_ids:
         output.append_token(token_id)
     assert "".join(output.texts) + output.get_held_text() == text
+
+
+@pytest.mark.parametrize(("family", "expected"), [("llama", True), ("plain", False)])
+def test_prompt_has_a_date_only_if_its_template_reads_one(tmp_path, family, expected):
+    model = tiny_models.TinyModel(tmp_path, family)
+    assert model.parse_request(messages=[QUESTION]).has_date == expected
+    assert not model.parse_request(prompt="Hello").has_date

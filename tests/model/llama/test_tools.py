@@ -71,6 +71,58 @@ def test_output_in_the_syntax_of_a_family_is_parsed(models, family, text, expect
     assert generate_items(models[family], text, tools=TOOLS) == expected
 
 
+HEADER_VARIANTS = [
+    '{"type": "function", "name": "get_weather", "parameters": ',
+    '{"name":"get_weather","parameters":',
+    '{"type":"function","name":"get_weather","arguments":',
+    '{"type": "function", "function": {"name": "get_weather", "parameters": ',
+    '{\n    "name": "get_weather",\n\t"parameters" : ',
+]
+
+
+@pytest.mark.parametrize(("family", "marker"), [("llama", ""), ("llama", "<|python_tag|>"), ("plain", "")])
+@pytest.mark.parametrize("header", HEADER_VARIANTS)
+def test_each_spelling_of_a_call_is_parsed(models, family, marker, header):
+    assert generate_items(models[family], f"{marker}{header}{ARGUMENTS}}}", tools=TOOLS) == CALLS[:1]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        '{"type": "function", "name": "get_wine", "parameters": {}}',
+        '{"name":"get_weather","description":"A tool"}',
+        '{"name": "get_ weather", "parameters": {}}',
+        '{"type": "function"',
+    ],
+)
+def test_json_that_resembles_a_call_is_content(models, text):
+    assert generate_items(models["llama"], text, tools=TOOLS) == [("content", "", text)]
+
+
+CALL_AND_RESULT = [
+    {"role": "assistant", "tool_calls": [{"id": "c", "function": {"name": "get_time", "arguments": "{}"}}]},
+    {"role": "tool", "tool_call_id": "c", "content": "noon"},
+]
+
+
+@pytest.mark.parametrize("ending", [[], CALL_AND_RESULT, [{"role": "assistant", "content": "Hi"}]])
+def test_system_message_survives_a_template_that_writes_it_only_in_a_final_user_message(tmp_path, ending):
+    template = tiny_models.MISTRAL_TEMPLATE.replace("in messages", "in messages if m.role != 'system'").replace(
+        "'[INST] ' +",
+        r"'[INST] ' + (messages[0].content + '\n\n' if loop.last and messages[0].role == 'system' else '') +",
+    )
+    model = tiny_models.TinyModel(tmp_path, "mistral", chat_template=template)
+    history = [{"role": "user", "content": "Earlier"}, {"role": "assistant", "content": "Yes"}]
+    messages = [{"role": "system", "content": "Be brief"}, *history, *MESSAGES, *ending]
+    prompt = model.decode_prompt(messages=messages, tools=TOOLS)
+    assert "[INST] Be brief\n\nHello[/INST]" in prompt and prompt.count("Be brief") == 1
+
+
+def test_generic_format_asks_for_the_answer_after_the_results(models):
+    prompt = models["plain"].decode_prompt(messages=[*MESSAGES, *CALL_AND_RESULT, CALL_AND_RESULT[1]], tools=TOOLS)
+    assert "noon\nAnswer the user" in prompt and prompt.count("Answer the user") == 1
+
+
 @pytest.mark.parametrize("family", tiny_models.FAMILIES)
 @pytest.mark.parametrize("seed", range(8))
 def test_forced_call_is_valid_for_any_logits(models, family, seed):
@@ -192,6 +244,7 @@ FRAGMENTS = [
         "]",
     ),
     *("<think>", "</think>", "<tool_call>", "</tool_call>", "[TOOL_CALLS]", "<|python_tag|>"),
+    *HEADER_VARIANTS,
 ]
 
 

@@ -2,10 +2,14 @@
 
 import importlib
 import json
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from stagewire.config import ModelConfig, load_config
 from stagewire.errors import UsageError
@@ -161,7 +165,11 @@ def test_smollm2_logits_agree_with_the_unsplit_model(torch, transformers):
     assert token_ids == tokenizer.apply_chat_template(MESSAGES, add_generation_prompt=True)["input_ids"]
     model = transformers.AutoModelForCausalLM.from_pretrained(config.name, dtype=torch.float32)
     expected_logits = model(torch.tensor([token_ids])).logits[0]
-    assert compute_divergences(torch, expected_logits, compute_split_logits(backend, 8, token_ids)).max() < 1e-5
+    logits = compute_split_logits(backend, 8, token_ids)
+    assert compute_divergences(torch, expected_logits, logits).max() < 1e-5
+    np.testing.assert_allclose(logits, expected_logits, atol=1e-2)  # As docs/models.md states.
+    int8_logits = compute_split_logits(create_backend(replace(config, weight_format="int8")), 8, token_ids)
+    assert compute_divergences(torch, expected_logits, int8_logits).mean() < 5e-3
 
 
 def test_stage_needs_only_its_own_shards(save_random_model, tmp_path):
@@ -173,6 +181,28 @@ def test_stage_needs_only_its_own_shards(save_random_model, tmp_path):
     backend.load_stage(1)
     with pytest.raises(UsageError, match="safetensors"):
         backend.load_stage(0)
+
+
+def test_later_load_ends_the_earlier_one_before_it_reads_a_tensor(save_random_model, monkeypatch):
+    from stagewire.model.llama.checkpoint import Checkpoint, LoadSupersededError
+
+    _, backend = save_random_model()
+    load_tensor, is_loading, checkpoints = Checkpoint.load_tensor, threading.Event(), []
+
+    def load_tensor_slowly(checkpoint, *arguments, **options):
+        checkpoints.append(checkpoint)
+        if checkpoint is checkpoints[0]:
+            is_loading.set()
+            time.sleep(0.5)
+        return load_tensor(checkpoint, *arguments, **options)
+
+    monkeypatch.setattr(Checkpoint, "load_tensor", load_tensor_slowly)
+    with ThreadPoolExecutor(1) as executor:
+        earlier_load = executor.submit(backend.load_stage, 0)
+        is_loading.wait()
+        backend.load_stage(1)
+    assert isinstance(earlier_load.exception(), LoadSupersededError)
+    assert checkpoints == sorted(checkpoints, key=lambda checkpoint: checkpoint is not checkpoints[0])
 
 
 def test_changed_weights_are_never_served_under_the_old_fingerprint(save_random_model):

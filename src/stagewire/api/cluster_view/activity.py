@@ -6,14 +6,25 @@ from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
+from msgspec.structs import astuple
 
 from stagewire.api.cluster_view.events import MAX_REQUEST_EVENTS, RequestEvent, describe_failover, group_events
 from stagewire.api.context import ApiContext
+from stagewire.api.errors import ApiError
 from stagewire.api.latency import BUCKET_BOUNDS_S, LatencyMetrics
+from stagewire.entry.errors import OverloadedError
 
 WINDOW_SAMPLE_COUNT = 4  # Rates and quantiles cover the intervals between this many samples.
+PROMPT_WINDOW_S = 30.0
 
-_COUNTED_OUTCOMES = {"requests_failed_total": "failed", "requests_overloaded_total": "got 429 (overloaded)"}
+_KEY_LIMIT_CODES = ("stream_limit_exceeded", "rate_limit_exceeded")
+_EVENT_PREDICATES = ("failed", "got 429 (overloaded)", "got 429 (at the limit of an API key)")
+
+
+class PromptCounts(msgspec.Struct):
+    accepted: int = 0
+    overloaded: int = 0  # Refused with 429 for lack of capacity.
+    limited: int = 0  # Refused with 429 by a limit of the API key.
 
 
 class NodeActivity(msgspec.Struct, array_like=True):
@@ -24,6 +35,8 @@ class NodeActivity(msgspec.Struct, array_like=True):
     first_token_counts: list[int] = []  # For each bucket of `BUCKET_BOUNDS_S`.
     inter_token_counts: list[int] = []
     events: list[RequestEvent] = []
+    prompts: PromptCounts = msgspec.field(default_factory=PromptCounts)  # Of the last `PROMPT_WINDOW_S`.
+    refusal_reason: str | None = None  # Of the latest prompt that `prompts.overloaded` counts.
 
 
 class Quantiles(msgspec.Struct):
@@ -37,9 +50,10 @@ class ClusterActivity(msgspec.Struct):
     tokens_per_s: float
     running_request_count: int
     waiting_request_count: int
-    failover_count: int  # Since these entry nodes started.
+    failover_count: int  # With those of entry nodes that were lost since.
     first_token_s: Quantiles
     inter_token_s: Quantiles
+    prompts: PromptCounts
 
 
 class _Sample(NamedTuple):
@@ -56,19 +70,32 @@ class ActivitySampler:
         self._clock = context.membership.environment.clock
         self._latency = latency
         self._samples: deque[_Sample] = deque(maxlen=WINDOW_SAMPLE_COUNT)
-        self._outcome_counts = dict.fromkeys(_COUNTED_OUTCOMES, 0)
+        self.prompt_totals = PromptCounts()
+        self._prompt_samples: deque[tuple[float, Sequence[int]]] = deque([(0.0, astuple(self.prompt_totals))])
+        self._refusal_reason: str | None = None
+        self._event_totals = [0] * len(_EVENT_PREDICATES)
         self._last_failover: object = None
+
+    def record_refusal(self, error: OverloadedError | ApiError) -> None:
+        if error.code in _KEY_LIMIT_CODES:
+            self.prompt_totals.limited += 1
+        else:
+            self.prompt_totals.overloaded += 1
+            self._refusal_reason = error.message
 
     def update_activity(self) -> None:
         latency, statistics = self._latency, self._context.get_statistics()
         bucket_counts = list(latency.first_token.bucket_counts), list(latency.inter_token.bucket_counts)
-        self._samples.append(_Sample(self._clock.now(), latency.token_count, *bucket_counts))
+        self._samples.append(_Sample(self._clock.now(), int(statistics["tokens_received_total"]), *bucket_counts))
         first, last = self._samples[0], self._samples[-1]
+        self.prompt_totals.accepted = int(statistics["requests_accepted_total"])
+        prompts = self._count_recent_prompts()
         events = [*self.activity.events, *map(describe_failover, self._pop_new_failovers())]
-        for name, predicate in _COUNTED_OUTCOMES.items():
-            if new_count := int(statistics[name]) - self._outcome_counts[name]:
-                self._outcome_counts[name] += new_count
-                events.append(RequestEvent(self._clock.get_unix_time(), new_count, "request", predicate))
+        totals = [int(statistics["requests_failed_total"]), self.prompt_totals.overloaded, self.prompt_totals.limited]
+        for predicate, count in zip(_EVENT_PREDICATES, _subtract_counts(totals, self._event_totals), strict=True):
+            if count:
+                events.append(RequestEvent(self._clock.get_unix_time(), count, "request", predicate))
+        self._event_totals = totals
         self.activity = NodeActivity(
             (last.token_count - first.token_count) / (last.time - first.time) if last.time > first.time else 0.0,
             int(statistics["num_requests_running"]),
@@ -77,7 +104,16 @@ class ActivitySampler:
             _subtract_counts(last.first_token_counts, first.first_token_counts),
             _subtract_counts(last.inter_token_counts, first.inter_token_counts),
             group_events(events)[-MAX_REQUEST_EVENTS:],
+            prompts,
+            self._refusal_reason if prompts.overloaded else None,
         )
+
+    def _count_recent_prompts(self) -> PromptCounts:
+        now, samples, totals = self._clock.now(), self._prompt_samples, astuple(self.prompt_totals)
+        samples.append((now, totals))
+        while samples[1][0] <= now - PROMPT_WINDOW_S:
+            samples.popleft()
+        return PromptCounts(*_subtract_counts(totals, samples[0][1]))
 
     def _pop_new_failovers(self) -> list[Any]:
         newest_first = reversed(self._context.dispatcher.recent_failovers)
@@ -87,16 +123,17 @@ class ActivitySampler:
         return failovers
 
 
-def sum_activities(activities: Sequence[NodeActivity], unix_time: float) -> ClusterActivity:
+def sum_activities(activities: Sequence[NodeActivity], failover_count: int, unix_time: float) -> ClusterActivity:
     return ClusterActivity(
         unix_time,
         len(activities),
         sum(activity.tokens_per_s for activity in activities),
         sum(activity.running_request_count for activity in activities),
         sum(activity.waiting_request_count for activity in activities),
-        sum(activity.failover_count for activity in activities),
+        failover_count,
         _compute_quantiles(activity.first_token_counts for activity in activities),
         _compute_quantiles(activity.inter_token_counts for activity in activities),
+        PromptCounts(*map(sum, zip(*(astuple(activity.prompts) for activity in activities), strict=True))),
     )
 
 

@@ -1,7 +1,7 @@
 """The recent events, in words. Events that concern many streams are summed into one line."""
 
 from collections import deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 import msgspec
@@ -10,6 +10,7 @@ from stagewire.api.cluster_view.phrases import format_count
 from stagewire.membership import Membership
 from stagewire.membership.records import MemberRecord, MemberStatus
 from stagewire.pipeline.names import parse_stage_name
+from stagewire.transport.interface import NodeId
 
 MAX_RECENT_EVENTS = 100
 MAX_REQUEST_EVENTS = 30  # For each entry node, which sends all of them in each report.
@@ -71,14 +72,20 @@ def group_events(events: Iterable[RequestEvent]) -> list[RequestEvent]:
 
 
 class MemberEventLog:
-    """Records changes of member status, and rewirings."""
+    """Records changes of member status, takeovers of names, and rewirings."""
 
-    def __init__(self, membership: Membership) -> None:
+    def __init__(self, membership: Membership, count_spares: Callable[[], int]) -> None:
         self.events: deque[Event] = deque(maxlen=MAX_RECENT_EVENTS)
         self._clock = membership.environment.clock
+        self._count_spares = count_spares
+        self._holder_ids: dict[str, NodeId] = {}  # The latest holder of each name, also while the name is vacant.
+        for record in membership.get_members():
+            self._holder_ids |= {claim.name: record.node_id for claim in record.claims if record.is_live}
         membership.subscribe(self._handle_member_change)
 
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
+        if new is not None and new.is_live:
+            self._record_takeovers(old, new)
         if old is None or new is None:
             return
         if new.status != old.status:
@@ -91,6 +98,15 @@ class MemberEventLog:
             name = parse_stage_name(claim.name)
             if name is not None and name.stage == 0 and claim.epoch > old_epochs.get(claim.name, claim.epoch):
                 self._record_event(f"Pipeline {name.pipeline} was wired")
+
+    def _record_takeovers(self, old: MemberRecord | None, new: MemberRecord) -> None:
+        old_names = {claim.name for claim in old.claims} if old else set()
+        for name in (claim.name for claim in new.claims if claim.name not in old_names):
+            if self._holder_ids.get(name, new.node_id) != new.node_id:
+                count = self._count_spares()
+                remainder = f"Spares left: {count}" if count else "It was the last spare"
+                self._record_event(f"The spare at {new.address} took over {name}. {remainder}")
+            self._holder_ids[name] = new.node_id
 
     def _record_event(self, message: str) -> None:
         self.events.append(Event(self._clock.get_unix_time(), message))

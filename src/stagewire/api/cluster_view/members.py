@@ -5,7 +5,8 @@ from typing import Literal
 
 import msgspec
 
-from stagewire.api.health import VERSION_TAG, explain_health_reason
+from stagewire import VERSION_TAG
+from stagewire.api.health import CERTIFICATE_EXPIRY_TAG, FAILED_RELOADS_TAG, URL_TAG, explain_health_reason
 from stagewire.membership.records import MemberRecord, MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.placement.advertisement import Advertisement, parse_advertisement
@@ -35,6 +36,17 @@ class MemberView(msgspec.Struct):
     fingerprint: str | None  # Shortened by `compute_model_digest`.
     state: MemberState
     description: str
+    url: str | None = None  # Of an entry node's HTTP API.
+    certificate_expires_at: int | None = None  # Unix seconds.
+    failed_reloads: list[str] = []  # The secrets whose file the node refused at its last SIGHUP.
+
+    @property
+    def is_live(self) -> bool:
+        return self.state not in ("dead", "left")
+
+
+def label_member(member: MemberView) -> str:
+    return f"{member.name or f'{member.role} node'} at {member.address}"
 
 
 def describe_member(
@@ -57,6 +69,9 @@ def describe_member(
             or conditions.get(record.node_id)
             or _find_condition(record, advertisement, served_digests)
         ),
+        url=record.tags.get(URL_TAG),
+        certificate_expires_at=int(expiry) if (expiry := record.tags.get(CERTIFICATE_EXPIRY_TAG)) else None,
+        failed_reloads=record.tags.get(FAILED_RELOADS_TAG, "").split(),
     )
 
 

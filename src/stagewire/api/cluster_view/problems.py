@@ -1,24 +1,21 @@
 """Names each problem of the cluster once, with its remedy."""
 
+import shlex
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
-from typing import Literal
 
-import msgspec
-
-from stagewire.api.cluster_view.activity import ClusterActivity
-from stagewire.api.cluster_view.members import MemberState, MemberView
+from stagewire.api.cluster_view.credentials import find_credential_problems
+from stagewire.api.cluster_view.members import MemberState, MemberView, label_member
+from stagewire.api.cluster_view.model_change import find_model_change_problems
 from stagewire.api.cluster_view.phrases import format_count, format_list
+from stagewire.api.cluster_view.refusals import find_refusal_problems
+from stagewire.api.cluster_view.snapshot import SEVERITIES, ClusterSnapshot, Problem, Severity
 from stagewire.api.cluster_view.vacancies import Vacancy, list_unfillable_vacancies
 from stagewire.api.health import explain_health_reason
-from stagewire.config import Config
 from stagewire.pipeline.names import ENTRY_ROLE, StageName
 from stagewire.pipeline.summary import PipelineState, PipelineSummary
-from stagewire.placement.advertisement import Advertisement
 
-Severity = Literal["critical", "warning", "notice"]
-SEVERITIES: tuple[Severity, ...] = ("critical", "warning", "notice")
+MAX_COMMAND_SEEDS = 3
 
 # The other states are reported as a vacancy, or as the state of a member.
 _PIPELINE_REMEDIES: dict[PipelineState, str] = {
@@ -41,54 +38,39 @@ _MEMBER_REMEDIES: dict[MemberState, tuple[Severity, str, str]] = {
     "loading": ("notice", "still loading", "Wait. If this lasts, check the node's disk and its model download."),
     "draining": ("notice", "draining", "Wait: a drain takes at most 25 s."),
 }
-_HEALTH_REMEDIES = {
-    "insufficient_entry_nodes": "Start entry nodes, or restore the network and the free disk space of those that run.",
-    "draining": "Use another entry node.",
-}
-
-
-class Problem(msgspec.Struct):
-    severity: Severity  # Critical: prompts are refused or not served. Warning: capacity or redundancy is reduced.
-    message: str
-    remedy: str
-
-
-@dataclass(frozen=True)
-class ClusterSnapshot:
-    config: Config
-    members: Sequence[MemberView]
-    pipelines: Sequence[PipelineSummary]
-    spares: Sequence[Advertisement]  # Of the nodes that can take a name, now or once they have loaded.
-    expected_pipeline_count: int
-    expected_entry_count: int
-    activity: ClusterActivity
-    health_reason: str | None
 
 
 def list_problems(snapshot: ClusterSnapshot) -> list[Problem]:
     """Return the problems, the most severe first."""
     problems = [
         *_find_outages(snapshot),
+        *find_credential_problems(snapshot),
+        *find_refusal_problems(snapshot),
         *_find_member_problems(snapshot),
         *_find_vacancies(snapshot),
         *_find_pipeline_problems(snapshot),
         *_find_entry_problems(snapshot),
+        *find_model_change_problems(snapshot),
         *_find_mixed_versions(snapshot.members),
     ]
     return sorted(problems, key=lambda problem: SEVERITIES.index(problem.severity))
 
 
 def _find_outages(snapshot: ClusterSnapshot) -> Iterator[Problem]:
-    if remedy := _HEALTH_REMEDIES.get(snapshot.health_reason or ""):
-        severity: Severity = "warning" if snapshot.health_reason == "draining" else "critical"
-        yield Problem(severity, explain_health_reason(str(snapshot.health_reason)), remedy)
+    message = explain_health_reason(snapshot.health_reason or "")
+    if snapshot.health_reason == "draining":
+        urls = [member.url for member in snapshot.members if member.url and member.state == "serving"]
+        yield Problem("warning", message, f"Use another entry node{': ' if urls else '.'}{format_list(urls)}")
+    elif snapshot.health_reason == "insufficient_entry_nodes":
+        remedy = "Start entry nodes, or restore the network and the free disk space of those that run."
+        yield Problem("critical", message, remedy, is_outage=True)
     if any(pipeline.ready for pipeline in snapshot.pipelines):
         return
     message = "No pipeline is ready."
     if waiting_count := snapshot.activity.waiting_request_count:
         message += f" Waiting: {format_count(waiting_count, 'request')}."
-    timeout_s = snapshot.config.entry.stall_timeout_s
-    yield Problem("critical", message, f"Restore one pipeline: a request fails once it has waited {timeout_s:g} s.")
+    remedy = f"Restore one pipeline: a request fails once it has waited {snapshot.config.entry.stall_timeout_s:g} s."
+    yield Problem("critical", message, remedy, is_outage=True)
 
 
 def _find_vacancies(snapshot: ClusterSnapshot) -> Iterator[Problem]:
@@ -100,7 +82,13 @@ def _find_vacancies(snapshot: ClusterSnapshot) -> Iterator[Problem]:
         if node_id is None
     ]
     missing_count = max(snapshot.expected_pipeline_count, 1) - len(snapshot.pipelines)
-    vacancies = [Vacancy(*name) for name in names]
+    member_digests = {member.node_id: member.fingerprint for member in snapshot.members}
+    digests = {
+        pipeline.pipeline: member_digests.get(node_id)
+        for pipeline in snapshot.pipelines
+        for node_id in filter(None, pipeline.stages)
+    }
+    vacancies = [Vacancy(*name, digests.get(name.pipeline)) for name in names]
     vacancies += [Vacancy(None, stage) for stage in range(stage_count)] * missing_count
     if not vacancies:
         return
@@ -113,18 +101,32 @@ def _find_vacancies(snapshot: ClusterSnapshot) -> Iterator[Problem]:
         pipelines = format_count(len({name.pipeline for name in names}), "pipeline")
         listed_names = format_list([str(name) for name in names])
         sentences.append(f"{format_count(len(names), 'vacant stage')} in {pipelines}: {listed_names}.")
-    if unfillable := list_unfillable_vacancies(vacancies, snapshot.spares):
-        remedy = _recommend_nodes(unfillable, snapshot.members)
-    else:
-        remedy = "Wait: enough spares exist, and each takes a name once it has loaded its weights."
-    yield Problem("warning", " ".join(sentences), remedy)
+    unfillable = list_unfillable_vacancies(vacancies, snapshot.spares)
+    yield Problem("warning", " ".join(sentences), *_recommend_nodes(unfillable, snapshot))
 
 
-def _recommend_nodes(vacancies: Sequence[Vacancy], members: Sequence[MemberView]) -> str:
-    remedy = f"Start {format_count(len(vacancies), 'stage node')} with this entry node's [model] table."
-    if any(member.state == "other_model" and member.role != ENTRY_ROLE for member in members):
-        remedy += " Nodes with another model fingerprint cannot fill a vacancy."
-    return remedy
+def _recommend_nodes(vacancies: Sequence[Vacancy], snapshot: ClusterSnapshot) -> tuple[str, str | None]:
+    """Return the remedy for `vacancies`, which no spare can fill, and its command."""
+    if not vacancies:
+        return "Wait: enough spares exist, and each takes a name once it has loaded its weights.", None
+    count = sum(vacancy.model_digest in (None, snapshot.models[0].fingerprint) for vacancy in vacancies)
+    sentences = [f"Start {format_count(count, 'stage node')} with this entry node's [model] table."] if count else []
+    if count < len(vacancies):
+        sentences.append(
+            "Restart the remaining stages of another model's pipeline with this entry node's [model] table."
+        )
+    if any(member.state == "other_model" and member.role != ENTRY_ROLE for member in snapshot.members):
+        sentences.append("Nodes with another model fingerprint cannot fill a vacancy.")
+    return " ".join(sentences), _build_command(snapshot, "stage")
+
+
+def _build_command(snapshot: ClusterSnapshot, subcommand: str) -> str:
+    """Return the command that starts a node. The words in capitals are for the operator to replace."""
+    entries = [member for member in snapshot.members if member.role == ENTRY_ROLE and member.status == "alive"]
+    options = ["--seeds", ",".join(sorted(member.address for member in entries)[:MAX_COMMAND_SEEDS])]
+    if snapshot.config_path is not None:
+        options += ["--config", str(snapshot.config_path)]
+    return f"STAGEWIRE_CLUSTER_KEY_FILE=KEY_FILE stagewire {subcommand} --listen HOST:PORT {shlex.join(options)}"
 
 
 def _find_pipeline_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
@@ -132,8 +134,8 @@ def _find_pipeline_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
     unexplained_pipelines = [pipeline for pipeline in snapshot.pipelines if suspect_ids.isdisjoint(pipeline.stages)]
     for state, remedy in _PIPELINE_REMEDIES.items():
         if pipelines := [pipeline for pipeline in unexplained_pipelines if pipeline.state == state]:
-            replacement = _describe_replacement(snapshot) if state == "blocked" else ""
-            yield Problem("warning", f"Not ready: {_format_reasons(pipelines)}.", remedy + replacement)
+            replacement, command = _describe_replacement(snapshot) if state == "blocked" else ("", None)
+            yield Problem("warning", f"Not ready: {_format_reasons(pipelines)}.", remedy + replacement, command)
 
 
 def _format_reasons(pipelines: Sequence[PipelineSummary]) -> str:
@@ -147,37 +149,40 @@ def _format_reasons(pipelines: Sequence[PipelineSummary]) -> str:
 def _find_member_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
     for state, (severity, predicate, remedy) in _MEMBER_REMEDIES.items():
         if members := [member for member in snapshot.members if member.state == state]:
-            labels = format_list([_label_member(member) for member in members])
+            labels = format_list([_label_with_failure(member) for member in members])
             needs_spare = severity == "warning" and any(member.name for member in members)
-            replacement = _describe_replacement(snapshot) if needs_spare else ""
-            yield Problem(
-                severity, f"{format_count(len(members), 'node')} {predicate}: {labels}.", remedy + replacement
-            )
+            replacement, command = _describe_replacement(snapshot) if needs_spare else ("", None)
+            message = f"{format_count(len(members), 'node')} {predicate}: {labels}."
+            yield Problem(severity, message, remedy + replacement, command)
 
 
-def _describe_replacement(snapshot: ClusterSnapshot) -> str:
-    return " A spare can take the name." if snapshot.spares else " No spare exists, so start a stage node."
+def _describe_replacement(snapshot: ClusterSnapshot) -> tuple[str, str | None]:
+    """Return a sentence to append to a remedy, and its command."""
+    if snapshot.spares:
+        return " A spare can take the name.", None
+    return " No spare exists, so start a stage node.", _build_command(snapshot, "stage")
 
 
-def _label_member(member: MemberView) -> str:
-    label = f"{member.name or f'{member.role} node'} at {member.address}"
-    return f"{label} ({member.description})" if member.state == "failed" else label
+def _label_with_failure(member: MemberView) -> str:
+    return f"{label_member(member)} ({member.description})" if member.state == "failed" else label_member(member)
 
 
 def _find_entry_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
-    live_count = sum(member.role == ENTRY_ROLE and member.state not in ("dead", "left") for member in snapshot.members)
+    live_count = sum(member.role == ENTRY_ROLE and member.is_live for member in snapshot.members)
     if (missing_count := snapshot.expected_entry_count - live_count) > 0:
         message = (
             f"Missing: {missing_count} of {snapshot.expected_entry_count} entry nodes. Accepting a prompt takes 2."
         )
-        yield Problem("warning", message, f"Start {format_count(missing_count, 'entry node')}.")
+        command = _build_command(snapshot, "entry --http HOST:HTTP_PORT --data-dir DIRECTORY")
+        command = f"STAGEWIRE_API_KEYS_FILE=API_KEY_FILE {command}" if snapshot.is_key_required else command
+        yield Problem("warning", message, f"Start {format_count(missing_count, 'entry node')}.", command)
     if snapshot.activity.entry_count < live_count:
         message = f"The traffic figures cover only {snapshot.activity.entry_count} of {live_count} entry nodes."
         yield Problem("notice", message, "If this lasts, check TCP between the `--listen` ports of the entry nodes.")
 
 
 def _find_mixed_versions(members: Sequence[MemberView]) -> Iterator[Problem]:
-    counts = Counter(member.version or "unknown" for member in members if member.state not in ("dead", "left"))
+    counts = Counter(member.version or "unknown" for member in members if member.is_live)
     if len(counts) > 1:
         versions = format_list([f"{version} on {format_count(count, 'node')}" for version, count in counts.items()])
         yield Problem("notice", f"Versions differ: {versions}.", "Finish the upgrade.")

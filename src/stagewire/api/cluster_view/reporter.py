@@ -1,26 +1,30 @@
 """Builds the body of `GET /v1/cluster` from this node's view and the reports of the other entry nodes."""
 
+import itertools
 from collections import Counter, deque
 from collections.abc import Mapping, Sequence
 from typing import Any, Literal, get_args
 
 import msgspec
-from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from stagewire.api.cluster_view.activity import ActivitySampler, ClusterActivity, NodeActivity, sum_activities
 from stagewire.api.cluster_view.capacity import ExpectedCount, Peak
-from stagewire.api.cluster_view.events import MAX_RECENT_EVENTS, Event, MemberEventLog, group_events
+from stagewire.api.cluster_view.events import MAX_RECENT_EVENTS, Event, MemberEventLog
 from stagewire.api.cluster_view.members import Condition, MemberState, MemberView, describe_member, find_entry_condition
-from stagewire.api.cluster_view.problems import SEVERITIES, ClusterSnapshot, Problem, list_problems
+from stagewire.api.cluster_view.model_change import describe_model
+from stagewire.api.cluster_view.problems import list_problems
+from stagewire.api.cluster_view.request_history import RequestHistory
+from stagewire.api.cluster_view.slow_nodes import add_slow_nodes
+from stagewire.api.cluster_view.snapshot import SEVERITIES, ClusterSnapshot, ModelView, Problem
 from stagewire.api.context import ApiContext
 from stagewire.api.latency import LatencyMetrics
 from stagewire.api.metrics import METRIC_PREFIX
-from stagewire.api.peer_exchange import EXCHANGE_INTERVAL_S, REPORT_TIMEOUT_S
 from stagewire.membership.records import MemberRecord, MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE, STAGE_ROLE
 from stagewire.pipeline.summary import PipelineSummary
-from stagewire.placement.advertisement import compute_model_digest, parse_advertisement
+from stagewire.placement.advertisement import Advertisement, compute_model_digest, parse_advertisement
 from stagewire.transport.interface import NodeId
 
 HISTORY_SAMPLE_COUNT = 120
@@ -54,6 +58,7 @@ class ClusterView(msgspec.Struct):
     events: list[Event]  # Newest first.
     members: list[MemberView]
     pipelines: list[PipelineSummary]
+    models: list[ModelView]  # That of `[model]`, then that of `[previous_model]`, if any.
 
 
 class ClusterReporter(Collector):
@@ -63,17 +68,17 @@ class ClusterReporter(Collector):
         self._membership = context.membership
         self._environment = context.membership.environment
         self._model_digests = [compute_model_digest(model.backend.fingerprint) for model in context.models]
-        self._sampler = ActivitySampler(context, latency)
-        self._member_events = MemberEventLog(context.membership)
+        self.sampler = ActivitySampler(context, latency)
+        self._request_history = RequestHistory()
+        self._member_events = MemberEventLog(context.membership, lambda: len(self._list_spares()))
         self._expected_counts = {
             STAGE_ROLE: ExpectedCount(context.config.model.stage_count),
             ENTRY_ROLE: ExpectedCount(1),
         }
-        # A killed entry node and its replacement both have a current report, for less than this many samples.
-        self._entry_counts: deque[int] = deque(maxlen=round(REPORT_TIMEOUT_S / EXCHANGE_INTERVAL_S) + 1)
         self._has_adopted_peaks = False
         self._topic = context.exchange.register_topic("activity", EntryReport, self._build_report)
         context.membership.subscribe(self._handle_member_change)
+        self._count_entry_nodes()
 
     def describe_cluster(self) -> ClusterView:
         context, reports = self._context, self._topic.get_peer_reports()
@@ -82,33 +87,34 @@ class ClusterReporter(Collector):
         health_reasons = {node_id: report.health_reason for node_id, report in reports.items()}
         health_reasons[self._environment.node_id] = health_reason
         conditions = _collect_conditions(pipelines, health_reasons, health_reason)
-        records = self._membership.get_members()
-        members = [describe_member(record, self._model_digests, conditions) for record in records]
-        spares = [
-            advertisement
-            for record, member in zip(records, members, strict=True)
-            if member.role == STAGE_ROLE and member.name is None and member.state in ("spare", "loading")
-            if (advertisement := parse_advertisement(record.tags))
+        members = [
+            describe_member(record, self._model_digests, conditions) for record in self._membership.get_members()
         ]
-        activities = self._list_activities()
-        activity = sum_activities(activities, self._environment.clock.get_unix_time())
+        models = [describe_model(model.backend, members, pipelines) for model in context.models]
+        activities = self._collect_activities()
+        activity = self._sum_activities(activities)
         expected_pipeline_count = max(self._expected_counts[STAGE_ROLE].count, len(pipelines))
         snapshot = ClusterSnapshot(
-            context.config,
-            members,
-            pipelines,
-            spares,
-            expected_pipeline_count,
-            self._expected_counts[ENTRY_ROLE].count,
-            activity,
-            health_reason,
+            node_id=self._environment.node_id,
+            config=context.config,
+            config_path=context.config_path,
+            is_key_required=context.authenticator.is_key_required,
+            models=models,
+            members=members,
+            pipelines=pipelines,
+            spares=self._list_spares(),
+            expected_pipeline_count=expected_pipeline_count,
+            expected_entry_count=self._expected_counts[ENTRY_ROLE].count,
+            activity=activity,
+            refusal_reason=max(activities, key=lambda item: item.prompts.overloaded).refusal_reason,
+            health_reason=health_reason,
         )
-        problems = list_problems(snapshot)
+        problems = add_slow_nodes(list_problems(snapshot), self._membership.get_members())
         stage_states = Counter(member.state for member in members if member.role == STAGE_ROLE)
         totals = Totals(
             sum(pipeline.ready for pipeline in pipelines),
             expected_pipeline_count,
-            self._count_live_nodes(ENTRY_ROLE),
+            len(self._list_live_nodes(ENTRY_ROLE)),
             {state: stage_states[state] for state in get_args(MemberState)},
         )
         return ClusterView(
@@ -120,16 +126,19 @@ class ClusterReporter(Collector):
             totals,
             problems,
             activity,
-            self._list_events(activities),
+            self._list_events(),
             members,
             pipelines,
+            models,
         )
 
     def collect(self) -> list[Metric]:
         view = self.describe_cluster()
         expected_count = view.totals.expected_pipelines
         severities = Counter(problem.severity for problem in view.problems)
+        limited_count = self.sampler.prompt_totals.limited
         return [
+            CounterMetricFamily(METRIC_PREFIX + "requests_limited", "Refusals by an API key's limit", limited_count),
             GaugeMetricFamily(METRIC_PREFIX + "pipelines_expected", "Pipelines before any crash", expected_count),
             _build_gauge("cluster_stage_nodes", "Stage nodes by state", "state", view.totals.stage_nodes),
             _build_gauge("cluster_problems", "Problems", "severity", {name: severities[name] for name in SEVERITIES}),
@@ -145,33 +154,63 @@ class ClusterReporter(Collector):
                 entries.adopt_peak(report.entry_peak, now)
             self._has_adopted_peaks = bool(reports)
         self._record_pipeline_count(self._context.dispatcher.describe_pipelines())
-        self._entry_counts.append(len(reports) + 1)
-        entries.record_count(min(self._entry_counts), min(self._count_live_nodes(ENTRY_ROLE), *self._entry_counts), now)
-        self._sampler.update_activity()
-        self.history.append(sum_activities(self._list_activities(), clock.get_unix_time()))
+        self._count_entry_nodes()
+        self.sampler.update_activity()
+        self.history.append(self._sum_activities(self._collect_activities()))
         health_reason = self._context.service.check_health()
-        return EntryReport(self._sampler.activity, health_reason, pipelines.get_peak(now), entries.get_peak(now))
+        return EntryReport(self.sampler.activity, health_reason, pipelines.get_peak(now), entries.get_peak(now))
 
     def _record_pipeline_count(self, pipelines: Sequence[PipelineSummary]) -> None:
         count = sum(pipeline.state in ("ready", "other_model") for pipeline in pipelines)
         expected = self._expected_counts[STAGE_ROLE]
-        expected.record_count(count, self._count_live_nodes(STAGE_ROLE), self._environment.clock.now())
+        expected.record_count(count, len(self._list_live_nodes(STAGE_ROLE)), self._environment.clock.now())
         expected.count = min(expected.count, self._context.config.cluster.pipeline_count or expected.count)
 
-    def _count_live_nodes(self, role: str) -> int:
-        return sum(record.role == role and record.is_live for record in self._membership.get_members())
+    def _count_entry_nodes(self) -> None:
+        """A killed node and its replacement are both live members, so only answers to one round of pings add up."""
+        node_ids, expected = self._list_live_nodes(ENTRY_ROLE), self._expected_counts[ENTRY_ROLE]
+        answer_counts = itertools.count(2)  # With this node.
 
-    def _list_activities(self) -> list[NodeActivity]:
-        return [self._sampler.activity, *(report.activity for report in self._topic.get_peer_reports().values())]
+        def record_count(count: int) -> None:
+            count = min(count, len(self._list_live_nodes(ENTRY_ROLE)))
+            expected.record_count(count, count, self._environment.clock.now())
 
-    def _list_events(self, activities: Sequence[NodeActivity]) -> list[Event]:
-        request_events = group_events(event for activity in activities for event in activity.events)
-        events = [*self._member_events.events, *(event.describe_event() for event in request_events)]
+        record_count(max(1, expected.count))
+        if len(node_ids) > expected.count:
+            for node_id in node_ids:
+                self._membership.measure_round_trip(node_id, lambda _: record_count(next(answer_counts)), 1)
+
+    def _list_live_nodes(self, role: str) -> list[NodeId]:
+        return [record.node_id for record in self._membership.get_members() if record.role == role and record.is_live]
+
+    def _list_spares(self) -> list[Advertisement]:
+        return [
+            advertisement
+            for record in self._membership.get_members()
+            if record.role == STAGE_ROLE and not record.claims
+            if describe_member(record, self._model_digests, {}).state in ("spare", "loading")
+            if (advertisement := parse_advertisement(record.tags))
+        ]
+
+    def _collect_activities(self) -> list[NodeActivity]:
+        """Return the current activity of each entry node, and add it to the request history."""
+        activities = {node_id: report.activity for node_id, report in self._topic.get_peer_reports().items()}
+        activities[self._environment.node_id] = self.sampler.activity
+        self._request_history.record_activities(activities)
+        return list(activities.values())
+
+    def _sum_activities(self, activities: Sequence[NodeActivity]) -> ClusterActivity:
+        return sum_activities(activities, self._request_history.failover_count, self._environment.clock.get_unix_time())
+
+    def _list_events(self) -> list[Event]:
+        events = [*self._member_events.events, *(event.describe_event() for event in self._request_history.events)]
         return sorted(events, key=lambda event: event.time, reverse=True)[:MAX_RECENT_EVENTS]
 
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
         if old and new and old.is_live and new.status is MemberStatus.LEFT and new.role in self._expected_counts:
             self._expected_counts[new.role].record_drain()
+        elif new and new.role == ENTRY_ROLE and new.is_live and not (old and old.is_live):
+            self._count_entry_nodes()
 
 
 def _collect_conditions(
@@ -192,8 +231,9 @@ def _collect_conditions(
 
 
 def _rate_health(problems: Sequence[Problem]) -> Health:
-    severities = {problem.severity for problem in problems}
-    return "down" if "critical" in severities else "degraded" if "warning" in severities else "healthy"
+    if any(problem.is_outage for problem in problems):
+        return "down"
+    return "healthy" if all(problem.severity == "notice" for problem in problems) else "degraded"
 
 
 def _build_gauge(name: str, description: str, label: str, values: Mapping[Any, int]) -> Metric:

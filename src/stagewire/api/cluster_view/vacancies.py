@@ -9,6 +9,7 @@ from stagewire.placement.advertisement import Advertisement
 class Vacancy(NamedTuple):
     pipeline: int | None  # None for a pipeline that has lost every stage.
     stage: int
+    model_digest: str | None = None  # Of the pipeline's other stages.
 
 
 def list_unfillable_vacancies(vacancies: Sequence[Vacancy], spares: Iterable[Advertisement]) -> list[Vacancy]:
@@ -21,6 +22,8 @@ def list_unfillable_vacancies(vacancies: Sequence[Vacancy], spares: Iterable[Adv
 
 
 def _can_fill(spare: Advertisement, vacancy: Vacancy) -> bool:
+    if vacancy.model_digest not in (None, spare.model_digest):
+        return False
     is_pipeline_allowed = None in (spare.required_pipeline, vacancy.pipeline)
     return spare.required_stage in (None, vacancy.stage) and (
         is_pipeline_allowed or spare.required_pipeline == vacancy.pipeline

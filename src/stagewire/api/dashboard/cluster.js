@@ -1,6 +1,6 @@
 // The problems, the totals, the grid of pipelines by stages, and the list of recent events.
 
-import { createElement, formatEpoch, formatNumber, getElement, updateChildren } from "./elements.js";
+import { createElement, createLink, formatEpoch, formatNumber, getElement, updateChildren } from "./elements.js";
 
 const TABLE_COUNT = 3;
 const MIN_TABLE_ROWS = 4;
@@ -8,8 +8,15 @@ const COLUMN_NAMES = ["Pipeline", "Stages", "Epoch", "Streams", "ms/token"];
 const STAGE_SYMBOLS = { unresponsive: "?", failed: "!", blocked: "~", vacant: "×" };
 
 export function renderProblems(problems) {
-  const items = problems.map(({ severity, message, remedy }) =>
-    createElement("li", { class: `panel ${severity}`, "data-key": remedy }, createElement("strong", {}, message), remedy),
+  const items = problems.map(({ severity, message, remedy, command, urls = [] }) =>
+    createElement(
+      "li",
+      { class: `panel ${severity}`, "data-key": remedy },
+      createElement("strong", {}, message),
+      remedy,
+      ...(command ? [createElement("code", {}, command)] : []),
+      ...urls.map(createLink),
+    ),
   );
   updateChildren(getElement("problems"), items);
 }
@@ -20,6 +27,7 @@ export function renderTotals({ totals, activity }) {
     "Ready pipelines": `${totals.ready_pipelines} / ${totals.expected_pipelines}`,
     "Running requests": formatNumber(activity.running_request_count),
     "Waiting requests": formatNumber(activity.waiting_request_count),
+    "429s in 30 s": formatNumber(activity.prompts.overloaded + activity.prompts.limited),
     Failovers: formatNumber(activity.failover_count),
     "Serving stages": formatNumber(nodes.serving),
     Spares: formatNumber(nodes.spare),

@@ -12,6 +12,10 @@ export function createElement(tag, attributes = {}, ...children) {
   return fillElement(document.createElement(tag), attributes, children);
 }
 
+export function createLink(url) {
+  return createElement("a", { href: url }, url);
+}
+
 export function createSvgElement(tag, attributes = {}, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }

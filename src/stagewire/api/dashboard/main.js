@@ -10,6 +10,13 @@ import { initializePromptBox } from "./prompt.js";
 const POLL_INTERVAL_MS = 1000;
 const HEALTH_LABELS = { healthy: "Healthy", degraded: "Degraded", down: "Down" };
 
+let otherEntryUrls = []; // From the last answer, for when this entry node no longer answers.
+
+function describeModels(models) {
+  const [current, previous] = models.map(({ model, fingerprint }) => `${model} (${fingerprint})`);
+  return previous ? `Changing from model ${previous} to ${current}` : `Model ${current}`;
+}
+
 function showHealth(text, health) {
   updateChildren(getElement("health"), [text]);
   getElement("health").className = `badge ${health}`;
@@ -20,7 +27,11 @@ async function refreshPage() {
   const content = getElement("content");
   try {
     const [cluster, { history }] = await Promise.all(["v1/cluster", "v1/cluster/activity"].map(fetchJson));
-    const identity = `Model ${cluster.model} (${cluster.fingerprint}), as seen by entry node ${cluster.node_id}`;
+    otherEntryUrls = cluster.members
+      .filter(({ url, status, node_id }) => url && status === "alive" && node_id !== cluster.node_id)
+      .map(({ url }) => url)
+      .sort();
+    const identity = `${describeModels(cluster.models)}, as seen by entry node ${cluster.node_id}`;
     updateChildren(getElement("identity"), [identity]);
     showHealth(HEALTH_LABELS[cluster.health], cluster.health);
     renderProblems(cluster.problems);
@@ -41,7 +52,8 @@ async function refreshPage() {
     }
     showHealth("No data from this entry node", "down");
     const message = `This entry node does not answer (${error.message}), so the figures below are out of date.`;
-    renderProblems([{ severity: "critical", message, remedy: "Open the dashboard of another entry node." }]);
+    const remedy = "Open the dashboard of another entry node.";
+    renderProblems([{ severity: "critical", message, remedy, urls: otherEntryUrls }]);
     content.classList.add("stale");
   }
   setTimeout(refreshPage, POLL_INTERVAL_MS);

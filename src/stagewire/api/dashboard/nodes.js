@@ -1,14 +1,15 @@
 // The searchable table of all nodes. Activating a stage in the grid of pipelines searches for its name.
 
-import { createElement, getElement, updateChildren } from "./elements.js";
+import { createElement, createLink, getElement, updateChildren } from "./elements.js";
 
 const search = getElement("node-search");
 const collator = new Intl.Collator("en", { numeric: true });
 let currentMembers = [];
 
 function listCells(member) {
-  const { address, description, name, role, site, version, fingerprint, node_id } = member;
-  return [address, description, name ?? `${role} node`, site, version, fingerprint, node_id].map((cell) => cell || "–");
+  const { address, description, name, role, url, site, version, fingerprint, node_id } = member;
+  const cells = [address, description, name ?? `${role} node`, url, site, version, fingerprint, node_id];
+  return cells.map((cell) => cell || "–");
 }
 
 // Nodes with a problem come first, and then entry nodes and spares, which the grid of pipelines does not show.
@@ -24,7 +25,7 @@ export function renderNodes(members) {
     .filter((member) => terms.every((term) => listCells(member).join(" ").toLowerCase().includes(term)))
     .sort((first, second) => collator.compare(getSortKey(first), getSortKey(second)))
     .map((member) => {
-      const cells = listCells(member).map((cell) => createElement("td", {}, cell));
+      const cells = listCells(member).map((cell) => createElement("td", {}, cell === member.url ? createLink(cell) : cell));
       return createElement("tr", { class: member.state, "data-key": member.node_id }, ...cells);
     });
   updateChildren(getElement("nodes"), rows);

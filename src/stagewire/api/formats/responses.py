@@ -1,5 +1,6 @@
 """OpenAI's Responses format. An event's sequence number is a function of its position, so every node agrees on it."""
 
+import re
 from collections.abc import Sequence
 
 from msgspec.json import encode
@@ -12,6 +13,7 @@ from stagewire.entry.requests.request_state import RequestState
 
 FIRST_TOKEN_SEQUENCE_NUMBER = 4  # The number of opening events.
 
+_ITEM_ID_PATTERN = re.compile(r"[a-z]+_([0-9a-f]{32})(_[0-9]+)?")
 _TOKEN_TEMPLATE = (
     b"id: %d\nevent: response.output_text.delta\n"
     b'data: {"type":"response.output_text.delta","sequence_number":%d,"delta":%b,"logprobs":[],%b\n\n'
@@ -32,7 +34,7 @@ class ResponseFormat:
         self._starting_after = starting_after
         if last_event_id is not None:
             self._starting_after = max(starting_after, last_event_id + self._opening_event_count)
-        self._item_id = state.record.request_id.replace("resp_", "msg_")
+        self._item_id = format_item_id(state.record.request_id, "msg_", 0)
         self._location: dict[str, object] = {"item_id": self._item_id, "output_index": 0, "content_index": 0}
         self._token_suffix = encode(self._location)[1:]
 
@@ -137,6 +139,16 @@ class ResponseFormat:
             "store": True,
             **self._presentation.echoed_fields,
         }
+
+
+def format_item_id(request_id: str, prefix: str, item_index: int) -> str:
+    """The id contains that of its response, so that any entry node can resolve a reference to the item."""
+    return request_id.replace("resp_", prefix) + (f"_{item_index}" if item_index else "")
+
+
+def find_response_id(item_id: str) -> str | None:
+    match = _ITEM_ID_PATTERN.fullmatch(item_id)
+    return f"resp_{match[1]}" if match else None
 
 
 def build_message(item_id: object, status: str, text: str | None, logprobs: Sequence[object]) -> dict[str, object]:

@@ -9,7 +9,7 @@ from stagewire.api.parsing import Presentation
 from stagewire.api.sse import render_data_frame
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.model.chat import OutputSyntax
-from stagewire.model.logprobs import decode_logprobs, describe_logprobs
+from stagewire.model.logprobs import describe_logprobs, label_logprobs
 from stagewire.model.output_parser import Delta
 
 _TEXT_FIELDS = {"content": "content", "reasoning": "reasoning_content"}
@@ -76,17 +76,17 @@ class StructuredCompletionFormat(CompletionFormat):
 
     def _build_call(self, item_index: int, arguments: str) -> dict[str, Any]:
         function = {"name": self._answer.items[item_index].name, "arguments": arguments}
-        return {"id": self._answer.derive_id("call_", item_index), "type": "function", "function": function}
+        return {"id": self._answer.derive_call_id(item_index), "type": "function", "function": function}
 
     def _build_logprobs(self, indexes: Sequence[int]) -> dict[str, object] | None:
         if self._state.record.sampling.top_logprobs is None:
             return None
         if self._is_chat:
             return {"content": [describe_logprobs(self._state.logprobs[index]) for index in indexes], "refusal": None}
-        rows = [decode_logprobs(self._state.logprobs[index]) for index in indexes]
+        rows = [label_logprobs(self._state.logprobs[index]) for index in indexes]
         return {
-            "tokens": [row[0].get_text() for row in rows],
-            "token_logprobs": [row[0].logprob for row in rows],
-            "top_logprobs": [{entry.get_text(): entry.logprob for entry in (*row[1:], row[0])} for row in rows],
+            "tokens": [label for label, _, _ in rows],
+            "token_logprobs": [logprob for _, logprob, _ in rows],
+            "top_logprobs": [alternatives for _, _, alternatives in rows],
             "text_offset": [self._text_offsets[index] for index in indexes],
         }

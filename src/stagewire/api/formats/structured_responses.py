@@ -4,7 +4,7 @@ A token's event follows the events that open and close items, so a sequence numb
 """
 
 from stagewire.api.formats.answer import Answer
-from stagewire.api.formats.responses import Event, ResponseFormat, build_message, list_message_events
+from stagewire.api.formats.responses import Event, ResponseFormat, build_message, format_item_id, list_message_events
 from stagewire.api.parsing import Presentation
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.model.chat import OutputSyntax
@@ -111,7 +111,7 @@ class StructuredResponseFormat(ResponseFormat):
         return location if self._answer.items[index].kind == "call" else {**location, "content_index": 0}
 
     def _derive_item_id(self, index: int) -> str:
-        return self._answer.derive_id(_ID_PREFIXES[self._answer.items[index].kind], index)
+        return format_item_id(self._state.record.request_id, _ID_PREFIXES[self._answer.items[index].kind], index)
 
     def _build_item(self, index: int, status: str | None) -> dict[str, object]:
         """A `status` of None gives the item before its first delta."""
@@ -123,5 +123,5 @@ class StructuredResponseFormat(ResponseFormat):
         if item.kind == "reasoning":
             content = [{"type": "reasoning_text", "text": text}]
             return {**common_fields, "type": "reasoning", "summary": [], "content": content}
-        call_id = self._answer.derive_id("call_", index)
+        call_id = self._answer.derive_call_id(index)
         return {**common_fields, "type": "function_call", "call_id": call_id, "name": item.name, "arguments": text}

@@ -18,6 +18,7 @@ STAGE_UNAVAILABLE = "stage_unavailable"
 _OUTCOME_RANKS = {"failed": 1, "cancelled": 2, "completed": 3}
 _MISMATCH_RANK = 4
 _TOMBSTONE_RANK = 5
+TOMBSTONE_PRECEDENCE = _TOMBSTONE_RANK << 32
 
 encode_record = msgspec.msgpack.Encoder().encode
 decode_record = msgspec.msgpack.Decoder(RequestRecord).decode
@@ -99,6 +100,10 @@ def has_token_mismatch(token_ids: list[int], other_ids: list[int], start_index: 
 def compute_content_hash(record: bytes) -> int:
     """Two nodes may accept one idempotent id with different content, such as a date that the chat template prints."""
     return xxhash.xxh3_64_intdigest(encode_record(_decode_content(record)))
+
+
+def compute_digest(record: RequestRecord) -> str:
+    return f"{compute_content_hash(encode_record(record)):016x}"
 
 
 def has_same_content(record: bytes, other: bytes) -> bool:

@@ -36,13 +36,16 @@ class CorruptionError(DiskError):
 
 
 class Disk(Protocol):
-    async def run_transaction(self, function: Callable[[sqlite3.Connection], T], *, durable: bool) -> T:
+    async def run_transaction(
+        self, function: Callable[[sqlite3.Connection], T], *, durable: bool, is_erasure: bool = False
+    ) -> T:
         """Run `function` atomically, after all earlier transactions. Return after an fsync if it changed anything.
 
         `durable` demands the fsync in any case. No change goes without one, because Linux drops the pages of a failed
         fsync, and recovery ignores every commit that follows a dropped one.
 
         `function` may run on another thread and more than once, so it must change nothing but the database.
+        With `is_erasure`, it may use the space that is reserved on a full disk.
         """
 
     async def truncate_wal(self) -> None:
@@ -55,6 +58,7 @@ class Transaction(NamedTuple):
     function: Callable[[sqlite3.Connection], Any]
     is_durable: bool
     future: "asyncio.Future[Any]"
+    is_erasure: bool
 
 
 class SqliteDisk:
@@ -72,17 +76,19 @@ class SqliteDisk:
         self._thread = threading.Thread(target=self._process_queue, name="request-log", daemon=True)
         self._thread.start()
 
-    async def run_transaction(self, function: Callable[[sqlite3.Connection], T], *, durable: bool) -> T:
+    async def run_transaction(
+        self, function: Callable[[sqlite3.Connection], T], *, durable: bool, is_erasure: bool = False
+    ) -> T:
         if self._is_closed:
             raise DiskError("the request log is closed")
         if self._queue.qsize() >= MAX_QUEUE_LENGTH:
             raise DiskError(f"{MAX_QUEUE_LENGTH} transactions already wait for the disk")
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
-        self._queue.put(Transaction(function, durable, future))
+        self._queue.put(Transaction(function, durable, future, is_erasure))
         return await future
 
     async def truncate_wal(self) -> None:
-        await self.run_transaction(mark_truncation, durable=False)
+        await self.run_transaction(mark_truncation, durable=False, is_erasure=True)
 
     async def close(self) -> None:
         if not self._is_closed:
@@ -108,21 +114,28 @@ class SqliteDisk:
                 if is_closing:
                     return
 
-    def _run_group(self, group: list[Transaction]) -> list[Any]:
+    def _run_group(self, group: list[Transaction], *, uses_reserve: bool = False) -> list[Any]:
         """Return each transaction's result or exception. One failure does not fail the rest of the group."""
         try:
+            if uses_reserve:
+                self._size_limiter.release_reserve()
+            else:
+                self._size_limiter.update_limits()
             return self._commit_group(group)
         except Exception as error:
             with suppress(sqlite3.Error):
                 self._connection.rollback()
             if len(group) > 1:
                 return [self._run_group([transaction])[0] for transaction in group]
+            is_full = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_FULL
+            if is_full and group[0].is_erasure and not uses_reserve:
+                return self._run_group(group, uses_reserve=True)
             return [convert_error(error)]
 
     def _commit_group(self, group: list[Transaction]) -> list[Any]:
-        self._size_limiter.update_limits()
         if _is_truncation(group[0]):
             self._wal.truncate()
+            self._size_limiter.allocate_reserve()
             return [None] * len(group)
         is_durable = any(transaction.is_durable for transaction in group)
         # SQLite skips the fsync of a commit that changed no page. Setting application_id always changes one.

@@ -1,13 +1,15 @@
-"""Stops the database from growing before its filesystem is full.
+"""Stops the database from growing before its filesystem is full, and keeps room to erase requests.
 
 A delete needs room in the write-ahead log, which SQLite reuses only after a complete checkpoint. If the checkpoint
 cannot extend the database file, no transaction succeeds again, not even one that deletes expired requests.
 """
 
 import math
+import os
 import shutil
 import sqlite3
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from stagewire.entry.request_log.wal import MAX_PAGE_COUNT
@@ -15,6 +17,8 @@ from stagewire.entry.request_log.wal import MAX_PAGE_COUNT
 MAX_CHECKPOINT_BYTES = 16 * 2**20
 CHECKPOINT_FILESYSTEM_FRACTION = 1 / 8
 UPDATE_INTERVAL_S = 1.0
+MAX_RESERVE_BYTES = 4 * 2**20
+RESERVE_FILESYSTEM_FRACTION = 1 / 16
 
 
 class SizeLimiter:
@@ -22,6 +26,7 @@ class SizeLimiter:
         self.checkpoint_bytes = MAX_CHECKPOINT_BYTES  # The size at which the write-ahead log must be truncated.
         self._connection = connection
         self._paths = database_path, database_path.with_name(f"{database_path.name}-wal")
+        self._reserve_path = database_path.with_name(f"{database_path.name}-reserve")
         (self._page_bytes,) = connection.execute("PRAGMA page_size").fetchone()
         self._updated_at = -math.inf
 
@@ -36,4 +41,22 @@ class SizeLimiter:
         self.checkpoint_bytes = min(MAX_CHECKPOINT_BYTES, int(usage.total * CHECKPOINT_FILESYSTEM_FRACTION))
         available_bytes = usage.free + sum(path.stat().st_size for path in self._paths if path.exists())
         page_count = (available_bytes - 2 * self.checkpoint_bytes) // self._page_bytes
+        self._set_page_limit(page_count)
+
+    def allocate_reserve(self) -> None:
+        """Occupy space that `release_reserve` frees, because another program may fill the filesystem."""
+        with suppress(OSError), open(os.open(self._reserve_path, os.O_WRONLY | os.O_CREAT, 0o600), "ab", 0) as file:
+            filesystem_bytes = shutil.disk_usage(self._reserve_path).total
+            reserve_bytes = min(MAX_RESERVE_BYTES, int(filesystem_bytes * RESERVE_FILESYSTEM_FRACTION))
+            # A filesystem may compress zeroes.
+            file.write(os.urandom(max(reserve_bytes - file.tell(), 0)))
+
+    def release_reserve(self) -> None:
+        """Let the next transaction use the reserve, and grow the database by half of the free space."""
+        self._reserve_path.unlink(missing_ok=True)
+        (page_count,) = self._connection.execute("PRAGMA page_count").fetchone()
+        self._set_page_limit(page_count + shutil.disk_usage(self._paths[0]).free // 2 // self._page_bytes)
+        self._updated_at = -math.inf
+
+    def _set_page_limit(self, page_count: int) -> None:
         self._connection.executescript(f"PRAGMA max_page_count = {min(max(page_count, 1), MAX_PAGE_COUNT)}")

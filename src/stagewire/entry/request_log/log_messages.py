@@ -94,6 +94,7 @@ class SyncRequest(Message, tag="sync_request"):
     store_id: StoreId
     cursor: ChangeCursor
     roster: dict[StoreId, int]
+    read_cursor: ChangeCursor | None = None  # Where to continue while the sender's disk takes only tombstones.
 
 
 class SyncReply(Message, tag="sync_reply"):

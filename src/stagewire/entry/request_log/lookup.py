@@ -24,7 +24,7 @@ from stagewire.entry.request_log.log_messages import DriverStatus, LookupReply
 from stagewire.entry.stall_timer import advance_checkpoint
 
 STRAGGLER_TIMEOUT_S = 0.1  # For further replies, once the answer no longer depends on them.
-LOOKUP_TIMEOUT_S = 1.0  # Plus two round trips.
+LOOKUP_TIMEOUT_S = 1.0  # Plus two round trips and the stall allowance.
 
 
 class LookupMode(enum.Enum):
@@ -41,6 +41,7 @@ class LookupResult:
     is_conclusive: bool  # The replies include everything that was ever fsynced on two stores of the roster.
     is_complete: bool  # Every store answered. Only then is a missing request absent.
     is_unsynced: bool  # The only copy is on a store that has not synced with another holder since its restart.
+    answering_stores: StoreSet = ()
 
     def discard_stale_failure(self, client_token_count: int) -> "LookupResult":
         """Remove a `stage_unavailable` outcome if the client received a later token from another driver."""
@@ -79,7 +80,9 @@ class Lookup:
         stores, clock = self._context.stores, self._context.clock
         network_time_s = 2 * stores.get_max_round_trip_s(stores.responsive_peers)
         deadline = clock.now() + network_time_s
-        deadline += STRAGGLER_TIMEOUT_S if mode is LookupMode.SUBMIT else LOOKUP_TIMEOUT_S
+        deadline += (
+            STRAGGLER_TIMEOUT_S if mode is LookupMode.SUBMIT else LOOKUP_TIMEOUT_S + stores.get_stall_allowance_s()
+        )
         while self._pending_stores and (remaining_s := deadline - clock.now()) > 0.002:
             await self._context.wait_for_event(self._has_changed, remaining_s)
             is_found = any(reply.copy and not reply.copy.is_dormant for reply in self._replies.values())
@@ -165,9 +168,8 @@ class Lookup:
         if copy and is_recoverable_failure(copy.outcome) and driver:
             copy = replace(copy, outcome=None)
         is_unsynced = len(copies) == 1 and any(map(_is_unsynced, replies))
-        return LookupResult(
-            copy, checkpoint, driver, is_conclusive(self._roster, replies), self._is_complete(), is_unsynced
-        )
+        has_conclusion, store_ids = is_conclusive(self._roster, replies), tuple(sorted(self._replies))
+        return LookupResult(copy, checkpoint, driver, has_conclusion, self._is_complete(), is_unsynced, store_ids)
 
     def _choose_checkpoint(self, replies: list[LookupReply], token_count: int) -> Checkpoint:
         """Return the first checkpoint, with a stall timer only if it started after the last of `token_count` tokens."""

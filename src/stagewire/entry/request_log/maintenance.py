@@ -35,6 +35,9 @@ class Maintenance:
         while True:
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
             with suppress(DiskError):
+                for tombstone in list(log.unwritten_tombstones.values()):  # The reserve may have room for only one.
+                    await self._context.write_copies([tombstone])
+            with suppress(DiskError):
                 await log.delete_expired_requests()
             with suppress(DiskError):
                 if not log.is_writable:

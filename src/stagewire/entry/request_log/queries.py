@@ -10,7 +10,14 @@ from typing import NamedTuple
 
 import msgspec
 
-from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet, merge_copies, merge_store_sets
+from stagewire.entry.request_log.copies import (
+    TOMBSTONE_PRECEDENCE,
+    RequestCopy,
+    StoreId,
+    StoreSet,
+    merge_copies,
+    merge_store_sets,
+)
 from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
 from stagewire.entry.request_log.rows import Row, compute_checksum, encode_row, parse_store_set
 
@@ -145,6 +152,15 @@ def find_outdated_requests(
             )
             holder_sets.append(parse_store_set(merged))
     return outdated_ids, holder_sets
+
+
+def find_erased_requests(connection: sqlite3.Connection, summaries: str) -> list[str]:
+    rows = connection.execute(
+        "SELECT request_id FROM json_each(?) CROSS JOIN requests ON request_id = json_extract(value, '$[0]') "
+        f"WHERE json_extract(value, '$[2]') = {TOMBSTONE_PRECEDENCE} AND precedence < {TOMBSTONE_PRECEDENCE}",
+        (summaries,),
+    )
+    return [request_id for (request_id,) in rows]
 
 
 def replace_holders(

@@ -1,6 +1,8 @@
 """Writes a copy to its holders, and waits for two fsyncs (I7)."""
 
 import asyncio
+import statistics
+from collections import deque
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
@@ -24,8 +26,9 @@ from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import StoreCopies, StoreReplies, StoreReply
 from stagewire.entry.request_log.stores import Peer
 
-HEDGE_DELAY_S = 0.1  # Plus two round trips. After this time without a quorum, one more store is written.
+HEDGE_DELAY_S = 0.1  # Plus twice the usual time to a quorum. After this time without one, one more store is written.
 WRITE_TIMEOUT_S = 6.0
+QUORUM_SAMPLE_COUNT = 7
 
 
 def create_quorum_error(store_count: int) -> UnavailableError:
@@ -63,18 +66,32 @@ class Replicator:
     def __init__(self, context: LogContext) -> None:
         self._context = context
         self._batcher = Batcher(context.actor, self._send_copies)
+        self._tombstone_batcher = Batcher(context.actor, self._send_copies)  # A full disk takes only such batches.
+        self._quorum_times_s = deque([0.0], maxlen=QUORUM_SAMPLE_COUNT)
 
     async def replicate_copy(self, copy: RequestCopy) -> RequestCopy:
         """Return the copy once two stores have fsynced it, or raise `UnavailableError`.
 
         The write to a slower holder continues in the background.
         """
-        write = QuorumWrite(self._context, self._batcher, copy)
-        write.write_to_holders()
-        return await write.wait_for_quorum()
+        write, started_at = self._start_write(copy), self._context.clock.now()
+        copy = await write.wait_for_quorum(statistics.median_low(self._quorum_times_s))
+        self._quorum_times_s.append(self._context.clock.now() - started_at)
+        return copy
 
     def replicate_in_background(self, copy: RequestCopy) -> None:
-        QuorumWrite(self._context, self._batcher, copy).write_to_holders()
+        self._start_write(copy)
+
+    async def replicate_tombstone(self, tombstone: RequestCopy) -> None:
+        """Wait for every responsive holder too, because a driver serves a resume without asking another store."""
+        write = self._start_write(tombstone)
+        await write.wait_for_quorum(statistics.median_low(self._quorum_times_s))
+        await write.wait_for_replies()
+
+    def _start_write(self, copy: RequestCopy) -> "QuorumWrite":
+        write = QuorumWrite(self._context, self._tombstone_batcher if copy.is_tombstone else self._batcher, copy)
+        write.write_to_holders()
+        return write
 
     async def store_local_copies(self, copies: list[RequestCopy]) -> list[StoreReply]:
         context, merged_copies = self._context, []
@@ -92,7 +109,8 @@ class Replicator:
     async def _send_copies(self, peer: Peer | None, copies: list[RequestCopy]) -> list[StoreReply]:
         if peer is None:
             return await self.store_local_copies(copies)
-        return (await self._context.actor.call(peer.address, StoreCopies(copies), StoreReplies, peer.timeout_s)).replies
+        timeout_s = self._context.stores.get_call_timeout_s(peer)
+        return (await self._context.actor.call(peer.address, StoreCopies(copies), StoreReplies, timeout_s)).replies
 
 
 class QuorumWrite:
@@ -110,10 +128,13 @@ class QuorumWrite:
             if store_id == self._context.log.store_id or store_id in self._context.stores.responsive_peers:
                 self._start_write(store_id)
 
-    async def wait_for_quorum(self) -> RequestCopy:
+    async def wait_for_quorum(self, usual_time_s: float) -> RequestCopy:
         context, clock = self._context, self._context.clock
-        hedge_delay_s = HEDGE_DELAY_S + 2 * context.stores.get_max_round_trip_s(self._copy.holders)
-        hedge_at, deadline = clock.now() + hedge_delay_s, clock.now() + WRITE_TIMEOUT_S
+        allowance_s = context.stores.get_stall_allowance_s(())
+        usual_time_s = max(usual_time_s, context.stores.get_max_round_trip_s(self._copy.holders))
+        hedge_delay_s = HEDGE_DELAY_S + 2 * usual_time_s + allowance_s
+        hedge_at = clock.now() + hedge_delay_s
+        deadline = clock.now() + WRITE_TIMEOUT_S + context.stores.get_stall_allowance_s()
         while self._acknowledgement_count < QUORUM_SIZE:
             now = clock.now()
             if now >= deadline:
@@ -127,6 +148,13 @@ class QuorumWrite:
                 hedge_at = now + hedge_delay_s
             await context.wait_for_event(self._has_changed, min(hedge_at, deadline) - now + 0.002)
         return self._copy
+
+    async def wait_for_replies(self) -> None:
+        """Each call to a peer has a timeout. The local disk has none, so `WRITE_TIMEOUT_S` applies."""
+        clock = self._context.clock
+        deadline = clock.now() + WRITE_TIMEOUT_S + self._context.stores.get_stall_allowance_s()
+        while self._pending_count and (remaining_s := deadline - clock.now()) > 0:
+            await self._context.wait_for_event(self._has_changed, remaining_s + 0.002)
 
     def _add_holder(self) -> bool:
         candidates = [store for store in self._context.stores.list_writable_stores() if store not in self._targets]

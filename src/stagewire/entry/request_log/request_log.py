@@ -43,6 +43,7 @@ class RequestLog:
         self.last_change_number = 0
         self.pending_write_count = 0
         self.holder_sets: dict[StoreSet, int] = {}  # The holders of every row, with a bound on their change numbers.
+        self.unwritten_tombstones: dict[str, RequestCopy] = {}  # They hide their rows until a write succeeds.
         self._disk = disk
         self._environment = environment
         self._clock = StoreClock(environment.clock, ClockState())
@@ -131,7 +132,7 @@ class RequestLog:
         """Read about `max_bytes` of retained copies."""
         result = await self._read(queries.read_copies, request_ids, self._policy, self._clock.now(), max_bytes)
         self.damaged_ids |= dict.fromkeys(result.damaged_ids)
-        return result
+        return result._replace(copies=self._apply_unwritten_tombstones(result.copies))
 
     async def verify_rows(self, after_change_number: int) -> int | None:
         """Check one page of rows. Return its last change number, or None at the end of the log."""
@@ -142,13 +143,23 @@ class RequestLog:
 
     async def write_copies(self, copies: Sequence[RequestCopy]) -> list[RequestCopy]:
         """Merge `copies` into the log, and return the merged copies after an fsync."""
-        self._check_writable()
+        copies = self._apply_unwritten_tombstones(copies)
+        tombstones = {copy.request_id: copy for copy in copies if copy.is_tombstone}
+        self.unwritten_tombstones |= tombstones
+        is_erasure = all(copy.is_tombstone for copy in copies)
+        if is_erasure and not self.is_writable:
+            await self.truncate_wal()  # See `probe_disk`.
+        else:
+            self._check_writable()
         copies = [
             msgspec.structs.replace(copy, recorded_on=merge_store_sets(copy.recorded_on, [self.store_id]))
             for copy in copies
         ]
         base_change_number = self._allocate_change_numbers(len(copies))
-        merged = await self._write(queries.write_copies, copies, base_change_number, self._policy, self._clock.now())
+        arguments = copies, base_change_number, self._policy, self._clock.now()
+        merged = await self._write(queries.write_copies, *arguments, is_erasure=is_erasure)
+        for request_id in tombstones:
+            self.unwritten_tombstones.pop(request_id, None)
         for copy in merged:
             self.holder_sets[copy.holders] = base_change_number + len(copies)
             self.damaged_ids.pop(copy.request_id, None)
@@ -192,6 +203,10 @@ class RequestLog:
         self.holder_sets |= dict.fromkeys(holder_sets, base_change_number + PAGE_ROW_COUNT)
         return request_ids
 
+    async def find_erased_requests(self, summaries: str) -> list[str]:
+        """Return the requests that have a tombstone in a page of another store's feed, and content in this log."""
+        return await self._read(queries.find_erased_requests, summaries)
+
     async def add_holders(self, holders: StoreSet, store_ids: Sequence[StoreId]) -> int:
         """Add `store_ids` to the holders of one page of the rows that have `holders`. Return the row count."""
         self._check_writable()
@@ -210,12 +225,16 @@ class RequestLog:
     async def delete_expired_requests(self) -> None:
         """Runs also while the disk is full, because deleted rows make room for new ones."""
         arguments = self._policy, self._clock.now(), PAGE_ROW_COUNT, MAX_DELETE_BYTES
-        while await self._write(queries.delete_expired_rows, *arguments, durable=False):
+        while await self._write(queries.delete_expired_rows, *arguments, durable=False, is_erasure=True):
             pass
         while await self._read(queries.has_erasable_rows, *arguments[:2]):
             base_change_number = self._allocate_change_numbers(PAGE_ROW_COUNT)
-            await self._write(queries.erase_not_stored_rows, base_change_number, *arguments)
+            await self._write(queries.erase_not_stored_rows, base_change_number, *arguments, is_erasure=True)
             self.has_erased_content = True
+
+    def _apply_unwritten_tombstones(self, copies: Sequence[RequestCopy]) -> list[RequestCopy]:
+        tombstones = self.unwritten_tombstones
+        return [copy if copy.is_tombstone else tombstones.get(copy.request_id, copy) for copy in copies]
 
     async def _write_metadata(self, values: dict[str, object]) -> None:
         await self._write(
@@ -234,9 +253,12 @@ class RequestLog:
     async def _read(self, function: Callable[..., T], *arguments: Any) -> T:
         return await self._disk.run_transaction(_bind_arguments(function, arguments), durable=False)
 
-    async def _write(self, function: Callable[..., T], *arguments: Any, durable: bool = True) -> T:
+    async def _write(
+        self, function: Callable[..., T], *arguments: Any, durable: bool = True, is_erasure: bool = False
+    ) -> T:
         with self._track_write():
-            return await self._disk.run_transaction(_bind_arguments(function, arguments), durable=durable)
+            transaction = _bind_arguments(function, arguments)
+            return await self._disk.run_transaction(transaction, durable=durable, is_erasure=is_erasure)
 
     @contextmanager
     def _track_write(self) -> Iterator[None]:

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from stagewire.actor import ActorAddress
 from stagewire.entry.request_log.copies import StoreId, StoreSet, merge_store_sets
-from stagewire.entry.request_log.log_messages import StoreStatus
+from stagewire.entry.request_log.log_messages import ChangeCursor, StoreStatus
 from stagewire.entry.request_log.request_log import RequestLog
 from stagewire.entry.request_log.roster import Roster
 from stagewire.membership import MemberRecord, Membership, MemberStatus
@@ -15,6 +15,7 @@ from stagewire.transport.interface import NodeId
 STORE_TAG = "store"  # "STORE_ID:ROSTER_VERSION" in an entry node's member record.
 CALL_TIMEOUT_S = 2.0  # Plus four round trips.
 MAX_ROUND_TRIP_S = 1.0
+MAX_STALL_ALLOWANCE_S = 20.0
 
 
 @dataclass(slots=True, eq=False)
@@ -27,12 +28,9 @@ class Peer:
     status: StoreStatus = field(default_factory=StoreStatus)
     round_trip_s: float = MAX_ROUND_TRIP_S
     acknowledged_change_number: int = 0  # Of this node's feed.
+    read_cursor: ChangeCursor | None = None  # See `SyncRequest`.
     is_synced: bool = False  # The last sync left nothing to fetch, or failed, so there is nothing to wait for.
     sync_requested: asyncio.Event = field(default_factory=asyncio.Event)
-
-    @property
-    def timeout_s(self) -> float:
-        return CALL_TIMEOUT_S + 4 * self.round_trip_s
 
     def record_round_trip(self, duration_s: float) -> None:
         """Track the minimum, since a sample includes disk time. The estimate rises slowly if the link slows down."""
@@ -52,6 +50,24 @@ class StoreDirectory:
         self._log = log
         self._membership = membership
         self._site = membership.local_record.site
+
+    @property
+    def is_isolated(self) -> bool:
+        """Whether several peers are silent and none answers. This node is then the likelier cause."""
+        return len(self.peers) > 1 and not self.responsive_peers
+
+    def get_stall_allowance_s(self, node_ids: Iterable[NodeId] | None = None) -> float:
+        """Return what to add to a timeout on `node_ids`, by default on all responsive peers.
+
+        It is 0 unless this node or one of those reports repeated stalls, so it does not delay a lost node's detection.
+        """
+        if node_ids is None:
+            node_ids = (peer.address.node_id for peer in self.responsive_peers.values())
+        records = self._membership.local_record, *filter(None, map(self._membership.get_member, node_ids))
+        return min(2 * max(record.stall_s for record in records), MAX_STALL_ALLOWANCE_S)
+
+    def get_call_timeout_s(self, peer: Peer) -> float:
+        return CALL_TIMEOUT_S + 4 * peer.round_trip_s + self.get_stall_allowance_s([peer.address.node_id])
 
     def mark_unresponsive(self, peer: Peer) -> None:
         if self.responsive_peers.get(peer.store_id) is peer:

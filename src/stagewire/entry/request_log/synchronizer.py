@@ -29,7 +29,7 @@ from stagewire.transport.interface import NodeId
 MAX_FETCH_BYTES = 256 * 1024
 SYNC_INTERVAL_S = 0.5
 FAST_SYNC_INTERVAL_S = 0.02  # While the peer drains or repairs.
-REPLACEMENT_TIMEOUT_S = 6.0  # The longest `Peer.timeout_s`: by then every peer has noticed a stopped store.
+REPLACEMENT_TIMEOUT_S = 6.0  # The longest call timeout without stalls: by then every peer has noticed a stopped store.
 
 
 class Synchronizer:
@@ -67,9 +67,9 @@ class Synchronizer:
 
     async def answer_sync(self, node_id: NodeId, request: SyncRequest, status: StoreStatus) -> SyncReply:
         self._merge_roster(request.roster)
-        change_number = self._log.resolve_cursor(request.cursor)
+        change_number = self._log.resolve_cursor(request.read_cursor or request.cursor)
         if peer := self._stores.peers.get(node_id):
-            peer.acknowledged_change_number = change_number
+            peer.acknowledged_change_number = self._log.resolve_cursor(request.cursor)
             if self._stores.responsive_peers.get(peer.store_id) is not peer:
                 peer.sync_requested.set()
         is_first_sync = request.cursor.run_id != self._context.environment.node_id
@@ -174,10 +174,21 @@ class Synchronizer:
         """Apply the next page of the peer's feed, and return whether more pages follow."""
         stores, clock = self._stores, self._context.clock
         cursor = self._cursors.get(peer.store_id, ChangeCursor())
-        request, sent_at = SyncRequest(self._log.store_id, cursor, stores.roster.get_versions()), clock.now()
-        reply = await self._actor.call(peer.address, request, SyncReply, peer.timeout_s)
+        if self._log.is_writable:
+            peer.read_cursor = None
+        request = SyncRequest(self._log.store_id, cursor, stores.roster.get_versions(), peer.read_cursor)
+        sent_at, timeout_s = clock.now(), stores.get_call_timeout_s(peer)
+        try:
+            reply = await self._actor.call(peer.address, request, SyncReply, timeout_s)
+        except CallError:
+            if clock.now() - sent_at < timeout_s + SYNC_INTERVAL_S:
+                raise
+            # The timer was late, so this node was stalled, and the reply may be unread.
+            reply = await self._actor.call(peer.address, request, SyncReply, stores.get_call_timeout_s(peer))
         peer.status, peer.is_synced = reply.status, False
         peer.record_round_trip(clock.now() - sent_at)
+        if stores.is_isolated:  # That time says nothing about the other stores, so their repair delay restarts.
+            stores.last_reply_times.clear()
         if stores.responsive_peers.get(peer.store_id) is not peer:
             stores.responsive_peers[peer.store_id] = peer
             if record := stores.entry_records.get(peer.address.node_id):
@@ -189,9 +200,11 @@ class Synchronizer:
             stores.addresses = reply.addresses | stores.addresses
         if stores.is_draining or reply.summaries is None:
             return False
-        request_ids = await self._log.find_outdated_requests(reply.summaries)
-        while request_ids:
-            request_ids = await self._fetch_copies(peer, request_ids)
+        if request.read_cursor or (reply.summaries != "[]" and not self._log.is_writable):
+            await self._fetch_copies(peer, await self._log.find_erased_requests(reply.summaries))
+            peer.read_cursor = reply.cursor
+            return reply.has_more and reply.cursor != request.read_cursor  # A peer of 0.3.0 ignores `read_cursor`.
+        await self._fetch_copies(peer, await self._log.find_outdated_requests(reply.summaries))
         self._cursors[peer.store_id] = reply.cursor
         if not reply.has_more:
             stores.synced_stores[peer.store_id] = None
@@ -200,11 +213,12 @@ class Synchronizer:
                 self._mark_peer_synced(peer)
         return reply.has_more
 
-    async def _fetch_copies(self, peer: Peer, request_ids: list[str]) -> list[str]:
-        request = FetchCopies(request_ids)
-        reply = await self._actor.call(peer.address, request, FetchReply, 2 * peer.timeout_s, FETCH_LANE)
-        if reply.copies is None:
-            raise DiskError(f"store {peer.store_id} cannot read its request log")
-        await self._context.write_copies(reply.copies)
-        self.fetched_copy_count += len(reply.copies)
-        return reply.remaining_ids
+    async def _fetch_copies(self, peer: Peer, request_ids: list[str]) -> None:
+        while request_ids:
+            timeout_s = 2 * self._stores.get_call_timeout_s(peer)
+            reply = await self._actor.call(peer.address, FetchCopies(request_ids), FetchReply, timeout_s, FETCH_LANE)
+            if reply.copies is None:
+                raise DiskError(f"store {peer.store_id} cannot read its request log")
+            await self._context.write_copies(reply.copies)
+            self.fetched_copy_count += len(reply.copies)
+            request_ids = reply.remaining_ids

@@ -1,6 +1,8 @@
 """Runs one request on this entry node, from its acceptance or takeover to its outcome (I8, I9)."""
 
-from contextlib import suppress
+import math
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -39,6 +41,7 @@ from stagewire.transport.interface import NodeId
 
 MAX_TOKEN_LAG = 32  # A driver that is further behind another adopts its tokens.
 SUBSCRIBE_TIMEOUT_S = 1.0  # A client that was given the state counts as attached for this long.
+TOKEN_MEMORY_S = 0.5  # A token shows for this long that a node reaches a pipeline.
 
 
 class DriverOwner(Protocol):
@@ -46,6 +49,8 @@ class DriverOwner(Protocol):
     dispatcher: Dispatcher
     replicator: Replicator
     finish_reporter: FinishReporter
+    token_times: dict[str, float]
+    received_token_count: int
 
     def schedule_progress(self, driver: "Driver") -> None: ...
 
@@ -75,6 +80,7 @@ class Driver:
         self._is_new_request = not copy.recorded_on
         self._client_token_count = 0  # At the last reset of the stall timer for a client that was ahead.
         self._subscribe_deadline = 0.0
+        self._waiting_client_count = 0
         self._first_token_at: float | None = None  # Unix seconds.
         self._stream = self._start_stream(checkpoint)
         state.recorded_on = list(copy.recorded_on)
@@ -82,15 +88,26 @@ class Driver:
 
     @property
     def has_client(self) -> bool:
-        return bool(self.state.subscribers) or self._context.clock.now() < self._subscribe_deadline
+        return (
+            bool(self.state.subscribers or self._waiting_client_count)
+            or self._context.clock.now() < self._subscribe_deadline
+        )
+
+    @property
+    def is_node_stalled(self) -> bool:
+        """Whether the request is stalled, and no other shows that this node reaches a pipeline of its model."""
+        token_at = self._table.token_times.get(self.state.record.fingerprint, -math.inf)
+        return self._is_stalled() and self._context.clock.now() - token_at > TOKEN_MEMORY_S
 
     def handle_token(self, token_id: int, logprobs: bytes) -> None:
         state = self.state
+        self._table.token_times[state.record.fingerprint] = self._context.clock.now()
         if state.status != "running":
             self.update_state()
         if not state.token_ids:
             self._first_token_at = self._context.clock.get_unix_time()
         state.append_token(token_id, logprobs)
+        self._table.received_token_count += 1
         self._table.schedule_progress(self)
         if state.output_text.is_stopped:
             self.handle_finish("stop")
@@ -121,8 +138,15 @@ class Driver:
             self._table.remove_driver(self, is_finished=False)
             self.state.detach_clients()
 
-    def expect_client(self) -> None:
-        self._subscribe_deadline = self._context.clock.now() + SUBSCRIBE_TIMEOUT_S
+    @contextmanager
+    def expect_client(self) -> Iterator[None]:
+        """A client counts as attached while it waits for its response, however slow the other stores are."""
+        self._waiting_client_count += 1
+        try:
+            yield
+        finally:
+            self._waiting_client_count -= 1
+            self._subscribe_deadline = self._context.clock.now() + SUBSCRIBE_TIMEOUT_S
 
     def update_state(self) -> Checkpoint:
         """Copy the stream's status to `state`, and return its checkpoint."""
@@ -145,7 +169,7 @@ class Driver:
         return copy
 
     def get_status(self) -> DriverStatus:
-        return DriverStatus(self.state.status, self._is_stalled(), self.has_client, self.holders, self.recorded_on)
+        return DriverStatus(self.state.status, self.is_node_stalled, self.has_client, self.holders, self.recorded_on)
 
     def schedule_heartbeat(self, *, resend_tokens: bool = False) -> None:
         if resend_tokens:

@@ -13,7 +13,10 @@ from stagewire.entry.requests.finish_reporter import FinishReporter
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.routing.dispatcher import Dispatcher
 
-BATCH_INTERVAL_S = 0.05
+# A takeover recomputes the tokens of up to one interval, which adds that much to the client's gap.
+MIN_BATCH_INTERVAL_S = 0.01
+MAX_BATCH_INTERVAL_S = 0.05
+MAX_PROGRESS_PER_S = 4000  # Bounds the CPU time of shorter intervals.
 HEARTBEAT_INTERVAL_S = 0.5
 
 
@@ -30,6 +33,8 @@ class DriverTable:
         self.replicator = replicator
         self.finish_reporter = FinishReporter(context.environment)
         self.drivers: dict[str, Driver] = {}
+        self.token_times: dict[str, float] = {}  # By fingerprint: when this node last received a new token.
+        self.received_token_count = 0
         self._handle_release = handle_release
         self._pending_drivers: dict[Driver, None] = {}
         self._accepted_drivers: list[Driver] = []
@@ -49,6 +54,12 @@ class DriverTable:
         if not is_finished:
             self._handle_release(driver)
 
+    def can_advance_requests(self) -> bool:
+        """Return whether a takeover by this node may help. A request that it cannot decode always stalls here."""
+        return self.dispatcher.has_usable_pipeline() and not any(
+            driver.state.record.fingerprint and driver.is_node_stalled for driver in self.drivers.values()
+        )
+
     def release_requests(self, *, keep_streaming: bool) -> None:
         """Leave requests to their other holders. `keep_streaming` exempts those that send tokens to a client."""
         statuses = {driver: driver.get_status() for driver in self.drivers.values()}
@@ -63,7 +74,8 @@ class DriverTable:
 
     def schedule_progress(self, driver: Driver) -> None:
         if not self._pending_drivers:
-            self.context.actor.call_later(BATCH_INTERVAL_S, self._flush_progress)
+            interval_s = min(max(len(self.drivers) / MAX_PROGRESS_PER_S, MIN_BATCH_INTERVAL_S), MAX_BATCH_INTERVAL_S)
+            self.context.actor.call_later(interval_s, self._flush_progress)
         self._pending_drivers[driver] = None
 
     def announce_acceptance(self, driver: Driver) -> None:
@@ -102,6 +114,7 @@ class DriverTable:
     def get_statistics(self) -> dict[str, float]:
         running_count = sum(driver.state.status == "running" for driver in self.drivers.values())
         return {
+            "tokens_received_total": self.received_token_count,
             "num_requests_running": running_count,
             "num_requests_waiting": len(self.drivers) - running_count,
             **{f"requests_{status}_total": count for status, count in self._outcome_counts.items()},

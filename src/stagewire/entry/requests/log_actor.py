@@ -87,7 +87,7 @@ class LogActor(Actor):
         self.synchronizer = Synchronizer(self.context)
         self.repairer = Repairer(self.context, config.retention_s + config.stall_timeout_s)
         self.maintenance = Maintenance(self.context, self._ask_stores)
-        self.replica_table = ReplicaTable(self.context)
+        self.replica_table = ReplicaTable(self.context, config.stall_timeout_s)
         self.driver_table = DriverTable(
             self.context, dispatcher, self.replicator, self.replica_table.add_released_request
         )
@@ -175,6 +175,8 @@ class LogActor(Actor):
 
     def _handle_unstored_copy(self, copy: RequestCopy) -> None:
         """A cancel stops the driver. A replica stays, because possibly no store has recorded the outcome."""
+        if copy.is_tombstone:
+            self.log.unwritten_tombstones[copy.request_id] = copy
         if driver := self._drivers.get(copy.request_id):
             driver.handle_copy(copy)
 
@@ -219,7 +221,8 @@ class LogActor(Actor):
     async def _send_lookups(self, peer: Peer | None, request_ids: list[str]) -> list[LookupReply | None]:
         if peer is None:
             return await self._answer_lookups(request_ids)
-        return (await self.call(peer.address, LookupRequests(request_ids), LookupReplies, peer.timeout_s)).replies
+        timeout_s = self.stores.get_call_timeout_s(peer)
+        return (await self.call(peer.address, LookupRequests(request_ids), LookupReplies, timeout_s)).replies
 
     async def _answer_lookups(self, request_ids: list[str]) -> list[LookupReply | None]:
         try:
@@ -258,8 +261,7 @@ class LogActor(Actor):
         self._ticked_at = now
         self.repairer.check_stores()
         if not self.stores.is_draining and self.replica_table.replicas:
-            has_usable_pipeline = self.driver_table.dispatcher.has_usable_pipeline()
-            for replica in self.replica_table.find_orphans(elapsed_s, has_usable_pipeline):
+            for replica in self.replica_table.find_orphans(elapsed_s, self.driver_table.can_advance_requests()):
                 replica.is_takeover_pending = True
                 self.spawn_task(self._recover_orphan(replica))
 
@@ -270,6 +272,8 @@ class LogActor(Actor):
             return
         finally:
             replica.is_takeover_pending = False
+        if not self.replica_table.is_orphan(replica):  # Its driver was only late, or this node is cut off.
+            return
         is_stalled, replica.silence_s, replica.avoidable_stall_s = replica.avoidable_stall_s > 0, 0.0, 0.0
         if self.replica_table.replicas.get(replica.request_id) is not replica or self.stores.is_draining:
             return

@@ -21,13 +21,14 @@ from stagewire.entry.request_log.copies import (
 )
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import Progress
+from stagewire.entry.request_log.stores import MAX_STALL_ALLOWANCE_S
 from stagewire.entry.requests.driver import Driver
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.transport.interface import NodeId
 
 SILENT_DRIVER_TIMEOUT_S = 2.0
 LOST_DRIVER_TIMEOUT_S = 0.75  # Less up to one tick. It lets the client resume first, so that the request moves once.
-STALLED_DRIVER_TIMEOUT_S = 3.0  # The driver has no usable pipeline, and this node has one.
+STALLED_DRIVER_TIMEOUT_S = 3.0  # The driver's node receives no token, and this node is not stalled.
 RANK_DELAY_S = 1.0  # Between the timeouts of successive holders.
 
 
@@ -53,6 +54,7 @@ class Replica:
     checkpoint: Checkpoint = field(default_factory=Checkpoint)  # As received. `get_checkpoint` has the current timer.
     completion: Outcome | None = None  # A client may have received it, although no quorum has recorded it.
     driver_id: NodeId | None = None
+    is_driver_lost: bool = False  # It reset its connection, or released the request.
     is_stalled: bool = False
     has_mismatch: bool = False
     is_takeover_pending: bool = False
@@ -68,9 +70,10 @@ class Replica:
 
 
 class ReplicaTable:
-    def __init__(self, context: LogContext) -> None:
+    def __init__(self, context: LogContext, stall_timeout_s: float) -> None:
         self.replicas: dict[str, Replica] = {}
         self._context = context
+        self._isolation_timeout_s = min(MAX_STALL_ALLOWANCE_S, stall_timeout_s / 3)
         self._has_saved_checkpoints = True
 
     async def load_replicas(self, driven_ids: Container[str]) -> None:
@@ -125,7 +128,7 @@ class ReplicaTable:
             replica.is_stalled = False
         if not replica.is_stalled:
             replica.avoidable_stall_s = 0.0
-        replica.driver_id, replica.silence_s = node_id, 0.0
+        replica.driver_id, replica.is_driver_lost, replica.silence_s = node_id, False, 0.0
         replica.set_checkpoint(progress.checkpoint)
         replica.content_hash = replica.content_hash or progress.content_hash
         overlap_count = len(replica.token_ids) - progress.start_index
@@ -141,23 +144,34 @@ class ReplicaTable:
     def handle_driver_loss(self, node_id: NodeId, request_ids: Iterable[str]) -> None:
         for replica in filter(None, map(self.replicas.get, request_ids)):
             if replica.driver_id == node_id:
+                replica.is_driver_lost = True
                 replica.silence_s = max(replica.silence_s, SILENT_DRIVER_TIMEOUT_S - LOST_DRIVER_TIMEOUT_S)
 
-    def find_orphans(self, elapsed_s: float, has_usable_pipeline: bool) -> list[Replica]:
+    def find_orphans(self, elapsed_s: float, can_advance_requests: bool) -> list[Replica]:
         """Advance the timers by `elapsed_s`, and return the requests that this node should take over."""
-        orphans = []
+        is_cut_off = self._context.stores.is_isolated and not can_advance_requests
         for replica in self.replicas.values():
-            replica.stall_timer.record_interval(elapsed_s, replica.checkpoint.is_stalled)
+            replica.stall_timer.record_interval(elapsed_s, replica.checkpoint.is_stalled or is_cut_off)
             replica.silence_s += elapsed_s
-            overdue_s = replica.silence_s - SILENT_DRIVER_TIMEOUT_S
             if replica.is_stalled:
-                replica.avoidable_stall_s = replica.avoidable_stall_s + elapsed_s if has_usable_pipeline else 0.0
-                overdue_s = max(overdue_s, replica.avoidable_stall_s - STALLED_DRIVER_TIMEOUT_S)
-            if replica.is_takeover_pending:
-                continue
-            if replica.has_mismatch or (overdue_s > 0 and overdue_s > self._get_rank(replica) * RANK_DELAY_S):
-                orphans.append(replica)
-        return orphans
+                replica.avoidable_stall_s = replica.avoidable_stall_s + elapsed_s if can_advance_requests else 0.0
+        return [each for each in self.replicas.values() if not each.is_takeover_pending and self.is_orphan(each)]
+
+    def is_orphan(self, replica: Replica) -> bool:
+        if replica.has_mismatch:
+            return True
+        overdue_s = max(
+            replica.silence_s - SILENT_DRIVER_TIMEOUT_S, replica.avoidable_stall_s - STALLED_DRIVER_TIMEOUT_S
+        )
+        return overdue_s > 0 and overdue_s > self._get_allowance_s(replica) + self._get_rank(replica) * RANK_DELAY_S
+
+    def _get_allowance_s(self, replica: Replica) -> float:
+        """Return how much longer to wait because the driver may only be slow, or this node may be cut off."""
+        stores = self._context.stores
+        if replica.is_driver_lost:
+            return 0.0
+        allowance_s = stores.get_stall_allowance_s(None if replica.driver_id is None else [replica.driver_id])
+        return max(allowance_s, self._isolation_timeout_s - SILENT_DRIVER_TIMEOUT_S if stores.is_isolated else 0.0)
 
     def _merge_stores(self, request_id: str, holders: StoreSet, recorded_on: StoreSet) -> Replica:
         replica = self.replicas.get(request_id)

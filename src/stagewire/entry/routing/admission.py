@@ -2,23 +2,22 @@
 
 import bisect
 from collections.abc import Sequence
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 
 from stagewire.config import EntryConfig
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.routing.estimate import Estimate, count_free_blocks, estimate_next_token
-from stagewire.entry.routing.fair_share import UsageTable
+from stagewire.entry.routing.fair_share import Usage, UsageTable
 from stagewire.entry.routing.pipeline_view import PipelineView
-from stagewire.entry.routing.stream import Demand
-from stagewire.pipeline.messages import MAX_DEADLINE_S, MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S
+from stagewire.entry.routing.router import Candidate
+from stagewire.entry.routing.stream import Stream
+from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S
 
 RESERVE_FRACTION = 0.1  # Of the streams. Only callers below their fair share may use it.
 MAX_PROMPT_TOKENS = 2**23  # In all the requests that one entry node drives: at most 320 MiB as Python integers.
-MAX_DETACHED_PER_USER = 128  # On one entry node.
 READING_TOKEN_TIME_S = 1 / 6  # People read about six tokens each second.
 MAX_SLOWDOWN = 3  # For a pipeline that is slower than that: the most streams for each of its stages.
-MAX_QUEUE_TIME_S = MAX_TOKEN_WAIT_S / 2  # A longer queue would add no throughput, and leave no time for a failover.
+MAX_FIRST_TOKEN_TARGET_S = 15.0
 MIN_QUEUE_SHARE = 0.1  # Of the first-token target. Behind a shorter queue, a prompt of any length is admitted.
 
 
@@ -40,6 +39,10 @@ def compute_stream_limit(config: EntryConfig, view: PipelineView) -> int:
     return view.stream_limit
 
 
+def _has_blocks(view: PipelineView, stream: Stream) -> bool:
+    return min(stream.block_count, view.status.cost.kv_capacity) <= view.status.free_block_count
+
+
 class AdmissionController:
     def __init__(self, config: EntryConfig, usage: UsageTable) -> None:
         self._config = config
@@ -52,35 +55,47 @@ class AdmissionController:
         if stream_count:
             self._check_streams(record, stream_count, sum(compute_stream_limit(self._config, view) for view in views))
 
-    def list_feasible(self, demand: Demand, views: Sequence[PipelineView], now: float) -> dict[PipelineView, Estimate]:
-        """Return the views on which the request would start in time, best first. Raise if there is none."""
-        views = [
-            view for view in views if min(demand.block_count, view.status.cost.kv_capacity) <= count_free_blocks(view)
-        ]
-        if not views:
-            raise create_refusal(f"no pipeline has {demand.block_count} free KV blocks for the prompt and max_tokens")
-        estimates = sorted(
-            ((view, estimate_next_token(view, demand, now)) for view in views), key=lambda item: item[1].total_s
-        )
+    def update_usage(self, stream: Stream, *, is_waiting: bool = True) -> None:
+        usage, is_detached = Usage(), stream.detached_since is not None
+        if not stream.is_stopped:
+            waiting_count = stream.uncached_count if is_waiting and not (stream.token_ids or is_detached) else 0
+            usage = Usage(int(not is_detached), int(is_detached), waiting_count, len(stream.record.prompt_ids))
+        self._usage.set_usage(stream, stream.record, usage)
+
+    def compute_postponement(self, stream: Stream, views: Sequence[PipelineView]) -> float:
+        """Return the time that fair queueing needs for the user's other prompts, as in VTC (arXiv 2401.00588).
+
+        So a burst waits behind the prompts of all lighter users, although each pipeline only compares deadlines.
+        """
+        self.update_usage(stream, is_waiting=False)
+        preceding_count = self._usage.count_preceding_positions(stream.record)
+        self.update_usage(stream)
+        if not preceding_count:
+            return 0.0
+        rate = sum(1 / view.position_time_s for view in views)
+        # The user's share of this entry node's waiting positions is taken as their share of the cluster's.
+        scale = max(1.0, sum(view.backlog_count for view in views) / self._usage.total.waiting_count)
+        return min(2 * preceding_count * scale / rate, MAX_TOKEN_WAIT_S)
+
+    def choose_candidate(self, stream: Stream, candidates: list[Candidate]) -> tuple[Candidate, float]:
+        """Return the first of `candidates` that starts `stream` in time, and the further queue that it may have.
+
+        A longer queue would make it late, or another candidate better by a token time. If no candidate is in time,
+        the result is negative. Raise `OverloadedError` if none has the KV blocks.
+        """
         # A prompt that only a much slower pipeline could start at once is better refused.
-        max_s = max(MAX_TOKEN_WAIT_S, (1 + MIN_QUEUE_SHARE) * min(item.service_s for _, item in estimates))
-        estimates = [(view, item) for view, item in estimates if item.service_s <= max_s]
-        if feasible := {view: item for view, item in estimates if self.is_feasible(item)}:
-            return feasible
-        best = estimates[0][1]
-        reason = f"the prompt would wait {best.queue_s:.1f} s for others, and delay {best.overtaken_s:.1f} s of prompts"
-        raise create_refusal(f"{reason}; the queue is full", best.queue_s - self.get_queue_limit(best))
-
-    def get_queue_limit(self, estimate: Estimate) -> float:
-        target_s = min(self._config.first_token_target_s or MAX_DEADLINE_S, MAX_DEADLINE_S)
-        limit_s = min(MAX_QUEUE_TIME_S - estimate.yielded_s, target_s - estimate.service_s)
-        return max(limit_s, MIN_QUEUE_SHARE * target_s)
-
-    def is_feasible(self, estimate: Estimate, other_count: int = 0) -> bool:
-        """It must start in time and keep the promise to those that it overtakes, beside `other_count` like it."""
-        own_s = estimate.own_count * estimate.position_time_s
-        has_turn = estimate.queue_s + other_count * own_s <= self.get_queue_limit(estimate)
-        return has_turn and (1 + other_count) * own_s <= estimate.slack_s
+        max_s = max(MAX_TOKEN_WAIT_S, (1 + MIN_QUEUE_SHARE) * min(item.estimate.service_s for item in candidates))
+        candidates = [
+            item for item in candidates if item.estimate.service_s <= max_s and _has_blocks(item.view, stream)
+        ]
+        if not candidates:
+            raise create_refusal(f"no pipeline has {stream.block_count} free KV blocks for the prompt and max_tokens")
+        headrooms = [(item, self._compute_headroom(stream, item)) for item in candidates]
+        feasible = [item for item in headrooms if item[1] >= 0]
+        if len(feasible) < 2:
+            return max(headrooms, key=itemgetter(1))
+        (best, headroom_s), (second, _), *_ = feasible
+        return best, min(headroom_s, max(0.0, second.cost_s - best.cost_s) + best.view.token_time_s)
 
     def check_paused_request(self, record: RequestRecord, paused_s: float, paused_count: int) -> None:
         """With no pipeline ready: `paused_s` is what one pipeline will need for the waiting requests and this one."""
@@ -90,13 +105,20 @@ class AdmissionController:
             reason = f"no pipeline is ready, and {paused_count} requests wait that need {paused_s:.0f} s once one is"
             raise create_refusal(reason, MAX_QUEUE_TIME_S)
 
+    def _compute_headroom(self, stream: Stream, candidate: Candidate) -> float:
+        """A postponed prompt leaves room for those that will overtake it, unless its user is alone."""
+        usage, estimate = self._usage, candidate.estimate
+        is_alone = usage.get_user_usage(stream.record).stream_count == usage.total.stream_count
+        limit_s = MAX_QUEUE_TIME_S - (0.0 if is_alone else stream.postponement_s / 2)
+        target_s = min(self._config.first_token_target_s or MAX_FIRST_TOKEN_TARGET_S, MAX_FIRST_TOKEN_TARGET_S)
+        limit_s = max(min(limit_s, target_s - estimate.service_s), MIN_QUEUE_SHARE * target_s)
+        return min(limit_s - estimate.queue_s, estimate.slack_s)
+
     def _check_memory(self, record: RequestRecord) -> None:
         total, user = self._usage.total, self._usage.get_user_usage(record)
         token_limit = MAX_PROMPT_TOKENS * (1 - RESERVE_FRACTION) if any(user) else MAX_PROMPT_TOKENS
         if total.prompt_count and total.prompt_count + len(record.prompt_ids) > token_limit:
             raise create_refusal(f"this entry node holds {total.prompt_count} prompt tokens of unfinished requests")
-        if user.detached_count >= MAX_DETACHED_PER_USER:
-            raise create_refusal(f"this user has {user.detached_count} unfinished requests without a client")
 
     def _check_streams(self, record: RequestRecord, stream_count: int, capacity: int) -> None:
         """Shares apply to this entry node's part of the cluster's streams."""
@@ -112,6 +134,6 @@ class AdmissionController:
         prefix = f"the cluster is near its limit of {capacity} streams"
         # Half of the reserve lets a key's light users in while its heavy users hold all of its share.
         if key_count >= key_share + reserve / 2 * local_fraction:
-            raise create_refusal(f"{prefix}, and this API key uses its fair share")
+            raise create_refusal(f"{prefix}, and this caller uses its fair share")
         if user_count and user_count + 1 > user_share:
             raise create_refusal(f"{prefix}, and this user uses their fair share")

@@ -8,29 +8,32 @@ from typing import Any
 from stagewire.actor import CONTROL_LANE, Actor, ActorAddress, ActorSystem
 from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
+from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import RequestRecord
+from stagewire.entry.routing.admission import AdmissionController
 from stagewire.entry.routing.attempts import CREDIT_TOKENS, AttemptTable
-from stagewire.entry.routing.detached import schedule_detached
-from stagewire.entry.routing.estimate import estimate_next_token
+from stagewire.entry.routing.detached import RECONNECT_TIME_S, abandon_oldest, schedule_detached
 from stagewire.entry.routing.failover import FailoverPolicy
-from stagewire.entry.routing.intake import Intake
+from stagewire.entry.routing.fair_share import UsageTable
+from stagewire.entry.routing.locations import LocationIndex
 from stagewire.entry.routing.migration import MigrationPolicy
 from stagewire.entry.routing.pipeline_report import summarize_pipelines
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.reasons import AttemptReason
+from stagewire.entry.routing.reservation import reserve_pipeline
 from stagewire.entry.routing.router import Router
-from stagewire.entry.routing.stream import Demand, Stream, StreamListener
+from stagewire.entry.routing.stream import Stream, StreamListener
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.model.interface import ModelBackend
-from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, PipelineCost
 from stagewire.pipeline.messages import (
     AttemptEnded,
     EndReason,
     PipelineStatus,
     PrefixReused,
+    Token,
     Tokens,
     WiringAnnouncement,
-    count_blocks,
 )
 from stagewire.pipeline.names import DISPATCHER_ACTOR_ID
 from stagewire.pipeline.summary import PipelineSummary
@@ -38,11 +41,13 @@ from stagewire.registry import Registry
 
 CHECK_INTERVAL_S = NOTICEABLE_DELAY_S
 SILENT_TICK_INTERVAL_S = NOTICEABLE_DELAY_S / 10  # While a silent pipeline has attempts that are not yet hedged.
+TICK_DELAY_WEIGHT = 1 / 8
 CREDIT_INTERVAL_S = 1.0
 STATUS_TIMEOUT_S = 5.0  # A pipeline whose first stage sends nothing for this long is no longer ready.
 
 _ATTEMPT_REASONS = {
     EndReason.NOT_READY: AttemptReason.PIPELINE_BROKEN,
+    EndReason.DECLINED: AttemptReason.NEW,
     EndReason.EXPIRED: AttemptReason.EXPIRED,
     EndReason.PREEMPTED: AttemptReason.PREEMPTED,
 }
@@ -56,22 +61,41 @@ class Dispatcher(Actor):
         self.fingerprints = [backend.fingerprint]  # Of the models that this entry node serves.
         self.stall_timeout_s = config.entry.stall_timeout_s
         self.streams: dict[Stream, None] = {}
-        self.router = Router(system.environment.random, system.membership.local_record.site)
+        self.router = Router(system.environment.random)
         self._clock = system.environment.clock
         self._registry = registry
         self._stage_count = config.model.stage_count
-        self._table = AttemptTable(self, config.entry)
+        self._table = AttemptTable(self, self.router, config.entry)
         self.attempts = self._table.attempts
         self.recent_failovers = self._table.recent_failovers
-        self._intake = Intake(self, self.router, self.streams, config.entry, backend.activation_bytes)
-        self.reserve_capacity = self._intake.reserve_capacity
-        self.check_admission = self._intake.check_admission
-        self._failover = FailoverPolicy(self.router, self._table, config.entry, self._clock)
+        self._usage = UsageTable()
+        self._admission = AdmissionController(config.entry, self._usage)
+        self._locations = LocationIndex()
+        self._reserved_streams: dict[str, Stream] = {}  # By request id, until `start_stream`.
+        self._position_times: dict[int, float] = {}  # By pipeline: beside a full ring of streams, as it was last ready.
+        self._assumed_position_time_s = 1 / PipelineCost(activation_bytes=backend.activation_bytes).get_assumed_rate()
+        self._failover = FailoverPolicy(self.router, self._table, self._clock)
         self._migration = MigrationPolicy(self.router, self._table, self._failover)
         self._unchecked_s = 0.0
         self._ticked_at = self._tick_due_at = self._clock.now()
         self.call_later(0, self._handle_tick)
         self.call_every(CREDIT_INTERVAL_S, self._renew_attempts)
+
+    async def reserve_capacity(self, record: RequestRecord, entry_count: int) -> None:
+        """Raise `OverloadedError` unless the new request may start. `start_stream` must follow without a wait."""
+        stream = self._create_stream(record, (), Checkpoint())
+        try:
+            if views := self.router.list_alternatives(stream):
+                self._admission.check_request(record, views)
+                await reserve_pipeline(stream, self.router, self._admission, self._table, self._clock)
+            if stream.attempt is None:
+                self._check_outage(record, entry_count)
+            self._reserved_streams[record.request_id] = stream
+        except OverloadedError:
+            self._table.counters["requests_overloaded_total"] += 1
+            raise
+        finally:
+            self._clock.call_soon(self._finish_reservation, stream)
 
     def start_stream(
         self,
@@ -81,13 +105,20 @@ class Dispatcher(Actor):
         stall_timer: StallTimer,
         listener: StreamListener,
     ) -> Stream:
-        stream = Stream(record, token_ids, checkpoint, stall_timer, listener, self._remove_stream, self._clock.now())
+        stream = self._reserved_streams.pop(record.request_id, None)
+        if stream is not None and stream.record is record:  # Another submission of the id may have reserved it.
+            abandon_oldest(self.streams, record, self._usage.get_user_usage(record).detached_count, self._clock.now())
+            if stream.attempt is not None:
+                self._table.record_start(stream.attempt)
+        else:
+            stream = self._create_stream(record, token_ids, checkpoint)
+        stream.attach_listener(listener, stall_timer)
         if len(token_ids) >= record.sampling.max_tokens:
             self.call_later(0, stream.check_length)
         else:
-            target = self._intake.add_stream(stream, checkpoint)
             self.streams[stream] = None
-            self._failover.route_stream(stream, target)
+            self._admission.update_usage(stream)
+            self._failover.route_stream(stream)
         return stream
 
     def has_usable_pipeline(self) -> bool:
@@ -100,10 +131,11 @@ class Dispatcher(Actor):
 
     def estimate_first_token(self, fingerprint: str, position_count: int) -> float | None:
         """Return the seconds until a prompt that overtakes nothing would have a token, or None with no pipeline."""
-        now = self._clock.now()
-        demand = Demand(position_count, count_blocks(position_count), now, math.inf)
-        views = self.router.list_usable(fingerprint)
-        return min((estimate_next_token(view, demand, now).total_s for view in views), default=None)
+        times = (
+            (view.backlog_count + position_count) * view.position_time_s + view.next_token_time_s
+            for view in self.router.list_usable(fingerprint)
+        )
+        return min(times, default=None)
 
     def count_streams(self, fingerprint: str) -> int:
         return sum(stream.record.fingerprint == fingerprint for stream in self.streams)
@@ -114,20 +146,21 @@ class Dispatcher(Actor):
     def get_statistics(self) -> dict[str, float]:
         return {
             **self._table.counters,
-            "requests_overloaded_total": self._intake.refused_count,
             "pipelines_ready": sum(view.is_ready for view in self.router.views.values()),
         }
 
     def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None:
         match message:
             case Tokens():
-                self._handle_tokens(sender, message)
+                if view := self.router.views.get(sender):
+                    view.record_progress(self._clock.now())
+                self._handle_tokens(message.tokens)
             case PipelineStatus():
                 self._handle_status(self._get_view(sender, message.pipeline), message)
             case WiringAnnouncement():
                 view = self._get_view(sender, message.pipeline)
                 view.record_wiring(message)
-                self._intake.record_wiring(view)
+                self._locations.record_wiring(message.pipeline, view.location)
             case PrefixReused():
                 if (attempt := self.attempts.get(message.attempt_id)) and attempt.reason is AttemptReason.NEW:
                     attempt.stream.cached_token_count = message.position_count
@@ -138,6 +171,26 @@ class Dispatcher(Actor):
         if view := self.router.views.get(address):
             self._abandon_pipeline(view, AttemptReason.LINK_LOST)
 
+    def _create_stream(self, record: RequestRecord, token_ids: Sequence[int], checkpoint: Checkpoint) -> Stream:
+        stream = Stream(record, token_ids, checkpoint, self._remove_stream, self._clock.now())
+        self._locations.locate_blocks(stream, checkpoint)
+        return stream
+
+    def _finish_reservation(self, stream: Stream) -> None:
+        if self._reserved_streams.get(stream.record.request_id) is stream:
+            del self._reserved_streams[stream.record.request_id]
+        if stream.is_reserving:
+            stream.stop()
+        tokens, stream.early_tokens = stream.early_tokens, []
+        self._handle_tokens(tokens)
+
+    def _check_outage(self, record: RequestRecord, entry_count: int) -> None:
+        """The pipeline that returns may be the slowest, and may have lost every block."""
+        paused = [stream for stream in self.streams if stream.detached_since is None]
+        position_count = entry_count * sum(stream.position_count for stream in paused) + len(record.prompt_ids)
+        paused_s = position_count * max(self._position_times.values(), default=self._assumed_position_time_s)
+        self._admission.check_paused_request(record, paused_s, len(paused))
+
     def _get_view(self, head: ActorAddress, pipeline: int) -> PipelineView:
         view = self.router.views.get(head)
         if view is None:
@@ -147,15 +200,16 @@ class Dispatcher(Actor):
             self.open_lane(head.node_id, CONTROL_LANE)
         return view
 
-    def _handle_tokens(self, head: ActorAddress, message: Tokens) -> None:
+    def _handle_tokens(self, tokens: list[Token]) -> None:
         now = self._clock.now()
-        if view := self.router.views.get(head):
-            view.record_progress(now)
-        for attempt_id, index, token_id, logprobs in message.tokens:
-            attempt = self.attempts.get(attempt_id)
-            if attempt is None:
+        for token in tokens:
+            attempt_id, index, token_id, logprobs = token
+            if (attempt := self.attempts.get(attempt_id)) is None:
                 continue
             stream = attempt.stream
+            if stream.is_reserving or stream.early_tokens:
+                stream.early_tokens.append(token)
+                continue
             if index > len(stream.token_ids):
                 self._handle_attempt_end(AttemptEnded(attempt_id, EndReason.GAP))
                 continue
@@ -170,8 +224,8 @@ class Dispatcher(Actor):
             stream.accept_token(index, token_id, logprobs, now)
             if attempt is stream.attempt:
                 if not index:
-                    self._intake.update_usage(stream)
-                if attempt.move_reason is not None:
+                    self._admission.update_usage(stream)
+                if attempt.move_target is not None:
                     self._migration.handle_token(attempt)
 
     def _handle_status(self, view: PipelineView, status: PipelineStatus) -> None:
@@ -179,7 +233,9 @@ class Dispatcher(Actor):
         if status.epoch != view.status.epoch or not status.is_ready:
             self._abandon_pipeline(view, AttemptReason.PIPELINE_BROKEN)
         view.record_status(status, self._clock.now())
-        self._intake.record_status(view)
+        self._locations.record_prefixes(status.prefix_hashes, view.location)
+        if view.is_ready:
+            self._position_times[status.pipeline] = status.cost.estimate_position_time(status.cost.stage_count)
         if view.is_ready and not was_ready:
             self._failover.route_streams(self.streams)
 
@@ -189,7 +245,7 @@ class Dispatcher(Actor):
         if message.reason is EndReason.NOT_READY:
             self._abandon_pipeline(attempt.view, AttemptReason.PIPELINE_BROKEN)
             return
-        if (reason := _ATTEMPT_REASONS.get(message.reason)) is None:
+        if (reason := _ATTEMPT_REASONS.get(message.reason)) is None and not attempt.stream.is_reserving:
             attempt.stream.record_failure(attempt.view, message.reason, message.position_count)
         self._failover.replace_attempts([attempt], reason or AttemptReason.ATTEMPT_FAILED)
 
@@ -199,6 +255,8 @@ class Dispatcher(Actor):
         late_s, delay_s = max(0.0, now - self._tick_due_at), CHECK_INTERVAL_S
         self._unchecked_s += now - self._ticked_at - max(0.0, late_s - CHECK_INTERVAL_S)
         self._ticked_at = now
+        # The cap keeps a single pause from counting as starvation.
+        self.router.tick_delay_s += (min(late_s, 2 * CHECK_INTERVAL_S) - self.router.tick_delay_s) * TICK_DELAY_WEIGHT
         try:
             for view in self.router.views.values():
                 view.progress_at, view.received_at = (
@@ -233,9 +291,17 @@ class Dispatcher(Actor):
         for stream in list(self.streams):
             if stream.needs_priority != (stream.detached_since is None):
                 stream.detached_since, stream.is_parked = None if stream.needs_priority else now, False
-                self._intake.update_usage(stream)
+                stream.is_preemptible = not stream.needs_priority
+                self._admission.update_usage(stream)
                 if stream.attempt is not None:
                     self._table.send_credits(stream.attempt.view)
+            if stream.detached_since is None and now - stream.orphaned_at > RECONNECT_TIME_S:
+                stream.orphaned_at = -math.inf  # Its client has resumed.
+            if (attempt := stream.attempt) and not attempt.view.is_late:
+                if attempt.has_token or not stream.token_ids:
+                    self._table.update_standbys(attempt)
+                if stream.hedge is not None:
+                    self._failover.resolve_hedge(attempt, stream.hedge, now)
             if stream.detached_since is not None:
                 detached[stream.record.fingerprint].append(stream)
         for streams in detached.values():
@@ -249,10 +315,7 @@ class Dispatcher(Actor):
         """Return whether no pipeline advances the stream or the work ahead of it (I9)."""
         if stream.is_parked:
             return not self.router.list_alternatives(stream)
-        attempt, hedge = stream.attempt, stream.hedge
-        if attempt is not None and not attempt.view.is_late and attempt.is_confirmed:
-            return False
-        return hedge is None or hedge.view.is_late or not hedge.is_confirmed
+        return not any(attempt and attempt.is_advancing for attempt in (stream.attempt, stream.hedge))
 
     def _renew_attempts(self) -> None:
         """Send credits, and forget the first stages that have gone."""
@@ -269,9 +332,6 @@ class Dispatcher(Actor):
         self._failover.replace_attempts(self._table.list_attempts(view), reason)
 
     def _remove_stream(self, stream: Stream) -> None:
-        if stream in self.streams:
-            del self.streams[stream]
-            self._intake.update_usage(stream)
-        for attempt in (stream.attempt, stream.hedge):
-            if attempt is not None:
-                self._table.close_attempt(attempt)
+        self.streams.pop(stream, None)
+        self._admission.update_usage(stream)
+        self._table.close_attempts(stream)

@@ -1,46 +1,43 @@
 """Gives each stream an attempt, and a hedge while its pipeline is silent (I8, S6)."""
 
+import math
 from collections.abc import Iterable
 
-from stagewire.config import EntryConfig
 from stagewire.entry.routing.attempts import AttemptTable
-from stagewire.entry.routing.deadlines import compute_token_interval
+from stagewire.entry.routing.estimate import estimate_next_token
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.reasons import AttemptReason
-from stagewire.entry.routing.router import Router
+from stagewire.entry.routing.router import Router, is_much_slower
 from stagewire.entry.routing.stream import Attempt, Stream
 from stagewire.transport.interface import Clock
 
 HEDGE_BURST = 3  # For each stream: its pipeline and both standbys can fail together.
 HEDGES_PER_TOKEN = 1 / 200  # A hedge that fails costs a few tokens' work, so hedges add at most 2%.
-ABANDON_FACTOR = 8  # After this multiple of its silence timeout, a pipeline's streams leave even without a budget.
+OVERDUE_TOKEN_FACTOR = 3 / 2  # Of the token time without prefill.
+MIN_EVIDENCE_S = 1.0  # For which a pipeline is much slower before a move, to outlast noise.
 
 
 class FailoverPolicy:
-    def __init__(self, router: Router, table: AttemptTable, config: EntryConfig, clock: Clock) -> None:
+    def __init__(self, router: Router, table: AttemptTable, clock: Clock) -> None:
         self._router = router
         self._table = table
-        self._config = config
         self._clock = clock
 
     def route_stream(self, stream: Stream, target: PipelineView | None = None) -> None:
         """Give `stream` an attempt if it has none and a pipeline is usable."""
-        if stream.attempt or stream.is_stopped or stream.is_parked:
+        if stream.attempt or stream.is_stopped or stream.is_parked or stream.is_reserving:
             return
         if stream.hedge is not None:
             self._table.promote_attempt(stream.hedge)
             return
-        self._table.update_demand(stream)
         views = self._router.list_alternatives(stream)
         view = target if target in views else self._router.choose_pipeline(stream, views, self._clock.now())
         if view is not None:
-            # An interrupted stream gets its standbys later, so that their copies do not compete with its replay.
-            standbys = None if stream.token_ids else self._router.choose_standbys(stream, view, [])
-            self._table.promote_attempt(self._table.open_attempt(stream, view, stream.reason, standbys))
+            self._table.start_attempt(stream, view)
 
     def route_streams(self, streams: Iterable[Stream]) -> None:
         waiting = (stream for stream in streams if stream.attempt is None)
-        for stream in sorted(waiting, key=lambda stream: stream.demand.due_at):
+        for stream in sorted(waiting, key=lambda stream: (not stream.is_replay, stream.due_at)):
             self.route_stream(stream)
 
     def replace_attempts(
@@ -48,35 +45,48 @@ class FailoverPolicy:
     ) -> None:
         for attempt in attempts:
             self._table.close_attempt(attempt)
-            attempt.stream.reason = reason
+            if not attempt.stream.is_reserving:
+                attempt.stream.reason = reason
         if target is not None:
             self.route_stream(attempts[0].stream, target)
         self.route_streams([attempt.stream for attempt in attempts])
 
     def hedge_attempts(self, view: PipelineView, now: float) -> None:
         """Hedge each overdue attempt on the silent `view`. The first new token decides which attempt continues."""
-        silence_ratio = (now - view.progress_at) / view.get_silence_timeout(now)
+        # If several pipelines are silent, this node may be the cause. Only later progress of another refutes that (S8).
+        is_alone = not any(
+            other.is_late and other.is_ready for other in self._router.views.values() if other is not view
+        )
+        min_progress_at = -math.inf if is_alone else view.progress_at + view.get_silence_timeout(now) / 2
         for attempt in self._table.list_attempts(view):
             stream = attempt.stream
-            # The request may itself hang each pipeline. It stays ever longer, until a stage has time to report that.
-            is_abandoned = silence_ratio > ABANDON_FACTOR * 2**stream.move_count
             if attempt is stream.hedge:
                 self._table.close_attempt(attempt)
-                attempt = stream.attempt or attempt
-            elif attempt.has_token and now < stream.waiting_since + compute_token_interval(self._config, view):
                 continue
-            if stream.hedge is not None or attempt is not stream.attempt:
-                if is_abandoned and attempt is stream.attempt:
-                    stream.move_count += 1
-                    self.replace_attempts([attempt], AttemptReason.SILENCE)
-                continue
+            is_overdue = not attempt.has_token or now - stream.waiting_since > OVERDUE_TOKEN_FACTOR * view.token_time_s
+            if not stream.token_ids:  # No stream is interrupted, and the hedge would compute the whole prompt again.
+                has_streams = view.sequence_count > len(view.status.prefills)  # They have calibrated its timeout.
+                evidence_s = 0.0 if has_streams else MIN_EVIDENCE_S * 2**stream.hedge_count
+                is_overdue = now - view.progress_at > evidence_s and not self._router.is_starved
             hedge_credit = HEDGE_BURST + HEDGES_PER_TOKEN * len(stream.token_ids) - stream.hedge_count
-            if (hedge_credit >= 1 and not stream.failed_views) or is_abandoned:
-                self._open_hedge(stream, now)
+            if is_overdue and hedge_credit >= 1 and not (stream.hedge or stream.failed_views or stream.is_reserving):
+                stream.update_stored_count()
+                views = [item for item in self._router.list_alternatives(stream) if item.progress_at > min_progress_at]
+                if target := self._router.choose_pipeline(stream, views, now):
+                    self._table.start_hedge(stream, target)
 
-    def _open_hedge(self, stream: Stream, now: float) -> None:
-        self._table.update_demand(stream)
-        if view := self._router.choose_pipeline(stream, self._router.list_alternatives(stream), now):
-            stream.hedge = self._table.open_attempt(stream, view, AttemptReason.SILENCE, None)
-            stream.hedge_count += 1
-            self._table.counters["hedges_total"] += 1
+    def resolve_hedge(self, attempt: Attempt, hedge: Attempt, now: float) -> None:
+        """If both pipelines advance, keep the attempt that has got further, rather than compute an input twice.
+
+        A hedge that only seems much faster continues beside it, because an idle pipeline always seems fast (S8).
+        """
+        if now - hedge.opened_at < MIN_EVIDENCE_S or not (attempt.is_advancing and hedge.is_advancing):
+            return
+        own, other = (item.view.find_prefill(item.attempt_id) for item in (attempt, hedge))
+        own_s, other_s = (
+            estimate_next_token(item.view, item.stream, now, item.attempt_id).total_s for item in (attempt, hedge)
+        )
+        if own and other and other.position_count < own.position_count:
+            self._table.promote_attempt(hedge)
+        elif attempt.has_token or not is_much_slower(own_s, other_s):
+            self._table.close_attempt(hedge)

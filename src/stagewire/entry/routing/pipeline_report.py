@@ -28,6 +28,7 @@ def summarize_pipelines(
             summary.epoch = max(summary.epoch, view.status.epoch)
             summary.fingerprint = view.wiring.fingerprint or None
             summary.sequence_count, summary.failures = view.sequence_count, view.status.failures
+            summary.stage_speeds = view.status.stage_speeds
             summary.token_time_s, summary.ring_time_s = view.token_time_s, view.status.ring_time_s
         summary.state, summary.reason = _find_state(registry, summary, view, fingerprints)
         summary.ready = summary.state == "ready"

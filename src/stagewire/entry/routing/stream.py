@@ -14,8 +14,9 @@ from stagewire.entry.request_log.copies import STAGE_UNAVAILABLE
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.reasons import AttemptReason
 from stagewire.entry.stall_timer import StallTimer
-from stagewire.model.interface import FinishReason, SamplingParams
-from stagewire.pipeline.messages import EndReason, Location, count_blocks, pack_token_ids
+from stagewire.model.interface import BLOCK_POSITIONS, FinishReason, SamplingParams
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
+from stagewire.pipeline.messages import EndReason, Location, Token, count_blocks, pack_token_ids
 
 CACHE_BYPASS_FAILURE_COUNT = 2
 MAX_FAILURE_COUNT = 5  # Consecutive failed attempts without progress on ready pipelines.
@@ -42,20 +43,20 @@ class Attempt:
     reason: AttemptReason
     token_limit: int
     opened_at: float
+    stayed_at: float  # When no other pipeline last seemed much faster for it.
     standbys: dict[PipelineView, Location] = field(default_factory=dict)
     copy_targets: list[Location] = field(default_factory=list)
     standbys_since: float = -math.inf
     checked_standbys_since: float = -math.inf  # Of the standbys that were last seen to have complete copies.
-    slow_since: float | None = None  # Since when another pipeline would give its first token much sooner.
-    move_reason: AttemptReason | None = None  # If set, the stream moves once its copies are complete.
-    move_target: PipelineView | None = None
+    move_target: PipelineView | None = None  # If set, the stream moves once its copies are complete.
     has_token: bool = False
 
     @property
-    def is_confirmed(self) -> bool:
-        """Whether the pipeline has shown progress since it received the attempt."""
+    def is_advancing(self) -> bool:
+        """Whether the pipeline is not silent, and has shown progress since it received the attempt."""
         view = self.view
-        return self.has_token or (view.status.attempt_number >= self.number and view.progress_at > self.opened_at)
+        is_received = view.status.attempt_number >= self.number and view.progress_at > self.opened_at
+        return not view.is_late and (self.has_token or is_received)
 
     @property
     def has_complete_copies(self) -> bool:
@@ -63,36 +64,14 @@ class Attempt:
         is_reported = view.received_at - self.standbys_since > view.heartbeat_time_s + view.status.ring_time_s
         return self.has_token and is_reported and self.stream.record.request_id not in view.status.uncopied_request_ids
 
-
-@dataclass(slots=True)
-class Demand:
-    """What a request needs for its next token."""
-
-    position_count: int
-    block_count: int
-    started_at: float  # Its arrival, or its latest token.
-    due_at: float
-    stored_count: int = 0  # Positions whose KV state some node is believed to store.
-    yielded_s: float = 0.0  # For which the prompts of other users that arrive later may overtake it.
-    # Where that state may be, most recent last. True means that each of those nodes had all of it.
-    locations: dict[Location, bool] = field(default_factory=dict)
-
-    def get_deadline(self, view: PipelineView) -> float:
-        return view.status.cost.postpone_deadline(self.started_at, self.due_at, self.position_count - self.stored_count)
-
-    def add_location(self, location: Location, *, is_complete: bool) -> None:
-        self.locations.pop(location, None)
-        self.locations[location] = is_complete
-        if len(self.locations) > MAX_LOCATION_COUNT:
-            del self.locations[next(iter(self.locations))]
+    @property
+    def is_fetching(self) -> bool:
+        prefill = self.view.find_prefill(self.attempt_id) if self.stream.stored_count else None
+        return prefill is not None and not (prefill.is_opened or prefill.is_waiting_for_kv)
 
 
 def get_cache_namespace(record: RequestRecord) -> str:
     return record.cache_namespace or json.dumps([record.principal, record.user])
-
-
-def count_reserved_blocks(record: RequestRecord) -> int:
-    return count_blocks(len(record.prompt_ids) + record.sampling.max_tokens)
 
 
 def list_used_fields(sampling: SamplingParams) -> frozenset[str]:
@@ -101,13 +80,15 @@ def list_used_fields(sampling: SamplingParams) -> frozenset[str]:
 
 
 class Stream:
+    """It exists from the request's arrival, and gets its listener and its stall timer at the acceptance."""
+
+    stall_timer: StallTimer
+
     def __init__(
         self,
         record: RequestRecord,
         token_ids: Sequence[int],
         checkpoint: Checkpoint,
-        stall_timer: StallTimer,
-        listener: StreamListener,
         handle_stop: Callable[["Stream"], None],
         now: float,
     ) -> None:
@@ -116,9 +97,14 @@ class Stream:
         self.packed_prompt = pack_token_ids(record.prompt_ids)
         self.cache_namespace = get_cache_namespace(record)
         self.sampling_fields = list_used_fields(record.sampling)
-        self.stall_timer = stall_timer
+        self.block_count = count_blocks(len(record.prompt_ids) + record.sampling.max_tokens)
         self.waiting_since = now - checkpoint.waited_s  # Its arrival, and then its latest token.
-        self.demand = Demand(self.position_count, count_reserved_blocks(record), self.waiting_since, math.inf)
+        self.postponement_s = 0.0  # For which the prompts of lighter users that arrive later overtake its prompt.
+        self.stored_count = 0  # Positions whose KV state some node is believed to store.
+        # Where that state may be, most recent last. True means that each of those nodes had all of it.
+        self.locations: dict[Location, bool] = {}
+        self.is_reserving = True  # The request is not yet accepted.
+        self.early_tokens: list[Token] = []  # Received before the listener could take them.
         self.attempt: Attempt | None = None
         self.hedge: Attempt | None = None
         self.pipeline = checkpoint.pipeline
@@ -128,15 +114,17 @@ class Stream:
         self.failed_views: list[PipelineView] = []  # One for each failed attempt since the latest token.
         self.is_isolated = False
         self.hedge_count = 0
-        self.move_count = 0  # Before its next token.
+        self.move_count = 0
+        self.orphaned_at = -math.inf if is_new else now  # A takeover means that a fault may have cost it its client.
         self.detached_since: float | None = None  # Since when it has had no client.
+        self.is_preemptible = False  # It has no client, and yields its KV capacity.
         self.is_parked = False  # It has no client, and waits for its turn.
         self.is_stopped = False
         self.is_finished = False  # The request needs no further attempt on any entry node.
         self._failed_position = 0  # The furthest at which an attempt failed in this cache namespace.
         self._checkpoint = checkpoint
         self._checked_at = now
-        self._listener: StreamListener | None = listener
+        self._listener: StreamListener | None = None
         self._handle_stop = handle_stop
 
     @property
@@ -150,8 +138,39 @@ class Stream:
         return len(self.record.prompt_ids) + len(self.token_ids)
 
     @property
+    def uncached_count(self) -> int:
+        return self.position_count - self.stored_count
+
+    @property
+    def is_replay(self) -> bool:
+        return bool(self.token_ids)
+
+    @property
+    def due_at(self) -> float:
+        """Its position in a queue, before `compute_queue_offset` is added."""
+        return self.waiting_since + NOTICEABLE_DELAY_S + (0.0 if self.token_ids else self.postponement_s)
+
+    @property
     def needs_priority(self) -> bool:
         return self.record.is_background or (self._listener is not None and self._listener.has_client)
+
+    def attach_listener(self, listener: StreamListener, stall_timer: StallTimer) -> None:
+        self._listener, self.stall_timer, self.is_reserving = listener, stall_timer, False
+
+    def add_location(self, location: Location, *, is_complete: bool | None = None) -> None:
+        """By default a new location is complete only if it receives the blocks from the request's start."""
+        was_complete = self.locations.pop(location, not self.token_ids)
+        self.locations[location] = was_complete if is_complete is None else is_complete
+        if len(self.locations) > MAX_LOCATION_COUNT:
+            del self.locations[next(iter(self.locations))]
+
+    def update_stored_count(self) -> None:
+        if (attempt := self.attempt) is None:
+            return
+        if attempt.has_token:
+            self.stored_count = max(0, self.position_count - BLOCK_POSITIONS // 2)
+        elif (prefill := attempt.view.find_prefill(attempt.attempt_id)) and prefill.is_opened:
+            self.stored_count = self.position_count - prefill.position_count
 
     def get_checkpoint(self) -> Checkpoint:
         standby, former_pipelines = self._checkpoint.standby, self._checkpoint.former_pipelines
@@ -180,14 +199,14 @@ class Stream:
         """Append the next token, or compare an earlier one. `token_id` None is the end of the sequence."""
         if index < len(self.token_ids):
             if token_id != self.token_ids[index]:
-                self._fail("token_mismatch", f"two attempts produced different tokens at index {index}")
+                self.fail("token_mismatch", f"two attempts produced different tokens at index {index}")
         elif token_id is None:
             self._finish("stop")
         elif self._listener is not None:
             self.token_ids.append(token_id)
             self.waiting_since = now
-            if self.is_isolated or self.move_count:
-                self.failed_views, self.is_isolated, self.move_count = [], False, 0
+            if self.is_isolated:
+                self.failed_views, self.is_isolated = [], False
             self.stall_timer.reset()
             self._listener.handle_token(token_id, logprobs)
             self.check_length()
@@ -211,23 +230,23 @@ class Stream:
         self.failed_views.append(view)
         if len(self.failed_views) == CACHE_BYPASS_FAILURE_COUNT:
             self.cache_namespace = json.dumps([self.cache_namespace, self.record.request_id, len(self.token_ids)])
-            self.demand.locations.clear()
+            self.locations.clear()
             self._failed_position = 0
         if len(self.failed_views) >= MAX_FAILURE_COUNT:
-            self._fail("generation_failed", f"{MAX_FAILURE_COUNT} attempts failed, the last with reason {reason}")
+            self.fail("generation_failed", f"{MAX_FAILURE_COUNT} attempts failed, the last with reason {reason}")
 
     def advance_timers(self, now: float, elapsed_s: float, is_stalled: bool) -> None:
         timer, self._checked_at = self.stall_timer, now
         timer.record_interval(elapsed_s, is_stalled)
         if timer.has_expired:
-            self._fail(STAGE_UNAVAILABLE, f"no pipeline had all of its stages available for {timer.timeout_s:g} s")
+            self.fail(STAGE_UNAVAILABLE, f"no pipeline had all of its stages available for {timer.timeout_s:g} s")
 
     def _finish(self, finish_reason: FinishReason) -> None:
         if (listener := self._listener) is not None:
             self.stop()
             listener.handle_finish(finish_reason)
 
-    def _fail(self, code: str, message: str) -> None:
+    def fail(self, code: str, message: str) -> None:
         if (listener := self._listener) is not None:
             self.stop()
             listener.handle_error(code, message)

@@ -1,5 +1,8 @@
 """The `ModelBackend` for `backend = "transformers"`."""
 
+import contextlib
+import threading
+
 from stagewire.config import ModelConfig
 from stagewire.errors import UsageError
 from stagewire.model.block_pool import create_block, release_free_memory
@@ -29,6 +32,8 @@ class TransformersBackend:
         self.max_context_tokens = min(config.max_context_tokens, architecture.max_context_tokens)
         self._fingerprints = Fingerprints(self._files, architecture)
         self.fingerprint = self._fingerprints.compute_fingerprint(self._stage_layers, config.weight_format)
+        self._load_lock = threading.Lock()
+        self._latest_load = object()
 
     def shares_tokenizer(self, fingerprint: str) -> bool:
         return self._fingerprints.has_same_files(fingerprint)
@@ -37,6 +42,15 @@ class TransformersBackend:
         return TransformersTokenizer(self._files)
 
     def load_stage(self, stage_index: int) -> StageModel:
+        """A later call ends this one at its next tensor and waits for that, so two stages never fill memory at once."""
+        from stagewire.model.llama.checkpoint import LoadSupersededError
+
+        load = self._latest_load = object()
+        with self._load_lock, contextlib.suppress(LoadSupersededError):
+            return self._build_stage(stage_index, load)
+        raise LoadSupersededError  # The traceback of the first error refers to the weights.
+
+    def _build_stage(self, stage_index: int, load: object) -> StageModel:
         # These import numba and safetensors, which entry nodes do not need.
         from stagewire.model.llama.checkpoint import Checkpoint
         from stagewire.model.llama.sampling import load_sampler
@@ -44,7 +58,9 @@ class TransformersBackend:
         from stagewire.model.llama.stage import LlamaStage
 
         check_arithmetic(self._weight_format)
-        checkpoint = Checkpoint(self._files, self._architecture.transformers_weights)
+        checkpoint = Checkpoint(
+            self._files, self._architecture.transformers_weights, lambda: self._latest_load is not load
+        )
         sampler = load_sampler(self._files) if stage_index == len(self._stage_layers) - 1 else None
         layers = self._stage_layers[stage_index]
         stage = LlamaStage(self._architecture, checkpoint, layers, sampler, self._weight_format)

@@ -10,7 +10,13 @@ from stagewire.model.chat import ChatMessage, Conversation, InputError, JsonObje
 from stagewire.model.llama.chat_template import ChatTemplate
 from stagewire.model.llama.control_tokens import ChatEncoder
 from stagewire.model.llama.grammar import GrammarBuilder
-from stagewire.model.llama.tool_syntax import GENERIC, describe_tool, detect_tool_syntax, inline_tools
+from stagewire.model.llama.tool_syntax import (
+    GENERIC,
+    PROBE_CALL_MESSAGES,
+    describe_tool,
+    detect_tool_syntax,
+    inline_tools,
+)
 from stagewire.model.output_parser import format_call_header
 
 _REASONING_START, _REASONING_END = "<think>", "</think>"
@@ -36,14 +42,18 @@ class ChatFormat:
             self._reasoning_markers = [create_marker(token_ids[text]) for text in (_REASONING_START, _REASONING_END)]
         question = {"role": "user", "content": "question"}
         self._has_names = "probe-name" in template.probe_chat([{**question, "name": "probe-name"}])
-        self._has_system_role = "probe-text" in template.probe_chat(
-            [{"role": "system", "content": "probe-text"}, question]
-        )
+        opening = [{"role": "system", "content": "probe-text"}, question]
+        self._has_system_role = "probe-text" in template.probe_chat(opening)
+        endings: list[list[JsonObject]] = [[], [{"role": "assistant", "content": "answer"}], PROBE_CALL_MESSAGES]
+        texts = (template.probe_chat([*opening, *ending]) for ending in endings)
+        self._drops_system_message = any(text and "probe-text" not in text for text in texts)
 
     def encode_conversation(self, conversation: Conversation) -> Prompt:
         messages, tools, choice = conversation.messages, conversation.tools, conversation.tool_choice
         if self._tool_syntax is GENERIC:
             messages, tools = inline_tools(messages, tools, self._has_system_role), ()
+        if self._drops_system_message:
+            messages = _merge_system_messages(messages)
         escape_value = self._chat_encoder.escape_value
         text = self._template.render_chat(
             escape_value(list(map(self._describe_message, messages))),
@@ -56,7 +66,8 @@ class ChatFormat:
         grammar = ""
         if choice.tools or conversation.response_schema is not None:
             grammar = self._grammar_builder.build_grammar(choice, conversation.response_schema, syntax)
-        return Prompt(token_ids, grammar, None if syntax == OutputSyntax() else syntax)
+        has_date = "strftime_now" in self._template.variable_names
+        return Prompt(token_ids, grammar, None if syntax == OutputSyntax() else syntax, has_date)
 
     def _describe_message(self, message: ChatMessage) -> JsonObject:
         description: JsonObject = message.flatten()
@@ -102,7 +113,21 @@ class ChatFormat:
             start = None
         tools, syntax = conversation.tool_choice.tools, self._tool_syntax
         headers = [format_call_header(tool.name, syntax.arguments_key) for tool in tools if syntax.is_marker_optional]
-        return OutputSyntax(start, end, self._call_start if tools else None, tuple(headers))
+        # Beside a schema, or for a required call, the grammar admits only one spelling.
+        is_free_text = conversation.response_schema is None and not conversation.tool_choice.is_required
+        names = [tool.name for tool in tools if headers and is_free_text]
+        return OutputSyntax(start, end, self._call_start if tools else None, tuple(headers), tuple(names))
+
+
+def _merge_system_messages(messages: list[ChatMessage]) -> list[ChatMessage]:
+    """Move the system text to the start of the last user message, where Mistral's models expect it."""
+    merged = [message for message in messages if message.role != "system"]
+    index = max((index for index, message in enumerate(merged) if message.role == "user"), default=None)
+    if index is None:
+        raise InputError("messages", "the chat template needs a user message")
+    texts = [message.content for message in messages if message.role == "system" and message.content]
+    merged[index] = msgspec.structs.replace(merged[index], content="\n\n".join([*texts, merged[index].content]))
+    return merged
 
 
 def _decode_arguments(arguments: str) -> object:

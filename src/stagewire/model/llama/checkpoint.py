@@ -1,5 +1,7 @@
 """Reads single tensors from a model's safetensors files."""
 
+from collections.abc import Callable
+
 import ml_dtypes  # Importing it registers bfloat16 with numpy.  # noqa: F401
 import msgspec
 from safetensors import SafetensorError, safe_open
@@ -11,6 +13,10 @@ from stagewire.model.llama.files import WEIGHT_INDEX_FILE, WEIGHTS_FILE, ModelFi
 _WEIGHT_TYPES = ("F32", "F16", "BF16")
 
 
+class LoadSupersededError(Exception):
+    """The node needs the weights of another stage."""
+
+
 class _WeightIndex(msgspec.Struct):
     weight_map: dict[str, str]
 
@@ -18,9 +24,10 @@ class _WeightIndex(msgspec.Struct):
 class Checkpoint:
     """A `TensorSource`. A shard is downloaded only if one of its tensors is loaded."""
 
-    def __init__(self, files: ModelFiles, file_name: str | None = None) -> None:
+    def __init__(self, files: ModelFiles, file_name: str | None, is_superseded: Callable[[], bool]) -> None:
         """As in the transformers library, a single file has precedence over an index."""
         self._files = files
+        self._is_superseded = is_superseded
         if file_name is None:
             is_sharded = files.has_file(WEIGHT_INDEX_FILE) and not files.has_file(WEIGHTS_FILE)
             file_name = WEIGHT_INDEX_FILE if is_sharded else WEIGHTS_FILE
@@ -33,6 +40,8 @@ class Checkpoint:
         return self._get_stored_name(name) in self._file_names
 
     def load_tensor(self, name: str, *shape: int, rows: slice = slice(None)) -> Array:
+        if self._is_superseded():
+            raise LoadSupersededError
         if not self.has_tensor(name):
             raise UsageError(f"the model {self._files.name!r} has no tensor {name}")
         name = self._get_stored_name(name)

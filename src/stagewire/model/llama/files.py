@@ -3,13 +3,13 @@
 import contextlib
 import hashlib
 import logging
-import tempfile
+import secrets
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Protocol, TypeVar
 
 import msgspec
-from huggingface_hub import cached_assets_path, constants, hf_hub_download, model_info, try_to_load_from_cache
+from huggingface_hub import constants, hf_hub_download, model_info, try_to_load_from_cache
 from huggingface_hub.utils.tqdm import disable_progress_bars
 
 from stagewire.errors import UsageError
@@ -132,8 +132,8 @@ def _resolve_revision(repository: str, revision: str) -> _Commit:
     try:
         model = model_info(repository, revision=revision, timeout=_HUB_TIMEOUT_S)
     except Exception:
-        with contextlib.suppress(OSError):
-            if (path := _get_commit_path(repository, revision)).exists():
+        for path in _list_commit_paths(repository, revision):
+            with contextlib.suppress(UsageError):
                 return read_json_file(path, _Commit)
         config_path = try_to_load_from_cache(repository, CONFIG_FILE, revision=revision)
         if not isinstance(config_path, str):
@@ -142,15 +142,29 @@ def _resolve_revision(repository: str, revision: str) -> _Commit:
         return _Commit(snapshot.name, [str(path.relative_to(snapshot)) for path in snapshot.rglob("*")])
     commit = _Commit(model.sha, [file.rfilename for file in model.siblings])
     with contextlib.suppress(OSError):  # The cache may be read-only.
-        path = _get_commit_path(repository, revision)
-        with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as temporary_file:
-            temporary_file.write(msgspec.json.encode(commit))
-        Path(temporary_file.name).replace(path)
+        _replace_file(_list_commit_paths(repository, revision)[0], msgspec.json.encode(commit))
     return commit
 
 
-def _get_commit_path(repository: str, revision: str) -> Path:
-    return Path(cached_assets_path("stagewire", repository, revision), "commit.json")
+def _list_commit_paths(repository: str, revision: str) -> list[Path]:
+    """The first is beside the model's files, so it is shared and copied with them. Release 0.3.0 wrote the second."""
+    repository_name, revision_name = repository.replace("/", "--"), revision.replace("/", "--")
+    directories = [
+        Path(constants.HF_HUB_CACHE, f"models--{repository_name}", "stagewire"),
+        Path(constants.HF_ASSETS_CACHE, "stagewire", repository_name),
+    ]
+    return [directory / revision_name / "commit.json" for directory in directories]
+
+
+def _replace_file(path: Path, content: bytes) -> None:
+    """Write atomically, with the mode that the umask gives. The `tempfile` module's files are private."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    temporary_path = path.with_suffix(f".{secrets.token_hex(8)}")
+    try:
+        temporary_path.write_bytes(content)
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
 
 
 @contextlib.contextmanager

@@ -1,27 +1,23 @@
 """Builds the llguidance grammar that limits an answer to valid tool calls or to a JSON schema."""
 
+import functools
 import json
 from collections.abc import Sequence
 
-from llguidance import LLMatcher, LLParserLimits, LLTokenizer
-from msgspec.structs import replace
+import msgspec
+from llguidance import LLTokenizer
 
-from stagewire.model.chat import InputError, JsonObject, OutputSyntax, Tool, ToolChoice
-from stagewire.model.llama.tool_syntax import ToolSyntax
-from stagewire.model.output_parser import format_call_header
+from stagewire.model.chat import InputError, InputName, JsonObject, OutputSyntax, Tool, ToolChoice
+from stagewire.model.llama.matcher import check_grammar, walk_grammar
+from stagewire.model.llama.schema.compiler import SchemaCompiler
+from stagewire.model.llama.schema.rules import RuleSet, SchemaError
+from stagewire.model.llama.tool_syntax import ToolSyntax, format_header_expression
 
 MAX_SCHEMA_CHARACTERS = 2**16
-MAX_OBJECT_KEYS = 500  # The time to compile optional properties is quadratic, and the last stage waits for it.
+MAX_OBJECT_KEYS = 500
+MAX_SCHEMA_DEPTH = 128
 _MAX_REASON_CHARACTERS = 300
-# The separators of a template's `tojson`. With free whitespace, a model can fill `max_tokens` with it.
-_JSON_OPTIONS = {"x-guidance": {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}}
-_ANY_OBJECT = {"type": "object"}
-
-
-def create_matcher(tokenizer: LLTokenizer, grammar: str, fuel: int | None = None) -> LLMatcher:
-    """The library reports every error through `get_error`. The message then includes no output."""
-    limits = LLParserLimits(initial_lexer_fuel=fuel, verbose_errors=False)
-    return LLMatcher(tokenizer, grammar, log_level=0, limits=limits)
+_CACHED_GRAMMAR_COUNT = 32  # An agent sends the same tools with each request.
 
 
 class GrammarBuilder:
@@ -32,28 +28,35 @@ class GrammarBuilder:
         self._tokenizer = tokenizer
         self._tool_syntax = tool_syntax
         self._control_rules = [f"<[{token_id}]>" for token_id in token_ids]
+        self._compile_cached = functools.lru_cache(_CACHED_GRAMMAR_COUNT)(self._compile_grammar)
 
     def build_grammar(self, choice: ToolChoice, schema: JsonObject | None, syntax: OutputSyntax) -> str:
-        if choice.is_required:
-            schema = None
-        if schema is not None and (reason := self._find_schema_error(schema)):
-            raise InputError("response_format", reason)
-        for tool in choice.tools:
-            if reason := _find_size_error(tool.parameters):
-                raise InputError("tools", f"in {tool.name!r}: {reason}")
-        grammar = self._format_grammar(choice, schema, syntax)
-        if choice.tools and self._find_error(grammar):
-            tools = tuple(self._relax_tool(tool, len(choice.tools)) for tool in choice.tools)
-            grammar = self._format_grammar(replace(choice, tools=tools), schema, syntax)
-            if reason := self._find_error(grammar):
-                raise InputError("tools", reason)
+        return self._compile_cached(msgspec.json.encode((choice, None if choice.is_required else schema, syntax)))
+
+    def _compile_grammar(self, arguments: bytes) -> str:
+        choice, schema, syntax = msgspec.json.decode(arguments, type=tuple[ToolChoice, JsonObject | None, OutputSyntax])
+        input_name: InputName = "tools" if schema is None else "response_format"
+        try:
+            if self._tokenizer is None:
+                raise SchemaError("the model's tokenizer is neither byte-level nor has a byte fallback")
+            compiler = SchemaCompiler(rules := RuleSet(functools.partial(walk_grammar, self._tokenizer)))
+            symbols = {} if schema is None else {"value": compiler.compile_schema(_check_size(schema), is_strict=True)}
+            input_name = "tools" if choice.tools else input_name
+            symbols |= {f"arguments{index}": _compile_tool(compiler, tool) for index, tool in enumerate(choice.tools)}
+            lines = [self._format_grammar(choice, schema, syntax), *(": ".join(item) for item in symbols.items())]
+            grammar = "\n".join([*lines, *rules.list_definitions(" ".join(symbols.values()))])
+            check_grammar(self._tokenizer, grammar)
+        except SchemaError as error:
+            raise InputError(input_name, str(error)[:_MAX_REASON_CHARACTERS]) from None
+        except RecursionError:
+            raise InputError(input_name, "a schema is nested too deeply, or a `$ref` is only a cycle") from None
         return grammar
 
     def _format_grammar(self, choice: ToolChoice, schema: JsonObject | None, syntax: OutputSyntax) -> str:
+        """The result refers to the rules `value` and `arguments0`, `arguments1` and so on."""
         is_free_text = schema is None and not choice.is_required
         rules, answers = ["TEXT: /(?s:.+)/", r"NEWLINES: /\n{1,2}/"], []
         if schema is not None:
-            rules.append(f"value: {_format_schema(schema)}")
             answers.append("value")
         if choice.tools:
             rules += self._list_call_rules(choice, is_free_text)
@@ -63,7 +66,7 @@ class GrammarBuilder:
                 answers.append("calls")
         if is_free_text:
             answers.append("ANSWER?")
-            headers = " | ".join(map(json.dumps, syntax.call_headers))
+            headers = syntax.call_names and format_header_expression(syntax.call_names)
             rules.append("ANSWER: TEXT" + (rf" & ~(/[ \n]*/ ({headers}) /(?s:.*)/)" if headers else ""))
         reasoning = ""
         if syntax.reasoning_end:
@@ -83,53 +86,34 @@ class GrammarBuilder:
             # The lexer never backtracks, so a header must be split in the same way as the answers that it competes
             # with: like them, it is one lexeme beside free text, and one lexeme per JSON token beside a JSON value.
             if is_free_text and syntax.is_marker_optional:
-                header = json.dumps(format_call_header(tool.name, syntax.arguments_key))
+                header = f'{format_header_expression([tool.name])} " "?'
                 rules += [f"header{index}: HEADER{index}", rf"HEADER{index}: /[ \n]{{0,2}}/ {header}"]
             else:
                 lexemes = ["{", '"name"', ": ", f'"{tool.name}"', ", ", f'"{syntax.arguments_key}"', ": "]
                 rules.append(f"header{index}: {' '.join(map(json.dumps, lexemes))}")
-            rules.append(f"arguments{index}: {_format_schema(tool.parameters | _ANY_OBJECT)}")
         return rules
 
-    def _relax_tool(self, tool: Tool, tool_count: int) -> Tool:
-        """Replace an unsupported schema, unless the tool is strict. Each tool gets its share of the compiler's work."""
-        fuel = LLParserLimits().initial_lexer_fuel // tool_count
-        if not (reason := self._find_schema_error(tool.parameters | _ANY_OBJECT, fuel)):
-            return tool
-        if tool.is_strict:
-            raise InputError("tools", f"in the schema of {tool.name!r}: {reason}")
-        return replace(tool, parameters=_ANY_OBJECT)
 
-    def _find_schema_error(self, schema: JsonObject, fuel: int | None = None) -> str:
-        return _find_size_error(schema) or self._find_error(f"start: {_format_schema(schema)}", fuel)
-
-    def _find_error(self, grammar: str, fuel: int | None = None) -> str:
-        if self._tokenizer is None:
-            return "the model's tokenizer is neither byte-level nor has a byte fallback"
-        matcher = create_matcher(self._tokenizer, grammar, fuel)
-        matcher.compute_bitmask()
-        reason = matcher.get_error()
-        return "no output satisfies it" if reason.startswith("NoExtension") else _shorten_reason(reason)
+def _compile_tool(compiler: SchemaCompiler, tool: Tool) -> str:
+    try:
+        return compiler.compile_schema(
+            _check_size(tool.parameters) | {"type": "object"}, is_strict=tool.is_strict, is_object=True
+        )
+    except SchemaError as error:
+        raise SchemaError(f"in the schema of {tool.name!r}: {error}") from None
 
 
-def _find_size_error(schema: JsonObject) -> str:
+def _check_size(schema: JsonObject) -> JsonObject:
     if len(json.dumps(schema, ensure_ascii=False)) > MAX_SCHEMA_CHARACTERS:
-        return f"the schema is longer than {MAX_SCHEMA_CHARACTERS} characters"
-    if _count_widest_object(schema) > MAX_OBJECT_KEYS:
-        return f"an object in the schema has more than {MAX_OBJECT_KEYS} keys"
-    return ""
+        raise SchemaError(f"the schema is longer than {MAX_SCHEMA_CHARACTERS} characters")
+    _check_shape(schema, MAX_SCHEMA_DEPTH)
+    return schema
 
 
-def _count_widest_object(value: object) -> int:
-    if isinstance(value, dict):
-        return max(len(value), _count_widest_object(list(value.values())))
-    return max(map(_count_widest_object, value), default=0) if isinstance(value, list) else 0
-
-
-def _format_schema(schema: JsonObject) -> str:
-    return "%json " + json.dumps(schema | _JSON_OPTIONS, ensure_ascii=False)
-
-
-def _shorten_reason(reason: str) -> str:
-    """Remove the position in the grammar, and the excerpt of it, which the client has not seen."""
-    return reason.partition("\n")[0].rpartition("failed to compile JSON schema: ")[2][:_MAX_REASON_CHARACTERS]
+def _check_shape(value: object, remaining_depth: int) -> None:
+    if remaining_depth < 0:
+        raise SchemaError(f"the schema is nested deeper than {MAX_SCHEMA_DEPTH} levels")
+    if isinstance(value, dict) and len(value) > MAX_OBJECT_KEYS:
+        raise SchemaError(f"an object in the schema has more than {MAX_OBJECT_KEYS} keys")
+    for item in value.values() if isinstance(value, dict) else value if isinstance(value, list) else ():
+        _check_shape(item, remaining_depth - 1)

@@ -1,14 +1,16 @@
 """Selects a token as a pure function of the logits, the sampling parameters and the earlier tokens."""
 
 from collections.abc import Sequence
+from concurrent.futures import Future
 
 import numpy as np
 from llguidance import LLTokenizer
 from xxhash import xxh3_64_intdigest
 
-from stagewire.model.interface import Sample, SamplingParams, SamplingState
+from stagewire.model.interface import Sample, SamplingParams, SamplingState, wait_for_sample
 from stagewire.model.llama.files import TOKENIZER_FILE, ModelFiles
-from stagewire.model.llama.grammar import create_matcher
+from stagewire.model.llama.masks import MaskScheduler, SequenceMasks
+from stagewire.model.llama.matcher import unpack_mask
 from stagewire.model.llama.token_weights import (
     MAX_WEIGHT,
     Logits,
@@ -27,10 +29,10 @@ _MIN_TEMPERATURE = 1e-5
 class _History:
     """What the grammar and the penalties derive from a sequence's tokens. It is rebuilt after a recovery."""
 
-    def __init__(self, state: SamplingState, token_count: int, tokenizer: LLTokenizer | None) -> None:
+    def __init__(self, state: SamplingState, token_count: int) -> None:
         self._sampling = sampling = state.sampling
         self._position = state.prompt_count
-        self._matcher = create_matcher(tokenizer, sampling.grammar) if sampling.grammar else None
+        self.masks: SequenceMasks | None = None
         self._output_counts: dict[int, int] = {}
         self._is_seen = np.zeros(token_count if sampling.repetition_penalty != 1 else 0, np.bool_)
         if len(self._is_seen):
@@ -42,8 +44,6 @@ class _History:
             self._output_counts[token_id] = self._output_counts.get(token_id, 0) + 1
         if len(self._is_seen):
             self._is_seen[new_ids] = True
-        if self._matcher is not None:
-            self._matcher.consume_tokens(new_ids)
 
     def apply_penalties(self, logits: Logits) -> None:
         sampling = self._sampling
@@ -56,14 +56,6 @@ class _History:
             penalties = counts * np.float32(sampling.frequency_penalty) + np.float32(sampling.presence_penalty)
             logits[np.fromiter(self._output_counts, np.intp)] -= penalties
 
-    def apply_grammar(self, logits: Logits) -> None:
-        if self._matcher is None:
-            return
-        bitmask = np.frombuffer(self._matcher.compute_bitmask(), np.uint8)
-        if self._matcher.is_error():
-            raise ValueError(f"the grammar's matcher failed with {self._matcher.stop_reason()}")
-        np.putmask(logits, np.unpackbits(bitmask, count=len(logits), bitorder="little") == 0, -np.inf)
-
 
 class TokenSampler:
     """Grammars and logprobs need `tokenizer`."""
@@ -71,14 +63,48 @@ class TokenSampler:
     def __init__(self, eos_token_ids: Sequence[int], tokenizer: LLTokenizer | None = None) -> None:
         self._eos_token_ids = list(eos_token_ids)
         self._tokenizer = tokenizer
+        self._mask_scheduler = None if tokenizer is None else MaskScheduler(tokenizer)
 
     def sample_token(self, state: SamplingState, logits: Logits) -> Sample:
-        """`logits` may be modified. Logprobs describe them before any parameter is applied."""
-        sampling, token_index = state.sampling, state.token_index
+        return wait_for_sample(self.start_sample(state, logits))
+
+    def start_sample(self, state: SamplingState, logits: Logits) -> Sample | Future[Sample]:
+        """Return a future if the grammar's mask is not ready, or has failed. `logits` may be modified."""
         if not np.isfinite(logits).all():
-            raise FloatingPointError(f"the logits of token {token_index} are not finite")
+            raise FloatingPointError(f"the logits of token {state.token_index} are not finite")
+        if not state.sampling.grammar:
+            return self._select_sample(state, logits, None)
+        if (scheduler := self._mask_scheduler) is None:
+            raise ValueError("a grammar needs a tokenizer whose tokens are byte strings")
+        history = _get_history(state, len(logits))
+        if history.masks is None:
+            history.masks = scheduler.open_sequence(state.sampling.grammar, state.token_ids[state.prompt_count :])
+        masks, result = history.masks, Future[Sample]()
+        own_logits = logits if masks.next_mask.done() else logits.copy()
+
+        def finish_sample(mask: Future[bytes]) -> None:
+            if mask.cancelled() or not result.set_running_or_notify_cancel():
+                return
+            try:
+                sample = self._select_sample(state, own_logits, mask.result())
+                if sample.token_id is not None:
+                    scheduler.append_token(masks, sample.token_id)
+            except Exception as error:
+                result.set_exception(error)
+            else:
+                result.set_result(sample)
+
+        masks.next_mask.add_done_callback(finish_sample)
+        result.add_done_callback(lambda done: done.cancelled() and masks.next_mask.cancel())
+        return result.result() if result.done() and result.exception() is None else result
+
+    def _select_sample(self, state: SamplingState, logits: Logits, mask: bytes | None) -> Sample:
+        """Logprobs describe `logits` before any parameter is applied."""
+        sampling, token_index = state.sampling, state.token_index
         model_logits = logits if sampling.top_logprobs is None else logits.copy()
         self._adjust_logits(state, logits)
+        if mask is not None:
+            np.putmask(logits, unpack_mask(mask, len(logits)) == 0, -np.inf)
         token_id = select_token(logits, sampling, token_index)
         end_ids = self._tokenizer.eos_tokens if self._tokenizer and sampling.grammar else self._eos_token_ids
         if token_id in end_ids and not sampling.ignore_eos:
@@ -92,12 +118,10 @@ class TokenSampler:
         if sampling.logit_bias:
             token_ids, biases = zip(*sampling.logit_bias, strict=True)
             logits[list(token_ids)] += np.array(biases, np.float32)
-        has_penalty = sampling.repetition_penalty != 1 or sampling.frequency_penalty or sampling.presence_penalty
-        if has_penalty or sampling.grammar:
-            history = state.backend_state = state.backend_state or _History(state, len(logits), self._tokenizer)
+        if sampling.repetition_penalty != 1 or sampling.frequency_penalty or sampling.presence_penalty:
+            history = _get_history(state, len(logits))
             history.read_tokens(state.token_ids)
             history.apply_penalties(logits)
-            history.apply_grammar(logits)
         if state.token_index < sampling.min_tokens:
             logits[self._eos_token_ids] = -np.inf
 
@@ -120,6 +144,12 @@ class TokenSampler:
                 for token_id in token_ids
             ]
         )
+
+
+def _get_history(state: SamplingState, token_count: int) -> _History:
+    history: _History = state.backend_state or _History(state, token_count)
+    state.backend_state = history
+    return history
 
 
 def load_sampler(files: ModelFiles) -> TokenSampler:

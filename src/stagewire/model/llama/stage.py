@@ -1,6 +1,7 @@
 """A contiguous range of decoder layers, as a `StageModel`."""
 
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Future
 
 import numpy as np
 
@@ -64,9 +65,11 @@ class LlamaStage:
             hidden = np.frombuffer(b"".join(activations[start : start + MAX_LOGIT_ROWS]), ACTIVATION_TYPE)
             yield from self._head.compute_logits(hidden.reshape(-1, self._hidden_size))
 
-    def sample_tokens(self, states: Sequence[SamplingState], activations: Sequence[memoryview]) -> list[Sample]:
+    def sample_tokens(
+        self, states: Sequence[SamplingState], activations: Sequence[memoryview]
+    ) -> list[Sample | Future[Sample]]:
         assert self._sampler is not None
-        return list(map(self._sampler.sample_token, states, self.compute_logits(activations)))
+        return list(map(self._sampler.start_sample, states, self.compute_logits(activations)))
 
     def _split_batch(
         self, caches: Sequence[LlamaCache], position_counts: Sequence[int]

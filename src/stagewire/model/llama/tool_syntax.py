@@ -2,13 +2,13 @@
 
 import itertools
 import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 
 from stagewire.model.chat import ChatMessage, JsonObject, Tool
 from stagewire.model.llama.chat_template import ChatTemplate
-from stagewire.model.output_parser import format_call_header
+from stagewire.model.output_parser import ARGUMENTS_KEYS, HEADER_OPENINGS, format_call_header
 
 
 class ToolSyntax(msgspec.Struct, frozen=True):
@@ -51,6 +51,14 @@ _GENERIC_INSTRUCTIONS = """You can call these functions:
 To call a function, answer with only this JSON object, one line for each call:
 {{"name": "FUNCTION_NAME", "arguments": {{"PARAMETER": VALUE}}}}
 If you need no function, or have its result, answer the user directly."""
+# Without it, a model that was not trained for this syntax repeats its call. See journal/tool-call-formats.md.
+_GENERIC_REMINDER = "Answer the user in plain text, unless you still lack information."
+
+_PROBE_CALL = {"id": "123456789", "type": "function", "function": {"name": "probe", "arguments": {}}}
+PROBE_CALL_MESSAGES: list[JsonObject] = [
+    {"role": "assistant", "content": "", "tool_calls": [_PROBE_CALL]},
+    {"role": "tool", "content": "result", "tool_call_id": _PROBE_CALL["id"]},
+]
 
 
 def describe_tool(tool: Tool) -> JsonObject:
@@ -58,14 +66,21 @@ def describe_tool(tool: Tool) -> JsonObject:
     return {"type": "function", "function": function}
 
 
+def format_header_expression(names: Sequence[str]) -> str:
+    """Return a Lark terminal for each spelling of a call's header that `OutputParser` recognizes, up to its colon."""
+
+    def join_tokens(tokens: Iterable[str]) -> str:
+        return r" /[ \t\n]*/ ".join(tokens)
+
+    openings = " | ".join(join_tokens(map(json.dumps, opening)) for opening in HEADER_OPENINGS)
+    quoted_names = " | ".join(json.dumps(f'"{name}"') for name in names)
+    keys = " | ".join(map(json.dumps, ARGUMENTS_KEYS))
+    return join_tokens([f"({openings})", json.dumps('"name"'), '":"', f"({quoted_names})", '","', f"({keys})", '":"'])
+
+
 def detect_tool_syntax(template: ChatTemplate, control_token_ids: Mapping[str, int]) -> ToolSyntax:
     """Render a conversation with a call, and return the syntax in which the template wrote it."""
-    call = {"id": "123456789", "type": "function", "function": {"name": "probe", "arguments": {}}}
-    messages: list[JsonObject] = [
-        {"role": "user", "content": "question"},
-        {"role": "assistant", "content": "", "tool_calls": [call]},
-        {"role": "tool", "content": "result", "tool_call_id": call["id"]},
-    ]
+    messages = [{"role": "user", "content": "question"}, *PROBE_CALL_MESSAGES]
     text = template.probe_chat(messages, [describe_tool(Tool("probe", "probe-description", {"type": "object"}))])
     for syntax in (QWEN, MISTRAL, LLAMA):
         expected_text = syntax.signature + format_call_header("probe", syntax.arguments_key)
@@ -82,7 +97,7 @@ def inline_tools(messages: Sequence[ChatMessage], tools: Sequence[Tool], has_sys
     for is_result, group in itertools.groupby(messages, lambda message: message.role == "tool"):
         if is_result:
             results = (f"Result of {names.get(item.tool_call_id, 'the function')}: {item.content}" for item in group)
-            inlined.append(ChatMessage("user", "\n".join(results)))
+            inlined.append(ChatMessage("user", "\n".join([*results, _GENERIC_REMINDER])))
         else:
             inlined += map(_inline_calls, group)
     if not tools:

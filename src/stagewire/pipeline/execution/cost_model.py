@@ -1,6 +1,6 @@
 """Fits a stage's pass time to its own passes (S1)."""
 
-from stagewire.pipeline.cost import FRAME_OVERHEAD_S, PassCost
+from stagewire.pipeline.cost import FRAME_OVERHEAD_S, NOTICEABLE_DELAY_S, PassCost
 from stagewire.pipeline.execution.forward_pass import ForwardPass
 
 MIN_TERM_S = 1e-7  # A term of zero could never grow.
@@ -9,6 +9,7 @@ MAX_SAMPLE_WEIGHT = 1 / 2
 AVERAGING_TIME_S = 2.0  # A long pass weighs more, so a slow model adapts in as few seconds as a fast one.
 MAX_SAMPLE_RATIO = 4.0  # To the prediction, so that one suspension of the process does not make a stage slow.
 MAX_FIXED_RATIO = 2.0
+EXPIRY_HALF_LIFE_S = 5.0
 
 
 def create_pass_cost(fixed_s: float, position_s: float, one_token_s: float, max_context_count: int) -> PassCost:
@@ -24,19 +25,27 @@ def correct_pass_cost(cost: PassCost, measured_s: float, position_s: float) -> N
     Passes in use have few shapes, so their times cannot show how to divide a wrong estimate among the terms.
     """
     one_token_s = cost.fixed_s + cost.token_s
-    max_s = MAX_FIXED_RATIO * (measured_s + FRAME_OVERHEAD_S)  # A pass in use also sends the previous output.
+    max_s = MAX_FIXED_RATIO * (measured_s + FRAME_OVERHEAD_S)
     cost.fixed_s = min(max(cost.fixed_s, measured_s / MAX_FIXED_RATIO), max_s)
     cost.token_s = max(one_token_s - cost.fixed_s, cost.token_s / MAX_SAMPLE_RATIO)
     cost.position_s = max(cost.position_s, position_s / MAX_FIXED_RATIO)
 
 
+def expire_pass_cost(cost: PassCost, initial: PassCost, idle_s: float) -> None:
+    """Without traffic, a slowdown since `initial` was measured fades, so that a stage that was slow is tried again."""
+    weight = 1 - 0.5 ** (idle_s / EXPIRY_HALF_LIFE_S)
+    cost.token_s -= weight * max(0.0, cost.token_s - initial.token_s)
+    cost.position_s -= weight * max(0.0, cost.position_s - initial.position_s)
+
+
 def predict_pass(cost: PassCost, forward_pass: ForwardPass) -> float:
-    return (
-        len(forward_pass.works) * cost.fixed_s
-        + forward_pass.token_count * cost.token_s
-        + forward_pass.position_count * cost.position_s
-        + forward_pass.context_count * cost.context_s
-    )
+    counts = forward_pass.token_count, forward_pass.position_count, forward_pass.context_count
+    return cost.predict_pass(len(forward_pass.items), *counts)
+
+
+def average_overhead(mean_s: float, sample_s: float) -> float:
+    """Return the new mean time from the end of a pass until its output has been sent, most of it a wait for a core."""
+    return mean_s + (min(sample_s, NOTICEABLE_DELAY_S / 2) - mean_s) * MIN_SAMPLE_WEIGHT
 
 
 def record_pass(cost: PassCost, forward_pass: ForwardPass, duration_s: float) -> None:
@@ -47,7 +56,7 @@ def record_pass(cost: PassCost, forward_pass: ForwardPass, duration_s: float) ->
     predicted_s = predict_pass(cost, forward_pass)
     weight = min(max(min(duration_s, predicted_s) / AVERAGING_TIME_S, MIN_SAMPLE_WEIGHT), MAX_SAMPLE_WEIGHT)
     step = weight * (min(max(duration_s, MIN_TERM_S) / predicted_s, MAX_SAMPLE_RATIO) - 1) / predicted_s
-    cost.fixed_s *= 1 + step * len(forward_pass.works) * cost.fixed_s
+    cost.fixed_s *= 1 + step * len(forward_pass.items) * cost.fixed_s
     cost.token_s *= 1 + step * forward_pass.token_count * cost.token_s
     cost.position_s *= 1 + step * forward_pass.position_count * cost.position_s
     cost.context_s *= 1 + step * forward_pass.context_count * cost.context_s

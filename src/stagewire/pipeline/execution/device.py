@@ -26,7 +26,7 @@ class Device(Protocol):
     is_concurrent: bool  # A pass runs beside the event loop.
     is_suspended: bool  # While it is set, no pass ends. The simulator models a hang with it.
 
-    def start_pass(self, forward_pass: ForwardPass, has_backlog: bool) -> bool:
+    def start_pass(self, forward_pass: ForwardPass) -> bool:
         """Return True if the pass has already ended. Otherwise the device calls `handle_end` later."""
 
     def abandon_pass(self) -> None:
@@ -43,7 +43,7 @@ def create_device(clock: Clock, backend: ModelBackend, compute: ComputeConfig, h
 
 def compute_deadline(compute: ComputeConfig, forward_pass: ForwardPass) -> float:
     delay_ms = (
-        len(forward_pass.works) * compute.batch_delay_ms
+        len(forward_pass.items) * compute.batch_delay_ms
         + forward_pass.token_count * compute.delay_ms
         + forward_pass.position_count * compute.prefill_delay_ms
     )
@@ -51,7 +51,11 @@ def compute_deadline(compute: ComputeConfig, forward_pass: ForwardPass) -> float
 
 
 class InlineDevice:
-    """Computes on the event loop, then waits on a timer. For transforms that take microseconds."""
+    """Computes on the event loop, then waits on a timer. For transforms that take microseconds.
+
+    Like a GPU, it starts a pass that was already queued when the previous one ends, so the event loop's delays do not
+    leave it idle (S4).
+    """
 
     is_concurrent = False
 
@@ -62,6 +66,7 @@ class InlineDevice:
         self._timer = clock.create_precise_timer(self._end_pass)
         self._running: ForwardPass | None = None
         self._is_suspended = False
+        self._available_at = 0.0  # The end of the previous pass.
 
     @property
     def is_suspended(self) -> bool:
@@ -73,16 +78,19 @@ class InlineDevice:
         if self._running is not None and not is_suspended:
             self._timer.start(compute_deadline(self._compute, self._running))
 
-    def start_pass(self, forward_pass: ForwardPass, has_backlog: bool) -> bool:
+    def start_pass(self, forward_pass: ForwardPass) -> bool:
+        submitted_at = self._clock.now()
+        forward_pass.started_at = max(forward_pass.queued_at, self._available_at)
         forward_pass.compute_outputs()
-        deadline = compute_deadline(self._compute, forward_pass)
-        is_overdue = self._clock.now() >= deadline
+        deadline, now = compute_deadline(self._compute, forward_pass), self._clock.now()
+        forward_pass.ended_at = max(deadline, forward_pass.started_at + now - submitted_at)
+        self._available_at, is_overdue = forward_pass.ended_at, now >= deadline
         if is_overdue and not forward_pass.position_count and not self._is_suspended:
             self._clock.request_polling()
             return True
         # Even an overdue prefill pass ends from the event loop, which first reads any decode work that has arrived.
         self._running = forward_pass
-        self._timer.start(deadline, is_urgent=has_backlog and not is_overdue)
+        self._timer.start(deadline)
         return False
 
     def abandon_pass(self) -> None:
@@ -110,7 +118,7 @@ class ThreadDevice:
         self._loop = asyncio.get_running_loop()
         self._passes = self._start_thread()
 
-    def start_pass(self, forward_pass: ForwardPass, has_backlog: bool) -> bool:
+    def start_pass(self, forward_pass: ForwardPass) -> bool:
         self._passes.put(forward_pass)
         return False
 
@@ -136,5 +144,6 @@ class ThreadDevice:
                     hashlib.sha256(SPIN_INPUT)
                 else:
                     time.sleep(remaining_s)
+            forward_pass.ended_at = self._clock.now()
             with contextlib.suppress(RuntimeError):  # The event loop has closed.
                 self._loop.call_soon_threadsafe(self._handle_end, forward_pass)

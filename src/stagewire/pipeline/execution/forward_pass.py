@@ -1,8 +1,10 @@
 """One occupation of a stage's device, and the calls of the model that it makes."""
 
+from concurrent.futures import Future
+
 import msgspec
 
-from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, SamplingState, StageModel
+from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, Sample, SamplingState, StageModel
 from stagewire.pipeline.execution.sequence import Sequence
 from stagewire.pipeline.messages import Token
 from stagewire.pipeline.stage_messages import Batch
@@ -24,7 +26,7 @@ class StateUpdate(msgspec.Struct, gc=False):
     row_count: int
 
 
-class Work(msgspec.Struct, eq=False, gc=False):
+class WorkItem(msgspec.Struct, eq=False, gc=False):
     """A micro-batch on one stage. `sequences` corresponds to the segments of `batch`."""
 
     batch: Batch
@@ -33,27 +35,30 @@ class Work(msgspec.Struct, eq=False, gc=False):
     token_count: int
     position_count: int
     context_count: int
-    due_at: float = 0.0
+    queued_at: float = 0.0
     updates: list[StateUpdate] | None = None
     tokens: list[Token] | None = None
     error: Exception | None = None
+    late_samples: tuple[tuple[Sequence, Future[Sample]], ...] = ()
 
 
 class ForwardPass(msgspec.Struct, eq=False, gc=False):
     """Several prompt chunks run in one pass, so that their outputs are sent while the device decodes again."""
 
     loaded: LoadedModel
-    works: list[Work]
+    items: list[WorkItem]
     token_count: int
     position_count: int
     context_count: int
     reads_rows: bool = False
-    started_at: float = 0.0
+    queued_at: float = 0.0  # When its last micro-batch arrived.
+    started_at: float = 0.0  # The device may correct it.
+    ended_at: float = 0.0
 
     def compute_outputs(self) -> None:
         """Run the model. This may be on the device's thread."""
         failed: set[Sequence] = set()
-        for work in self.works:
+        for work in self.items:
             try:
                 if failed and not failed.isdisjoint(work.sequences):
                     raise RuntimeError("an earlier chunk of the sequence failed")
@@ -62,7 +67,7 @@ class ForwardPass(msgspec.Struct, eq=False, gc=False):
                 work.error = error
                 failed.update(work.sequences)
 
-    def _compute_work(self, work: Work) -> None:
+    def _compute_work(self, work: WorkItem) -> None:
         loaded, sequences, segments = self.loaded, work.sequences, work.batch.segments
         model, caches, counts = loaded.model, [], []
         for sequence, segment in zip(sequences, segments, strict=True):
@@ -91,24 +96,34 @@ class ForwardPass(msgspec.Struct, eq=False, gc=False):
         sequence.read_position = end
         return StateUpdate(sequence, blocks, cache.read_rows(first_row, end), end - first_row)
 
-    def _sample_tokens(self, work: Work, payload: memoryview) -> None:
+    def _sample_tokens(self, work: WorkItem, payload: memoryview) -> None:
         size, offset = self.loaded.activation_bytes, 0
-        attempt_ids, states, activations = [], [], []
-        for sequence, (attempt_id, position, count, _) in zip(work.sequences, work.batch.segments, strict=True):
+        sequences, states, activations = [], [], []
+        for sequence, (_, position, count, _) in zip(work.sequences, work.batch.segments, strict=True):
             offset += count * size
             if position + count >= sequence.input_count:
                 if (state := sequence.sampling_state) is None:
                     spec, token_ids = sequence.spec, sequence.chain.token_ids[: position + count].tolist()
                     state = sequence.sampling_state = SamplingState(spec.sampling, token_ids, spec.prompt_count)
-                attempt_ids.append(attempt_id)
+                sequences.append(sequence)
                 states.append(state)
                 activations.append(payload[offset - size : offset])
         work.tokens = []
         samples = self.loaded.model.sample_tokens(states, activations) if states else []
-        for attempt_id, state, sample in zip(attempt_ids, states, samples, strict=True):
-            work.tokens.append((attempt_id, state.token_index, sample.token_id, sample.logprobs))
-            if sample.token_id is not None:
-                state.token_ids.append(sample.token_id)
+        for sequence, sample in zip(sequences, samples, strict=True):
+            if isinstance(sample, Future):
+                work.late_samples += ((sequence, sample),)
+            else:
+                work.tokens.append(record_sample(sequence, sample))
+
+
+def record_sample(sequence: Sequence, sample: Sample) -> Token:
+    state = sequence.sampling_state
+    assert state is not None
+    token = sequence.spec.attempt_id, state.token_index, sample.token_id, sample.logprobs
+    if sample.token_id is not None:
+        state.token_ids.append(sample.token_id)
+    return token
 
 
 def _restore_cache(model: StageModel, sequence: Sequence) -> KvCache:

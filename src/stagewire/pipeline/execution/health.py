@@ -2,12 +2,13 @@
 
 import asyncio
 from collections.abc import Callable
+from copy import copy
 
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
-from stagewire.pipeline.execution.cost_model import correct_pass_cost, predict_pass
-from stagewire.pipeline.execution.forward_pass import ForwardPass, Work
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, PassCost
+from stagewire.pipeline.execution.cost_model import correct_pass_cost, expire_pass_cost, predict_pass
+from stagewire.pipeline.execution.forward_pass import ForwardPass, WorkItem
 from stagewire.pipeline.execution.probes import load_model, measure_cost, measure_prefill, run_probe
 from stagewire.pipeline.execution.worker import Worker
 from stagewire.pipeline.messages import EndReason
@@ -38,6 +39,7 @@ class StageHealth:
         self._check_task: asyncio.Task[None] | None = None
         self._measurement_task: asyncio.Task[None] | None = None
         self._load_time_s = 0.0
+        self._initial_cost = PassCost()
         self._watched: ForwardPass | asyncio.Task[None] | None = None
         self._watched_s = 0.0  # Counted in timer intervals, which leaves out a suspension of the process.
         context.actor.call_every(CHECK_INTERVAL_S, self._check_progress)
@@ -47,8 +49,8 @@ class StageHealth:
         worker = self._worker
         if worker.running is None or worker.loaded is None:
             return worker.loaded is None
-        allowed_s = OVERDUE_FACTOR * predict_pass(worker.cost, worker.running) + NOTICEABLE_DELAY_S / 2
-        return self._clock.now() - worker.running.started_at > allowed_s
+        allowed_s = OVERDUE_FACTOR * (predict_pass(worker.cost, worker.running) + worker.overhead_s)
+        return self._clock.now() - worker.running.started_at > allowed_s + NOTICEABLE_DELAY_S / 2
 
     async def load_model(self, stage_index: int) -> None:
         """Load and measure the weights of `stage_index`. Raise the error of the load or of a known-good pass."""
@@ -60,20 +62,22 @@ class StageHealth:
             self.stage_index = stage_index
             self._finish_check()
 
-    def handle_error(self, work: Work) -> None:
+    def handle_error(self, work: WorkItem) -> None:
         self._log.count_event("model_failed", error=type(work.error).__name__)
         self._add_suspects([work])
         if self._check_task is None:
             self._start_check()
 
-    def _add_suspects(self, works: list[Work]) -> None:
-        attempt_ids = dict.fromkeys(sequence.spec.attempt_id for work in works for sequence in work.sequences)
+    def _add_suspects(self, items: list[WorkItem]) -> None:
+        attempt_ids = dict.fromkeys(sequence.spec.attempt_id for work in items for sequence in work.sequences)
         reason = EndReason.MODEL_ERROR if len(attempt_ids) == 1 else EndReason.BATCH_ERROR
         for attempt_id in attempt_ids:
             self._worker.suspects.setdefault(attempt_id, reason)
 
     def _check_progress(self) -> None:
         worker = self._worker
+        if not worker.sequences:
+            expire_pass_cost(worker.cost, self._initial_cost, CHECK_INTERVAL_S)
         watched = worker.running if worker.loaded is not None else self._check_task
         self._watched_s = self._watched_s + CHECK_INTERVAL_S if watched is self._watched else 0.0
         self._watched = watched
@@ -86,7 +90,7 @@ class StageHealth:
         timeouts = HANG_FACTOR * predict_pass(worker.cost, watched), 2 * worker.longest_abandoned_pass_s
         if self._watched_s >= max(MIN_HANG_TIMEOUT_S, *timeouts):
             self._log.count_event("model_hung")
-            self._add_suspects([] if worker.is_probing else watched.works)
+            self._add_suspects([] if worker.is_probing else watched.items)
             worker.unload_model()
             self._start_check()
 
@@ -142,6 +146,7 @@ class StageHealth:
         context, worker, started_at = self._context, self._worker, self._clock.now()
         loaded = await load_model(context.backend, stage_index, context.config.model.stage_count)
         worker.cost = await measure_cost(worker, loaded, context.backend.max_context_tokens)
+        self._initial_cost = copy(worker.cost)
         worker.loaded, self._load_time_s = loaded, self._clock.now() - started_at
 
     def _report_failure(self, failure: str) -> None:

@@ -8,7 +8,7 @@ from array import array
 from stagewire.model.interface import BLOCK_POSITIONS, ModelBackend, SamplingParams
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, PassCost
 from stagewire.pipeline.execution.cost_model import create_pass_cost
-from stagewire.pipeline.execution.forward_pass import ForwardPass, LoadedModel, Work
+from stagewire.pipeline.execution.forward_pass import ForwardPass, LoadedModel, WorkItem
 from stagewire.pipeline.execution.sequence import Sequence
 from stagewire.pipeline.execution.worker import Worker
 from stagewire.pipeline.kv_cache.block_chain import BlockChain
@@ -46,7 +46,7 @@ async def run_probe(worker: Worker, loaded: LoadedModel, position_count: int) ->
     sequence = Sequence(spec, count + 1 if position_count else 0, BlockChain("", b"", array("I", [0] * count)))
     payload = None if loaded.is_first else memoryview(bytearray(count * loaded.activation_bytes))
     counts = int(not position_count), position_count, 0
-    work = Work(Batch(0, 0, 0, [("", 0, count, 0)]), [sequence], payload, *counts)
+    work = WorkItem(Batch(0, 0, 0, [("", 0, count, 0)]), [sequence], payload, *counts)
     duration_s = await worker.run_probe(ForwardPass(loaded, [work], *counts))
     worker.free_cache(sequence)
     if work.error is not None:

@@ -1,8 +1,9 @@
 """One attempt's state on one stage."""
 
+from concurrent.futures import Future
 from dataclasses import dataclass
 
-from stagewire.model.interface import KvCache, SamplingState
+from stagewire.model.interface import KvCache, Sample, SamplingState
 from stagewire.pipeline.kv_cache.block_chain import BlockChain
 from stagewire.pipeline.messages import SequenceSpec
 
@@ -15,8 +16,8 @@ class Sequence:
     input_count: int  # Later positions are decoded.
     chain: BlockChain
     next_position: int = NOT_STARTED
-    due_at: float = 0.0  # Of its latest micro-batch on the decode lane.
     is_closed: bool = False
+    late_sample: Future[Sample] | None = None  # Cancelled when the sequence closes.
     # A forward pass owns the remaining fields, so the device's thread may change them.
     cache: KvCache | None = None
     sampling_state: SamplingState | None = None

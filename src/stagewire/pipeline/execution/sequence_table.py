@@ -49,7 +49,7 @@ class SequenceTable:
         source_ids = self._select_peers(wiring, spec.block_sources)
         self.copies.add_chain(chain, source_ids)
         self.copies.set_targets(chain, self._select_peers(wiring, spec.copy_targets))
-        sources = [ActorAddress(node_id, STAGE_ACTOR_ID) for node_id in source_ids]
+        sources = [ActorAddress(node_id, STAGE_ACTOR_ID) for node_id in source_ids if not self._is_dead(node_id)]
         for source in sources:
             self._context.actor.monitor(source)
         times, handle_end = (message.position_time_s, message.ring_time_s), partial(self._report_open, wiring, sequence)
@@ -77,7 +77,10 @@ class SequenceTable:
         self.copies.schedule_copies(chain)
 
     def store_blocks(self, sender: ActorAddress, message: StoreBlocks, payload: memoryview | None) -> None:
-        is_intact = self._receiver.store_blocks(message, payload or memoryview(b""))
+        try:
+            is_intact = self._receiver.store_blocks(message, payload or memoryview(b""))
+        except MemoryError:  # Only the copy is lost (S7).
+            is_intact = False
         self._fetcher.handle_blocks(sender)
         if not is_intact:
             self._fetcher.handle_loss(sender)
@@ -116,6 +119,10 @@ class SequenceTable:
     def _select_peers(self, wiring: Wiring, locations: list[Location]) -> list[NodeId]:
         peer_ids = dict.fromkeys(location[wiring.stage] for location in locations)
         return [node_id for node_id in peer_ids if node_id != self._context.environment.node_id]
+
+    def _is_dead(self, node_id: NodeId) -> bool:
+        record = self._context.membership.get_member(node_id)
+        return record is not None and not record.is_live
 
     def _report_open(self, wiring: Wiring, sequence: Sequence) -> None:
         chain, attempt_id = sequence.chain, sequence.spec.attempt_id

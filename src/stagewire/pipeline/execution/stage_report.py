@@ -26,7 +26,9 @@ class StageReporter:
         if wiring.stage:
             links.check_inbound(wiring, report, interval_s)
         links.report_outbound(wiring, report)
-        report.cost.add_stage(self._get_pass_cost(), links.get_activation_time(), table.manager.capacity)
+        cost, link_s = self._get_pass_cost(), links.get_activation_time()
+        report.cost.add_stage(cost, link_s, table.manager.capacity)
+        report.stage_speeds.append(worker.speed_meter.measure_speed(cost.fixed_s + cost.token_s, link_s))
         report.is_stalled |= self._health.is_stalled
         if self.failure is not None:
             report.failures[wiring.stage] = self.failure
@@ -38,4 +40,6 @@ class StageReporter:
     def _get_pass_cost(self) -> PassCost:
         cost, sequences = self.worker.cost, self.worker.sequences.values()
         context_count = sum(len(sequence.chain.token_ids) for sequence in sequences) / max(1, len(sequences))
-        return PassCost(cost.fixed_s, cost.token_s + context_count * cost.context_s, cost.position_s, cost.context_s)
+        # The queued pass hides as much of the overhead as it lasts. Larger micro-batches pay the rest less often.
+        fixed_s = max(cost.fixed_s, self.worker.overhead_s - cost.token_s)
+        return PassCost(fixed_s, cost.token_s + context_count * cost.context_s, cost.position_s, cost.context_s)

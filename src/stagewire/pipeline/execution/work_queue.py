@@ -1,59 +1,66 @@
 """Chooses a stage's next forward pass (S2).
 
-Micro-batches on the decode lane run by their deadlines, and prompt chunks in the order that stage 0 gave them. While
-both kinds wait, the device's time is divided by the share that the chunks carry.
+Short replays precede prompt chunks, and each kind runs in its order of arrival. While tokens wait too, each kind gets
+no more than its share of the stage.
 """
 
-import heapq
-import itertools
 from collections import deque
+from dataclasses import dataclass, field
 
-from stagewire.pipeline.cost import PassCost
-from stagewire.pipeline.execution.forward_pass import Work
+from stagewire.pipeline.cost import REPLAY_SHARE, PassCost
+from stagewire.pipeline.execution.forward_pass import WorkItem
+
+# The process works while the device runs, and the busier one delays tokens. They need less of the process's time.
+PROCESS_TIME_WEIGHT = 2 / 3
+
+
+@dataclass(slots=True)
+class _InputQueue:
+    items: deque[WorkItem] = field(default_factory=deque)
+    # The decode time that these inputs have not yet matched with their share. It is predicted time, so that a
+    # suspension of the process charges nobody.
+    credit_s: float = 0.0
 
 
 class WorkQueue:
     def __init__(self) -> None:
         self.work_count = 0
-        self._decode: list[tuple[float, int, Work]] = []
-        self._chunks: deque[Work] = deque()
-        self._counter = itertools.count()
-        self._prefill_credit_s = 0.0  # In predicted time, so that a suspension of the process charges neither kind.
+        self.sending_s = 0.0  # For one position.
+        self._tokens: deque[WorkItem] = deque()
+        self._inputs = self._replays, self._chunks = _InputQueue(), _InputQueue()
 
-    def add_work(self, work: Work) -> None:
+    def add_work(self, work: WorkItem) -> None:
         self.work_count += 1
         if work.batch.prefill_share:
-            self._chunks.append(work)
+            self._chunks.items.append(work)
         else:
-            heapq.heappush(self._decode, (work.due_at, next(self._counter), work))
+            (self._replays.items if work.position_count else self._tokens).append(work)
 
-    def take_works(self, cost: PassCost) -> list[Work]:
-        decode, chunks = self._decode, self._chunks
-        self.work_count -= 1
-        if not decode:  # One chunk at a time stays in the CPU's cache, and reaches the next stage soonest.
-            self._prefill_credit_s = 0.0
-            return [chunks.popleft()]
-        if not chunks:
-            return [heapq.heappop(decode)[2]]
-        if self._prefill_credit_s <= 0:
-            work, share = heapq.heappop(decode)[2], chunks[-1].batch.prefill_share
-            self._prefill_credit_s += _predict_work(cost, work) * share / (1 - share)
-            return [work]
-        works: list[Work] = []
-        while chunks and self._prefill_credit_s > 0:
-            works.append(chunks.popleft())
-            self._prefill_credit_s -= _predict_work(cost, works[-1])
-        self.work_count -= len(works) - 1
-        return works
+    def take_items(self, cost: PassCost) -> list[WorkItem]:
+        inputs = self._replays if self._replays.items else self._chunks
+        if not self._tokens:  # One chunk at a time stays in the CPU's cache, and reaches the next stage soonest.
+            inputs.credit_s = max(inputs.credit_s, 0.0)
+            items = [inputs.items.popleft()]
+        elif not inputs.items or inputs.credit_s <= 0:
+            items = [self._tokens.popleft()]
+            duration_s = _predict_work(cost, items[0])
+            for queue in self._inputs:
+                queue.credit_s = min(queue.credit_s, 0.0) + duration_s
+        else:
+            items = []
+            while inputs.items and inputs.credit_s > 0:
+                items.append(work := inputs.items.popleft())
+                process_s = 2 * work.position_count * self.sending_s  # Receiving takes as long as sending.
+                duration_s = max(_predict_work(cost, work), PROCESS_TIME_WEIGHT * process_s)
+                share = work.batch.prefill_share or REPLAY_SHARE
+                inputs.credit_s -= duration_s * (1 - share) / share
+        self.work_count -= len(items)
+        return items
 
-    def take_all(self) -> list[Work]:
-        works = [*(work for _, _, work in self._decode), *self._chunks]
-        self._decode.clear()
-        self._chunks.clear()
-        self.work_count = 0
-        return works
+    def take_all(self) -> list[WorkItem]:
+        queues, self.work_count = (self._tokens, self._replays.items, self._chunks.items), 0
+        return [queue.popleft() for queue in queues for _ in range(len(queue))]
 
 
-def _predict_work(cost: PassCost, work: Work) -> float:
-    variable_s = work.token_count * cost.token_s + work.position_count * cost.position_s
-    return cost.fixed_s + variable_s + work.context_count * cost.context_s
+def _predict_work(cost: PassCost, work: WorkItem) -> float:
+    return cost.predict_pass(1, work.token_count, work.position_count, work.context_count)

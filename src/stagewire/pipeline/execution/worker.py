@@ -7,14 +7,16 @@ from collections.abc import Callable
 from stagewire.actor import ActorAddress
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.cost import PassCost
-from stagewire.pipeline.execution.cost_model import record_pass
+from stagewire.pipeline.execution.cost_model import average_overhead, predict_pass, record_pass
 from stagewire.pipeline.execution.device import create_device
-from stagewire.pipeline.execution.forward_pass import ForwardPass, LoadedModel, Work
+from stagewire.pipeline.execution.forward_pass import ForwardPass, LoadedModel, WorkItem
+from stagewire.pipeline.execution.late_tokens import watch_late_samples
 from stagewire.pipeline.execution.sequence import NOT_STARTED, Sequence
 from stagewire.pipeline.execution.sequence_table import SequenceTable
 from stagewire.pipeline.execution.work_queue import WorkQueue
 from stagewire.pipeline.links.ring_links import RingLinks
 from stagewire.pipeline.messages import EndReason
+from stagewire.pipeline.speed import SpeedMeter
 from stagewire.pipeline.stage_messages import Batch, BatchFinished, CloseSequence, SequenceFailed
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.transport.event_log import RateLimitedLog
@@ -24,12 +26,14 @@ class Worker:
     """`handle_error` receives each micro-batch whose pass raised, after its sequences have been closed."""
 
     def __init__(
-        self, context: StageContext, table: SequenceTable, links: RingLinks, handle_error: Callable[[Work], None]
+        self, context: StageContext, table: SequenceTable, links: RingLinks, handle_error: Callable[[WorkItem], None]
     ) -> None:
         self.table = table
         self.sequences = table.sequences
         self.loaded: LoadedModel | None = None  # Set before the stage claims a name.
         self.cost = PassCost()
+        self.speed_meter = SpeedMeter(context.environment.clock)
+        self.overhead_s = 0.0  # Of a micro-batch of tokens, outside the device.
         self.reads_rows = False
         # The attempts of failed passes. They are reported once it is known whether the stage is at fault.
         self.suspects: dict[str, EndReason] = {}
@@ -46,7 +50,8 @@ class Worker:
         self._activation_bytes = context.backend.activation_bytes
         self._log = RateLimitedLog(context.environment)
         self._queue = WorkQueue()
-        self._outputs: deque[Work] = deque()
+        self._runnable_since: float | None = None  # None while queued work waits for the lease or the model.
+        self._outputs: deque[WorkItem] = deque()
         self._closed_sequences: list[Sequence] = []  # Their caches are freed once no pass runs.
         self._probe: tuple[ForwardPass, asyncio.Future[float]] | None = None
         self.device = create_device(self._clock, context.backend, context.config.compute, self._handle_pass_end)
@@ -60,7 +65,7 @@ class Worker:
         if wiring is None or sender != wiring.predecessor:
             self._reject_batch(batch, "stale_epoch" if wiring is None else "wrong_sender")
             return
-        work = Work(batch, [], payload, 0, 0, 0, self._clock.now() + batch.due_in_s)
+        work = WorkItem(batch, [], payload, 0, 0, 0, self._clock.now())
         for attempt_id, position, count, token_id in batch.segments:
             sequence = self.sequences.get(attempt_id)
             if sequence is None or not sequence.is_next_position(position):
@@ -75,13 +80,8 @@ class Worker:
                 work.token_count += 1
             else:
                 work.position_count += count
-                if not batch.prefill_share:  # The chunks of one sequence must not overtake each other.
-                    work.due_at = max(work.due_at, sequence.due_at)
         if len(work.sequences) < len(batch.segments):
             self._keep_segments(work, work.sequences)
-        if work.position_count and not batch.prefill_share:
-            for sequence in work.sequences:
-                sequence.due_at = work.due_at
         self._queue.add_work(work)
         if self.running is None:
             self.run_passes()
@@ -96,7 +96,7 @@ class Worker:
 
     def discard_sequences(self) -> None:
         """Reject all unfinished work at the end of the epoch."""
-        running = self.running.works if self.running and not self.is_probing else ()
+        running = self.running.items if self.running and not self.is_probing else ()
         for work in (*self._outputs, *running, *self._queue.take_all()):
             self._reject_batch(work.batch, "stale_epoch")
         self._outputs.clear()
@@ -108,11 +108,11 @@ class Worker:
         running, self.running, self.loaded, self._probe = self.running, None, None, None
         if running is not None:
             self.device.abandon_pass()
-            for work in () if self.is_probing else running.works:
-                self._outputs.append(Work(_copy_without_segments(work.batch), [], None, 0, 0, 0))
+            for work in () if self.is_probing else running.items:
+                self._outputs.append(WorkItem(_copy_without_segments(work.batch), [], None, 0, 0, 0))
         self.is_probing = False
         for attempt_id, sequence in list(self.sequences.items()):
-            if running is None or not any(sequence in work.sequences for work in running.works):
+            if running is None or not any(sequence in work.sequences for work in running.items):
                 self.fail_sequence(attempt_id, EndReason.EXPIRED)
             else:
                 self.table.remove_sequence(attempt_id)
@@ -133,15 +133,14 @@ class Worker:
 
     def run_passes(self) -> None:
         """Release finished outputs and keep the device busy, while the lease holds. A lapsed lease discards nothing."""
-        device, clock = self.device, self._clock
+        device = self.device
         while self.running is None:
-            started_at = clock.now()  # The device is free while the previous outputs are sent.
             if self._outputs and not device.is_concurrent:
                 self._release_outputs()
             if (forward_pass := self._take_pass()) is None:
                 break
-            self.running, forward_pass.started_at = forward_pass, started_at
-            if device.start_pass(forward_pass, self._queue.work_count > 0):
+            self.running, forward_pass.started_at = forward_pass, self._clock.now()
+            if device.start_pass(forward_pass):
                 self._collect_outputs(forward_pass)
         if self._outputs:
             self._release_outputs()
@@ -162,7 +161,7 @@ class Worker:
         self._count_rejection(wiring.pipeline, wiring.epoch, count, reason)
         return None
 
-    def _keep_segments(self, work: Work, sequences: list[Sequence]) -> None:
+    def _keep_segments(self, work: WorkItem, sequences: list[Sequence]) -> None:
         """Remove the segments of all other sequences. Even an empty micro-batch goes on, to leave stage 0's window."""
         attempt_ids = {sequence.spec.attempt_id for sequence in sequences}
         segments, parts, offset = [], [], 0
@@ -177,25 +176,31 @@ class Worker:
 
     def _take_pass(self) -> ForwardPass | None:
         if self._probe is not None:
-            self.is_probing = True
+            self.is_probing, self._probe[0].queued_at = True, self._clock.now()
             return self._probe[0]
         while self._queue.work_count and self.loaded is not None and self._fence.check_lease() is not None:
-            works = self._queue.take_works(self.cost)
+            if self._runnable_since is None:
+                self._runnable_since = self._clock.now()
+            items = self._queue.take_items(self.cost)
             token_count = position_count = context_count = 0
-            for work in works:
+            for work in items:
                 for sequence in work.sequences:
                     if sequence.is_closed:
                         self._keep_segments(work, [item for item in work.sequences if not item.is_closed])
                         break
                 if not work.sequences:
                     self._outputs.append(work)
-                    works = [other for other in works if other is not work]
+                    items = [other for other in items if other is not work]
                     continue
                 token_count += work.token_count
                 position_count += work.position_count
                 context_count += work.context_count
-            if works:
-                return ForwardPass(self.loaded, works, token_count, position_count, context_count, self.reads_rows)
+            if items:
+                counts = token_count, position_count, context_count
+                queued_at = max(items[-1].queued_at, self._runnable_since)
+                return ForwardPass(self.loaded, items, *counts, self.reads_rows, queued_at)
+        if self._queue.work_count:
+            self._runnable_since = None
         return None
 
     def _handle_pass_end(self, forward_pass: ForwardPass) -> None:
@@ -207,7 +212,7 @@ class Worker:
             self.longest_abandoned_pass_s = max(self.longest_abandoned_pass_s, duration_s)
 
     def _collect_outputs(self, forward_pass: ForwardPass) -> None:
-        self.running, duration_s = None, self._clock.now() - forward_pass.started_at
+        self.running, duration_s = None, forward_pass.ended_at - forward_pass.started_at
         if self.is_probing:
             self.is_probing = False
             if self._probe is not None and self._probe[0] is forward_pass:
@@ -216,22 +221,31 @@ class Worker:
                     future.set_result(duration_s)
         else:
             has_error = False
-            for work in forward_pass.works:
+            for work in forward_pass.items:
                 if work.error is not None:
                     has_error = True
                     self._drop_failed_work(work)
             if not has_error:
+                counts = forward_pass.token_count, forward_pass.position_count
+                late_s = self._clock.now() - forward_pass.ended_at
+                self.speed_meter.record_pass(*counts, predict_pass(self.cost, forward_pass), duration_s + late_s)
+                if not forward_pass.position_count:
+                    self.overhead_s = average_overhead(self.overhead_s, late_s)
                 record_pass(self.cost, forward_pass, duration_s)
-            self._outputs.extend(forward_pass.works)
+            self._outputs.extend(forward_pass.items)
         if self._closed_sequences:
             self._free_caches()
 
-    def _drop_failed_work(self, work: Work) -> None:
+    def _drop_failed_work(self, work: WorkItem) -> None:
         for sequence in work.sequences:
             self._remove_sequence(sequence.spec.attempt_id)
         self._handle_error(work)
         self._keep_segments(work, [])
         work.updates = work.tokens = None
+
+    def _add_output(self, work: WorkItem) -> None:
+        self._outputs.append(work)
+        self._release_outputs()
 
     def _release_outputs(self) -> None:
         outputs = self._outputs
@@ -248,9 +262,14 @@ class Worker:
             if wiring.stage + 1 == len(wiring.members):
                 finished = BatchFinished(batch.pipeline, batch.epoch, batch.number, work.tokens or [])
                 self._actor.send(wiring.successor, finished)
+                if work.late_samples:
+                    watch_late_samples(work, self._add_output, self.fail_sequence)
             else:
-                batch.due_in_s = work.due_at - self._clock.now()
+                started_at = self._clock.now()
                 self._links.send_batch(wiring, batch, work.payload)
+                if work.position_count:
+                    sample_s = (self._clock.now() - started_at) / work.position_count
+                    self._queue.sending_s = average_overhead(self._queue.sending_s, sample_s)
             for update in work.updates or ():
                 if not update.sequence.is_closed:
                     self.table.store_update(update)
@@ -258,6 +277,8 @@ class Worker:
     def _remove_sequence(self, attempt_id: str, *, is_finished: bool = False) -> None:
         if sequence := self.table.remove_sequence(attempt_id, is_finished=is_finished):
             self.free_cache(sequence)
+            if sequence.late_sample is not None:
+                sequence.late_sample.cancel()
 
     def _free_caches(self) -> None:
         while self._closed_sequences:

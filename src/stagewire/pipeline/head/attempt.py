@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.messages import MAX_DEADLINE_S, OpenAttempt, SequenceSpec
+from stagewire.pipeline.messages import OpenAttempt, SequenceSpec, compute_queue_offset
 
 
 @dataclass(slots=True, eq=False)
@@ -13,7 +13,6 @@ class HeadAttempt:
     request: OpenAttempt
     entry: ActorAddress
     token_limit: int
-    due_at: float  # When its next token is due.
     opened_at: float
     renewed_at: float
     is_preemptible: bool = False
@@ -32,11 +31,13 @@ class HeadAttempt:
         """When its request arrived or had its previous token, until this attempt has one."""
         return self.opened_at + self.request.deadline.remaining_s - self.request.deadline.allowed_s
 
-    def can_wait(self, now: float) -> bool:
-        """A user notices each second of a pause in a stream, but hardly one more before a late first token."""
-        return self.spec.input_count == self.spec.prompt_count and now < max(
-            self.waiting_since + MAX_DEADLINE_S, self.due_at
-        )
+    @property
+    def is_replay(self) -> bool:
+        return self.spec.input_count > self.spec.prompt_count
+
+    def compute_deadline(self, position_time_s: float) -> float:
+        own_time_s = (self.spec.input_count - self.start_position) * position_time_s
+        return self.opened_at + self.request.deadline.remaining_s + compute_queue_offset(own_time_s, self.is_replay)
 
     @property
     def remaining_count(self) -> int:
@@ -46,5 +47,5 @@ class HeadAttempt:
     @property
     def expected_count(self) -> int:
         """The positions to compute. Until every stage has answered, an interrupted stream counts on its blocks."""
-        is_restoring = self.unopened_count != 0 and self.spec.input_count > self.spec.prompt_count
+        is_restoring = self.unopened_count != 0 and self.is_replay
         return min(self.remaining_count, BLOCK_POSITIONS) if is_restoring else self.remaining_count

@@ -4,9 +4,10 @@ from stagewire.actor import ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.head.attempt import HeadAttempt
-from stagewire.pipeline.head.batcher import DECODE_WINDOW_BYTES, Batcher
+from stagewire.pipeline.head.batcher import DECODE_WINDOW_BYTES, MicroBatcher
 from stagewire.pipeline.head.token_outbox import TokenOutbox
 from stagewire.pipeline.messages import (
+    MAX_QUEUE_TIME_S,
     MAX_RUNNING_ATTEMPTS,
     MAX_TOKEN_WAIT_S,
     AttemptEnded,
@@ -17,7 +18,6 @@ from stagewire.pipeline.messages import (
     OpenAttempt,
     Prefill,
     PrefixReused,
-    ReserveCapacity,
     SetStandbys,
 )
 from stagewire.pipeline.stage_messages import (
@@ -30,12 +30,12 @@ from stagewire.pipeline.stage_messages import (
 )
 from stagewire.pipeline.wiring.fence import Wiring
 
-ENTRY_TIMEOUT_S = 5.0  # For an attempt without credits, and for a reservation without an attempt.
+CREDIT_TIMEOUT_S = 5.0  # An attempt without credits then pauses. It ends later, as its entry node may only be slow.
 LOST_BATCH_FACTOR = 20  # Multiples of the time that all work in flight needs, after which a micro-batch is lost.
 
 
-class AttemptTable:
-    def __init__(self, context: StageContext, wiring: Wiring, batcher: Batcher) -> None:
+class HeadAttemptTable:
+    def __init__(self, context: StageContext, wiring: Wiring, batcher: MicroBatcher) -> None:
         self.attempts: dict[str, HeadAttempt] = {}
         self.batcher = batcher
         self.outbox = TokenOutbox(context.actor)
@@ -46,53 +46,40 @@ class AttemptTable:
         self._max_running_count = min(DECODE_WINDOW_BYTES // context.backend.activation_bytes, MAX_RUNNING_ATTEMPTS)
         self._waiting: list[HeadAttempt] = []  # For KV capacity.
         self._running_block_count = 0
-        self._reservations: dict[str, tuple[ReserveCapacity, float]] = {}  # By request id, with the time of arrival.
 
     def open_attempt(self, entry: ActorAddress, request: OpenAttempt) -> None:
         spec, now = request.spec, self._clock.now()
-        attempt = HeadAttempt(spec, request, entry, request.token_limit, now + request.deadline.remaining_s, now, now)
-        attempt.is_preemptible = request.is_preemptible
+        if request.max_backlog_count is not None and (
+            sum(prefill.position_count for prefill in self.list_prefills()) > request.max_backlog_count
+            or min(spec.max_block_count, self.batcher.cost.kv_capacity) > self.count_free_blocks()
+        ):
+            self.report_end(entry, spec.attempt_id, EndReason.DECLINED)
+            return
+        attempt = HeadAttempt(spec, request, entry, request.token_limit, now, now, request.is_preemptible)
         self.attempts[spec.attempt_id] = attempt
         self.outbox.add_attempt(entry)
-        self._reservations.pop(spec.request_id, None)
         self._waiting.append(attempt)
         self._start_waiting_attempts()
-
-    def reserve_capacity(self, request: ReserveCapacity) -> bool:
-        self._reservations.pop(request.request_id, None)
-        has_blocks = min(request.block_count, self.batcher.cost.kv_capacity) <= self.count_free_blocks()
-        prefills = self.list_prefills()
-        preceding_count = sum(item.position_count for item in prefills if item.due_in_s <= request.due_in_s)
-        has_turn = sum(item.position_count for item in prefills) <= request.max_backlog_count
-        if is_granted := has_blocks and has_turn and preceding_count <= request.max_preceding_count:
-            self._reservations[request.request_id] = request, self._clock.now()
-        return is_granted
 
     def count_free_blocks(self) -> int:
         """Attempts without a client yield their blocks, so those count as free."""
         used_count = sum(item.spec.max_block_count for item in self.attempts.values() if not item.is_preemptible)
-        return (
-            self.batcher.cost.kv_capacity
-            - used_count
-            - sum(item.block_count for item, _ in self._reservations.values())
-        )
+        return self.batcher.cost.kv_capacity - used_count
 
     def list_prefills(self) -> list[Prefill]:
-        now = self._clock.now()
+        now, position_time_s = self._clock.now(), self.batcher.position_time_s
         return [
             Prefill(
                 attempt_id,
-                attempt.due_at - now,
+                attempt.compute_deadline(position_time_s) - now,
                 attempt.expected_count,
                 attempt.unopened_count is None,
                 now - attempt.waiting_since,
                 attempt.unopened_count == 0,
+                attempt.spec.input_count - attempt.start_position,
             )
             for attempt_id, attempt in self.attempts.items()
             if not attempt.has_token
-        ] + [
-            Prefill("", at + item.due_in_s - now, item.position_count, False)
-            for item, at in self._reservations.values()
         ]
 
     def grant_credits(self, entry: ActorAddress, credits: Credits) -> None:
@@ -107,7 +94,7 @@ class AttemptTable:
                 attempt.token_limit = token_limit
                 if attempt.is_held:
                     attempt.is_held = False
-                    self.batcher.add_token(attempt, now)
+                    self.batcher.add_token(attempt)
         self._start_waiting_attempts()
         self.batcher.send_batches()
 
@@ -161,17 +148,16 @@ class AttemptTable:
                 continue
             attempt.next_token_id, attempt.is_held = token_id, index + 1 >= attempt.token_limit
             if not attempt.is_held:
-                batcher.add_token(attempt, now)
+                batcher.add_token(attempt)
         batcher.send_batches()
         self.outbox.report_progress(now)
 
     def check_deadlines(self) -> None:
         now, batcher = self._clock.now(), self.batcher
-        self._reservations = {
-            key: value for key, value in self._reservations.items() if now - value[1] < ENTRY_TIMEOUT_S
-        }
-        for attempt in [item for item in self.attempts.values() if now - item.renewed_at > ENTRY_TIMEOUT_S]:
-            self._end_attempt(attempt, EndReason.EXPIRED)
+        for attempt in [item for item in self.attempts.values() if now - item.renewed_at > CREDIT_TIMEOUT_S]:
+            attempt.token_limit, attempt.is_preemptible = 0, True
+            if now - attempt.renewed_at > MAX_TOKEN_WAIT_S:
+                self._end_attempt(attempt, EndReason.EXPIRED)
         if batcher.in_flight:
             number, oldest = next(iter(batcher.in_flight.items()))
             position_count = sum(sent.position_count for sent in batcher.in_flight.values())
@@ -205,7 +191,7 @@ class AttemptTable:
             self._running_block_count += attempt.spec.max_block_count
             wiring, cost = self._wiring, self.batcher.cost
             attempt.unopened_count = len(wiring.members)
-            position_time_s = cost.estimate_position_time(self.batcher.stream_count)
+            position_time_s = self.batcher.position_time_s
             spec = attempt.spec
             if cost.row_copy_s > position_time_s:  # A replay is faster than a fetch.
                 position_time_s = 0.0
@@ -225,7 +211,7 @@ class AttemptTable:
             return None
         running = [attempt for attempt in self.attempts.values() if attempt.unopened_count is not None]
         victims = [attempt for attempt in running if attempt.is_preemptible]
-        if not victims and self._clock.now() - waiting.waiting_since > MAX_TOKEN_WAIT_S / 2:
+        if not victims and self._clock.now() - waiting.waiting_since > MAX_QUEUE_TIME_S:
             victims = [attempt for attempt in running if attempt.has_token]
         return victims[0] if victims else None
 

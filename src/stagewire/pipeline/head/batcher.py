@@ -1,22 +1,14 @@
 """Forms the micro-batches of a pipeline from measured costs, and bounds what is in flight (S2, S4)."""
 
-import bisect
 import math
 from collections import deque
 from collections.abc import Callable
-from operator import attrgetter
 
 import msgspec
 
 from stagewire.actor import MAILBOX_CAPACITY_BYTES, ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.cost import (
-    FRAME_OVERHEAD_S,
-    NOTICEABLE_DELAY_S,
-    TOKEN_INTERVAL_FACTOR,
-    PipelineCost,
-    compute_decode_share,
-)
+from stagewire.pipeline.cost import FRAME_OVERHEAD_S, NOTICEABLE_DELAY_S, PROMPT_SHARE, REPLAY_SHARE, PipelineCost
 from stagewire.pipeline.head.attempt import HeadAttempt
 from stagewire.pipeline.links.window import MIN_FRAME_COUNT
 from stagewire.pipeline.stage_messages import Batch, Segment
@@ -29,6 +21,7 @@ URGENT_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 8
 PREFILL_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 4
 # What a standby can lack while its copy counts as complete. A replay this short delays other tokens very little.
 MAX_URGENT_POSITIONS = 3 * BLOCK_POSITIONS
+MIN_PROMPT_SHARE = 1 / 10  # However short the configured token interval is.
 
 
 class SentBatch(msgspec.Struct, gc=False):
@@ -39,7 +32,7 @@ class SentBatch(msgspec.Struct, gc=False):
     is_bulk: bool
 
 
-class Batcher:
+class MicroBatcher:
     def __init__(
         self,
         clock: Clock,
@@ -51,11 +44,11 @@ class Batcher:
         self.cost = cost
         self.finished_count = 0  # Positions on the bulk lanes.
         self.token_time_s = 0.0  # Without prefill.
-        self.token_interval_s = 0.0  # The target.
+        self.position_time_s = 0.0
         self._clock = clock
         self._wiring = wiring
         self._accept_batch = accept_batch
-        self._ready: deque[HeadAttempt] = deque()  # Each has a token or a short input to send, by deadline.
+        self._ready: deque[HeadAttempt] = deque()  # Each has a short replay or, after those, a token to send.
         self._streams: set[HeadAttempt] = set()  # The attempts that use the decode lane.
         self._prompts: list[HeadAttempt] = []  # With unsent input, by deadline.
         self._configured_interval_s: float | None = None
@@ -82,19 +75,17 @@ class Batcher:
         return bool(self._prompts) and self._is_ring_full
 
     def add_input(self, attempt: HeadAttempt) -> None:
-        """A short input that is due as soon as a token travels with the tokens, ahead of those that are due later."""
+        """A short replay travels with the tokens, ahead of them."""
         self._configured_interval_s = attempt.request.deadline.token_interval_s
-        is_due = attempt.due_at <= self._clock.now() + 2 * self.token_interval_s
-        if is_due and attempt.remaining_count <= MAX_URGENT_POSITIONS:
-            bisect.insort(self._ready, attempt, key=attrgetter("due_at"))
+        if attempt.is_replay and attempt.remaining_count <= MAX_URGENT_POSITIONS:
+            self._ready.insert(sum(not item.has_token for item in self._ready), attempt)
             self._streams.add(attempt)
         else:
             self._is_ring_full &= bool(self._position_count)
             self._prompts.append(attempt)
         self.update_plan()
 
-    def add_token(self, attempt: HeadAttempt, now: float) -> None:
-        attempt.due_at = now + self.token_interval_s
+    def add_token(self, attempt: HeadAttempt) -> None:
         self._ready.append(attempt)
         if attempt not in self._streams:
             self._streams.add(attempt)
@@ -143,9 +134,16 @@ class Batcher:
         self._batch_size, self.token_time_s = cost.plan_decode(stream_count)
         # Tokens that wait here join one batch. That needs no limit if each travels alone.
         self._max_batch_count = -(-stream_count // self._batch_size) if self._batch_size > 1 else math.inf
-        self.token_interval_s = self._configured_interval_s or TOKEN_INTERVAL_FACTOR * self.token_time_s
+        self.position_time_s = cost.estimate_position_time(stream_count)
+        self._prefill_share = PROMPT_SHARE
+        if self._configured_interval_s is not None:
+            share = 1 - self.token_time_s / self._configured_interval_s
+            self._prefill_share = min(max(share, MIN_PROMPT_SHARE), REPLAY_SHARE)
         self._urgent_size = max(self._batch_size, cost.choose_chunk_size(MAX_URGENT_POSITIONS))
         if self._prompts:
+            self._prompts.sort(key=lambda attempt: attempt.compute_deadline(self.position_time_s))
+            if self._prompts[0].is_replay:
+                self._prefill_share = REPLAY_SHARE
             self._plan_prefill()
 
     def get_token_slack(self) -> float:
@@ -157,12 +155,10 @@ class Batcher:
             return NOTICEABLE_DELAY_S
         busy_s = -(-self.stream_count // self._batch_size) * self.cost.predict_occupancy(self._batch_size)
         token_time_s = max(busy_s, self.token_time_s - self.cost.ring_time_s)
-        slowdown = 1 / (1 - self._prefill_share) if self._prompts else self.token_interval_s / self.token_time_s
-        return max(token_time_s * (slowdown - 1), NOTICEABLE_DELAY_S / 4)
+        return max(token_time_s * self._prefill_share / (1 - self._prefill_share), NOTICEABLE_DELAY_S / 4)
 
     def _plan_prefill(self) -> None:
         cost, slowest, stream_count = self.cost, self.cost.slowest, self.stream_count
-        self._prefill_share = 1 - compute_decode_share(self._order_prompts(), self.token_time_s / self.token_interval_s)
         size = cost.choose_chunk_size(sum(item.spec.input_count - item.start_position for item in self._prompts))
         max_window = self._max_window
         size = min(size, max(1, max_window // cost.stage_count))
@@ -175,25 +171,15 @@ class Batcher:
         self._mixes_batches = 2 * slowest.fixed_s > max(1, apart_size) * max(slowest.position_s, cost.slowest_link_s)
         self._chunk_size = size = 1 << int(max(1, mixed_size if self._mixes_batches else apart_size)).bit_length() >> 1
         self._ring_batch_count = max(1, round(cost.predict_round_trip() / cost.predict_occupancy(1)))
-        # The window is twice the bandwidth-delay product of the ring, where an acknowledgement doubles each link's
+        # The window is the bandwidth-delay product of the ring, where an acknowledgement doubles each link's
         # latency. Positions in flight cannot be overtaken.
         waiting_s = cost.stage_count * cost.predict_occupancy(self._batch_size) if stream_count else 0.0
-        window = 2 * (cost.predict_round_trip(0, size) + cost.ring_time_s + waiting_s) / cost.predict_position_time()
+        retransmission_s = 2 * max(
+            0.0, cost.ring_time_s - NOTICEABLE_DELAY_S
+        )  # TCP fills a long link only from a backlog.
+        lap_s = cost.predict_round_trip(0, size) + cost.ring_time_s + waiting_s + retransmission_s
+        window = lap_s / cost.predict_position_time()
         self._window_positions = int(min(max(window, 2 * cost.stage_count * size), max_window))
-
-    def _order_prompts(self) -> float:
-        """Sort the prompts by deadline, and return the largest predicted wait as a multiple of the allowed one."""
-        for attempt in self._prompts:
-            position_count = attempt.spec.input_count - attempt.start_position
-            due_at = attempt.opened_at + attempt.request.deadline.remaining_s
-            attempt.due_at = self.cost.postpone_deadline(attempt.waiting_since, due_at, position_count)
-        position_s = self.cost.estimate_position_time(self.stream_count)
-        finished_at, lateness = self._clock.now(), 1.0
-        self._prompts.sort(key=lambda attempt: (attempt.can_wait(finished_at), attempt.due_at))
-        for attempt in self._prompts:
-            finished_at += attempt.remaining_count * position_s
-            lateness = max(lateness, (finished_at - attempt.waiting_since) / attempt.request.deadline.allowed_s)
-        return lateness
 
     def _has_room_for_mixed_batch(self) -> bool:
         """A chunk that would add a pass to a full ring waits for the next tokens instead."""
@@ -236,8 +222,8 @@ class Batcher:
             self._urgent_count += sent.position_count
             self._decode_batch_count += 1
         self.in_flight[number] = sent
-        due_in_s, share = sent.attempts[0].due_at - sent.sent_at, self._prefill_share if sent.is_bulk else 0.0
-        batch = Batch(wiring.pipeline, wiring.epoch, number, sent.segments, due_in_s, share)
+        share = self._prefill_share if sent.is_bulk else 0.0
+        batch = Batch(wiring.pipeline, wiring.epoch, number, sent.segments, prefill_share=share)
         self._accept_batch(wiring.predecessor, batch, None)
 
 

@@ -18,17 +18,15 @@ class CostTracker:
         self._activation_bytes = activation_bytes
         self._row_bytes = row_bytes
         self._finished_count = 0
-        self._had_backlog = self._were_links_stale = False
+        self._had_backlog = False
         self._busy_s = self._busy_count = 0.0
 
     def record_heartbeat(self, cost: PipelineCost, round_trip_s: float, elapsed_s: float, *, is_ready: bool) -> None:
         """Until the pipeline `is_ready`, the heartbeat's values replace the averages."""
         previous = self.cost
         weight = min(1 - math.exp(-elapsed_s / AVERAGING_TIME_S), 1 / 2) if is_ready else 1.0
-        link_weight = 1.0 if cost.is_stale or self._were_links_stale else weight
-        self._were_links_stale = cost.is_stale
 
-        def average(old: float, new: float, weight: float = weight) -> float:
+        def average(old: float, new: float) -> float:
             return new if weight == 1 else old + (min(new, MAX_SAMPLE_RATIO * old) - old) * weight
 
         def average_pass(old: PassCost, new: PassCost) -> PassCost:
@@ -39,8 +37,6 @@ class CostTracker:
             average_pass(previous.total, cost.total),
             average_pass(previous.slowest, cost.slowest),
         )
-        cost.total_link_s = average(previous.total_link_s, cost.total_link_s, link_weight)
-        cost.slowest_link_s = average(previous.slowest_link_s, cost.slowest_link_s, link_weight)
         cost.ring_time_s = average(previous.ring_time_s, round_trip_s)
         cost.min_ring_time_s = min(previous.min_ring_time_s or round_trip_s, round_trip_s)
         cost.activation_bytes = self._activation_bytes
@@ -57,15 +53,10 @@ class CostTracker:
         if has_backlog and self._had_backlog:
             decay = math.exp(-elapsed_s / PREFILL_AVERAGING_TIME_S)
             self._busy_s, self._busy_count = self._busy_s * decay + elapsed_s, self._busy_count * decay + count
-            if self._is_measured():
+            if self._busy_s > 2 * self.cost.predict_round_trip():  # Before that, positions in flight distort the count.
                 self.cost.achieved_position_s = self._busy_s / max(self._busy_count, 1.0)
         else:
             decay = 0.5 ** (elapsed_s / PREFILL_HALF_LIFE_S)
             self._busy_s, self._busy_count = self._busy_s * decay, self._busy_count * decay
             self.cost.achieved_position_s *= decay
         self._had_backlog = has_backlog
-        self.cost.is_stale |= not self._is_measured()
-
-    def _is_measured(self) -> bool:
-        """Over a shorter time, the positions in flight distort the count."""
-        return self._busy_s > 2 * self.cost.predict_round_trip()

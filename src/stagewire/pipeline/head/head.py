@@ -9,8 +9,8 @@ from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, PipelineCost
 from stagewire.pipeline.execution.stage_report import StageReporter
-from stagewire.pipeline.head.attempt_table import AttemptTable
-from stagewire.pipeline.head.batcher import Batcher
+from stagewire.pipeline.head.attempt_table import HeadAttemptTable
+from stagewire.pipeline.head.batcher import MicroBatcher
 from stagewire.pipeline.head.cost_tracker import CostTracker
 from stagewire.pipeline.messages import (
     AttemptEnded,
@@ -29,7 +29,7 @@ from stagewire.transport.interface import NodeId, Timer
 
 BUSY_INTERVAL_S = NOTICEABLE_DELAY_S
 IDLE_INTERVAL_S = 0.5
-MIN_INTERVAL_S = 0.005  # Between the first heartbeats of an epoch, and between two statuses.
+MIN_INTERVAL_S = 0.005  # Between the first heartbeats of an epoch.
 
 
 class PipelineHead:
@@ -42,7 +42,7 @@ class PipelineHead:
         dispatchers: dict[NodeId, ActorAddress],
     ) -> None:
         self.coordinator = WiringCoordinator(context, participant, pipeline, self._start_epoch)
-        self.table: AttemptTable | None = None  # From the first heartbeat of an epoch that returns.
+        self.table: HeadAttemptTable | None = None  # From the first heartbeat of an epoch that returns.
         self._context = context
         self._clock = context.environment.clock
         self._reporter = reporter
@@ -52,7 +52,7 @@ class PipelineHead:
         self._attempt_numbers: dict[NodeId, int] = {}
         self._status = PipelineStatus(pipeline, 0)
         self._is_status_scheduled = False
-        self._published_at = self._committed_at = self._returned_at = -math.inf
+        self._committed_at = self._returned_at = -math.inf
         self._costs = self._create_tracker()
         self._interval_s = IDLE_INTERVAL_S
         self._timer: Timer = context.actor.call_later(IDLE_INTERVAL_S, self._handle_timer)
@@ -68,9 +68,10 @@ class PipelineHead:
         if self.table is None or not is_current or not self._status.is_ready:
             context.actor.send(entry, AttemptEnded(request.spec.attempt_id, EndReason.NOT_READY))
             return
+        was_idle = not self.table.attempts
         self.table.open_attempt(entry, request)
         self._schedule_status()
-        if self._interval_s > BUSY_INTERVAL_S:
+        if was_idle and self._interval_s > BUSY_INTERVAL_S:
             self._handle_timer()
 
     def handle_epoch_end(self) -> None:
@@ -98,6 +99,8 @@ class PipelineHead:
         status, report, is_first = self._status, heartbeat.report, self.table is None
         round_trip_s, now = self.coordinator.complete_heartbeat(heartbeat), self._clock.now()
         elapsed_s, self._returned_at = min(now - self._returned_at, 2 * IDLE_INTERVAL_S), now
+        # Heartbeats can miss a stage's repeated pauses. A stream waits out all of each, which is twice the mean wait.
+        round_trip_s = max(round_trip_s, 2 * sum(speed.wait_s for speed in report.stage_speeds))
         self._costs.record_heartbeat(report.cost, round_trip_s, elapsed_s, is_ready=status.is_ready)
         if self.table is None:
             self.table = self._create_table(wiring, report)
@@ -108,6 +111,7 @@ class PipelineHead:
         status.is_draining, status.interval_s = heartbeat.is_draining, heartbeat.interval_s
         status.failures, status.blocked_link = report.failures, report.blocked_link
         status.uncopied_request_ids = report.uncopied_request_ids
+        status.stage_speeds = report.stage_speeds if len(report.stage_speeds) == len(wiring.members) else []
         is_working = report.are_links_verified and not report.failures and report.blocked_link is None
         if is_working and heartbeat.lease_count == len(wiring.members):
             status.is_ready = True
@@ -121,15 +125,15 @@ class PipelineHead:
     def _create_tracker(self) -> CostTracker:
         return CostTracker(self._context.backend.activation_bytes, self._context.backend.kv_bytes_per_token)
 
-    def _create_table(self, wiring: Wiring, report: RingReport) -> AttemptTable:
+    def _create_table(self, wiring: Wiring, report: RingReport) -> HeadAttemptTable:
         context, sampling_fields = self._context, frozenset(report.sampling_fields or ())
         fingerprint, site = context.backend.fingerprint, context.membership.local_record.site
         self._announcement = WiringAnnouncement(
             wiring.pipeline, wiring.epoch, fingerprint, site, wiring.members, sampling_fields
         )
         self._announced.clear()
-        batcher = Batcher(self._clock, wiring, report.cost, self._reporter.worker.accept_batch)
-        return AttemptTable(context, wiring, batcher)
+        batcher = MicroBatcher(self._clock, wiring, report.cost, self._reporter.worker.accept_batch)
+        return HeadAttemptTable(context, wiring, batcher)
 
     def _set_unready(self) -> None:
         self._status.is_ready = False
@@ -143,7 +147,9 @@ class PipelineHead:
             self._handle_timer()
 
     def _handle_timer(self) -> None:
-        interval_s = BUSY_INTERVAL_S if self.table and self.table.attempts else IDLE_INTERVAL_S
+        # A slow ring gets fewer heartbeats, because its cores may be saturated (S8).
+        busy_interval_s = min(max(BUSY_INTERVAL_S, 2 * self._status.ring_time_s), IDLE_INTERVAL_S)
+        interval_s = busy_interval_s if self.table and self.table.attempts else IDLE_INTERVAL_S
         # The interval doubles from the start of an epoch, whose links are being verified and measured.
         age_s = max(self._clock.now() - self._committed_at, self._status.ring_time_s, MIN_INTERVAL_S)
         self._interval_s = min(interval_s, age_s)
@@ -165,8 +171,8 @@ class PipelineHead:
             queue_delay_s = NOTICEABLE_DELAY_S / stage_count
             return RingReport(queue_delay_s, NOTICEABLE_DELAY_S, False, PipelineCost(), self._reporter.sampling_fields)
         batcher, cost = self.table.batcher, self._status.cost
-        # Rows are copied one by one if their replay would take longer than a token, and a user would notice it.
-        replay_s = cost.predict_round_trip(0, BLOCK_POSITIONS) - cost.predict_round_trip(0, 0)
+        # Rows are copied one by one if computing them again would take longer than a token, and a user would notice it.
+        replay_s = BLOCK_POSITIONS * cost.total.position_s
         is_slow = replay_s > max(batcher.token_time_s, NOTICEABLE_DELAY_S / 4)
         copies_rows = is_slow and cost.row_copy_s < cost.predict_position_time()
         # Otherwise a failover replays half a block on average, and a later copy adds a quarter of that.
@@ -182,15 +188,14 @@ class PipelineHead:
     def _schedule_status(self) -> None:
         if not self._is_status_scheduled:
             self._is_status_scheduled = True
-            delay_s = max(0.0, self._published_at + MIN_INTERVAL_S - self._clock.now())
-            self._context.actor.call_later(delay_s, self._publish_scheduled_status)
+            self._context.actor.call_later(0, self._publish_scheduled_status)
 
     def _publish_scheduled_status(self) -> None:
         self._is_status_scheduled = False
         self._publish_status()
 
     def _publish_status(self, *, is_advancing: bool = False) -> None:
-        actor, table, self._published_at = self._context.actor, self.table, self._clock.now()
+        actor, table = self._context.actor, self.table
         status = msgspec.structs.replace(
             self._status,
             is_advancing=is_advancing,

@@ -8,6 +8,7 @@ from functools import partial
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
+from stagewire.pipeline.cost import SETUP_ROUND_TRIPS
 from stagewire.pipeline.kv_cache.block_chain import BlockChain
 from stagewire.pipeline.kv_cache.block_finder import BlockFinder
 from stagewire.pipeline.kv_cache.block_manager import BlockManager
@@ -15,7 +16,6 @@ from stagewire.pipeline.kv_cache.standby_copies import MAX_TRAILING_BLOCKS
 from stagewire.pipeline.stage_messages import FetchBlocks
 from stagewire.transport.interface import Timer
 
-SETUP_ROUND_TRIPS = 4  # A new connection takes three, and the question takes one.
 MAX_ANSWER_TIME_S = 2.0  # Of a source that runs. It covers those round trips on a relay link.
 MIN_TRANSFER_TIMEOUT_S = 1.0  # For a source that has answered. It covers a TCP retransmission and a slower link.
 

@@ -56,7 +56,9 @@ class BlockSender:
     def schedule_transfer(self, transfer: Transfer) -> None:
         self._pending[transfer.target][transfer] = None
         is_behind = transfer.unsent_count > 1  # As after a prompt chunk, or for a new standby.
-        self._schedule_flush(min(self.copy_interval_s, NOTICEABLE_DELAY_S / 2) if is_behind else self.copy_interval_s)
+        # Half a token time, because on a slow ring the cores may be saturated, and each frame costs CPU time (S8).
+        early_s = min(self.copy_interval_s, max(NOTICEABLE_DELAY_S / 2, self.copy_interval_s / 8))
+        self._schedule_flush(early_s if is_behind else self.copy_interval_s)
 
     def cancel_transfer(self, transfer: Transfer) -> None:
         self._pending.get(transfer.target, {}).pop(transfer, None)

@@ -7,7 +7,7 @@ from stagewire.config import Config
 from stagewire.errors import UsageError
 from stagewire.model.cgroups import read_cgroup_files
 from stagewire.model.interface import BLOCK_POSITIONS, ModelBackend
-from stagewire.pipeline.messages import count_blocks
+from stagewire.pipeline.messages import MAX_RUNNING_ATTEMPTS, count_blocks
 
 BLOCK_OVERHEAD_BYTES = 384  # The key, the object headers and the table entries.
 DEFAULT_BUDGET_CONTEXTS = 16
@@ -29,13 +29,19 @@ def compute_budget_limit(memory_bytes: int) -> int:
 
 
 def compute_capacities(config: Config, backend: ModelBackend) -> tuple[int, int]:
-    """Return the most blocks to store in all, and the most to keep for finished requests."""
+    """Return the most blocks to store in all, and the most to keep for finished requests.
+
+    A request reserves its whole output limit, but a reserved block uses no memory until it is written. So the default
+    budget has room for the largest limit of every stream, as far as the memory allows.
+    """
     block_bytes = BLOCK_POSITIONS * backend.kv_bytes_per_token + BLOCK_OVERHEAD_BYTES
-    context_blocks = count_blocks(backend.max_context_tokens + config.model.max_output_tokens)
+    context_blocks = count_blocks(backend.max_context_tokens)
     if config.stage.kv_budget_mib is None:
-        limit_bytes = compute_budget_limit(read_memory_limit())
-        capacity = min(DEFAULT_BUDGET_CONTEXTS * context_blocks, limit_bytes // block_bytes)
-        return max(capacity, context_blocks), min(capacity // 2, MAX_PREFIX_CACHE_BYTES // block_bytes)
+        limit_blocks = compute_budget_limit(read_memory_limit()) // block_bytes
+        output_blocks = min(count_blocks(config.model.get_output_limit(backend.max_context_tokens)), context_blocks)
+        base_capacity = min(DEFAULT_BUDGET_CONTEXTS * context_blocks, limit_blocks)
+        capacity = max(base_capacity, min(MAX_RUNNING_ATTEMPTS * output_blocks, limit_blocks), context_blocks)
+        return capacity, min(base_capacity // 2, MAX_PREFIX_CACHE_BYTES // block_bytes)
     capacity = int(config.stage.kv_budget_mib * 2**20) // block_bytes
     if capacity < context_blocks:
         raise UsageError(

@@ -30,7 +30,7 @@ class StandbyCopies:
         self._finder = finder
         self._sender = sender
         self._copies: dict[BlockChain, _Copies] = {}
-        self._unreleased: dict[BlockChain, None] = {}
+        self._unreleased: dict[BlockChain, float] = {}  # For how long the copies of each have been complete.
         self._is_release_scheduled = False
 
     def add_chain(self, chain: BlockChain, source_ids: list[NodeId]) -> None:
@@ -55,8 +55,8 @@ class StandbyCopies:
             self._sender.cancel_release(target, chain.request_id)
             self._query_target(chain, target)
         if copies.former_ids and target_ids:
-            self._unreleased[chain] = None
-            self._schedule_release([])
+            self._unreleased[chain] = 0.0
+            self._schedule_release()
 
     def schedule_copies(self, chain: BlockChain) -> None:
         for transfer in self._copies[chain].transfers.values():
@@ -96,24 +96,26 @@ class StandbyCopies:
             row_source = chain if target == next(iter(copies.transfers)) else None
             transfer = Transfer(chain.request_id, chain.blocks, target, row_source=row_source, sent_count=stored_count)
             copies.transfers[target] = transfer
+            if transfer.unsent_count > MAX_TRAILING_BLOCKS:  # A trickle of single blocks has not confirmed the rate.
+                self._links.get_link(target).window.restart_measurement()
             self._sender.schedule_transfer(transfer)
 
-    def _schedule_release(self, complete_chains: list[BlockChain]) -> None:
+    def _schedule_release(self) -> None:
         if not self._is_release_scheduled and self._unreleased:
             self._is_release_scheduled = True
-            self._actor.call_later(RELEASE_DELAY_S, self._release_former_copies, complete_chains)
+            self._actor.call_later(RETRY_DELAY_S, self._release_former_copies)
 
-    def _release_former_copies(self, previously_complete: list[BlockChain]) -> None:
+    def _release_former_copies(self) -> None:
         self._is_release_scheduled = False
-        complete = [chain for chain in self._unreleased if _is_complete(self._copies[chain])]
-        for chain in complete:
-            if chain in previously_complete:
+        for chain, complete_s in list(self._unreleased.items()):
+            copies = self._copies[chain]
+            self._unreleased[chain] = complete_s + RETRY_DELAY_S if _is_complete(copies) else 0.0
+            if self._unreleased[chain] > RELEASE_DELAY_S:
                 del self._unreleased[chain]
-                copies = self._copies[chain]
                 for node_id in sorted(copies.former_ids - copies.transfers.keys()):
                     self._sender.release_request(node_id, chain.request_id)
                 copies.former_ids.clear()
-        self._schedule_release(complete)
+        self._schedule_release()
 
 
 def _is_complete(copies: _Copies) -> bool:

@@ -41,7 +41,7 @@ class RingLinks:
         self._probe_interval_s = STALE_TIME_S
         self._probed_byte_time_s = math.inf  # The estimate when the previous probe began.
         self._chunk_sent_at = -math.inf
-        self._decode_count = self._bulk_count = 0
+        self._decode_count = self._bulk_count = self._reported_decode_count = 0
         self._decode_frame_bytes = 0
         self._inbound_epoch = 0
         self._inbound = _InboundLane(), _InboundLane()  # The decode lane, then the bulk lanes.
@@ -108,15 +108,15 @@ class RingLinks:
         if self._link is None and wiring.stage + 1 < len(wiring.members):  # The first heartbeat of the epoch.
             self._verify_successor(wiring)
         if (link := self._link) is not None:
-            self._schedule_probes(link)
-            is_idle = self._clock.now() - self._chunk_sent_at > STALE_TIME_S
-            report.cost.is_stale |= is_idle or link.window.is_restarting
+            if self._decode_count == self._reported_decode_count:
+                self._schedule_probes(link)
+            self._reported_decode_count = self._decode_count
             report.sent_counts = self._decode_count, self._bulk_count
             transfer_s = self._decode_frame_bytes * link.window.byte_time_s
             report.link_delay_s = max(link.window.base_delay_s or 0.0, link.window.round_trip_s) + transfer_s
 
     def _schedule_probes(self, link: BulkLink) -> None:
-        """Measure an unused link again, ever more rarely. A link that was once slow would otherwise attract nothing."""
+        """Measure an idle link again, ever more rarely. A link that was once slow would otherwise attract nothing."""
         window = link.window
         if window.byte_time_s > 2 * self._probed_byte_time_s:
             self._probe_interval_s = STALE_TIME_S
@@ -127,6 +127,7 @@ class RingLinks:
 
     def _verify_successor(self, wiring: Wiring) -> None:
         link = self._link = self._bulk_links.get_link(wiring.successor.node_id)
+        link.is_successor = True
         self._bulk_links.connect_link(link)
         payload, self._probe = bytes(self._activation_bytes), LinkProbe(wiring.pipeline, wiring.epoch, True)
         self._decode_count = self._bulk_count = 1

@@ -11,6 +11,7 @@ from stagewire.pipeline.wiring.blocked_links import BlockedLinkDetector, Link
 from stagewire.pipeline.wiring.endorsements import compute_lease_wait
 from stagewire.pipeline.wiring.epochs import choose_epoch
 from stagewire.pipeline.wiring.fence import Wiring
+from stagewire.pipeline.wiring.leases import MAX_LEASE_DURATION_S
 from stagewire.pipeline.wiring.messages import (
     Commit,
     Endorsement,
@@ -118,6 +119,9 @@ class WiringCoordinator:
         if proposal is None or proposal.is_waiting_for_leases or self._context.fence.check_lease():
             return
         timeout_s = max(MIN_PROGRESS_TIMEOUT_S, self._participant.lease_policy.get_duration_s(proposal.progress_at))
+        records = (self._context.membership.get_member(holder.node_id) for holder in proposal.holders)
+        if any(record and record.stall_s for record in records):  # A new epoch gives a starved member no CPU time.
+            timeout_s = MAX_LEASE_DURATION_S
         if now - proposal.progress_at >= timeout_s:
             self._abort_failed_epoch(proposal, "lease_timeout", proposal.find_stalled_link())
 

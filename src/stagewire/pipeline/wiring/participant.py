@@ -51,7 +51,7 @@ class WiringParticipant:
         if len(path) < len(holders) and (successor := holders[len(path)]):
             self._add_peer(successor)
             self._actor.send(successor, Prepare(pipeline, epoch, prepare.fingerprint, path, records))
-            for lane in (DECODE_LANE, *BULK_LANES):
+            for lane in (DECODE_LANE, BULK_LANES[0]):
                 self._actor.open_lane(successor.node_id, lane)
 
     def _send_prepared(self, prepare: Prepare, records: list[MemberRecord]) -> None:

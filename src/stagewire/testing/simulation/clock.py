@@ -40,7 +40,7 @@ class _SimulatedPreciseTimer:
         self._callback = callback
         self._timer: Timer | None = None
 
-    def start(self, deadline: float, is_urgent: bool = False) -> None:
+    def start(self, deadline: float) -> None:
         self.close()
         self._timer = self._loop.call_at(deadline, self._callback)
 

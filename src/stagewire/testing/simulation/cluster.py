@@ -1,7 +1,7 @@
 """Production stage nodes and entry nodes in one simulated world, with clients whose output can be verified."""
 
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Literal, Self, TypeVar
 
 from msgspec.structs import replace
@@ -20,6 +20,7 @@ from stagewire.testing.simulation.client import SimulatedClient
 from stagewire.testing.simulation.disk import SimulatedDisk
 from stagewire.testing.simulation.links import Hosts, LinkConditions, LinkRule
 from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMachine
+from stagewire.testing.simulation.scheduler import Handle
 from stagewire.testing.simulation.world import SimulatedProcess, World
 
 Placement = Literal["pinned", "stage", "free"]
@@ -87,10 +88,11 @@ class SimulatedCluster:
     ) -> StageMachine:
         """Start a stage node whose delays are `compute`, by default those that `get_compute` gives for its host."""
         process = self.world.start_process(host or self.allocate_host("stage"))
+        compute = replace(compute or self.get_compute(process.host))
         node = process.run(
             StageNode,
             process.environment,
-            replace(self.config, compute=compute or self.get_compute(process.host)),
+            replace(self.config, compute=compute),
             seeds=self.seeds,
             membership_settings=self.membership_settings,
             site=site,
@@ -98,7 +100,9 @@ class SimulatedCluster:
             pipeline=pipeline,
             backend=self.create_backend(process),
         )
-        machine = StageMachine(process=process, node=node, site=site, stage_index=stage_index, pipeline=pipeline)
+        machine = StageMachine(
+            process=process, node=node, site=site, stage_index=stage_index, pipeline=pipeline, compute=compute
+        )
         return self._start_machine(machine)
 
     def start_entry(
@@ -128,6 +132,21 @@ class SimulatedCluster:
     def block_payloads(self, host: str) -> LinkRule:
         """`host` receives no activation and no KV block, while small messages pass."""
         return self.network.add_conditions(LinkConditions(blocks_payloads=True), None, host, one_way=True)
+
+    def pause_repeatedly(self, machine: Machine, durations_s: Iterator[float]) -> Callable[[], None]:
+        """Pause and resume `machine` in turn, for each of `durations_s`. Return the function that ends this."""
+        process = machine.process
+        return self._alternate(lambda: None if machine.is_draining else process.pause(), process.resume, durations_s)
+
+    def cut_repeatedly(self, host: str, durations_s: Iterator[float]) -> Callable[[], None]:
+        """Cut `host` off and reconnect it in turn, for each of `durations_s`. Return the function that ends this."""
+        rules: list[LinkRule] = []
+
+        def reconnect_host() -> None:
+            if rules:
+                self.network.remove_rule(rules.pop())
+
+        return self._alternate(lambda: rules.append(self.network.cut_links(host)), reconnect_host, durations_s)
 
     def allocate_host(self, role: str) -> str:
         return f"{role}-{next(self._host_numbers[role])}"
@@ -214,6 +233,24 @@ class SimulatedCluster:
         """Supervision hides an exception from clients, but it is still a bug."""
         events = self.world.get_events("actor_failed") + self.world.get_events("message_undecodable")
         return [f"exception: {event}" for event in events]
+
+    def _alternate(
+        self, start_fault: Callable[[], None], end_fault: Callable[[], None], durations_s: Iterator[float]
+    ) -> Callable[[], None]:
+        timer: Handle
+        actions = itertools.cycle((start_fault, end_fault))
+
+        def run_action() -> None:
+            nonlocal timer
+            next(actions)()
+            timer = self.world.call_later(next(durations_s), run_action)
+
+        def stop_alternation() -> None:
+            timer.cancel()
+            end_fault()
+
+        timer = self.world.call_later(0, run_action)
+        return stop_alternation
 
     def _start_machine(self, machine: M) -> M:
         self.machines.append(machine)

@@ -27,7 +27,7 @@ class SimulatedDisk:
     """Outlives the processes that open it. A killed process loses no commit, and a power loss keeps the fsynced."""
 
     def __init__(self, world: World, image: bytes = b"") -> None:
-        self.is_full = False  # While true, every transaction that changes the database fails.
+        self.is_full = False  # While true, every transaction that changes the database fails, unless it is an erasure.
         self.failing_fsync_count = 0  # This many of the next fsyncs fail with EIO.
         # As on Linux, a failed fsync drops the unsynced pages of earlier commits from the write-ahead log.
         # Recovery stops at them, so no later commit is durable until that log is truncated.
@@ -85,11 +85,13 @@ class _OpenDisk:
         self._is_busy = False
         self._is_closed = False
 
-    async def run_transaction(self, function: Callable[[sqlite3.Connection], T], *, durable: bool) -> T:
+    async def run_transaction(
+        self, function: Callable[[sqlite3.Connection], T], *, durable: bool, is_erasure: bool = False
+    ) -> T:
         if self._is_closed:
             raise DiskError("the request log is closed")
         future: asyncio.Future[T] = self._loop.create_future()
-        self._queue.append(Transaction(function, durable, future))
+        self._queue.append(Transaction(function, durable, future, is_erasure))
         if not self._is_busy:
             self._is_busy = True
             self._loop.call_later(_WRITE_LATENCY_S, self._write_group)
@@ -105,7 +107,7 @@ class _OpenDisk:
     def _write_group(self) -> None:
         group, self._queue = self._queue, []
         disk, change_count = self._disk, self._connection.total_changes
-        results = [self._run_function(transaction.function) for transaction in group]
+        results = list(map(self._run_transaction, group))
         has_changed = self._connection.total_changes != change_count
         if not (has_changed or any(transaction.is_durable for transaction in group)):
             self._finish_group(group, results)
@@ -129,13 +131,13 @@ class _OpenDisk:
                 disk.durable_image = disk.image
         self._finish_group(group, results)
 
-    def _run_function(self, function: Callable[[sqlite3.Connection], Any]) -> Any:
+    def _run_transaction(self, transaction: Transaction) -> Any:
         connection, change_count = self._connection, self._connection.total_changes
         try:
             with connection:
                 connection.execute("BEGIN")
-                result = function(connection)
-                if self._disk.is_full and connection.total_changes != change_count:
+                result = transaction.function(connection)
+                if self._disk.is_full and not transaction.is_erasure and connection.total_changes != change_count:
                     raise DiskError("database or disk is full")
         except Exception as error:
             return convert_error(error)

@@ -6,11 +6,11 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 from stagewire.launcher.event_logs import Event
+from stagewire.testing.degradation import FLAP_CYCLE, STUTTER_CYCLE
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.disk import SimulatedDisk
 from stagewire.testing.simulation.links import LinkConditions
 from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMachine
-from stagewire.testing.simulation.scheduler import Handle
 from stagewire.testing.simulation.shape import RunShape
 from stagewire.testing.simulation.sites import SiteTable
 from stagewire.testing.simulation.storage_checks import count_durable_copies, read_highest_precedences
@@ -18,8 +18,8 @@ from stagewire.transport.interface import NodeId
 
 Undo = Callable[[], object]
 
-_STAGE_KINDS = ("forward_error", "forward_hang", "load_hang", "payload_cut")
-_SINGLE_PROCESS_KINDS = ("kill", "silent_loss", "pause", "drain", "cpu_saturation", *_STAGE_KINDS)
+_STAGE_KINDS = ("forward_error", "forward_hang", "load_hang", "payload_cut", "slow_stage")
+_SINGLE_PROCESS_KINDS = ("kill", "silent_loss", "pause", "drain", "cpu_saturation", "stutter", *_STAGE_KINDS)
 _TRIGGER_EVENTS = (
     "name_claimed",
     "epoch_aborted",
@@ -33,6 +33,7 @@ _TRIGGER_EVENTS = (
 )
 _MAX_TRIGGERED_FAULTS = 10
 _MAX_STAGE_NODES = 12
+_MAX_DELAY_BEFORE_SLOWDOWN_MS = 101
 _MIN_UNIQUE_BYTES = 16  # A shorter stored value may also occur elsewhere in the database file.
 DRAIN_TIMEOUT_S = 25.0
 MIN_DISK_LOSS_INTERVAL_S = 15.0  # Longer than an acknowledgement from the lost disk can be in flight.
@@ -62,6 +63,7 @@ class FaultInjector:
         self._snapshots: dict[SimulatedDisk, list[SimulatedDisk]] = {}
         self._disk_lost_at = float("-inf")
         self._damaged_values: set[bytes] = set()
+        self._displaced_stages: dict[int, StageMachine] = {}  # By pipeline.
         self._timer = self._world.call_later(shape.start_spread_s + self._random.uniform(0.1, 6), self._handle_timer)
         self._remaining_trigger_count = _MAX_TRIGGERED_FAULTS
         self._world.event_callbacks.append(self._handle_event)
@@ -91,6 +93,8 @@ class FaultInjector:
         )
 
     def _handle_event(self, event: Event) -> None:
+        if event["event"] == "epoch_started" and (stage := self._displaced_stages.pop(event["pipeline"], None)):
+            self._world.call_later(0, stage.process.resume)
         if event["event"] in _TRIGGER_EVENTS and self._random.random() < self._shape.trigger_probability:
             node_id = self._random.choice((event["node_id"], None))
             self._world.call_later(10 ** self._random.uniform(-4, -0.5), self._inject_triggered_fault, node_id)
@@ -164,21 +168,20 @@ class FaultInjector:
         return target.process.resume
 
     def _inject_cpu_saturation(self, target: Machine) -> Undo:
-        timer: Handle
+        durations_s = (self._random.uniform(0, max_s) for max_s in itertools.cycle((0.3, 0.1)))
+        return self._cluster.pause_repeatedly(target, durations_s)
 
-        def toggle_pause(is_paused: bool) -> None:
-            nonlocal timer
-            (target.process.pause if is_paused and not target.is_draining else target.process.resume)()
-            timer = self._world.call_later(
-                self._random.uniform(0, 0.3 if is_paused else 0.1), toggle_pause, not is_paused
-            )
+    def _inject_stutter(self, target: Machine) -> Undo:
+        return self._cluster.pause_repeatedly(target, itertools.cycle(STUTTER_CYCLE))
 
-        def undo() -> None:
-            timer.cancel()
-            target.process.resume()
+    def _inject_flap(self, target: Machine) -> Undo:
+        durations_s = (self._random.uniform(0, 2 * mean_s) for mean_s in itertools.cycle(FLAP_CYCLE))
+        return self._cluster.cut_repeatedly(target.host, durations_s)
 
-        timer = self._world.call_later(0, toggle_pause, True)
-        return undo
+    def _inject_slow_stage(self, target: StageMachine) -> Undo | None:
+        if target.compute.delay_ms > _MAX_DELAY_BEFORE_SLOWDOWN_MS:
+            return None  # The factors of several faults multiply.
+        return target.slow_down(self._random.choice((2, 10, 20)))
 
     def _inject_forward_error(self, target: StageMachine) -> Undo:
         target.set_failing(True)
@@ -211,13 +214,19 @@ class FaultInjector:
         return lambda: setattr(clock, "unix_offset_s", clock.unix_offset_s - step_s)
 
     def _inject_address_reuse(self, target: Machine) -> Undo | None:
-        """A new process takes the stage's address, while the old one keeps its lease and its buffered input."""
+        """A new process takes the stage's address, while the old one keeps its lease and its buffered input.
+
+        The old one resumes at the latest when its pipeline starts another epoch, which its lease must not outlast.
+        """
         if not isinstance(target, StageMachine):
             return None
         target.process.pause()
         target.process.endpoint.release_address(silent=True)
         self._cluster.start_stage(target.stage_index, target.pipeline, host=target.host, site=target.site)
         self._world.call_later(self._random.uniform(0, 8), target.process.resume)
+        for start in self._world.get_events("epoch_started"):
+            if target.node_id in start["members"]:
+                self._displaced_stages[start["pipeline"]] = target
         return target.process.kill
 
     def _inject_duplicate_stage(self, target: Machine) -> Undo | None:

@@ -1,8 +1,12 @@
 """One simulated process that runs a production node."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
+from msgspec.structs import force_setattr
+
+from stagewire.config import ComputeConfig
 from stagewire.node.base import Node
 from stagewire.node.entry_node import EntryNode
 from stagewire.node.stage_node import StageNode
@@ -51,6 +55,7 @@ class _Machine(Generic[N]):
 class StageMachine(_Machine[StageNode]):
     stage_index: int | None
     pipeline: int | None
+    compute: ComputeConfig  # The instance that the node's device reads. No other node shares it.
 
     @property
     def backend(self) -> SimulatedBackend:
@@ -60,6 +65,16 @@ class StageMachine(_Machine[StageNode]):
     def set_failing(self, is_failing: bool) -> None:
         """While true, every forward pass raises."""
         self.backend.is_failing = is_failing
+
+    def slow_down(self, factor: float) -> Callable[[], None]:
+        """Multiply the delays of later passes by `factor`. Return the function that undoes it."""
+
+        def multiply_delays(multiplier: float) -> None:
+            for name in ("delay_ms", "prefill_delay_ms", "batch_delay_ms"):
+                force_setattr(self.compute, name, getattr(self.compute, name) * multiplier)
+
+        multiply_delays(factor)
+        return lambda: multiply_delays(1 / factor)
 
     def set_hung(self, is_hung: bool) -> None:
         """While true, no forward pass ends. Set directly after `start_stage`, it keeps the load from finishing."""

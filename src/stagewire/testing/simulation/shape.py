@@ -44,6 +44,9 @@ FAULT_KINDS = (
     "failing_disk",
     "damaged_disk",
 )
+# Lower seeds never enable these kinds: the tests pin those seeds' schedules.
+FIRST_DEGRADATION_SEED = 1000
+DEGRADATION_KINDS = ("slow_stage", "stutter", "flap")
 
 # Declares a member dead well within its lease. Safety must not depend on the accuracy of failure detection.
 SHORT_SUSPICION_SETTINGS = replace(
@@ -91,6 +94,13 @@ def _choose_compute(random: Random) -> ComputeConfig:
     return scale_delays(slowest, 0.0 if random.random() < 0.1 else 1000 ** -(random.random() ** 3))
 
 
+def _choose_fault_weights(random: Random, seed: int) -> dict[str, int]:
+    weights = {kind: random.randint(1, 4) for kind in random.sample(FAULT_KINDS, random.randint(1, 8))}
+    if seed >= FIRST_DEGRADATION_SEED:
+        weights |= {kind: random.randint(1, 4) for kind in DEGRADATION_KINDS if random.random() < 1 / 3}
+    return weights
+
+
 def choose_shape(seed: int) -> RunShape:
     """Each run enables a random subset of the fault kinds, because one kind can mask the bugs that another finds."""
     random = Random(f"shape {seed}")
@@ -130,7 +140,7 @@ def choose_shape(seed: int) -> RunShape:
         fault_phase_s=random.uniform(80, 110) if is_long else random.uniform(15, 45),
         mean_fault_interval_s=random.choice((8.0, 20.0) if is_long else (1.0, 2.5, 6.0)),
         max_fault_duration_s=200.0 if is_long else random.choice((4.0, 15.0, 40.0)),
-        fault_weights={kind: random.randint(1, 4) for kind in random.sample(FAULT_KINDS, random.randint(1, 8))},
+        fault_weights=_choose_fault_weights(random, seed),
         trigger_probability=random.choice((0.0, 0.05, 0.2)),
         has_short_suspicions=site_delay_s is None and random.random() < 0.3,
         entry_compute=_choose_compute(random),

@@ -1,0 +1,266 @@
+"""One host's part in one run of `compare_hosts.py`: its node or bare stage, its faults and its share of the load."""
+
+import contextlib
+import gzip
+import hashlib
+import itertools
+import os
+import re
+import shutil
+import socket
+import subprocess
+import sys
+import time
+import urllib.request
+from base64 import b64encode
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+import psutil
+from hosts_timetable import CLEANUP_S, STAGE_COUNT, Run, list_faults, sleep_until
+
+from stagewire.config import Config, parse_config
+from stagewire.errors import UsageError
+from stagewire.launcher.local_cluster import SEED_COUNT
+from stagewire.launcher.node_process import NodeProcess
+from stagewire.launcher.processes import ProcessGroup
+from stagewire.testing.history import COMPACT_HISTORY_FILE_NAME, FaultRecord
+from stagewire.testing.load import LoadRun
+from stagewire.testing.workloads import (
+    DECODE_PROMPT_TOKENS,
+    STREAMS_PER_PIPELINE,
+    Workload,
+    WorkloadSpec,
+    count_message_tokens,
+)
+
+RESULT_FILE_NAME = "result.json.gz"
+LOG_FILE_NAME = "events.log.gz"
+BARE_PROGRAM_NAME = "bare_chat_ring"
+PORTS_PER_RUN, PORT_CYCLE_RUN_COUNT = 3, 20
+DRAIN_TIMEOUT_S = 15.0
+STUTTER_PERIOD_S, STUTTER_PAUSE_S = 0.5, 0.4
+STUTTER_SHARE = 0.8  # Of the spacing between two stutter faults.
+LOAD_START_S = 1.0  # The time that a load generator process takes to start.
+BARE_REQUESTS_PER_S = 2  # More than one ring completes.
+_HTTP_OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+class Counters(msgspec.Struct):
+    process_cpu_s: float
+    machine_busy_s: float
+    machine_total_s: float
+    position_count: float | None
+
+
+class HostResult(msgspec.Struct):
+    run: Run
+    host: str
+    is_entry: bool
+    counters: list[Counters] = []  # At the two ends of the fault-free window.
+    faults: list[FaultRecord] = []
+    errors: list[str] = []
+
+
+def build_node_environment(source):
+    environment = {name: value for name, value in os.environ.items() if not name.startswith("STAGEWIRE_")}
+    return environment | {"PYTHONPATH": os.pathsep.join([str(Path(source).resolve()), os.environ["PYTHONPATH"]])}
+
+
+def prepare_programs(runs, data_directory):
+    """Build the bare ring, and import each version once, so that no run waits for bytecode compilation."""
+    for source, is_bare in {run.options.source: run.is_bare for run in runs}.items():
+        if is_bare:
+            source_path = Path(__file__).with_name(f"{BARE_PROGRAM_NAME}.c")
+            subprocess.run(["cc", "-O2", "-pthread", "-o", data_directory / BARE_PROGRAM_NAME, source_path], check=True)
+        elif (Path(source) / "stagewire").is_dir():
+            command = [sys.executable, "-c", "import stagewire.cli.entry, stagewire.cli.stage"]
+            subprocess.run(command, env=build_node_environment(source), check=True)
+        else:
+            raise UsageError(f"source={source} has no stagewire directory")
+
+
+class HostRun:
+    def __init__(self, arguments, run, run_index, ranked_hosts, secret):
+        self.arguments, self.run = arguments, run
+        self.host = arguments.hosts[arguments.host_index]
+        self.entry_hosts = arguments.hosts[: arguments.entry_count]
+        self.stage_hosts = ranked_hosts[: run.pipeline_count * STAGE_COUNT]
+        self.is_included = self.host in [*self.entry_hosts, *ranked_hosts][: run.host_count]
+        self.port = arguments.port + 1 + PORTS_PER_RUN * (run_index % PORT_CYCLE_RUN_COUNT)
+        self.http_port, self.metrics_port = self.port + 1, self.port + 2
+        self.metrics_host = "127.0.0.1" if arguments.listen_host == "0.0.0.0" else arguments.listen_host
+        self.data_directory = arguments.data_directory / run.directory_name
+        self.output_directory = arguments.output_directory / run.directory_name
+        self.log_path = self.data_directory / "events.log"
+        # Without a limit, enough spares would form a further pipeline.
+        self.config_text = f"[cluster]\npipeline_count = {run.pipeline_count}\n" if run.options.spares else ""
+        self.cluster_key = b64encode(hashlib.sha256(f"cluster/{run.directory_name}/{secret}".encode()).digest())
+        self.api_key = hashlib.sha256(f"api/{run.directory_name}/{secret}".encode()).hexdigest()
+        self.result = HostResult(run, self.host, self.host in self.entry_hosts)
+
+    def execute(self):
+        """Return the errors. An error does not end the later runs."""
+        if not self.is_included or (self.run.is_bare and self.result.is_entry):
+            return []
+        self.data_directory.mkdir()
+        self.output_directory.mkdir()
+        with ThreadPoolExecutor(1) as pool, contextlib.closing(ProcessGroup()) as self.process_group:
+            start = self.prepare_bare_stage() if self.run.is_bare else self.start_node
+            sleep_until(self.run.started_at)
+            if (delay_s := time.time() - self.run.started_at) > 1:
+                self.result.errors.append(f"started {delay_s:.1f} s late")
+            start()
+            load = pool.submit(self.run_load) if self.result.is_entry else None
+            for sample_at in (self.run.window_start, self.run.window_end):
+                sleep_until(sample_at)
+                self.result.counters.append(self.read_counters())
+            for fault_at, phase, victims in list_faults(self.run, self.entry_hosts, self.stage_hosts):
+                if self.host in victims:
+                    sleep_until(fault_at)
+                    self.inject_fault(phase)
+            sleep_until(self.run.ended_at - CLEANUP_S / 2)
+            self.check_exit()
+        if load and load.exception():
+            self.result.errors.append(f"load: {load.exception()!r}")
+        (self.output_directory / LOG_FILE_NAME).write_bytes(gzip.compress(self.log_path.read_bytes(), 6))
+        (self.output_directory / RESULT_FILE_NAME).write_bytes(gzip.compress(msgspec.json.encode(self.result)))
+        shutil.rmtree(self.data_directory)
+        return self.result.errors
+
+    def start_process(self, command, **options):
+        with self.log_path.open("ab") as log_file:
+            process = self.process_group.start_process(
+                list(map(str, command)), stdout=log_file, stderr=log_file, **options
+            )
+        self.node = NodeProcess(None, process, self.log_path)
+
+    def check_exit(self):
+        if not self.node.is_running and not self.node.is_exit_expected:
+            self.result.errors.append(self.node.describe_exit())
+
+    def start_node(self):
+        options, listen_host = self.run.options, self.arguments.listen_host
+        config_path = self.data_directory / "config.toml"
+        config_path.write_text(self.config_text)
+        command = [sys.executable, "-m", "stagewire", "entry" if self.result.is_entry else "stage"]
+        command += ["--listen", f"{listen_host}:{self.port}", "--advertise", f"{self.host}:{self.port}"]
+        command += ["--seeds", ",".join(f"{host}:{self.port}" for host in self.entry_hosts[:SEED_COUNT])]
+        command += ["--config", config_path]
+        if self.result.is_entry:
+            command += ["--http", f"{listen_host}:{self.http_port}", "--data-dir", self.data_directory / "entry"]
+        else:
+            command += ["--metrics", f"{self.metrics_host}:{self.metrics_port}"]
+        if options.placement == "pinned" and self.host in self.stage_hosts:
+            pipeline, stage_index = divmod(self.stage_hosts.index(self.host), STAGE_COUNT)
+            command += ["--pipeline", pipeline, "--stage", stage_index]
+        keys = {"STAGEWIRE_CLUSTER_KEY": self.cluster_key.decode(), "STAGEWIRE_API_KEYS": self.api_key}
+        self.start_process(command, env=build_node_environment(options.source) | keys | options.environment)
+
+    def prepare_bare_stage(self):
+        """Return the function that starts it."""
+        pipeline, stage_index = divmod(self.stage_hosts.index(self.host), STAGE_COUNT)
+        successor = self.stage_hosts[pipeline * STAGE_COUNT + (stage_index + 1) % STAGE_COUNT]
+        listen_ip, successor_ip = map(socket.gethostbyname, (self.arguments.listen_host, successor))
+        command = [self.arguments.data_directory / BARE_PROGRAM_NAME, stage_index, listen_ip, self.port, successor_ip]
+        command += [self.run.load_at, self.run.window_start, self.run.window_end]
+
+        def start_stage():
+            lengths_path = self.data_directory / "lengths.txt"
+            lengths_path.write_text("" if stage_index else self.format_request_lengths(pipeline))
+            with lengths_path.open() as lengths_file:
+                self.start_process(command, stdin=lengths_file)
+
+        return start_stage
+
+    def list_workloads(self):
+        """Return the share of the load of each entry host."""
+        stream_count, host_count = STREAMS_PER_PIPELINE * self.run.pipeline_count, len(self.entry_hosts)
+        return [
+            WorkloadSpec(
+                stream_count=len(range(index, stream_count, host_count)),
+                seed=self.run.options.seed * host_count + index,
+                first_prompt_tokens=DECODE_PROMPT_TOKENS,
+            )
+            for index in range(host_count)
+        ]
+
+    def format_request_lengths(self, pipeline):
+        """Return one ring's share of the requests that the load generators would send with this seed."""
+        specs, run = self.list_workloads(), self.run
+        workloads = [Workload(spec, Config().model) for spec in specs]
+        bodies = [
+            workload.create_first_request()
+            for spec, workload in zip(specs, workloads, strict=True)
+            for _ in range(spec.stream_count)
+        ]
+        request_count = round(BARE_REQUESTS_PER_S * run.pipeline_count * (run.window_end - run.load_at))
+        bodies += [item.create_request() for item in itertools.islice(itertools.cycle(workloads), request_count)]
+        own_bodies = bodies[pipeline :: run.pipeline_count]
+        return "".join(f"{count_message_tokens(body['messages'])} {body['max_tokens']}\n" for body in own_bodies)
+
+    def run_load(self):
+        run = self.run
+        load = LoadRun(
+            [f"http://{host}:{self.http_port}" for host in self.entry_hosts],
+            self.list_workloads()[self.arguments.host_index],
+            self.output_directory / COMPACT_HISTORY_FILE_NAME,
+            config=parse_config(self.config_text),
+            api_key=self.api_key,
+            warmup_s=run.options.warmup,
+            worker_count=1,
+            is_fault_list_complete=all(phase.kind != "external" for phase in run.phases),
+            should_cancel_at_stop=True,
+            stop_timeout_s=run.options.stop,
+        )
+        sleep_until(run.load_at - LOAD_START_S)
+        with contextlib.ExitStack() as stack:
+            while True:
+                try:
+                    stack.enter_context(load)
+                    break
+                except UsageError:  # No entry node answers yet.
+                    if time.time() > run.window_start:
+                        raise
+                    time.sleep(0.2)
+            sleep_until(run.load_end)
+
+    def read_counters(self):
+        times = psutil.cpu_times()
+        total_s = sum(times) - times.guest - times.guest_nice
+        counters = Counters(self.node.get_cpu_seconds(), total_s - times.idle - times.iowait, total_s, None)
+        if not self.result.is_entry and not self.run.is_bare:
+            try:
+                with _HTTP_OPENER.open(f"http://{self.metrics_host}:{self.metrics_port}/metrics", timeout=2) as reply:
+                    values = re.findall(rb"^\w*positions_processed_total\S* (\S+)", reply.read(), re.MULTILINE)
+                counters.position_count = sum(map(float, values))
+            except OSError as error:
+                self.result.errors.append(f"metrics: {error}")
+        return counters
+
+    def inject_fault(self, phase):
+        """Return when the fault has ended."""
+        self.check_exit()
+        labels = [f"{self.host}:{port}" for port in (self.port, self.http_port)]
+        self.result.faults.append(fault := FaultRecord(time.time(), phase.kind, labels))
+        if phase.kind == "stutter":
+            duration_s = STUTTER_SHARE * (phase.end - phase.start) / phase.count
+            for index in range(round(duration_s / STUTTER_PERIOD_S)):
+                sleep_until(paused_at := fault.time + index * STUTTER_PERIOD_S)
+                self.node.pause()
+                sleep_until(paused_at + STUTTER_PAUSE_S)
+                self.node.resume()
+        else:
+            if phase.kind == "drain":
+                self.node.drain()
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    self.node.process.wait(min(DRAIN_TIMEOUT_S, self.run.load_end - time.time()))
+            elif phase.kind in ("kill", "entry-kill"):
+                self.node.kill()
+            else:
+                self.node.pause()
+            sleep_until(min(fault.time + self.run.options.restart, self.run.load_end))
+            self.node.kill()
+            self.start_node()
+        fault.ended_at = time.time()

@@ -1,0 +1,39 @@
+# Calls without a marker, and what follows a result
+
+## Spellings of a call
+
+Llama 3 and the generic format have no token that must begin a call. 0.3.0 recognized one spelling of the header, and
+returned `{"type": "function", "name": ...` or a header without spaces as content. The grammar and the parser now derive
+their headers from the same JSON tokens, with any whitespace between them. They must agree exactly: text that only the
+parser took for a call would be unconstrained. So the parser removes whitespace only outside strings.
+
+Storing every spelling would add about 50 KB to a request with 128 tools, so a request stores the tools' names. One of
+0.3.0 has none, and is parsed as before. With 128 tools, the grammar grew from 51 to 91 KB, and encoding the request
+from 61 to 91 ms of CPU time. With 2 tools it stayed at 10 ms. No Llama 3 weights were tried.
+
+Beside a response schema, the grammar still admits one spelling, because a header competes with the schema's own keys.
+
+## Mistral's system message
+
+The templates write it only if the last message is the user's. `mistral_common` (v3) puts it at the start of the last
+user message, whatever follows. Three probes find such a template, and the text is then moved there.
+
+## The sentence after a result
+
+SmolLM2-1.7B-Instruct (int8, greedy), five tasks that need one call. The count is of answers that used the result.
+
+| After the result | Answers |
+|---|---|
+| Nothing (0.3.0) | 0 |
+| Use this to answer my question. | 0 |
+| Now answer my question in plain text. Call a function only if you need another result. | 0 |
+| If anything is still unknown, look it up. Otherwise answer the user in plain text, using this result. | 3 |
+| If this is enough, answer the user in plain text. | 4 |
+| Now answer the user in plain text, using this result. (And three like it.) | 5 |
+| **Answer the user in plain text, unless you still lack information.** | 5 |
+
+The guess that any request for the answer would do was wrong. The chosen sentence also permits a further call. The same
+five tasks selected it, so they overstate its success. With it, openai-agents finished 5 of 5 on a cluster, against 0.
+
+Two misses remain. "Is it warmer in Paris or in Rome?" needs two calls, and with each sentence that scored 3 or more, the
+model answered after one. SmolLM2-135M still repeated its call in the one task tried.

@@ -1,0 +1,68 @@
+"""Replaces each `item_reference` in a Responses request by the output item of a stored response."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from concurrent.futures import Executor
+
+import msgspec
+
+from stagewire.api.body_reader import MAX_BODY_BYTES
+from stagewire.api.conversation import create_reference_error
+from stagewire.api.field_types import InputItem
+from stagewire.api.fields import RequestFields
+from stagewire.api.formats.responses import find_response_id
+from stagewire.api.rendering import create_format
+from stagewire.entry.errors import RequestNotFoundError
+from stagewire.entry.requests.request_state import RequestState
+
+MAX_REFERENCE_COUNT = 256
+_MAX_CONCURRENT_LOOKUPS = 16
+
+FindRequest = Callable[[str], Awaitable[RequestState]]  # Finds only the caller's requests.
+
+
+async def resolve_references(body: bytes, find_request: FindRequest, executor: Executor | None) -> bytes:
+    """Return `body` with the referenced items. Raises `ApiError`, or the `EntryError` of a lookup."""
+    if b'"item_reference"' not in body:
+        return body
+    loop = asyncio.get_running_loop()
+    fields, item_ids = await loop.run_in_executor(executor, _read_references, body)
+    if not item_ids:
+        return body
+    response_ids = sorted(set(filter(None, map(find_response_id, item_ids.values()))))
+    items: dict[str | None, InputItem] = {}
+    for start in range(0, len(response_ids), _MAX_CONCURRENT_LOOKUPS):
+        batch = response_ids[start : start + _MAX_CONCURRENT_LOOKUPS]
+        outputs = await asyncio.gather(*(_fetch_output(find_request, response_id) for response_id in batch))
+        items |= {item.id: item for output in outputs for item in output}
+    return await loop.run_in_executor(executor, _insert_items, fields, item_ids, items, len(body))
+
+
+def _read_references(body: bytes) -> tuple[RequestFields, dict[int, str]]:
+    """Return the body's fields, and the id of each reference by its index in `input`."""
+    fields = RequestFields(body)
+    items = fields.read_items("input") if "input" in fields else []
+    item_ids = {index: item.id or "" for index, item in enumerate(items) if item.type == "item_reference"}
+    if len(item_ids) > MAX_REFERENCE_COUNT:
+        raise create_reference_error(f"`input` has more than {MAX_REFERENCE_COUNT} item references.")
+    return fields, item_ids
+
+
+async def _fetch_output(find_request: FindRequest, response_id: str) -> list[InputItem]:
+    """A response that is absent or unfinished has no items."""
+    with contextlib.suppress(RequestNotFoundError):
+        return msgspec.convert(create_format(await find_request(response_id)).build_result()["output"], list[InputItem])
+    return []
+
+
+def _insert_items(
+    fields: RequestFields, item_ids: dict[int, str], items: dict[str | None, InputItem], byte_count: int
+) -> bytes:
+    for index, item_id in item_ids.items():
+        if item_id not in items:
+            reason = f"`input[{index}]` refers to {item_id[:64]!r}, which is unknown, unfinished, deleted or expired."
+            raise create_reference_error(reason, "item_not_found")
+        if (byte_count := byte_count + len(msgspec.json.encode(items[item_id]))) > MAX_BODY_BYTES:
+            raise create_reference_error(f"With its referenced items, the body is longer than {MAX_BODY_BYTES} bytes.")
+    return fields.replace_items("input", {index: items[item_id] for index, item_id in item_ids.items()})

@@ -1,0 +1,59 @@
+"""Where the KV blocks of a new or taken-over request may be. It only guides routing: stages verify their own keys."""
+
+from collections import OrderedDict
+
+from xxhash import xxh3_64_intdigest
+
+from stagewire.entry.checkpoint import Checkpoint
+from stagewire.entry.routing.stream import Stream
+from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.pipeline.messages import TOKEN_ID_BYTES, Location
+
+MAX_PREFIX_COUNT = 50_000
+_BLOCK_BYTES = BLOCK_POSITIONS * TOKEN_ID_BYTES
+
+
+def hash_prefixes(stream: Stream) -> list[int]:
+    """Return a hash of each prefix of whole blocks that the stream's prompt could reuse."""
+    value, hashes, prompt = xxh3_64_intdigest(stream.cache_namespace.encode()), [], stream.packed_prompt
+    for end in range(_BLOCK_BYTES, len(prompt), _BLOCK_BYTES):
+        hashes.append(value := xxh3_64_intdigest(prompt[end - _BLOCK_BYTES : end], value))
+    return hashes
+
+
+def select_announced_hashes(hashes: list[int]) -> list[int]:
+    """Return those of 1, 2, 4, ... blocks, which find a shared beginning, and the last, which finds the next turn."""
+    return [hashes[2**exponent - 1] for exponent in range(len(hashes).bit_length())] + hashes[-1:]
+
+
+class LocationIndex:
+    def __init__(self) -> None:
+        self._prefixes: OrderedDict[int, Location] = OrderedDict()
+        self._pipelines: dict[int, list[Location]] = {}  # The last two sets of members of each.
+
+    def record_wiring(self, pipeline: int, location: Location) -> None:
+        if location not in (previous := self._pipelines.get(pipeline, [])[-1:]):
+            self._pipelines[pipeline] = [*previous, location]
+
+    def record_prefixes(self, hashes: list[int], location: Location) -> None:
+        for prefix_hash in hashes:
+            self._prefixes[prefix_hash] = location
+            self._prefixes.move_to_end(prefix_hash)
+        while len(self._prefixes) > MAX_PREFIX_COUNT:
+            self._prefixes.popitem(last=False)
+
+    def locate_blocks(self, stream: Stream, checkpoint: Checkpoint) -> None:
+        """Set the stream's `locations` and `stored_count`."""
+        if stream.token_ids:
+            stream.stored_count = max(0, stream.position_count - BLOCK_POSITIONS)
+        else:
+            for block_count, prefix_hash in enumerate(hash_prefixes(stream), 1):
+                if (location := self._prefixes.get(prefix_hash)) is not None:
+                    stream.locations, stream.stored_count = {location: True}, block_count * BLOCK_POSITIONS
+        for pipeline in (*checkpoint.former_pipelines, checkpoint.standby, checkpoint.pipeline):
+            locations = [] if pipeline is None else self._pipelines.get(pipeline, [])
+            for location in locations:
+                stream.add_location(location, is_complete=location is locations[-1])
+        if checkpoint.pipeline is not None and checkpoint.standby is None:  # Each stage copied to its successor.
+            for location in self._pipelines.get(checkpoint.pipeline, ()):
+                stream.add_location((*location[1:], *location[:1]), is_complete=True)

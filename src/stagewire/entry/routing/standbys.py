@@ -1,0 +1,42 @@
+"""Chooses the pipelines that store copies of a request's KV blocks (S7)."""
+
+from stagewire.entry.routing.pipeline_view import PipelineView
+from stagewire.entry.routing.router import Router, is_much_slower
+from stagewire.entry.routing.stream import Stream
+
+STANDBY_CANDIDATE_COUNT = 5  # Bounds each stage's connections, whatever the size of the cluster.
+MAX_COPY_COST_SHARE = 1 / 16  # A second copy is kept if it costs less than this share of a replay.
+
+
+def choose_standbys(
+    router: Router, site: str, stream: Stream, primary: PipelineView, kept: list[PipelineView]
+) -> list[PipelineView]:
+    """Extend `kept` from a fixed set of pipelines, at another site than `primary` if there is one.
+
+    The entry node's `site` comes first, because it is the one that remains reachable in a partition. Speed and silence
+    vary with the load, so they only filter the set: each new member would cost every stage a handshake (S8).
+    """
+    cost = primary.status.cost
+    copy_count = 2 if cost.row_copy_s < MAX_COPY_COST_SHARE * cost.predict_position_time() else 1
+    if len(kept) >= copy_count:
+        return kept[:copy_count]
+    fingerprint, fields = primary.wiring.fingerprint, stream.sampling_fields
+    views = [view for view in router.views.values() if view is not primary and view.accepts(fingerprint, fields)]
+    remote = [view for view in views if view.wiring.site != primary.wiring.site]
+    local = [view for view in remote if view.wiring.site == site]
+    groups = [_select_candidates(group, primary) for group in (local, remote, views)]
+    times = {view: view.predict_token_time(1) for group in groups for view in group if not view.is_late}
+    best_s = min(times.values(), default=0.0)
+    fast = [view for view, time_s in times.items() if not is_much_slower(time_s, best_s)]
+    fast_groups = ([view for view in group if view in fast] for group in groups)
+    candidates = next((group for group in fast_groups if len(group) > 1), fast)
+    primary.standby_counter += 1
+    start = (router.rotation_offset + primary.standby_counter) % max(1, len(candidates))
+    return list(dict.fromkeys([*kept, *candidates[start:], *candidates[:start]]))[:copy_count]
+
+
+def _select_candidates(views: list[PipelineView], primary: PipelineView) -> list[PipelineView]:
+    """Pipelines with neighbouring numbers were formed together, so they are the likeliest to fail together."""
+    ordered = sorted(views, key=lambda view: view.status.pipeline)
+    count, start = min(STANDBY_CANDIDATE_COUNT, len(ordered)), primary.status.pipeline
+    return [ordered[(start + (2 * i + 1) * len(ordered) // (2 * count)) % len(ordered)] for i in range(count)]

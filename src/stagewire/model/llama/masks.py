@@ -1,0 +1,80 @@
+"""Computes the token masks of a stage's sequences on other threads, so that no forward pass waits for a grammar.
+
+Measured times choose a thread and evict caches. A mask depends only on the grammar and the tokens.
+"""
+
+import threading
+import time
+import weakref
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from llguidance import LLMatcher, LLTokenizer
+
+from stagewire.model.llama.matcher import create_matcher, replay_tokens
+
+SLOW_MASK_S = 0.003  # Above the cost of visiting a vocabulary, a mask's time goes into building lexer states.
+MAX_CACHED_WORK_S = 1.0  # Of all sequences together. A second of slow masks leaves up to about 100 MiB of states.
+
+
+class SequenceMasks:
+    """`next_mask` is for the token after those in `token_ids`. At most one mask is being computed at a time."""
+
+    next_mask: Future[bytes]
+
+    def __init__(self, grammar: str, token_ids: list[int]) -> None:
+        self.grammar = grammar
+        self.token_ids = token_ids
+        self.matcher: LLMatcher | None = None  # It has consumed all tokens before the latest one.
+        self.cached_work_s = 0.0
+        self.is_slow = False
+
+
+class MaskScheduler:
+    """Compilations, slow masks and quick masks have one thread each, so that none waits for a slower kind."""
+
+    def __init__(self, tokenizer: LLTokenizer) -> None:
+        self._tokenizer = tokenizer
+        self._compile_executor, self._slow_executor, self._quick_executor = (
+            ThreadPoolExecutor(1, f"grammar-{name}") for name in ("compile", "slow", "quick")
+        )
+        self._slow_sequences: weakref.WeakSet[SequenceMasks] = weakref.WeakSet()
+        self._lock = threading.Lock()
+
+    def open_sequence(self, grammar: str, token_ids: list[int]) -> SequenceMasks:
+        masks = SequenceMasks(grammar, token_ids)
+        masks.next_mask = self._compile_executor.submit(self._compute_mask, masks)
+        return masks
+
+    def append_token(self, masks: SequenceMasks, token_id: int) -> None:
+        """Start the next mask, which is usually ready before the token has crossed the stages."""
+        masks.token_ids.append(token_id)
+        executor = self._slow_executor if masks.is_slow or masks.matcher is None else self._quick_executor
+        masks.next_mask = executor.submit(self._compute_mask, masks)
+
+    def _compute_mask(self, masks: SequenceMasks) -> bytes:
+        matcher, token_ids = masks.matcher, masks.token_ids
+        is_new = matcher is None
+        if matcher is None:
+            matcher = masks.matcher = create_matcher(self._tokenizer, masks.grammar)
+            masks.cached_work_s = 0.0
+            replay_tokens(matcher, token_ids[:-1])
+        started_at = time.thread_time()
+        matcher.consume_tokens(token_ids[-1:])
+        mask: bytes = matcher.compute_bitmask()
+        self._record_work(masks, time.thread_time() - started_at)
+        if not matcher.is_error():
+            return mask
+        if is_new:
+            raise ValueError(f"the grammar's matcher failed with {matcher.stop_reason()}")
+        masks.matcher = None  # The limit on lexer states counts those of earlier masks too.
+        return self._compute_mask(masks)
+
+    def _record_work(self, masks: SequenceMasks, work_s: float) -> None:
+        masks.is_slow = work_s > SLOW_MASK_S
+        if masks.is_slow:
+            with self._lock:
+                masks.cached_work_s += work_s
+                self._slow_sequences.add(masks)
+                if sum(item.cached_work_s for item in self._slow_sequences) > MAX_CACHED_WORK_S:
+                    largest = max(self._slow_sequences, key=lambda item: item.cached_work_s)
+                    largest.matcher, largest.cached_work_s = None, 0.0

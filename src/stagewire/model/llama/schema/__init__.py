@@ -1,0 +1,1 @@
+"""Compiles a JSON schema to Lark rules that accept every spelling of the values that the schema allows."""

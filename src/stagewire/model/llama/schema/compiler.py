@@ -1,0 +1,276 @@
+"""Combines the keywords of a schema. llguidance's own compiler accepts only one spelling of each value."""
+
+import functools
+import itertools
+from collections.abc import Callable, Iterable, Sequence
+from decimal import Decimal
+from typing import Any, TypeVar
+
+from msgspec import UNSET
+
+from stagewire.model.chat import JsonObject
+from stagewire.model.llama.schema.containers import MAX_EARLY_KEYS, ContainerRules, ObjectMembers
+from stagewire.model.llama.schema.document import Node, Schema, SchemaDocument
+from stagewire.model.llama.schema.formats import FORMAT_PATTERNS
+from stagewire.model.llama.schema.numbers import NumberTerminals
+from stagewire.model.llama.schema.rules import RuleSet, SchemaError, UnsupportedKeywordError
+from stagewire.model.llama.schema.strings import StringTerminals
+
+Branch = tuple[Node, ...]  # A value must satisfy each node, whose combining keywords have been expanded.
+T = TypeVar("T")
+
+_NODE_WORK = 30
+_NULL = Node(type="null")
+_OBJECT = {"type": "object"}
+
+
+class SchemaCompiler:
+    """Compiles the schemas of one request into `rules`. A symbol of None means that no value is allowed."""
+
+    def __init__(self, rules: RuleSet) -> None:
+        self._rules = rules
+        self._strings, self._numbers = StringTerminals(rules), NumberTerminals(rules)
+        self._containers = ContainerRules(rules)
+        self._document = SchemaDocument({}, True)
+        self._branches: dict[int, tuple[JsonObject, list[Branch]]] = {}  # By the id of the schema, which it retains.
+        self._symbols: dict[frozenset[Node], str | None] = {}
+        self._recursive_symbols: set[str | None] = set()
+        self._unchecked_choices: list[list[list[Branch]]] = []
+
+    def compile_schema(self, schema: JsonObject, *, is_strict: bool, is_object: bool = False) -> str:
+        """Return the name of the schema's rule. Raises `SchemaError`."""
+        self._document, self._branches = SchemaDocument(schema, is_strict), {}
+        symbol = self._compile_value([schema, _OBJECT] if is_object else [schema])
+        if symbol is None and not is_strict:
+            symbol = self._compile_value([_OBJECT] if is_object else [])
+        while self._unchecked_choices:
+            for first, second in itertools.combinations(self._unchecked_choices.pop(), 2):
+                if any(map(self._compile_branch, self._combine_branches([first, second]))):
+                    raise SchemaError("the alternatives of a `oneOf` overlap: use `anyOf`")
+        if symbol is None:
+            raise SchemaError("no output satisfies it")
+        self._rules.check_rule_count(symbol)
+        return symbol
+
+    def _compile_value(self, schemas: Iterable[Schema]) -> str | None:
+        branches = self._combine_branches(map(self._expand_schema, schemas))
+        symbols = list(dict.fromkeys(filter(None, map(self._compile_branch, branches))))
+        return self._rules.define_choice(symbols) if symbols else None
+
+    def _combine_branches(self, factors: Iterable[list[Branch]]) -> list[Branch]:
+        branches = []
+        for parts in itertools.product(*factors):
+            branches.append(tuple(dict.fromkeys(itertools.chain(*parts))))
+            self._rules.charge_work(_NODE_WORK + len(branches[-1]))
+        return branches
+
+    def _expand_schema(self, schema: Schema) -> list[Branch]:
+        if isinstance(schema, bool) or not schema:
+            return [] if schema is False else [()]
+        if id(schema) not in self._branches:
+            self._rules.charge_work(_NODE_WORK)
+            self._branches[id(schema)] = schema, self._expand_node(self._document.read_node(schema))
+        return self._branches[id(schema)][1]
+
+    def _expand_node(self, node: Node) -> list[Branch]:
+        factors: list[list[Branch]] = [[(node,)], *map(self._expand_schema, node.all_of)]
+        if node.reference is not None:
+            factors.append(self._expand_schema(self._document.resolve_reference(node.reference)))
+        if node.any_of is not None:
+            factors.append([branch for item in node.any_of for branch in self._expand_schema(item)])
+        for values in (node.enum, None if node.const is UNSET else [node.const]):
+            if values is not None:
+                factors.append(self._expand_values(values))
+        node.enum = None  # The nodes of `_expand_values` enforce it.
+        choices = [self._combine_branches(factors)]
+        if node.one_of is not None:
+            choices = [self._combine_branches([choices[0], self._expand_schema(item)]) for item in node.one_of]
+            if self._document.is_strict:
+                self._unchecked_choices.append(choices)
+        return [*itertools.chain(*choices), *[(_NULL,)] * node.nullable]
+
+    def _expand_values(self, values: list[Any]) -> list[Branch]:
+        branches: list[Branch] = [(Node(enum=[item for item in values if not isinstance(item, list | dict)]),)]
+        for value in values:
+            if isinstance(value, list):
+                items: list[Schema] = [{"const": item} for item in value]
+                branches.append((Node("array", prefix_items=items, items=False, min_items=len(value)),))
+            elif isinstance(value, dict):
+                members: dict[str, Schema] = {key: {"const": item} for key, item in value.items()}
+                branches.append((Node("object", properties=members, additional_properties=False, required=[*value]),))
+        return branches
+
+    def _compile_branch(self, branch: Branch) -> str | None:
+        """While a branch is being compiled, references to it assume that it allows a value."""
+        if (key := frozenset(branch)) in self._symbols:
+            self._recursive_symbols.add(self._symbols[key])
+            return self._symbols[key]
+        name = self._symbols[key] = self._rules.create_rule_name()
+        alternatives = list(filter(None, self._list_alternatives(branch)))
+        if name not in self._recursive_symbols:
+            self._symbols[key] = self._rules.define_choice(alternatives) if alternatives else None
+        elif alternatives:
+            self._rules.define_rule(name, alternatives)
+        else:
+            raise SchemaError("no output satisfies a recursive `$ref`")
+        return self._symbols[key]
+
+    def _list_alternatives(self, branch: Branch) -> Iterable[str | None]:
+        type_lists = [[node.type] if isinstance(node.type, str) else node.type for node in branch if node.type]
+
+        def is_allowed(*type_names: str) -> bool:
+            return all(any(name in names for name in type_names) for names in type_lists)
+
+        for type_name, value, text in (("null", None, "null"), ("boolean", True, "true"), ("boolean", False, "false")):
+            enums = (node.enum for node in branch if node.enum is not None)
+            if is_allowed(type_name) and all(any(item is value for item in enum) for enum in enums):
+                yield f'"{text}"'
+        if is_allowed("number", "integer"):
+            yield self._compile_number(branch, not is_allowed("number"))
+        if is_allowed("string"):
+            yield self._compile_string(branch)
+        if all(node.enum is None for node in branch):
+            if is_allowed("array"):
+                yield self._compile_array(branch)
+            if is_allowed("object"):
+                yield self._compile_object(branch)
+
+    def _compile_number(self, branch: Branch, is_integer: bool) -> str | None:
+        numbers, values = self._numbers, self._intersect_enums(branch, (int, float))
+        if values == []:
+            return None
+        parts = [numbers.define_number(), *([numbers.define_multiple(Decimal(1))] if is_integer else [])]
+        plain_count = len(parts)
+        if values:
+            parts.append(numbers.define_literals(map(_convert_number, values)))
+        for node in branch:
+            for is_upper, bound, exclusive in (
+                (False, node.minimum, node.exclusive_minimum),
+                (True, node.maximum, node.exclusive_maximum),
+            ):
+                for value, is_exclusive in ((bound, exclusive is True), (exclusive, True)):
+                    if value is not None and not isinstance(value, bool):
+                        limit = _convert_number(value)
+                        parts.append(numbers.define_bound(limit, is_upper=is_upper, is_exclusive=is_exclusive))
+            if node.multiple_of is not None:
+                parts += self._try_keyword(numbers.define_multiple, _convert_number(node.multiple_of))
+        return self._intersect_parts(parts, parts[:plain_count], False)
+
+    def _compile_string(self, branch: Branch) -> str | None:
+        min_length = max((node.min_length for node in branch), default=0)
+        max_length = _find_minimum(node.max_length for node in branch)
+        texts = self._intersect_enums(branch, (str,))
+        if texts == [] or (max_length is not None and min_length > max_length):
+            return None
+        parts = [self._strings.define_literals(texts)] if texts else []
+        if min_length or max_length is not None:
+            parts.append(self._strings.define_length(min_length, max_length))
+        plain_count = len(parts)
+        for node in branch:
+            if node.format is not None:
+                parts += self._try_keyword(self._define_format, node.format)
+            if node.pattern is not None:
+                parts += self._try_keyword(self._strings.define_pattern, node.pattern)
+        plain_parts = parts[:plain_count] or [self._strings.define_length()]
+        if len(parts) == plain_count <= 1:
+            return plain_parts[0]
+        return self._intersect_parts(parts, plain_parts, len(parts) > plain_count)
+
+    def _define_format(self, name: str) -> str:
+        if name not in FORMAT_PATTERNS:
+            raise UnsupportedKeywordError(f"the `format` {name!r} is not supported")
+        return self._strings.define_pattern(FORMAT_PATTERNS[name])
+
+    def _intersect_parts(self, parts: list[str], plain_parts: list[str], has_pattern: bool) -> str | None:
+        """If the intersection is too expensive and the schema is not strict, only `plain_parts` apply."""
+        result = self._try_keyword(functools.partial(self._rules.intersect_terminals, has_pattern=has_pattern), parts)
+        return result[0] if result else self._rules.intersect_terminals(plain_parts)
+
+    def _define_key_pattern(self, pattern: str) -> str:
+        self._rules.intersect_terminals([terminal := self._strings.define_pattern(pattern)], has_pattern=True)
+        return terminal
+
+    def _compile_array(self, branch: Branch) -> str | None:
+        schema_lists = [node.list_item_schemas() for node in branch]
+        items = [
+            self._compile_value(schemas[min(index, len(schemas) - 1)] for schemas in schema_lists)
+            for index in range(max(map(len, schema_lists), default=1))
+        ]
+        min_count = max((node.min_items for node in branch), default=0)
+        return self._containers.format_array(items, min_count, _find_minimum(node.max_items for node in branch))
+
+    def _compile_object(self, branch: Branch) -> str | None:
+        expects_other_keys = any(node.additional_properties is not UNSET or node.pattern_properties for node in branch)
+        strings, members = self._strings, ObjectMembers(max_early_count=MAX_EARLY_KEYS if expects_other_keys else 0)
+        required = dict.fromkeys(name for node in branch for name in node.required)
+        names = dict.fromkeys([*(name for node in branch for name in node.properties), *required])
+        patterns = {
+            pattern: terminal
+            for node in branch
+            for pattern in node.pattern_properties
+            for terminal in self._try_keyword(self._define_key_pattern, pattern)
+        }
+        for name in names:
+            key = strings.define_literals([name])
+            matches = {
+                pattern: bool(self._rules.intersect_terminals([key, item])) for pattern, item in patterns.items()
+            }
+            if value := self._compile_value(_list_member_schemas(branch, name, matches)):
+                (members.required if name in required else members.optional).append((key, value))
+            elif name in required:
+                return None
+        other_key = [strings.define_length()]
+        if names:
+            other_key.append(f"~{strings.define_literals(names, has_word_escapes=True)}")
+        for key, matches in self._split_keys(other_key, list(patterns.items())):
+            if value := self._compile_value(_list_member_schemas(branch, None, matches)):
+                members.undeclared.append((key, value))
+        min_count = max((node.min_properties for node in branch), default=0)
+        max_count = _find_minimum(node.max_properties for node in branch)
+        return self._containers.format_object(members, min_count, max_count)
+
+    def _split_keys(self, parts: list[str], patterns: list[tuple[str, str]]) -> list[tuple[str, dict[str, bool]]]:
+        """Partition the keys that match `parts` by the patterns that they match."""
+        if not patterns:
+            return [(self._rules.define_terminal(" & ".join(parts)), {})]
+        pattern, terminal = patterns[0]
+        return [
+            (key, matches | {pattern: is_match})
+            for is_match, part in ((True, terminal), (False, f"~{terminal}"))
+            if self._rules.intersect_terminals([*parts, part])
+            for key, matches in self._split_keys([*parts, part], patterns[1:])
+        ]
+
+    def _intersect_enums(self, branch: Branch, types: Sequence[type]) -> list[Any] | None:
+        enums = [node.enum for node in branch if node.enum is not None]
+        self._rules.charge_work(sum(map(len, enums)))
+        sets = [dict.fromkeys(item for item in enum if type(item) in types) for enum in enums]
+        return [item for item in sets[0] if all(item in other for other in sets)] if sets else None
+
+    def _try_keyword(self, define_terminal: Callable[[Any], T], value: object) -> list[T]:
+        """Return the one result, or none if the keyword is ignored."""
+        try:
+            return [define_terminal(value)]
+        except UnsupportedKeywordError as error:
+            self._document.report_unsupported(error)
+            return []
+
+
+def _list_member_schemas(branch: Branch, name: str | None, matches: dict[str, bool]) -> Iterable[Schema]:
+    """`matches` lacks the patterns that are ignored. Any key may match those, so none is known to be additional."""
+    for node in branch:
+        schemas = [schema for pattern, schema in node.pattern_properties.items() if matches.get(pattern)]
+        if name in node.properties:
+            schemas.append(node.properties[name])
+        is_additional = not schemas and node.pattern_properties.keys() <= matches.keys()
+        if is_additional and node.additional_properties is not UNSET:
+            schemas.append(node.additional_properties)
+        yield from schemas
+
+
+def _find_minimum(limits: Iterable[int | None]) -> int | None:
+    return min((limit for limit in limits if limit is not None), default=None)
+
+
+def _convert_number(value: int | float) -> Decimal:
+    return Decimal(repr(value))

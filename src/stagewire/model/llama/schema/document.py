@@ -1,0 +1,111 @@
+"""Reads one JSON schema into typed nodes, and resolves its references."""
+
+from typing import Annotated, Any, Literal
+from urllib.parse import unquote
+
+import msgspec
+from msgspec import UNSET, Meta, UnsetType
+
+from stagewire.model.chat import JsonObject
+from stagewire.model.llama.schema.rules import SchemaError, UnsupportedKeywordError
+
+Schema = JsonObject | bool
+TypeName = Literal["null", "boolean", "integer", "number", "string", "array", "object"]
+_Count = Annotated[int, Meta(ge=0)]
+
+# The other keywords of the standard that constrain a value. Any further keyword is an annotation.
+_UNSUPPORTED_KEYWORDS = (
+    *("uniqueItems", "contains", "propertyNames", "not", "if", "dependencies", "dependentRequired"),
+    *("dependentSchemas", "unevaluatedItems", "unevaluatedProperties", "$dynamicRef", "$recursiveRef"),
+)
+
+
+class Node(msgspec.Struct, rename="camel", eq=False):
+    """The keywords of one schema object. Nodes are compared and hashed by identity."""
+
+    type: TypeName | list[TypeName] | None = None
+    nullable: bool = False  # From OpenAPI 3.0. It adds null to whatever the other keywords allow.
+    enum: list[Any] | None = None
+    const: Any = UNSET
+    reference: str | None = msgspec.field(default=None, name="$ref")
+    all_of: list[Schema] = []
+    any_of: list[Schema] | None = None
+    one_of: list[Schema] | None = None
+    minimum: int | float | None = None
+    maximum: int | float | None = None
+    exclusive_minimum: bool | int | float = False  # Draft 4 has a flag.
+    exclusive_maximum: bool | int | float = False
+    multiple_of: int | float | None = None
+    min_length: _Count = 0
+    max_length: _Count | None = None
+    pattern: str | None = None
+    format: str | None = None
+    prefix_items: list[Schema] = []
+    items: Schema | list[Schema] = True
+    additional_items: Schema = True
+    min_items: _Count = 0
+    max_items: _Count | None = None
+    properties: dict[str, Schema] = {}
+    pattern_properties: dict[str, Schema] = {}
+    additional_properties: Schema | UnsetType = UNSET
+    required: list[str] = []
+    min_properties: _Count = 0
+    max_properties: _Count | None = None
+
+    def list_item_schemas(self) -> list[Schema]:
+        """The last one applies to all further items."""
+        is_tuple = isinstance(self.items, list)
+        return [*self.items, self.additional_items] if is_tuple else [*self.prefix_items, self.items]  # type: ignore
+
+
+class SchemaDocument:
+    """Unless `is_strict`, a keyword that cannot be enforced is ignored, and all others still apply."""
+
+    def __init__(self, root: JsonObject, is_strict: bool) -> None:
+        self.is_strict = is_strict
+        self._targets: dict[str, Any] = {}
+        self._index_targets(root)
+        self._targets[""] = root
+
+    def report_unsupported(self, error: UnsupportedKeywordError) -> None:
+        if self.is_strict:
+            raise SchemaError(str(error))
+
+    def read_node(self, schema: JsonObject) -> Node:
+        keywords = {}
+        for name, value in schema.items():
+            try:
+                if name == "not" and value in ({}, True):
+                    return Node(enum=[], nullable=schema.get("nullable") is True)
+                if name in _UNSUPPORTED_KEYWORDS and (name, value) != ("uniqueItems", False):
+                    raise UnsupportedKeywordError(f"`{name}` is not supported")
+                msgspec.convert({name: value}, Node)
+                keywords[name] = value
+            except UnsupportedKeywordError as error:
+                self.report_unsupported(error)
+            except msgspec.ValidationError as error:
+                self.report_unsupported(UnsupportedKeywordError(f"`{name}` is invalid: {error}"))
+        return msgspec.convert(keywords, Node)
+
+    def resolve_reference(self, reference: str) -> Schema:
+        base, _, fragment = reference.partition("#")
+        try:
+            is_anchor = fragment[:1] not in ("", "/")
+            target = self._targets[f"#{fragment}" if is_anchor else base]
+            for part in unquote(fragment).split("/")[1:]:
+                target = target[int(part) if isinstance(target, list) else part.replace("~1", "/").replace("~0", "~")]
+        except (LookupError, TypeError, ValueError):
+            target = None
+        if isinstance(target, dict | bool):
+            return target
+        self.report_unsupported(UnsupportedKeywordError(f"the `$ref` {reference!r} is not in the schema"))
+        return True
+
+    def _index_targets(self, value: object) -> None:
+        if isinstance(value, dict):
+            for keyword, prefix in (("$id", ""), ("$anchor", "#")):
+                if isinstance(name := value.get(keyword), str):
+                    self._targets.setdefault(prefix + name.removesuffix("#"), value)
+            value = list(value.values())
+        for item in value if isinstance(value, list) else ():
+            self._index_targets(item)

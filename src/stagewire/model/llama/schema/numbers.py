@@ -1,0 +1,143 @@
+"""Terminals for JSON numbers. Values are compared as exact decimals."""
+
+import json
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from decimal import Decimal
+
+from stagewire.model.llama.schema.rules import RuleSet, UnsupportedKeywordError, join_alternatives
+
+MAX_DIGITS = 40  # Before the point, and after it. A 128-bit integer has 39.
+_MAX_EXPONENT = 999
+_MAX_MULTIPLE_EXPONENT = 307  # A client reads a larger number as infinity, which is no integer.
+_MAX_FACTOR_DIGITS = 8  # llguidance computes remainders in 32 bits.
+_MANTISSA_WORK = 3_000
+_EXPONENT = "[eE][+-]?[0-9]{1,3}"
+_NUMBER = rf"/-?(0|[1-9][0-9]{{0,{MAX_DIGITS - 1}}})(\.[0-9]{{1,{MAX_DIGITS}}})?({_EXPONENT})?/"
+_ZERO = rf"/0(\.0+)?({_EXPONENT})?/"
+_POSITIVE = rf"/[0.]*[1-9][0-9.]*({_EXPONENT})?/"
+_MANTISSA = r"/[1-9](\.[0-9]+)?/"
+_NOTHING = "/[a&&b]/"
+
+
+class NumberTerminals:
+    """Where the size of a number matters, an exponent needs a mantissa from 1 to below 10, as encoders write it.
+
+    With any mantissa, every string of digits would be the prefix of a number within the bounds.
+    """
+
+    def __init__(self, rules: RuleSet) -> None:
+        self._rules = rules
+
+    def define_number(self) -> str:
+        return self._rules.define_terminal(_NUMBER)
+
+    def define_literals(self, values: Iterable[Decimal]) -> str:
+        return self._rules.define_terminal(join_alternatives(map(self._format_literal, values)))
+
+    def define_bound(self, bound: Decimal, *, is_upper: bool, is_exclusive: bool) -> str:
+        """An upper bound is the lower bound of the negated number."""
+        plus, minus = ('"-"', '""') if is_upper else ('""', '"-"')
+        bound = bound.copy_negate() if is_upper else bound
+        if bound > 0:
+            alternatives = [f"{plus} {self._format_comparison(bound, True, is_exclusive)}"]
+        else:
+            alternatives = [f"{plus} {_POSITIVE}"]
+            if bound or not is_exclusive:
+                alternatives.append(f'"-"? {_ZERO}')
+            if bound:
+                alternatives.append(f"{minus} {self._format_comparison(bound.copy_abs(), False, is_exclusive)}")
+        return self._rules.define_terminal(join_alternatives(alternatives))
+
+    def define_multiple(self, factor: Decimal) -> str:
+        digits = _get_digits(factor)
+        power = factor.adjusted() - len(digits) + 1
+        if factor <= 0 or (digits != "1" and len(digits) + abs(power) > _MAX_FACTOR_DIGITS):
+            raise UnsupportedKeywordError(f"`multipleOf` {factor} is not supported")
+        if digits == "1":
+            zeros = rf"0{{{power}}}(\.0+)?" if power >= 0 else rf"(\.[0-9]{{1,{-power}}}0*)?"
+            alternatives = [f"/[0-9]*{zeros}/"] + [
+                rf"/[1-9](\.[0-9]{{0,{count}}}0*)?/ {self._define_exponent(power + count, _MAX_MULTIPLE_EXPONENT)}"
+                for count in range(17)  # The significant digits of a double.
+            ]
+        else:
+            alternatives = [
+                *_list_plain_multiples(int(digits), power),
+                *self._list_exponent_multiples(int(digits), power),
+            ]
+        return self._rules.define_terminal(f'"-"? {join_alternatives([_ZERO, *alternatives])}')
+
+    def _list_exponent_multiples(self, coefficient: int, power: int) -> list[str]:
+        """List the multiples of `coefficient * 10**power` whose mantissa has up to three digits."""
+        mantissas = defaultdict(list)
+        self._rules.charge_work(_MANTISSA_WORK)
+        for number in range(100, 1000):
+            for shift in range(-2, _MAX_FACTOR_DIGITS):
+                if number * 10 ** (shift + 2) % (100 * coefficient) == 0:
+                    mantissas[power + shift + 2].append(_format_decimal(str(number)[0], str(number)[1:])[1:-1])
+                    break
+        return [
+            f"/{'|'.join(texts)}/ {self._define_exponent(low, _MAX_MULTIPLE_EXPONENT)}"
+            for low, texts in mantissas.items()
+        ]
+
+    def _format_literal(self, value: Decimal) -> str:
+        if not value:
+            return f'"-"? {_ZERO}'
+        digits, exponent = _get_digits(value), self._define_exponent(value.adjusted(), value.adjusted())
+        plain = _format_decimal(*f"{value.copy_abs():f}".partition(".")[::2])
+        return f'"{"-" * (value < 0)}" ({plain} | {_format_decimal(digits[0], digits[1:])} {exponent})'
+
+    def _format_comparison(self, bound: Decimal, is_above: bool, is_exclusive: bool) -> str:
+        """Match positive numbers by their power of ten, and at the bound's own power by their digits."""
+        power = bound.adjusted()
+        beyond = (power + 1, _MAX_EXPONENT) if is_above else (-_MAX_EXPONENT, power - 1)
+        exclusive, inclusive = ("[0.]*[1-9][0-9.]*", "[0-9.]*") if is_above else ("[a&&b]", "[0.]*")
+        rest = exclusive if is_exclusive else inclusive  # After the bound's last digit.
+        for digit in map(int, reversed(_get_digits(bound))):
+            others = "".join(str(other) for other in (range(digit + 1, 10) if is_above else range(digit)))
+            alternatives = [rf"{digit}\.?({rest})"] + [f"[{others}][0-9.]*"] * bool(others) + [""] * (not is_above)
+            rest = "|".join(alternatives)
+        digits = f"/[0.]*/ (/[1-9][0-9.]*/ & /({rest})/) /({_EXPONENT})?/"
+        return f"({self._format_powers(*beyond)} | {self._format_powers(power, power)} & {digits})"
+
+    def _format_powers(self, low: int, high: int) -> str:
+        """Match the positive numbers whose first significant digit has a power of ten from `low` to `high`."""
+        alternatives = [f"{_MANTISSA} {self._define_exponent(low, high)}"]
+        for first, last, template in (
+            (max(low, 0), high, r"/[1-9][0-9]{%s}(\.[0-9]+)?/"),
+            (max(-high - 1, 0), -low - 1, r"/0\.0{%s}[1-9][0-9]*/"),
+        ):
+            if first <= min(last, MAX_DIGITS):
+                alternatives.append(template % f"{first},{last if last < MAX_DIGITS else ''}")
+        return join_alternatives(alternatives)
+
+    def _define_exponent(self, low: int, high: int) -> str:
+        alternatives = [
+            f'{sign} "0"* ' + _format_regex(type="integer", minimum=first, maximum=last)
+            for sign, first, last in (('"+"?', max(low, 0), high), ('"-"', max(-high, 0), -low))
+            if first <= last
+        ]
+        return self._rules.define_terminal(f"/[eE]/ {join_alternatives(alternatives or [_NOTHING])}")
+
+
+def _get_digits(value: Decimal) -> str:
+    return "".join(map(str, value.as_tuple().digits)).rstrip("0")
+
+
+def _format_decimal(whole: str, fraction: str) -> str:
+    return rf"/{whole}\.{fraction}0*/" if (fraction := fraction.rstrip("0")) else rf"/{whole}(\.0+)?/"
+
+
+def _format_regex(**keywords: object) -> str:
+    return f"%regex {json.dumps(keywords)}"
+
+
+def _list_plain_multiples(coefficient: int, power: int) -> Iterable[str]:
+    """llguidance matches a multiple only with as many decimals as its factor, so each count gets its own factor."""
+    scale = max(-power, 0)
+    for count in range(scale + 1):
+        factor = math.lcm(coefficient * 10 ** max(power, 0), 10 ** (scale - count)) / 10**scale
+        multiple = _format_regex(type="number", multipleOf=factor)
+        yield rf'({multiple} & /[0-9]+\.[0-9]+/) "0"*' if count else rf"({multiple} & /[0-9]+/) /(\.0+)?/"

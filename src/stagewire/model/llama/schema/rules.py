@@ -1,0 +1,121 @@
+"""The Lark definitions of one request's schemas, and the budget for building them."""
+
+import itertools
+import re
+import time
+from collections.abc import Callable, Iterable
+
+MAX_WORK = 1_000_000  # A unit is one character of a definition, or about a microsecond of other work.
+# Of one schema, with each group as a rule. llguidance recurses through them, and overflows its stack from 2,500.
+_MAX_RULE_COUNT = 1_200
+_TOO_COMPLEX = "the schemas are too complex: use fewer patterns, bounds, alternatives or properties"
+_YIELD_INTERVAL_WORK = 500
+_MASK_WORK = 400
+_CHECK_FUELS = (50_000, 2_000_000)  # Few terminals need the second, and the budget allows few.
+_FUEL_PER_WORK = 8
+_PATTERN_MASK_COUNT = 8
+_NAME_PATTERN = re.compile(r'(?<!")\b(?:T|rule)\d+\b')
+
+
+class SchemaError(ValueError):
+    """The schema cannot be enforced."""
+
+
+class UnsupportedKeywordError(SchemaError):
+    """One keyword cannot be enforced. The schema without it allows more values."""
+
+
+class RuleSet:
+    """`walk_grammar` is the function of that name in `matcher`, bound to a tokenizer."""
+
+    def __init__(self, walk_grammar: Callable[[str, int, int], bool]) -> None:
+        self._walk_grammar = walk_grammar
+        self._definitions: dict[str, str] = {}
+        self._terminal_names: dict[str, str] = {}
+        self._choice_names: dict[tuple[str, ...], str] = {}
+        self._is_satisfiable: dict[str, bool] = {}
+        self._numbers = itertools.count()
+        self._work = 0
+
+    def charge_work(self, work: int) -> None:
+        if self._work % _YIELD_INTERVAL_WORK + work >= _YIELD_INTERVAL_WORK:
+            time.sleep(
+                0
+            )  # Releases the GIL, for which the event loop would otherwise wait 5 ms after each system call.
+        self._work += work
+        if self._work > MAX_WORK:
+            raise SchemaError(_TOO_COMPLEX)
+
+    def create_rule_name(self) -> str:
+        return f"rule{next(self._numbers)}"
+
+    def define_rule(self, name: str, alternatives: Iterable[str], parameter: str = "") -> str:
+        return self._add_definition(name, f"{name}{parameter}: " + "\n | ".join(alternatives))
+
+    def define_choice(self, alternatives: list[str]) -> str:
+        """Return a symbol for `alternatives`, which equal choices share."""
+        if len(alternatives) == 1 and _NAME_PATTERN.fullmatch(alternatives[0]):
+            return alternatives[0]
+        if (name := self._choice_names.get(key := tuple(alternatives))) is None:
+            name = self._choice_names[key] = self.define_rule(self.create_rule_name(), alternatives)
+        return name
+
+    def define_terminal(self, expression: str) -> str:
+        if _NAME_PATTERN.fullmatch(expression):
+            return expression
+        if (name := self._terminal_names.get(expression)) is None:
+            name = self._terminal_names[expression] = f"T{next(self._numbers)}"
+            self._add_definition(name, f"{name}: {expression}")
+        return name
+
+    def _add_definition(self, name: str, definition: str) -> str:
+        self._definitions[name] = definition
+        self.charge_work(len(definition))
+        return name
+
+    def intersect_terminals(self, expressions: list[str], has_pattern: bool = False) -> str | None:
+        """Return the terminal that matches what all `expressions` match, or None if there is no such text."""
+        name = self.define_terminal(" & ".join(f"({expression})" for expression in expressions))
+        if name not in self._is_satisfiable:
+            self._is_satisfiable[name] = self._check_terminal(name, _PATTERN_MASK_COUNT if has_pattern else 1)
+        return name if self._is_satisfiable[name] else None
+
+    def _check_terminal(self, name: str, mask_count: int) -> bool:
+        grammar, reason = "\n".join([f"start: {name}", *self.list_definitions(name)]), ""
+        for fuel in _CHECK_FUELS:
+            self.charge_work(mask_count * _MASK_WORK + len(grammar) // 8 + (fuel // _FUEL_PER_WORK if reason else 0))
+            try:
+                return self._walk_grammar(grammar, fuel, mask_count)
+            except UnsupportedKeywordError as error:
+                reason = str(error)
+        if mask_count > 1:
+            raise UnsupportedKeywordError(
+                "a `pattern` or `format` is too expensive to enforce: lower its repetition counts, make it less "
+                f"ambiguous, or remove `minLength` and `maxLength` beside it ({reason})"
+            )
+        raise UnsupportedKeywordError(f"the constraints on a value or a key are too expensive to enforce ({reason})")
+
+    def check_rule_count(self, symbol: str) -> None:
+        definitions = self.list_definitions(symbol)
+        self.charge_work(len(definitions))
+        if sum(1 + text.count(" (") for text in definitions if text.startswith("rule")) > _MAX_RULE_COUNT:
+            raise SchemaError(_TOO_COMPLEX)
+
+    def list_definitions(self, text: str) -> list[str]:
+        """Return the definitions that `text` refers to, directly or not."""
+        definitions: dict[str, str] = {}
+        pending = [text]
+        while pending:
+            for name in _NAME_PATTERN.findall(pending.pop()):
+                if name not in definitions and name in self._definitions:
+                    definitions[name] = self._definitions[name]
+                    pending.append(definitions[name])
+        return list(definitions.values())
+
+
+def join_alternatives(alternatives: Iterable[str]) -> str:
+    return f"({' | '.join(alternatives)})"
+
+
+def format_repetition(expression: str, min_count: int, max_count: int | None) -> str:
+    return '""' if max_count == 0 else f"({expression}){{{min_count},{'' if max_count is None else max_count}}}"

@@ -1,0 +1,165 @@
+"""Terminals for JSON strings, with their quotes. A constraint applies to the characters after unescaping."""
+
+import re
+from collections import deque
+from collections.abc import Iterable
+
+import msgspec
+import regex
+
+from stagewire.model.llama.schema.characters import (
+    ALL_CHARACTERS,
+    Ranges,
+    find_class_ranges,
+    format_characters,
+    is_ascii_class,
+)
+from stagewire.model.llama.schema.rules import RuleSet, UnsupportedKeywordError, format_repetition, join_alternatives
+
+MAX_PATTERN_CHARACTERS = 4096
+_MAX_GROUP_DEPTH = 32
+_ASCII_CLASS_WORK = 200
+_UNICODE_CLASS_WORK = 20_000
+_WORD = re.compile(r"\w+", re.ASCII)
+_LITERAL_PIECE = re.compile(r"\w+|\W", re.ASCII)
+_FLAGS = re.compile(r"\(\?([isu]+)\)")
+_GROUP_START = re.compile(r"\((?:\?P?<\w+>|\?([is]*):)?")
+_QUANTIFIER = re.compile(r"(?:[*+?]|\{(\d{1,9})(,\d{0,9})?\})\??")
+_CLASS = re.compile(
+    r"\[\^?(?:\[:\w+:\]|\\.|[^\]\\])*\]|\\[pPux]\{[^}]*\}|\\[pP]\w|\\u\w{4}|\\x\w\w|\\[dDwWsSfnrtv0]|\\[\W_]|[^\\[]",
+    re.DOTALL,
+)
+_TOKEN = re.compile(
+    rf"\(\?<?[=!]|{_GROUP_START.pattern}|{_QUANTIFIER.pattern}|{_CLASS.pattern}|\\?.",
+    re.DOTALL,
+)
+_ESCAPE = re.compile(r"\\u((?i:d[89ab][0-9a-f]{2}))\\u((?i:d[c-f][0-9a-f]{2}))|\\.", re.DOTALL)
+_ANCHORS = {"^": "^", r"\A": "^", "$": "$", r"\z": "$", r"\Z": "$"}
+
+
+def _join_surrogate_pair(escape: re.Match[str]) -> str:
+    """As in ECMAScript, the escapes of a surrogate pair stand for one character."""
+    if escape[1] is None:
+        return escape[0]
+    return rf"\u{{{ord(bytes.fromhex(escape[1] + escape[2]).decode('utf-16-be')):x}}}"
+
+
+class _Group(msgspec.Struct):
+    alternatives: list[list["_Group | str"]]  # A string is an anchor or a Lark expression.
+
+    def has_anchor(self) -> bool:
+        items = (item for sequence in self.alternatives for item in sequence)
+        return any(item.has_anchor() if isinstance(item, _Group) else item in ("^", "$") for item in items)
+
+
+class StringTerminals:
+    def __init__(self, rules: RuleSet) -> None:
+        self._rules = rules
+        self._classes: dict[tuple[str, str], str] = {}
+        self._patterns: dict[str, str] = {}
+        self._any_character = self._define_characters(ALL_CHARACTERS)
+
+    def define_length(self, min_length: int = 0, max_length: int | None = None) -> str:
+        return self._define_string(format_repetition(self._any_character, min_length, max_length))
+
+    def define_literals(self, texts: Iterable[str], *, has_word_escapes: bool = False) -> str:
+        """No encoder escapes an ASCII letter, digit or `_`. A model that prefers another word would, if it could."""
+
+        def format_piece(piece: str) -> str:
+            return f'"{piece}"' if _WORD.match(piece) and not has_word_escapes else self._define_class(piece, "")
+
+        pieces = (text if has_word_escapes else _LITERAL_PIECE.findall(text) for text in texts)
+        return self._define_string(join_alternatives(" ".join(map(format_piece, items)) or '""' for items in pieces))
+
+    def define_pattern(self, pattern: str) -> str:
+        if pattern not in self._patterns:
+            if len(pattern) > MAX_PATTERN_CHARACTERS:
+                raise UnsupportedKeywordError(f"a `pattern` is longer than {MAX_PATTERN_CHARACTERS} characters")
+            self._rules.charge_work(4 * len(pattern))
+            flags = _FLAGS.match(pattern)
+            body = _ESCAPE.sub(_join_surrogate_pair, pattern[flags.end() if flags else 0 :])
+            tokens = deque(match[0] for match in _TOKEN.finditer(body))
+            tokens.append(")")
+            group = self._parse_group(tokens, flags[1].replace("u", "") if flags else "")
+            if tokens:
+                raise UnsupportedKeywordError("a `pattern` has an unmatched `)`")
+            self._patterns[pattern] = self._define_string(self._format_group(group, True, True))
+        return self._patterns[pattern]
+
+    def _define_string(self, expression: str) -> str:
+        return self._rules.define_terminal(rf'"\"" {expression} "\""')
+
+    def _define_characters(self, ranges: Ranges) -> str:
+        return self._rules.define_terminal(format_characters(ranges))
+
+    def _define_class(self, expression: str, flags: str) -> str:
+        """Without `flags`, a single character stands for itself."""
+        if (name := self._classes.get((expression, flags))) is None:
+            if len(expression) == 1 and not flags:
+                ranges: Ranges = ((ord(expression), ord(expression)),)
+            else:
+                self._rules.charge_work(_ASCII_CLASS_WORK if is_ascii_class(expression) else _UNICODE_CLASS_WORK)
+                try:
+                    ranges = find_class_ranges(expression, flags)
+                except regex.error:
+                    raise UnsupportedKeywordError(f"a `pattern` has the invalid class `{expression}`") from None
+            name = self._classes[expression, flags] = self._define_characters(ranges)
+        return name
+
+    def _parse_group(self, tokens: deque[str], flags: str, depth: int = 0) -> _Group:
+        """Consume `tokens` up to the parenthesis that closes the group."""
+        if depth > _MAX_GROUP_DEPTH:
+            raise UnsupportedKeywordError(f"a `pattern` nests more than {_MAX_GROUP_DEPTH} groups")
+        alternatives: list[list[_Group | str]] = [[]]
+        while tokens:
+            token, items = tokens.popleft(), alternatives[-1]
+            if token == ")":
+                return _Group(alternatives)
+            if token == "|":
+                alternatives.append([])
+            elif token in _ANCHORS:
+                items.append(_ANCHORS[token])
+            elif match := _GROUP_START.fullmatch(token):
+                items.append(self._parse_group(tokens, flags + (match[1] or ""), depth + 1))
+            elif match := _QUANTIFIER.fullmatch(token):
+                if not items or _QUANTIFIER.fullmatch(tokens[0]):
+                    raise UnsupportedKeywordError("a `pattern` has a quantifier with nothing to repeat")
+                items[-1] = self._repeat_item(items[-1], match)
+            elif _CLASS.fullmatch(token):
+                items.append(self._define_class("(?:.)" if token == "." else token, flags))
+            else:
+                raise UnsupportedKeywordError(f"`{token}` in a `pattern` is not supported")
+        raise UnsupportedKeywordError("a `pattern` has an unmatched `(`")
+
+    def _repeat_item(self, item: _Group | str, quantifier: re.Match[str]) -> _Group | str:
+        if quantifier[0][0] == "?":
+            return _Group([[item], []])
+        expression = self._format_sequence([item], False, False)
+        if quantifier[1] is None:
+            return f"({expression}){quantifier[0][0]}"
+        min_count, max_text = int(quantifier[1]), (quantifier[2] or quantifier[1]).lstrip(",")
+        if max_text and int(max_text) < min_count:
+            raise UnsupportedKeywordError(f"a `pattern` has the invalid quantifier `{quantifier[0]}`")
+        return format_repetition(expression, min_count, int(max_text) if max_text else None)
+
+    def _format_group(self, group: _Group, is_start: bool, is_end: bool) -> str:
+        sequences = (self._format_sequence(items, is_start, is_end) for items in group.alternatives)
+        return self._rules.define_terminal(join_alternatives(sequences))
+
+    def _format_sequence(self, items: list[_Group | str], is_start: bool, is_end: bool) -> str:
+        """At the start or the end of the pattern, any text may precede or follow unless there is an anchor."""
+        while is_start and items[:1] == ["^"]:
+            items, is_start = items[1:], items[1:2] == ["^"]
+        while is_end and items[-1:] == ["$"]:
+            items, is_end = items[:-1], items[-2:-1] == ["$"]
+        parts, any_text = [], f"{self._any_character}*"
+        for index, item in enumerate(items):
+            is_first, is_last = is_start and index == 0, is_end and index == len(items) - 1
+            if item in ("^", "$"):
+                raise UnsupportedKeywordError("an anchor in the middle of a `pattern` is not supported")
+            if isinstance(item, _Group) and item.has_anchor():
+                parts.append(self._format_group(item, is_first, is_last))
+            else:
+                expression = self._format_group(item, False, False) if isinstance(item, _Group) else item
+                parts += [any_text] * is_first + [expression] + [any_text] * is_last
+        return " ".join(parts) or (any_text if is_start or is_end else '""')

@@ -1,0 +1,68 @@
+"""Both sides of a partition accept one idempotent id, with different prompts. No resume joins their tokens."""
+
+import pytest
+from msgspec.structs import replace
+
+from stagewire import VERSION_TAG
+from stagewire.api.health import publish_tag
+from stagewire.entry.errors import UnavailableError
+from tests.support.entry import PRINCIPAL, EntryCluster
+
+
+def submit_record(entry, record):
+    return entry.process.run_until_complete(entry.node.service.submit_request(record, is_idempotent=True))
+
+
+def resume_without_digest(entry):
+    return entry.process.run_until_complete(entry.node.service.resume_request("request", PRINCIPAL, 9))
+
+
+@pytest.mark.parametrize("has_lost_store", [False, True])
+@pytest.mark.parametrize("cause", ["date", "release"])
+def test_resume_is_refused_while_the_other_side_may_have_another_prompt(cause, has_lost_store):
+    with EntryCluster().start(pipeline_count=2) as cluster:
+        cluster.start_entry()
+        cluster.world.run_for(2)
+        first, second = cluster.entries[0], cluster.entries[2]
+        if cause == "release":
+            second.process.run(publish_tag, second.node.membership, VERSION_TAG, "0.0.1")
+            cluster.world.run_for(2)
+        if has_lost_store:
+            cluster.isolate_machines(cluster.entries[3])
+            cluster.wait_until(lambda: first.node.service.actor.stores.roster.lost_stores, 120)
+            cluster.network.heal()
+        stages = [cluster.find_holder(0, index) for index in range(cluster.config.model.stage_count)]
+        hosts = [machine.host for machine in (*cluster.entries[:2], *stages)]
+        cluster.network.partition(hosts, [other.host for other in cluster.live_machines if other.host not in hosts])
+        cluster.world.run_for(30 if has_lost_store else 4)
+        for entry, prompt_length in ((first, 20), (second, 21)):
+            record = cluster.create_record("request", prompt_length=prompt_length, max_tokens=400)
+            state = submit_record(entry, replace(record, has_date=cause == "date"))
+        cluster.wait_until(lambda: len(state.texts) >= 10)
+        with pytest.raises(UnavailableError):
+            resume_without_digest(first)
+
+
+def test_last_of_three_entry_nodes_resumes_a_prompt_with_a_date():
+    with EntryCluster().start() as cluster:
+        first, second, last = cluster.entries
+        state = submit_record(first, replace(cluster.create_record("request", max_tokens=400), has_date=True))
+        cluster.wait_until(lambda: len(state.texts) >= 20)
+        for entry in (first, second):
+            entry.process.kill()
+        assert resume_without_digest(last).token_ids[:10] == state.token_ids[:10]
+
+
+def test_every_entry_node_knows_whether_a_request_exists():
+    with EntryCluster().start() as cluster:
+
+        def list_answers():
+            return [
+                each.process.run_until_complete(each.node.service.has_request("request")) for each in cluster.entries
+            ]
+
+        assert list_answers() == [False] * 3
+        cluster.accept_request(cluster.entries[0], "request")
+        assert list_answers() == [True] * 3
+        cluster.delete_request(cluster.entries[0], "request")
+        assert list_answers() == [False] * 3

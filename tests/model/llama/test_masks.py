@@ -1,0 +1,77 @@
+"""Masks are computed outside the forward pass, and do not depend on when or where."""
+
+import json
+import threading
+from concurrent.futures import Future
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from stagewire.model.interface import Sample, SamplingParams, SamplingState
+
+tiny_models = pytest.importorskip("tests.support.tiny_models")
+masks = pytest.importorskip("stagewire.model.llama.masks")
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory):
+    return tiny_models.TinyModel(tmp_path_factory.mktemp("plain"), "plain")
+
+
+def start_sample(model, grammar):
+    logits = np.zeros(model.encoder.get_vocab_size(), np.float32)
+    sample = model.sampler.start_sample(SamplingState(SamplingParams(9, grammar=grammar), [5], 1), logits)
+    if isinstance(sample, Future):
+        logits[:] = np.nan  # The next sequence reuses the buffer.
+    return sample
+
+
+def test_pass_does_not_wait_for_a_compilation(model, monkeypatch):
+    may_compile, create_matcher = threading.Event(), masks.create_matcher
+    monkeypatch.setattr(masks, "create_matcher", lambda *arguments: may_compile.wait(60) and create_matcher(*arguments))
+    late_sample = start_sample(model, 'start: "x"')
+    assert isinstance(start_sample(model, ""), Sample) and not late_sample.done()
+    may_compile.set()
+    assert late_sample.result().token_id == model.encoder.token_to_id("x")
+
+
+def test_cancelled_sample_costs_no_compilation(model, monkeypatch):
+    may_compile, grammars, create_matcher = threading.Event(), [], masks.create_matcher
+
+    def create_late(tokenizer, grammar):
+        grammars.append(grammar)
+        return may_compile.wait(60) and create_matcher(tokenizer, grammar)
+
+    monkeypatch.setattr(masks, "create_matcher", create_late)
+    samples = [start_sample(model, f'start: "{text}"') for text in "abc"]
+    samples[1].cancel()
+    may_compile.set()
+    samples[2].result()
+    assert grammars == ['start: "a"', 'start: "c"']
+
+
+def test_error_of_a_grammar_is_in_its_future(model):
+    assert isinstance(start_sample(model, "start: absent").exception(), ValueError)
+
+
+def test_evicted_matcher_is_rebuilt_with_the_same_result(model, monkeypatch):
+    schema = {"type": "string", "pattern": r"^(\S+\s+){0,99}\S+$", "maxLength": 300}
+    request = model.parse_request(prompt="Hi", response_format={"type": "json_schema", "schema": schema})
+    text, matchers, create_matcher = json.dumps("ab " * 12 + "c"), [], masks.create_matcher
+
+    def record_matcher(*arguments):
+        matchers.append(create_matcher(*arguments))
+        return matchers[-1]
+
+    monkeypatch.setattr(masks, "create_matcher", record_matcher)
+    monkeypatch.setattr(masks, "SLOW_MASK_S", -1.0)
+    monkeypatch.setattr(masks, "MAX_CACHED_WORK_S", -1.0)
+    output = model.generate(request, text)
+    assert output.text == text and len(matchers) > len(output.token_ids)
+
+
+def test_grammar_that_release_0_3_stored_keeps_its_meaning(model):
+    sampling = SamplingParams(20, grammar='start: %json {"const": "é", "x-guidance": {"whitespace_flexible": false}}')
+    request = SimpleNamespace(sampling=sampling, prompt_ids=[5])
+    assert model.generate(request, r'"\u00e9"').text == '"é"'

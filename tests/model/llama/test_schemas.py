@@ -1,0 +1,259 @@
+"""The grammar of a schema accepts the values that the schema allows, in any spelling, and no others."""
+
+import json
+import random
+from decimal import Decimal
+from fractions import Fraction
+
+import jsonschema
+import pytest
+from hypothesis import assume, given, settings
+from hypothesis import strategies as st
+
+from stagewire.api.errors import ApiError
+
+tiny_models = pytest.importorskip("tests.support.tiny_models")
+
+STRING, INTEGER = {"type": "string"}, {"type": "integer"}
+WEATHER = {"type": "object", "properties": {"unit": STRING, "city": STRING}, "required": ["city"]}
+OPEN_WEATHER = {**WEATHER, "additionalProperties": True}
+WORDS = r"^(\S+\s+){0,99}\S+$"
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory):
+    return tiny_models.TinyModel(tmp_path_factory.mktemp("plain"), "plain")
+
+
+def parse_schema(model, schema, **fields):
+    response_format = {"type": "json_schema", "schema": schema}
+    return model.parse_request(prompt="Hi", response_format=response_format, **fields)
+
+
+def is_copied(model, request, text):
+    """Return whether a model that prefers `text` writes it."""
+    output = model.generate(request, text, max_tokens=len(text.encode()) + 1)
+    return (output.text, output.finish_reason) == (text, "stop")
+
+
+def create_wide_schema(count, is_required):
+    names = [f"p{index}" for index in range(count)]
+    return {"type": "object", "properties": dict.fromkeys(names, INTEGER), "required": names * is_required}
+
+
+@pytest.mark.parametrize(
+    ("schema", "allowed_texts", "refused_texts"),
+    [
+        (STRING, [r'"\u005a\u00fcrich"', r'"a:\/\/b"', r'"\uD83D\ude00"', '"\x7f"'], [r'"\ud83d"', r'"\x41"', '"\n"']),
+        ({"maxLength": 1}, [r'"\ud83d\ude00"', r'"\/"'], [r'"\u0061b"']),
+        (
+            {"enum": ["Zürich", 1.5, [{}]]},
+            [r'"Z\u00FCrich"', "1.50", "1.5e+00", "[ {} ]"],
+            ['"Z"', "15", "[]", r'"Zür\u0069ch"'],
+        ),
+        ({"pattern": r"^\p{Lu}[^/]+/$"}, [r'"\u00dc\n\/"'], [r'"\u00fca/"', r'"A\//"']),
+        ({"pattern": r"(?i)(^a$)|^b|c\d$"}, ['"A"', '"bx"', '"xc1"'], ['"ax"', '"xb"', '"c1x"']),
+        (
+            {"pattern": r"^(a|\ud83d\uDE00|[\ud83d\ude80-\ud83d\udeff]|\\ud83d)$"},
+            ['"😀"', r'"\ud83d\ude81"', r'"\\ud83d"'],
+            ['"😁"'],
+        ),
+        ({"format": "uri"}, [r'"https:\/\/u@[::1]:80\/a?b=%20\u0026c#d"', '"mailto:a@b"'], ['"a b:"', '"/a"']),
+        ({"format": "date-time"}, ['"2024-02-29T23:59:60.5+01:00"'], ['"2100-02-29T00:00:00Z"', '"2024-01-01"']),
+        ({"format": "duration"}, ['"P1Y2DT3S"', '"P2W"'], ['"P"', '"PT"']),
+        ({"format": "email"}, ['"a.b+c@d-e.org"'], ['"a..b@c"']),
+        ({"format": "ipv6"}, ['"::"', '"1::2:3"', '"::ffff:1.2.3.4"'], ['"1::2::3"', '"1:2:3:4:5:6:7"']),
+        ({"exclusiveMinimum": 0}, ["1e-05", "0.10", "25E-7"], ["0", "-0.0", "0e5", "-1e-05"]),
+        ({"minimum": 1, "exclusiveMinimum": True}, ["1.01"], ["1.0"]),
+        ({"multipleOf": 0.25}, ["1.5", "2.0", "1.750", "1.75e1"], ["1.1", "1.25e-1"]),
+        (INTEGER, ["18.0", "1e6", "-" + "9" * 40], ["1.5", "1e-1", "9" * 41, "9e308"]),
+        ({"type": "number"}, ["0." + "3" * 40], ["0." + "3" * 41, "1e1000"]),
+        ({**INTEGER, "nullable": True}, ["null", "18"], ['"18"']),
+        ({"allOf": [{"$ref": "#/$defs/a"}], "nullable": True, "$defs": {"a": {"enum": [1]}}}, ["null", "1"], ["2"]),
+        ({"anyOf": [{"type": "null"}, INTEGER]}, ["null", "1"], ['"a"']),
+        ({"anyOf": [{"not": {}}, INTEGER]}, ["1"], ["null"]),
+        (
+            OPEN_WEATHER,
+            ['{"city": "Rome", "unit": "C"}', '{\n  "note":1,\n  "city":""\n}'],
+            ['{"unit": "C"}', '{"city": "a", "city": "b"}', '{"city": "a", "\\u0075nit": 1}'],
+        ),
+        (OPEN_WEATHER, ['{"a":1,"b":1,"c":1,"d":1,"city":"","e":1}'], ['{"a":1,"b":1,"c":1,"d":1,"e":1,"city":""}']),
+        (
+            WEATHER,
+            ['{"city": "Rome", "unit": "C"}', '{"unit":"","city":""}', '{"city":"","note":1,"unit":""}'],
+            ['{"City": "Rome", "city": ""}', '{"unit": "C"}', '{"city": "a", "\\u0075nit": 1}'],
+        ),
+        ({**WEATHER, "patternProperties": {"^x": INTEGER}}, ['{"x1": 1, "city": ""}'], ['{"x1": "", "city": ""}']),
+        ({"type": "array", "items": {"$ref": "#"}}, ["[[], [[]]]"], ["[[1]]"]),
+        ({"oneOf": [{**WEATHER, "properties": {"city": {"const": name}}} for name in "ab"]}, ['{"city": "b"}'], ["{}"]),
+        (create_wide_schema(500, False), ['{"p499": 1, "p0": 2, "p250": 3}'], ['{"p499": ""}']),
+        (
+            create_wide_schema(60, True),
+            [json.dumps({f"p{index}": 1 for index in [*range(49, -1, -1), *range(59, 49, -1)]})],
+            [json.dumps({f"p{index}": 1 for index in range(59)})],
+        ),
+        ({"pattern": WORDS, "maxLength": 500}, [json.dumps("ab " * 99 + "c")], [json.dumps("ab " * 100 + "c")]),
+    ],
+)
+def test_model_can_write_exactly_the_allowed_values(model, schema, allowed_texts, refused_texts):
+    request = parse_schema(model, schema)
+    assert [text for text in allowed_texts + refused_texts if is_copied(model, request, text)] == allowed_texts
+
+
+@pytest.mark.parametrize(
+    "unsupported",
+    [{"uniqueItems": True}, {"format": "phone"}, {"pattern": "(?=a)"}, {"$ref": "#/absent"}, {"maxItems": "many"}],
+)
+def test_tool_that_is_not_strict_loses_only_the_unsupported_keyword(model, unsupported):
+    tags = {"type": ["array", "string"], "items": STRING, **unsupported}
+    tool = {"type": "function", "name": "f", "parameters": {"properties": {"tags": tags}, "required": ["tags"]}}
+    request = model.parse_request(input="Hi", tools=[tool], tool_choice="required")
+    texts = [f'{{"name": "f", "arguments": {text}}}' for text in ('{"tags": ["a"]}', "{}", '{"tags": [1]}')]
+    assert [is_copied(model, request, text) for text in texts] == [True, False, False]
+
+
+@pytest.mark.parametrize(
+    ("schema", "expected_message"),
+    [
+        ({"pattern": r"\w?" * 16_000}, "`pattern` is longer than 4096"),
+        ({"pattern": WORDS, "maxLength": 100_000}, "`maxLength`"),
+        ({"allOf": [{"anyOf": [{"minimum": index}, {"maximum": index}]} for index in range(40)]}, "too complex"),
+        ({"oneOf": [INTEGER, {"minimum": 0}]}, "overlap"),
+        ({"$ref": "#"}, "cycle"),
+        ({"prefixItems": [{}] * 15_000}, "too complex"),  # Overflowed llguidance's stack.
+        ({**INTEGER, "minimum": 0.1, "maximum": 0.9}, "no output satisfies"),
+    ],
+)
+def test_schema_that_cannot_be_enforced_is_refused_with_the_cause(model, schema, expected_message):
+    with pytest.raises(ApiError, match=expected_message) as raised:
+        parse_schema(model, schema)
+    assert (raised.value.status, raised.value.parameter) == (400, "response_format")
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("pattern", ["^((.{1,20}){1,20}){1,20}$", "^([a-z]{1,20} ?){1,200}$", r"^(\w*\s*){300}$"])
+def test_ambiguous_pattern_is_answered_or_refused(model, pattern):
+    try:
+        request = parse_schema(model, {"pattern": pattern})
+    except ApiError as error:
+        assert "`pattern` or `format` is too expensive" in str(error)
+    else:
+        assert is_copied(model, request, json.dumps("some more words " * 12))
+
+
+KEYS = st.sampled_from(["a", "ab", "é/", ""])
+TEXTS = st.text('ab1/"\\\n\x7fé波😀', max_size=3)
+NUMBERS = st.integers(-12, 12) | st.sampled_from([0.5, -0.25, 1.5, 2.0, 2**-16, 100, 1e20])
+VALUES = st.recursive(
+    st.none() | st.booleans() | NUMBERS | TEXTS,
+    lambda values: st.lists(values, max_size=3) | st.dictionaries(KEYS, values, max_size=3),
+    max_leaves=5,
+)
+COUNTS = st.integers(0, 3)
+TYPE_NAMES = st.sampled_from(["null", "boolean", "integer", "number", "string", "array", "object"])
+PATTERNS = st.sampled_from(["a", "^[^a]", r"^(\d|é|/)*\Z", "^.{2}", r'["\\😀]\Z', r"^\s?[b-波]+"])
+
+
+def list_keywords(schemas):
+    return {
+        "type": TYPE_NAMES | st.lists(TYPE_NAMES, min_size=1, max_size=4, unique=True),
+        "enum": st.lists(VALUES, min_size=1, max_size=4),
+        **dict.fromkeys(["minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"], NUMBERS),
+        "multipleOf": st.sampled_from([1, 2, 10, 0.5, 0.25]),
+        **dict.fromkeys(["minLength", "maxLength", "minItems", "maxItems", "minProperties", "maxProperties"], COUNTS),
+        "pattern": PATTERNS,
+        "required": st.lists(KEYS, max_size=2, unique=True),
+        "properties": st.dictionaries(KEYS, schemas, max_size=3),
+        "patternProperties": st.dictionaries(PATTERNS, schemas, max_size=2),
+        **dict.fromkeys(["items", "additionalProperties"], schemas),
+        **dict.fromkeys(["prefixItems", "anyOf", "allOf"], st.lists(schemas, min_size=1, max_size=2)),
+    }
+
+
+def draw_schemas(schemas):
+    items = st.one_of(st.tuples(st.just(name), values) for name, values in list_keywords(schemas).items())
+    return st.lists(items, min_size=1, max_size=5).map(dict).map(allow_any_key_order)
+
+
+def allow_any_key_order(schema):
+    """The result allows the same values. Without the keyword, required keys precede undeclared ones."""
+    return {"additionalProperties": True} | schema if "required" in schema else schema
+
+
+SCHEMAS = draw_schemas(st.booleans() | draw_schemas(st.booleans()))
+
+
+def spell_value(value, generator):
+    """Return one of the JSON texts of `value`."""
+
+    def join_items(opening, items, closing):
+        space = generator.choice(["", " ", "\n\t"])
+        return opening + space + f"{generator.choice(['', ' '])},{space}".join(items) + space + closing
+
+    if isinstance(value, dict):
+        items = generator.sample(list(value.items()), len(value))
+        return join_items("{", [f"{spell_value(k, generator)}:{spell_value(v, generator)}" for k, v in items], "}")
+    if isinstance(value, list):
+        return join_items("[", [spell_value(item, generator) for item in value], "]")
+    if isinstance(value, str):
+        return '"' + "".join(generator.choice(list_character_spellings(character)) for character in value) + '"'
+    if value is None or isinstance(value, bool):
+        return json.dumps(value)
+    return generator.choice(list_number_spellings(Decimal(repr(value))))
+
+
+def list_character_spellings(character):
+    if character.isascii() and character.isalnum():  # Keys and `enum` values have no escapes for these.
+        return [character]
+    digits = character.encode("utf-16-be").hex(" ", 2).split()
+    escapes = ["".join(rf"\u{convert(item)}" for item in digits) for convert in (str.lower, str.upper)]
+    return [json.dumps(character, ensure_ascii=False)[1:-1].replace("/", slash) for slash in ("/", r"\/")] + escapes
+
+
+def list_number_spellings(number):
+    plain, (mantissa, exponent) = f"{number:f}", f"{number.normalize():e}".split("e")
+    return [plain, plain + ("0" if "." in plain else ".0"), f"{mantissa}e{int(exponent):+03}", f"{mantissa}E{exponent}"]
+
+
+def parse_satisfiable_schema(model, schema, **fields):
+    try:
+        return parse_schema(model, schema, **fields)
+    except ApiError as error:
+        assert "no output satisfies" in str(error)
+        return None
+
+
+@settings(max_examples=150, deadline=None)
+@given(SCHEMAS, st.lists(VALUES, min_size=6, max_size=6), st.integers())
+def test_value_is_copied_if_and_only_if_the_schema_allows_it(model, schema, values, seed):
+    request, validator = parse_satisfiable_schema(model, schema), jsonschema.Draft202012Validator(schema)
+    for value in values + schema.get("enum", []):
+        text = spell_value(value, random.Random(seed))
+        assert (request is not None and is_copied(model, request, text)) == validator.is_valid(value), text
+
+
+DECIMALS = st.builds(lambda digits, power: Decimal(digits).scaleb(power), st.integers(-130, 130), st.integers(-4, 3))
+
+
+@settings(max_examples=100, deadline=None)
+@given(DECIMALS, DECIMALS, st.booleans(), st.sampled_from([None, "1", "0.01", "100", "3", "0.25", "1.5"]), DECIMALS)
+def test_numbers_are_compared_exactly(model, first, second, is_exclusive, factor, other):
+    low, high = sorted([first, second])
+    names = ("exclusiveMinimum", "exclusiveMaximum") if is_exclusive else ("minimum", "maximum")
+    schema = {"type": "number", names[0]: float(low), names[1]: float(high), "multipleOf": factor and float(factor)}
+    request = parse_satisfiable_schema(model, schema)
+    for number in (low, high, other, low.scaleb(1), high.scaleb(-1)):
+        is_allowed = low < number < high if is_exclusive else low <= number <= high
+        is_allowed &= not factor or Fraction(number) % Fraction(factor) == 0
+        for text in list_number_spellings(number.normalize()):
+            assert (request is not None and is_copied(model, request, text)) == is_allowed, text
+
+
+@settings(max_examples=60, deadline=None)
+@given(SCHEMAS, TYPE_NAMES, st.integers(0, 2**32))
+def test_any_logits_reach_no_dead_end_and_keep_the_type(model, schema, type_name, seed):
+    request = parse_satisfiable_schema(model, schema | {"type": type_name}, seed=seed, max_tokens=150)
+    assume(request is not None)
+    output = model.generate(request)
+    if output.finish_reason == "stop":
+        jsonschema.validate(json.loads(output.text), {"type": type_name})
