@@ -78,3 +78,38 @@ def test_invalid_toml_file_names_the_cause_and_not_the_key(tmp_path, text, expec
     with pytest.raises(UsageError, match=expected_message) as raised:
         load_key_file(tmp_path, "keys.toml", text)
     assert FIRST not in str(raised.value)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        f'[keys]\n{FIRST} = "payments"',
+        f"[keys.{FIRST}]\nweight = 2",
+        f'[keys."{SECOND}"]',
+        f"[keys.a]\n{FIRST} = true",
+        f"[keys.{FIRST}]\n[keys.{FIRST}]",
+        f'[keys.{FIRST}]\nkey = "payments"',
+        f'[keys.{FIRST}]\nkey = "{FIRST}"',
+    ],
+)
+def test_key_in_the_place_of_a_name_is_not_quoted(tmp_path, text):
+    with pytest.raises(UsageError) as raised:
+        load_key_file(tmp_path, "keys.toml", text)
+    assert "0123456789" not in str(raised.value)
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        *(f'[keys.a]\nkey = "{FIRST}"', f'[keys.a]\nkey="{FIRST}"', f"payments: {FIRST}", f"payments:\n  {FIRST}"),
+        *("/etc/stagewire/api", "./secrets", "~/secrets", "keys.toml"),
+    ],
+)
+def test_variable_refuses_the_text_or_the_path_of_a_key_file(value):
+    with pytest.raises(UsageError, match="STAGEWIRE_API_KEYS_FILE") as raised:
+        load_api_keys({"STAGEWIRE_API_KEYS": value})
+    assert FIRST not in str(raised.value)
+
+
+def test_variable_accepts_base64_that_starts_with_a_slash():
+    assert load_api_keys({"STAGEWIRE_API_KEYS": f"/{SECOND}\r\n{FIRST},"}) == [ApiKey(f"/{SECOND}"), ApiKey(FIRST)]

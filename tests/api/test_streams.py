@@ -231,4 +231,4 @@ async def test_failure_follows_the_last_event_of_a_client_that_is_ahead(api):
     response = await api.session.get(f"/v1/responses/{state.record.request_id}?stream=true&starting_after=20")
     *events, _ = await read_events(response)
     numbers = {event.name: json.loads(event.data)["sequence_number"] for event in events}
-    assert numbers == {b"response.failed": 21, b"error": 22}
+    assert numbers == {b"response.failed": 2_000_000_000, b"error": 2_000_000_001}

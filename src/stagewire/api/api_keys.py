@@ -1,6 +1,6 @@
 """Reads API keys from the environment, from a file with one key per line, or from a TOML file of named keys.
 
-No error message quotes a line or a value, because it may be a key.
+No error message quotes a line, a value or a long name, because it may be a key.
 """
 
 import os
@@ -24,6 +24,8 @@ UNNAMED_KEY_NAME = "unnamed"
 _COMMENT_PATTERN = re.compile(r"(?:^|\s)#.*")
 _KEY_PATTERN = re.compile(r"""[^\x00-\x20\x7f-\U0010ffff#,;"']*""")
 _NAME_PATTERN = re.compile(r"\w[\w.@-]{0,63}")
+_LONG_WORD_PATTERN = re.compile(rf"""[^\s`'"]{{{MIN_API_KEY_CHARACTERS},}}""")
+_KEY_FILE_PATTERN = re.compile(r"(\.\.?|~\w*)/.*|.*\.(toml|keys|txt)", re.IGNORECASE)
 
 
 class KeyPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -70,10 +72,41 @@ def load_api_keys(environ: Mapping[str, str] = os.environ) -> list[ApiKey]:
             raise UsageError(f"{source}: {error}") from None
     else:
         source = API_KEYS_VARIABLE
-        api_keys = [ApiKey(token) for token in _COMMENT_PATTERN.sub("", text.replace(",", " ")).split()]
+        api_keys = _parse_key_list(text)
     if not api_keys:
         raise UsageError(f"{source} contains no key")
     return api_keys
+
+
+def _parse_key_list(text: str) -> list[ApiKey]:
+    """The text or the path of a key file is refused, because anyone could guess its words."""
+    items = re.split(r"[,\n]", _COMMENT_PATTERN.sub("", text.replace(",", ", ")))
+    tokens = [token for item in items if (token := item.strip())]
+    for number, token in enumerate(tokens, start=1):
+        if _is_path(token):
+            reason = "is a path"
+        elif re.search(r"""[\s"']|:$""", token):
+            reason = "has whitespace or a quote, or ends with a colon"
+        else:
+            continue
+        raise UsageError(
+            f"item {number} of {API_KEYS_VARIABLE} {reason}: separate keys with commas,"
+            f" or set {API_KEYS_VARIABLE}_FILE to the path of a key file"
+        )
+    return list(map(ApiKey, tokens))
+
+
+def _is_path(token: str) -> bool:
+    """A key in base64 may also start with a slash, but not with the name of a directory."""
+    top_directory = re.match(r"/+[^/]+", token)
+    is_in_directory = top_directory is not None and os.path.isdir(top_directory[0])
+    return is_in_directory or os.path.isfile(token) or _KEY_FILE_PATTERN.fullmatch(token) is not None
+
+
+def _redact_keys(text: object) -> str:
+    """Abbreviate each word that is long enough to be a key, unless it is the path of a known field."""
+    known_words = {f"$.{name}" for name in _KeyTable.__struct_fields__}
+    return _LONG_WORD_PATTERN.sub(lambda word: word[0] if word[0] in known_words else f"{word[0][:6]}...", str(text))
 
 
 def _parse_key_lines(text: str) -> list[ApiKey]:
@@ -93,21 +126,24 @@ def _parse_named_keys(text: str) -> list[ApiKey]:
     except msgspec.ValidationError:
         raise UsageError('expected only tables of the form [keys.NAME], each with key = "..."') from None
     except (ValueError, RecursionError) as error:
-        raise UsageError(f"invalid TOML: {error}") from None
+        raise UsageError(f"invalid TOML: {_redact_keys(error)}") from None
     api_keys: dict[str, ApiKey] = {}
     for name, fields in document.keys.items():
+        label = _redact_keys(name)
         if not _NAME_PATTERN.fullmatch(name):
-            raise UsageError(f"the name {name!r:.80} must be 1 to 64 letters, digits or characters of _.@-")
+            raise UsageError(f"the name {label!r:.80} must be 1 to 64 letters, digits or characters of _.@-")
         try:
             table = msgspec.convert(fields, _KeyTable)
         except msgspec.ValidationError as error:
             expected = ", ".join(sorted(_KeyTable.__struct_fields__))
-            raise UsageError(f"[keys.{name}]: {error} (the fields are {expected})") from None
+            raise UsageError(f"[keys.{label}]: {_redact_keys(error)} (the fields are {expected})") from None
         policy = KeyPolicy(**{field_name: getattr(table, field_name) for field_name in KeyPolicy.__struct_fields__})
         for token in [table.key] if isinstance(table.key, str) else table.key:
-            api_key = api_keys.setdefault(token, ApiKey(_check_token(token, f"keys.{name}.key"), name, policy))
+            api_key = api_keys.setdefault(token, ApiKey(_check_token(token, f"keys.{label}.key"), name, policy))
+            if token in name:
+                raise UsageError(f"the name of [keys.{label}] contains its key, but names appear in logs and metrics")
             if api_key.name != name:
-                raise UsageError(f"[keys.{api_key.name}] and [keys.{name}] have the same key")
+                raise UsageError(f"[keys.{_redact_keys(api_key.name)}] and [keys.{label}] have the same key")
     return list(api_keys.values())
 
 

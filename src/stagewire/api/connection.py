@@ -5,6 +5,7 @@ import contextlib
 import logging
 import socket
 import struct
+from time import monotonic
 from typing import cast
 
 from aiohttp import web
@@ -22,10 +23,10 @@ _DISABLED_LOGGER = logging.Logger("stagewire.http", level=logging.CRITICAL + 1)
 
 
 class HttpConnection(web.RequestHandler):
-    """Keeps itself in `connections` while open, and in `idle_connections` while it serves no request."""
+    """Keeps itself in `connections` while open, and in `idle_connections`, with the time, while it is idle."""
 
     def __init__(
-        self, server: web.Server, connections: set["HttpConnection"], idle_connections: dict["HttpConnection", None]
+        self, server: web.Server, connections: set["HttpConnection"], idle_connections: dict["HttpConnection", float]
     ) -> None:
         super().__init__(
             server,
@@ -52,7 +53,7 @@ class HttpConnection(web.RequestHandler):
         self._open_transport = cast(asyncio.Transport, transport)
         self._open_transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
         self._connections.add(self)
-        self._idle_connections[self] = None
+        self._idle_connections[self] = monotonic()
         self._start_head_timer()
 
     def connection_lost(self, exc: BaseException | None) -> None:
@@ -92,7 +93,7 @@ class HttpConnection(web.RequestHandler):
 
     def finish_request(self, *, is_body_complete: bool) -> None:
         if self in self._connections:
-            self._idle_connections[self] = None
+            self._idle_connections[self] = monotonic()
             self._set_reset_on_close(False)
         if is_body_complete:
             self._head_bytes, self._head_suffix = 0, b""

@@ -11,6 +11,7 @@ from msgspec import Meta
 
 from stagewire.api import field_types
 from stagewire.api.errors import InvalidRequestError
+from stagewire.api.json_depth import MAX_JSON_DEPTH, exceeds_depth
 
 Endpoint = Literal["chat", "completions", "responses"]
 
@@ -108,10 +109,8 @@ _IGNORED_FIELDS = frozenset(
 _OBJECT_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _ITEMS_DECODER = msgspec.json.Decoder(list[dict[str, msgspec.Raw]])
 _JSON_DECODER = msgspec.json.Decoder()
-# `strict=False` accepts 6.0 and "6" for an integer.
-_FIELD_DECODERS = {
-    name: msgspec.json.Decoder(field_type | None, strict=False) for name, field_type in _FIELD_TYPES.items()
-}
+# `strict=False` accepts 6.0 and "6" for an integer. With `| None`, it would also decode the string "null" as None.
+_FIELD_DECODERS = {name: msgspec.json.Decoder(field_type, strict=False) for name, field_type in _FIELD_TYPES.items()}
 _SCHEMA_KEY_PATTERN = re.compile(rb'"(?:tools|response_format|format)"|\\u00[5-7]')  # A key may have escapes.
 _NULL = msgspec.Raw(b"null")
 
@@ -187,8 +186,11 @@ class RequestFields:
                 raise create_unsupported_error(name, reason)
 
     def _decode_value(self, name: str, decoder: msgspec.json.Decoder[Any]) -> Any:
-        if name in _STRUCTURED_FIELD_TYPES and len(self._values[name]) > MAX_STRUCTURED_FIELD_BYTES:
-            raise InvalidRequestError(name, f"`{name}` is longer than {MAX_STRUCTURED_FIELD_BYTES} bytes.")
+        if name in _STRUCTURED_FIELD_TYPES:
+            if len(self._values[name]) > MAX_STRUCTURED_FIELD_BYTES:
+                raise InvalidRequestError(name, f"`{name}` is longer than {MAX_STRUCTURED_FIELD_BYTES} bytes.")
+            if exceeds_depth(bytes(self._values[name]), MAX_JSON_DEPTH):
+                raise InvalidRequestError(name, f"`{name}` is nested deeper than {MAX_JSON_DEPTH} levels.")
         try:
             return decoder.decode(self._values[name])
         except (UnicodeError, msgspec.DecodeError, RecursionError) as error:

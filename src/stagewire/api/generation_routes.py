@@ -25,9 +25,9 @@ from stagewire.api.item_references import resolve_references
 from stagewire.api.latency import LatencyMetrics, RequestTimer
 from stagewire.api.parsing import Endpoint, ParsedRequest
 from stagewire.api.quotas import Quotas
-from stagewire.api.rendering import create_format, describe_request, find_last_event_id
-from stagewire.api.sse import DIGEST_HEADER, parse_index, read_last_event_id
-from stagewire.api.streaming import FlushQueue, SseWriter, wait_for_outcome
+from stagewire.api.rendering import create_format, describe_request, find_last_event_id, is_event_unknown
+from stagewire.api.sse import DIGEST_HEADER, FAILURE_SEQUENCE_NUMBER, parse_index, read_last_event_id
+from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, wait_for_outcome
 from stagewire.api.submission import create_record
 from stagewire.entry.errors import EntryError
 from stagewire.entry.records import RequestRecord
@@ -90,6 +90,8 @@ class GenerationRoutes:
         request_id, is_streaming, is_background, record = await self._read_submission(
             request, endpoint, caller, is_resume
         )
+        if is_streaming:
+            check_stream_framing(request)
         with self._quotas.attach_client(request_id):
             if is_resume or record is None:
                 state = await self._resume_request(request, request_id, caller.owner, last_event_id)
@@ -177,16 +179,24 @@ class GenerationRoutes:
 
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
         request_id, owner = self._identify_request(request)
-        last_event_id = read_last_event_id(request.headers)
+        check_stream_framing(request)
+        token_index = last_event_id = read_last_event_id(request.headers)
         starting_after = -1
         if request_id.startswith(REQUEST_ID_PREFIXES["responses"]):
             starting_after = parse_index("starting_after", request.query.get("starting_after"))
-            if starting_after >= 0:
-                found = await _shield_call(self._service.find_request(request_id, owner))
-                last_event_id = find_last_event_id(found.record, last_event_id, starting_after)
-        # -1 stands for a client that has events, but whose token count is unknown.
-        token_index = -1 if last_event_id is None and starting_after >= 0 else last_event_id
-        state = await self._resume_request(request, request_id, owner, token_index)
+        if starting_after >= 0:
+            state = await _shield_call(self._service.find_request(request_id, owner))
+            token_index = last_event_id = find_last_event_id(state.record, last_event_id, starting_after)
+            if token_index is None:  # -1 stands for a client that has events, but whose token count is unknown.
+                token_index = len(state.texts) if is_event_unknown(state, starting_after) else -1
+        if starting_after < FAILURE_SEQUENCE_NUMBER:
+            state = await self._resume_request(request, request_id, owner, token_index)
+        elif state.status not in ("failed", "cancelled"):
+            message = (
+                f"`starting_after` names a failure event, but the response's status is {state.status}. "
+                "Resume after the last event before `response.failed`, or retrieve the whole response."
+            )
+            raise InvalidRequestError("starting_after", message, "invalid_cursor")
         timer = RequestTimer(self._latency, state, None)
         output_format = create_format(state, last_event_id, starting_after)
         stream = SseWriter(request, state, output_format, last_event_id, timer)

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import math
 import resource
 import socket
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from time import monotonic
 from typing import cast
 
 from aiohttp import HttpVersion11, web
@@ -40,7 +42,8 @@ class Listener:
         self._certificate = certificate
         self._read_buffer = memoryview(bytearray(READ_BUFFER_BYTES))
         self._connections: set[HttpConnection] = set()
-        self._idle_connections: dict[HttpConnection, None] = {}  # Longest idle first.
+        self._idle_connections: dict[HttpConnection, float] = {}  # When each became idle. Longest idle first.
+        self._opening_sockets: dict[socket.socket, float] = {}  # When each handshake began. Oldest first.
         self._handshakes: set[asyncio.Task[None]] = set()
         # A quarter of the file descriptors stays available for the request log and for connections between nodes.
         descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
@@ -81,14 +84,26 @@ class Listener:
                 self._loop.remove_reader(self._socket.fileno())
                 self._retry_timer = self._loop.call_later(_ACCEPT_RETRY_DELAY_S, self.start_accepting)
                 return
-            if len(self._connections) + len(self._handshakes) >= self._max_connections:
-                if not self._idle_connections:
-                    client_socket.close()
-                    continue
-                next(iter(self._idle_connections)).abort_connection()
+            is_full = len(self._connections) + len(self._opening_sockets) >= self._max_connections
+            if is_full and not self._evict_connection():
+                client_socket.close()
+                continue
+            self._opening_sockets[client_socket] = monotonic()
             handshake = self._loop.create_task(self._open_connection(client_socket))
             self._handshakes.add(handshake)
             handshake.add_done_callback(self._handshakes.discard)
+
+    def _evict_connection(self) -> bool:
+        """Close the connection that has been idle or in its handshake the longest. Return whether one existed."""
+        connection, idle_since = next(iter(self._idle_connections.items()), (None, math.inf))
+        client_socket, accepted_at = next(iter(self._opening_sockets.items()), (None, math.inf))
+        if connection is not None and idle_since <= accepted_at:
+            connection.abort_connection()
+        elif client_socket is not None:
+            del self._opening_sockets[client_socket]
+            with contextlib.suppress(OSError):  # The transport owns the descriptor, and closes it at the end of file.
+                client_socket.shutdown(socket.SHUT_RDWR)
+        return connection is not None or client_socket is not None
 
     async def _open_connection(self, client_socket: socket.socket) -> None:
         connection = HttpConnection(self._server, self._connections, self._idle_connections)
@@ -101,6 +116,8 @@ class Listener:
             )
         except OSError:
             client_socket.close()
+        finally:
+            self._opening_sockets.pop(client_socket, None)
 
 
 def _render_error(request: web.Request, error: Exception, translate_error: ErrorTranslator) -> web.Response:

@@ -7,13 +7,21 @@ import msgspec
 from stagewire.api.errors import ApiError, InvalidRequestError
 from stagewire.api.field_types import StreamOptions
 from stagewire.api.fields import Endpoint, RequestFields, create_unsupported_error
+from stagewire.api.json_depth import MAX_JSON_DEPTH, exceeds_depth
 from stagewire.api.prompts import PROMPT_FIELDS, UNSUPPORTED_BY_MODEL, create_context_error, encode_prompt
 from stagewire.config import Config, ModelConfig
 from stagewire.model.chat import OutputSyntax, Prompt, is_chat_tokenizer
 from stagewire.model.interface import ModelBackend, SamplingParams, Tokenizer
 from stagewire.model.synthetic_tokenizer import SyntheticTokenizer
 
-__all__ = ["Endpoint", "ParsedRequest", "Presentation", "check_model_id", "parse_generation_request"]
+__all__ = [
+    "Endpoint",
+    "ParsedRequest",
+    "Presentation",
+    "check_model_id",
+    "decode_presentation",
+    "parse_generation_request",
+]
 
 _LIMIT_FIELDS = ("max_output_tokens", "max_completion_tokens", "max_tokens")  # In order of precedence.
 _ECHOED_FIELDS = ("tools", "tool_choice", "parallel_tool_calls", "text", "reasoning", "store", "top_logprobs")
@@ -82,6 +90,13 @@ def parse_generation_request(
         is_stored=fields.read_value("store", True),
         has_date=prompt.has_date,
     )
+
+
+def decode_presentation(encoded: bytes) -> Presentation:
+    """Raises `ValueError`."""
+    if exceeds_depth(encoded, MAX_JSON_DEPTH + 2):  # A parameter is two levels down, in `echoed_fields`.
+        raise ValueError(f"a parameter is nested deeper than {MAX_JSON_DEPTH} levels")
+    return msgspec.json.decode(encoded, type=Presentation)
 
 
 def check_model_id(model_id: str, backend: ModelBackend, aliases: tuple[str, ...] = ()) -> None:

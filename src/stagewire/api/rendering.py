@@ -2,28 +2,33 @@
 
 import msgspec
 
+from stagewire.api.errors import ApiError
 from stagewire.api.formats.completions import CompletionFormat
 from stagewire.api.formats.interface import OutputFormat, get_error
 from stagewire.api.formats.responses import FIRST_TOKEN_SEQUENCE_NUMBER, ResponseFormat
 from stagewire.api.formats.structured_completions import StructuredCompletionFormat
 from stagewire.api.formats.structured_responses import StructuredResponseFormat
-from stagewire.api.parsing import Presentation
+from stagewire.api.parsing import Presentation, decode_presentation
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.requests.request_state import RequestState
-
-_PRESENTATION_DECODER = msgspec.json.Decoder(Presentation)
 
 
 def find_last_event_id(record: RequestRecord, last_event_id: int | None, starting_after: int) -> int | None:
     """Return the index of the last token that a client with the Responses event `starting_after` is known to have."""
-    if starting_after < FIRST_TOKEN_SEQUENCE_NUMBER or _PRESENTATION_DECODER.decode(record.presentation).syntax:
+    if starting_after < FIRST_TOKEN_SEQUENCE_NUMBER or _read_presentation(record).syntax:
         return last_event_id
     return max(last_event_id or 0, starting_after - FIRST_TOKEN_SEQUENCE_NUMBER)
 
 
+def is_event_unknown(state: RequestState, sequence_number: int) -> bool:
+    """Return whether the Responses event `sequence_number` follows the events of all the tokens of `state`."""
+    output_format = create_format(state)
+    return isinstance(output_format, ResponseFormat) and sequence_number >= output_format.count_events()
+
+
 def create_format(state: RequestState, last_event_id: int | None = None, starting_after: int = -1) -> OutputFormat:
     """Return the format for a client that has the token `last_event_id` and the Responses event `starting_after`."""
-    presentation = _PRESENTATION_DECODER.decode(state.record.presentation)
+    presentation = _read_presentation(state.record)
     syntax = presentation.syntax
     if presentation.endpoint != "responses":
         return (
@@ -52,3 +57,15 @@ def describe_request(state: RequestState) -> dict[str, object]:
         "seed": state.record.sampling.seed,
         "created_at": state.record.created_at,
     }
+
+
+def _read_presentation(record: RequestRecord) -> Presentation:
+    """Earlier releases stored presentations that they could not decode."""
+    try:
+        return decode_presentation(record.presentation)
+    except (msgspec.DecodeError, ValueError) as error:
+        message = (
+            f"The stored request has an invalid parameter: {error}. "
+            f"Use GET or DELETE /v1/requests/{record.request_id}, or submit it again."
+        )
+        raise ApiError(422, "invalid_stored_request", message) from None

@@ -16,6 +16,8 @@ DIGEST_HEADER = "X-Request-Digest"
 DONE_FRAME = b"data: [DONE]\n\n"
 KEEP_ALIVE_FRAME = b": keep-alive\n"  # A blank line would make the openai SDK decode an event with empty data.
 KEEP_ALIVE_INTERVAL_S = 5.0
+# Of `response.failed`. Another node may continue a request that a client saw fail, so no token can have this number.
+FAILURE_SEQUENCE_NUMBER = 2_000_000_000
 
 _INDEX_PATTERN = re.compile("-1|[0-9]{1,18}")
 
@@ -29,6 +31,12 @@ def render_error_frames(code: str, message: str, extra_fields: Mapping[str, obje
     payload = {"error": {"message": message, "type": "server_error", "code": code}, **(extra_fields or {})}
     comment = " ".join(message.splitlines()).encode()
     return b"event: error\n: %b\n%b%b" % (comment, render_data_frame(payload), DONE_FRAME)
+
+
+def render_response_error_frames(code: str, message: str) -> bytes:
+    """Return the Responses API's `error` event, followed by `[DONE]`."""
+    fields = {"type": "error", "sequence_number": FAILURE_SEQUENCE_NUMBER + 1, "code": code, "message": message}
+    return render_error_frames(code, message, fields)
 
 
 def parse_index(name: str, value: str | None) -> int:

@@ -7,6 +7,7 @@ from time import monotonic
 
 from aiohttp import HttpVersion11, web
 
+from stagewire.api.errors import InvalidRequestError
 from stagewire.api.formats.interface import OutputFormat
 from stagewire.api.latency import RequestTimer
 from stagewire.api.sse import DIGEST_HEADER, KEEP_ALIVE_FRAME, KEEP_ALIVE_INTERVAL_S, SSE_HEADERS
@@ -129,6 +130,16 @@ class SseWriter:
         if frames and not self._transport.is_closing():
             self._transport.write(b"%x\r\n%b\r\n" % (len(frames), frames) if self._is_chunked else frames)
             self._written_at = now
+
+
+def check_stream_framing(request: web.Request) -> None:
+    """Only a reset marks an HTTP/1.0 body as truncated, and over TLS, nginx takes a reset for the body's end."""
+    if request.version < HttpVersion11 and request.secure:
+        message = (
+            "A stream over HTTPS requires HTTP/1.1, because a truncated HTTP/1.0 stream can look complete. "
+            "In nginx, set `proxy_http_version 1.1;`."
+        )
+        raise InvalidRequestError("stream", message, "unsupported_http_version")
 
 
 async def wait_for_outcome(state: RequestState, timer: RequestTimer) -> Outcome:

@@ -7,10 +7,11 @@ import msgspec
 
 from stagewire.api.authentication import Caller
 from stagewire.api.context import ApiContext
-from stagewire.api.errors import RETRY_HEADERS, ApiError
-from stagewire.api.parsing import Endpoint, ParsedRequest, parse_generation_request
+from stagewire.api.errors import RETRY_HEADERS, ApiError, InvalidRequestError
+from stagewire.api.parsing import Endpoint, ParsedRequest, decode_presentation, parse_generation_request
 from stagewire.entry.models import ServedModel
 from stagewire.entry.records import RequestRecord
+from stagewire.entry.request_log.copies import encode_record
 
 
 def create_record(
@@ -35,7 +36,7 @@ def create_record(
     if model in retiring_models:
         message = "The last pipeline that can serve this request is shutting down."
         raise ApiError(503, "model_retiring", message, parameter="model", headers=RETRY_HEADERS)
-    return parsed, RequestRecord(
+    record = RequestRecord(
         request_id=request_id,
         principal=caller.principal,
         user=parsed.user,
@@ -52,6 +53,17 @@ def create_record(
         has_random_id=not is_idempotent,
         has_date=parsed.has_date,
     )
+    _check_decodable(record)
+    return parsed, record
+
+
+def _check_decodable(record: RequestRecord) -> None:
+    """Constructors validate no type, but every node that reads `record` or its sampling parameters does."""
+    try:
+        msgspec.msgpack.decode(encode_record(record), type=RequestRecord)
+        decode_presentation(record.presentation)
+    except (msgspec.DecodeError, ValueError, TypeError, OverflowError) as error:
+        raise InvalidRequestError(None, f"The request has a value that cannot be stored: {error}.") from None
 
 
 def _choose_model(

@@ -7,7 +7,7 @@ from msgspec.json import encode
 
 from stagewire.api.formats.interface import get_error
 from stagewire.api.parsing import Presentation
-from stagewire.api.sse import DONE_FRAME, render_data_frame, render_error_frames
+from stagewire.api.sse import DONE_FRAME, FAILURE_SEQUENCE_NUMBER, render_data_frame, render_response_error_frames
 from stagewire.entry.records import Outcome
 from stagewire.entry.requests.request_state import RequestState
 
@@ -45,15 +45,14 @@ class ResponseFormat:
         return _TOKEN_TEMPLATE % (index, index + FIRST_TOKEN_SEQUENCE_NUMBER, encode(text), self._token_suffix)
 
     def render_ending(self, outcome: Outcome) -> bytes:
-        sequence_number = self._count_events()
         if outcome.status != "completed":
-            sequence_number = max(sequence_number, self._starting_after + 1)  # The client may have more tokens.
-            code, message = get_error(outcome)
-            fields = {"type": "error", "sequence_number": sequence_number + 1, "code": code, "message": message}
-            failure = self._render_events([("response.failed", {"response": self.build_result()})], sequence_number)
-            return failure + render_error_frames(code, message, fields)
-        status = _get_final_status(outcome)
-        events = self._list_closing_events(status)
+            failure: Event = "response.failed", {"response": self.build_result()}
+            error_frames = render_response_error_frames(*get_error(outcome))
+            return self._render_events([failure], FAILURE_SEQUENCE_NUMBER) + error_frames
+        sequence_number = self.count_events()
+        events = self._list_final_deltas()
+        status = self._get_final_status(outcome)
+        events += self._list_closing_events(status)
         events.append((f"response.{status}", {"response": self.build_result()}))
         return self._render_events(events, sequence_number) + DONE_FRAME
 
@@ -61,7 +60,8 @@ class ResponseFormat:
         state, outcome = self._state, self._state.outcome
         if outcome is None:
             return self._build_response("in_progress" if state.texts or state.status == "running" else "queued")
-        status = _get_final_status(outcome)
+        self._list_final_deltas()
+        status = self._get_final_status(outcome)
         item_status = "completed" if status == "completed" else "incomplete"
         response = self._build_response(status)
         response["output"] = self._build_output(item_status)
@@ -75,7 +75,9 @@ class ResponseFormat:
         if status == "completed":
             response["completed_at"] = int(outcome.finished_at)
         elif status == "incomplete":
-            response["incomplete_details"] = {"reason": "max_output_tokens"}
+            response["incomplete_details"] = {
+                "reason": "max_output_tokens" if outcome.finish_reason == "length" else None
+            }
         elif status == "failed":
             code, message = get_error(outcome)
             response["error"] = {"code": code, "message": message}
@@ -91,15 +93,23 @@ class ResponseFormat:
     def _list_opening_events(self) -> list[Event]:
         return self._list_creation_events() + list_message_events(self._location, "in_progress", "", [])[0]
 
-    def _count_events(self) -> int:
+    def count_events(self) -> int:
         """Return the number of events up to the last token's."""
         return FIRST_TOKEN_SEQUENCE_NUMBER + len(self._state.texts)
 
+    def _list_final_deltas(self) -> list[Event]:
+        """Return the events of the text after the last token. The final status and output depend on this call."""
+        fields = {**self._location, "delta": self._state.final_text, "logprobs": []}
+        return [("response.output_text.delta", fields)] if self._state.final_text else []
+
+    def _get_final_status(self, outcome: Outcome) -> str:
+        return "incomplete" if outcome.status == "completed" and self._is_truncated(outcome) else outcome.status
+
+    def _is_truncated(self, outcome: Outcome) -> bool:
+        return outcome.finish_reason == "length"
+
     def _list_closing_events(self, status: str) -> list[Event]:
-        events = list_message_events(self._location, status, self._state.get_text(), [])[1]
-        if final_text := self._state.final_text:
-            events.insert(0, ("response.output_text.delta", {**self._location, "delta": final_text, "logprobs": []}))
-        return events
+        return list_message_events(self._location, status, self._state.get_text(), [])[1]
 
     def _build_output(self, status: str) -> list[dict[str, object]]:
         return [build_message(self._item_id, status, self._state.get_text(), [])]
@@ -173,7 +183,3 @@ def list_message_events(
 
 def _build_part(text: str, logprobs: Sequence[object]) -> dict[str, object]:
     return {"type": "output_text", "text": text, "annotations": [], "logprobs": logprobs}
-
-
-def _get_final_status(outcome: Outcome) -> str:
-    return "incomplete" if outcome.status == "completed" and outcome.finish_reason == "length" else outcome.status

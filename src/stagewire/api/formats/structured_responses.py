@@ -6,6 +6,7 @@ A token's event follows the events that open and close items, so a sequence numb
 from stagewire.api.formats.answer import Answer
 from stagewire.api.formats.responses import Event, ResponseFormat, build_message, format_item_id, list_message_events
 from stagewire.api.parsing import Presentation
+from stagewire.entry.records import Outcome
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.model.chat import OutputSyntax
 from stagewire.model.logprobs import describe_logprobs
@@ -47,17 +48,22 @@ class StructuredResponseFormat(ResponseFormat):
     def _list_opening_events(self) -> list[Event]:
         return self._list_creation_events()
 
-    def _count_events(self) -> int:
+    def count_events(self) -> int:
         self._parse_tokens(len(self._state.texts))
         return self._sequence_number
 
+    def _list_final_deltas(self) -> list[Event]:
+        self.count_events()
+        return self._list_delta_events(self._answer.parse_ending())
+
+    def _is_truncated(self, outcome: Outcome) -> bool:
+        reason = self._answer.parser.convert_finish_reason(outcome.finish_reason)
+        return reason == "length" or (reason == "stop" and any(item.kind == "call" for item in self._answer.items))
+
     def _list_closing_events(self, status: str) -> list[Event]:
-        events = self._list_delta_events(self._answer.parse_ending())
-        return events + (self._list_item_events(self._open_count - 1, status)[1] if self._open_count else [])
+        return self._list_item_events(self._open_count - 1, status)[1] if self._open_count else []
 
     def _build_output(self, status: str) -> list[dict[str, object]]:
-        self._count_events()
-        self._list_closing_events(status)
         last_index = self._open_count - 1
         return [
             self._build_item(index, "completed" if index < last_index else status) for index in range(last_index + 1)
