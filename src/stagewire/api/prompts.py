@@ -1,11 +1,14 @@
 """Encodes the prompt of a request, and checks it against the model's context."""
 
+import contextlib
+import functools
 import itertools
+from collections.abc import Iterator
 
 from stagewire.api.conversation import read_conversation, read_response_schema
-from stagewire.api.errors import InvalidRequestError
+from stagewire.api.errors import RETRY_HEADERS, ApiError, InvalidRequestError
 from stagewire.api.fields import Endpoint, RequestFields, create_unsupported_error
-from stagewire.model.chat import Conversation, InputError, Prompt, is_chat_tokenizer
+from stagewire.model.chat import Conversation, GrammarCompilation, InputError, Prompt, is_chat_tokenizer
 from stagewire.model.interface import Tokenizer
 
 PROMPT_FIELDS: dict[Endpoint, str] = {"chat": "messages", "responses": "input", "completions": "prompt"}
@@ -23,26 +26,32 @@ _FIELD_SYNONYMS = {
 
 
 def encode_prompt(
-    fields: RequestFields, endpoint: Endpoint, tokenizer: Tokenizer, context_tokens: int, created_at: float | None
+    fields: RequestFields,
+    endpoint: Endpoint,
+    tokenizer: Tokenizer,
+    context_tokens: int,
+    created_at: float | None,
+    is_compilation_deferred: bool = False,
 ) -> Prompt:
+    """The result has a `compile_grammar` only if `is_compilation_deferred`. Both functions raise `ApiError`."""
     name = PROMPT_FIELDS[endpoint]
-    try:
+    with _translate_input_errors(fields, name):
         if endpoint == "completions":
             prompt = _encode_text(fields, tokenizer, context_tokens)
         else:
             conversation = read_conversation(fields, name, created_at)
             _check_prompt_text(name, _join_conversation(conversation), tokenizer, context_tokens)
             prompt = _encode_conversation(conversation, tokenizer)
-    except RecursionError:
-        raise InvalidRequestError(None, "The body is nested too deeply.", "invalid_json") from None
-    except ValueError as error:
-        input_name = error.name if isinstance(error, InputError) else name
-        name = next((item for item in (input_name, *_FIELD_SYNONYMS.get(input_name, ())) if item in fields), name)
-        raise create_unsupported_error(name, f"{UNSUPPORTED_BY_MODEL}: {error}") from None
     if not prompt.token_ids:
         raise InvalidRequestError(name, f"`{name}` encodes to no tokens.", "empty_prompt")
     _check_prompt_length(name, len(prompt.token_ids), context_tokens)
-    return prompt
+    if is_chat_tokenizer(tokenizer) and (token_id := max(prompt.token_ids)) >= tokenizer.vocabulary_size:
+        message = f"`{name}` encodes to the token {token_id}, but the model has {tokenizer.vocabulary_size} tokens."
+        raise InvalidRequestError(name, message)
+    if prompt.compile_grammar is None:
+        return prompt
+    compile_grammar = functools.partial(_run_compilation, prompt.compile_grammar, fields, name)
+    return prompt.attach_grammar(compile_grammar if is_compilation_deferred else compile_grammar())
 
 
 def create_context_error(name: str, context_tokens: int, detail: str) -> InvalidRequestError:
@@ -50,6 +59,28 @@ def create_context_error(name: str, context_tokens: int, detail: str) -> Invalid
     code = "context_length_exceeded"
     message = f"This model's maximum context length is {context_tokens} tokens, with the output ({code}). {detail}"
     return InvalidRequestError(name, message, code)
+
+
+@contextlib.contextmanager
+def _translate_input_errors(fields: RequestFields, name: str) -> Iterator[None]:
+    """`name` is the field to report if the error names none."""
+    try:
+        yield
+    except RecursionError:
+        raise InvalidRequestError(None, "The body is nested too deeply.", "invalid_json") from None
+    except ValueError as error:
+        input_name = error.name if isinstance(error, InputError) else name
+        name = next((item for item in (input_name, *_FIELD_SYNONYMS.get(input_name, ())) if item in fields), name)
+        raise create_unsupported_error(name, f"{UNSUPPORTED_BY_MODEL}: {error}") from None
+
+
+def _run_compilation(compile_grammar: GrammarCompilation, fields: RequestFields, name: str) -> str:
+    try:
+        with _translate_input_errors(fields, name):
+            return compile_grammar()
+    except OSError as error:
+        message = f"This entry node cannot run its schema compiler: {error}."
+        raise ApiError(503, "schema_compiler_unavailable", message, headers=RETRY_HEADERS) from None
 
 
 def _encode_text(fields: RequestFields, tokenizer: Tokenizer, context_tokens: int) -> Prompt:
@@ -65,7 +96,7 @@ def _encode_text(fields: RequestFields, tokenizer: Tokenizer, context_tokens: in
         return Prompt(tokenizer.encode_text(text))
     if not is_chat_tokenizer(tokenizer):
         raise InputError("response_format", "it writes only plain text")
-    return Prompt(tokenizer.encode_text(text), tokenizer.build_json_grammar(schema))
+    return Prompt(tokenizer.encode_text(text)).attach_grammar(tokenizer.build_json_grammar(schema))
 
 
 def _encode_conversation(conversation: Conversation, tokenizer: Tokenizer) -> Prompt:

@@ -1,5 +1,6 @@
 """A conversation with tools, and the optional part of a tokenizer that turns it into a prompt."""
 
+from collections.abc import Callable
 from typing import Any, Literal, Protocol, TypeGuard
 
 import msgspec
@@ -8,6 +9,8 @@ from stagewire.model.interface import Tokenizer
 
 JsonObject = dict[str, Any]
 InputName = Literal["messages", "tools", "response_format", "chat_template_kwargs", "reasoning_effort"]
+# Blocks for up to seconds, and returns a grammar. Raises `InputError`, or `OSError` if the input is not the cause.
+GrammarCompilation = Callable[[], str]
 
 
 class InputError(ValueError):
@@ -41,7 +44,7 @@ class Tool(msgspec.Struct, frozen=True):
     name: str
     description: str
     parameters: JsonObject  # A JSON schema.
-    is_strict: bool = False  # An unsupported schema is an error. Otherwise it admits any object.
+    is_strict: bool = False  # An unsupported keyword is an error. Otherwise it is ignored.
 
 
 class ToolChoice(msgspec.Struct, frozen=True):
@@ -82,6 +85,12 @@ class Prompt(msgspec.Struct, frozen=True):
     grammar: str = ""
     syntax: OutputSyntax | None = None  # None means that all of the output is content.
     has_date: bool = False  # The chat template reads `Conversation.created_at`.
+    compile_grammar: GrammarCompilation | None = None  # If set, its result replaces `grammar`.
+
+    def attach_grammar(self, grammar: str | GrammarCompilation) -> "Prompt":
+        if isinstance(grammar, str):
+            return msgspec.structs.replace(self, grammar=grammar, compile_grammar=None)
+        return msgspec.structs.replace(self, compile_grammar=grammar)
 
 
 class ChatTokenizer(Tokenizer, Protocol):
@@ -96,7 +105,7 @@ class ChatTokenizer(Tokenizer, Protocol):
 
     def encode_conversation(self, conversation: Conversation) -> Prompt: ...
 
-    def build_json_grammar(self, schema: JsonObject) -> str: ...
+    def build_json_grammar(self, schema: JsonObject) -> str | GrammarCompilation: ...
 
 
 def is_chat_tokenizer(tokenizer: Tokenizer) -> TypeGuard[ChatTokenizer]:

@@ -58,6 +58,14 @@ class OutputParser:
         self._depth = 0  # Of the JSON objects in the arguments.
         self._is_in_string = self._is_escaped = False
 
+    @property
+    def has_truncated_call(self) -> bool:
+        """Whether the text so far ends after the marker of a call, or inside its header or its arguments."""
+        if self._parse_section != self._parse_separator:
+            return self._parse_section == self._parse_arguments
+        openings = filter(None, ["{", self._syntax.call_start and self._syntax.call_start.text])
+        return not self.items or self.items[-1].kind != "call" or any(text in self._held_text for text in openings)
+
     def convert_finish_reason(self, reason: str | None) -> str | None:
         """A call that a stop string or the token limit truncated does not count."""
         has_calls = bool(self.items) and self.items[-1].kind == "call" and self._depth == 0

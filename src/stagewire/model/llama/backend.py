@@ -39,7 +39,7 @@ class TransformersBackend:
         return self._fingerprints.has_same_files(fingerprint)
 
     def load_tokenizer(self) -> TransformersTokenizer:
-        return TransformersTokenizer(self._files)
+        return TransformersTokenizer(self._files, self._architecture.vocab_size)
 
     def load_stage(self, stage_index: int) -> StageModel:
         """A later call ends this one at its next tensor and waits for that, so two stages never fill memory at once."""

@@ -3,13 +3,13 @@
 import hashlib
 
 import msgspec
-from llguidance import LLTokenizer
 from tokenizers import Tokenizer
 
 from stagewire.model.chat import ChatMessage, Conversation, InputError, JsonObject, Marker, OutputSyntax, Prompt
 from stagewire.model.llama.chat_template import ChatTemplate
 from stagewire.model.llama.control_tokens import ChatEncoder
-from stagewire.model.llama.grammar import GrammarBuilder
+from stagewire.model.llama.grammar import GrammarSource
+from stagewire.model.llama.grammar_process import GrammarCompiler
 from stagewire.model.llama.tool_syntax import (
     GENERIC,
     PROBE_CALL_MESSAGES,
@@ -24,14 +24,14 @@ _REASONING_START, _REASONING_END = "<think>", "</think>"
 
 class ChatFormat:
     def __init__(
-        self, template: ChatTemplate, encoder: Tokenizer, chat_encoder: ChatEncoder, grammar_tokenizer: LLTokenizer
+        self, template: ChatTemplate, encoder: Tokenizer, chat_encoder: ChatEncoder, grammar_compiler: GrammarCompiler
     ) -> None:
         self._template = template
         self._chat_encoder = chat_encoder
         token_ids = chat_encoder.token_ids
         self._tool_syntax = detect_tool_syntax(template, token_ids)
-        call_token_ids = [token_ids[text] for text in self._tool_syntax.control_tokens]
-        self._grammar_builder = GrammarBuilder(grammar_tokenizer, self._tool_syntax, call_token_ids)
+        self._call_token_ids = call_token_ids = tuple(token_ids[text] for text in self._tool_syntax.control_tokens)
+        self._grammar_compiler = grammar_compiler
 
         def create_marker(token_id: int) -> Marker:
             return Marker(token_id, encoder.decode([token_id]))
@@ -63,11 +63,13 @@ class ChatFormat:
         )
         token_ids = self._chat_encoder.encode_text(text)
         syntax = self._select_syntax(conversation, text.rstrip())
-        grammar = ""
-        if choice.tools or conversation.response_schema is not None:
-            grammar = self._grammar_builder.build_grammar(choice, conversation.response_schema, syntax)
         has_date = "strftime_now" in self._template.variable_names
-        return Prompt(token_ids, grammar, None if syntax == OutputSyntax() else syntax, has_date)
+        prompt = Prompt(token_ids, "", None if syntax == OutputSyntax() else syntax, has_date)
+        if not choice.tools and conversation.response_schema is None:
+            return prompt
+        schema = None if choice.is_required else conversation.response_schema
+        source = GrammarSource(schema, choice, syntax, self._tool_syntax, self._call_token_ids)
+        return prompt.attach_grammar(self._grammar_compiler.prepare_grammar(source))
 
     def _describe_message(self, message: ChatMessage) -> JsonObject:
         description: JsonObject = message.flatten()

@@ -2,7 +2,6 @@
 
 import functools
 import json
-from collections.abc import Sequence
 
 import msgspec
 from llguidance import LLTokenizer
@@ -11,45 +10,45 @@ from stagewire.model.chat import InputError, InputName, JsonObject, OutputSyntax
 from stagewire.model.llama.matcher import check_grammar, walk_grammar
 from stagewire.model.llama.schema.compiler import SchemaCompiler
 from stagewire.model.llama.schema.rules import RuleSet, SchemaError
-from stagewire.model.llama.tool_syntax import ToolSyntax, format_header_expression
+from stagewire.model.llama.tool_syntax import GENERIC, ToolSyntax, format_header_expression
 
 MAX_SCHEMA_CHARACTERS = 2**16
 MAX_OBJECT_KEYS = 500
 MAX_SCHEMA_DEPTH = 128
 _MAX_REASON_CHARACTERS = 300
-_CACHED_GRAMMAR_COUNT = 32  # An agent sends the same tools with each request.
+
+
+class GrammarSource(msgspec.Struct, frozen=True):
+    schema: JsonObject | None
+    choice: ToolChoice = ToolChoice()
+    syntax: OutputSyntax = OutputSyntax()
+    tool_syntax: ToolSyntax = GENERIC
+    control_token_ids: tuple[int, ...] = ()  # Of `tool_syntax.control_tokens`.
+
+    @property
+    def input_name(self) -> InputName:
+        return "tools" if self.schema is None else "response_format"
 
 
 class GrammarBuilder:
     """Each grammar is compiled once here, so that an unsupported one is refused before the request is accepted."""
 
-    def __init__(self, tokenizer: LLTokenizer | None, tool_syntax: ToolSyntax, token_ids: Sequence[int]) -> None:
-        """`token_ids` are those of `tool_syntax.control_tokens`."""
+    def __init__(self, tokenizer: LLTokenizer, source: GrammarSource) -> None:
         self._tokenizer = tokenizer
-        self._tool_syntax = tool_syntax
-        self._control_rules = [f"<[{token_id}]>" for token_id in token_ids]
-        self._compile_cached = functools.lru_cache(_CACHED_GRAMMAR_COUNT)(self._compile_grammar)
+        self._source = source
+        self._tool_syntax = source.tool_syntax
+        self._control_rules = [f"<[{token_id}]>" for token_id in source.control_token_ids]
 
-    def build_grammar(self, choice: ToolChoice, schema: JsonObject | None, syntax: OutputSyntax) -> str:
-        return self._compile_cached(msgspec.json.encode((choice, None if choice.is_required else schema, syntax)))
-
-    def _compile_grammar(self, arguments: bytes) -> str:
-        choice, schema, syntax = msgspec.json.decode(arguments, type=tuple[ToolChoice, JsonObject | None, OutputSyntax])
-        input_name: InputName = "tools" if schema is None else "response_format"
-        try:
-            if self._tokenizer is None:
-                raise SchemaError("the model's tokenizer is neither byte-level nor has a byte fallback")
+    def build_grammar(self) -> str:
+        """Raises `InputError`. A schema can end the process, so a node calls this only through `GrammarCompiler`."""
+        choice, schema, syntax = self._source.choice, self._source.schema, self._source.syntax
+        with _translate_schema_error(self._source.input_name):
             compiler = SchemaCompiler(rules := RuleSet(functools.partial(walk_grammar, self._tokenizer)))
-            symbols = {} if schema is None else {"value": compiler.compile_schema(_check_size(schema), is_strict=True)}
-            input_name = "tools" if choice.tools else input_name
+            symbols = {} if schema is None else {"value": compiler.compile_schema(schema, is_strict=True)}
             symbols |= {f"arguments{index}": _compile_tool(compiler, tool) for index, tool in enumerate(choice.tools)}
             lines = [self._format_grammar(choice, schema, syntax), *(": ".join(item) for item in symbols.items())]
             grammar = "\n".join([*lines, *rules.list_definitions(" ".join(symbols.values()))])
             check_grammar(self._tokenizer, grammar)
-        except SchemaError as error:
-            raise InputError(input_name, str(error)[:_MAX_REASON_CHARACTERS]) from None
-        except RecursionError:
-            raise InputError(input_name, "a schema is nested too deeply, or a `$ref` is only a cycle") from None
         return grammar
 
     def _format_grammar(self, choice: ToolChoice, schema: JsonObject | None, syntax: OutputSyntax) -> str:
@@ -89,25 +88,39 @@ class GrammarBuilder:
                 header = f'{format_header_expression([tool.name])} " "?'
                 rules += [f"header{index}: HEADER{index}", rf"HEADER{index}: /[ \n]{{0,2}}/ {header}"]
             else:
-                lexemes = ["{", '"name"', ": ", f'"{tool.name}"', ", ", f'"{syntax.arguments_key}"', ": "]
+                # The last lexeme is longer than a value's key, so the lexer selects it, and only a call can continue.
+                lexemes = ["{", '"name"', ": ", f'"{tool.name}"', ", ", f'"{syntax.arguments_key}": ']
                 rules.append(f"header{index}: {' '.join(map(json.dumps, lexemes))}")
         return rules
 
 
-def _compile_tool(compiler: SchemaCompiler, tool: Tool) -> str:
+def check_schema_sizes(source: GrammarSource) -> None:
+    """Check the limits that need no compilation. Raises `InputError`."""
+    with _translate_schema_error("response_format"):
+        _check_size(source.schema or {})
+    for tool in source.choice.tools:
+        with _translate_schema_error("tools", tool):
+            _check_size(tool.parameters)
+
+
+@contextlib.contextmanager
+def _translate_schema_error(input_name: InputName, tool: Tool | None = None) -> Iterator[None]:
     try:
-        return compiler.compile_schema(
-            _check_size(tool.parameters) | {"type": "object"}, is_strict=tool.is_strict, is_object=True
-        )
+        yield
     except SchemaError as error:
-        raise SchemaError(f"in the schema of {tool.name!r}: {error}") from None
+        reason = f"in the schema of {tool.name!r}: {error}" if tool else str(error)
+        raise InputError(input_name, reason[:_MAX_REASON_CHARACTERS]) from None
 
 
-def _check_size(schema: JsonObject) -> JsonObject:
+def _compile_tool(compiler: SchemaCompiler, tool: Tool) -> str:
+    with _translate_schema_error("tools", tool):
+        return compiler.compile_schema(tool.parameters | {"type": "object"}, is_strict=tool.is_strict, is_object=True)
+
+
+def _check_size(schema: JsonObject) -> None:
+    _check_shape(schema, MAX_SCHEMA_DEPTH)
     if len(json.dumps(schema, ensure_ascii=False)) > MAX_SCHEMA_CHARACTERS:
         raise SchemaError(f"the schema is longer than {MAX_SCHEMA_CHARACTERS} characters")
-    _check_shape(schema, MAX_SCHEMA_DEPTH)
-    return schema
 
 
 def _check_shape(value: object, remaining_depth: int) -> None:

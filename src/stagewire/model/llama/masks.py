@@ -10,10 +10,12 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from llguidance import LLMatcher, LLTokenizer
 
+from stagewire.model.fork_server import STACK_BYTES
 from stagewire.model.llama.matcher import create_matcher, replay_tokens
 
 SLOW_MASK_S = 0.003  # Above the cost of visiting a vocabulary, a mask's time goes into building lexer states.
 MAX_CACHED_WORK_S = 1.0  # Of all sequences together. A second of slow masks leaves up to about 100 MiB of states.
+_THREAD_STACK_BYTES = 4 * STACK_BYTES  # The entry node compiled the grammar within `STACK_BYTES`.
 
 
 class SequenceMasks:
@@ -34,6 +36,7 @@ class MaskScheduler:
 
     def __init__(self, tokenizer: LLTokenizer) -> None:
         self._tokenizer = tokenizer
+        threading.stack_size(_THREAD_STACK_BYTES)  # It applies to all later threads. Only used pages cost memory.
         self._compile_executor, self._slow_executor, self._quick_executor = (
             ThreadPoolExecutor(1, f"grammar-{name}") for name in ("compile", "slow", "quick")
         )

@@ -61,7 +61,6 @@ def walk_grammar(tokenizer: LLTokenizer, grammar: str, fuel: int, mask_count: in
         if index + 1 < mask_count:
             token_id = int(token_ids[index * _TOKEN_STRIDE % len(token_ids)])
             for _ in range(_TOKENS_PER_MASK if index else 1):
-                time.sleep(0)
                 is_consumed = matcher.try_consume_tokens([token_id])
                 if is_consumed and matcher.is_accepting():
                     matcher.rollback(1)

@@ -9,6 +9,7 @@ from xxhash import xxh3_64_intdigest
 
 from stagewire.model.interface import Sample, SamplingParams, SamplingState, wait_for_sample
 from stagewire.model.llama.files import TOKENIZER_FILE, ModelFiles
+from stagewire.model.llama.grammar_vocabulary import create_grammar_tokenizer
 from stagewire.model.llama.masks import MaskScheduler, SequenceMasks
 from stagewire.model.llama.matcher import unpack_mask
 from stagewire.model.llama.token_weights import (
@@ -20,7 +21,7 @@ from stagewire.model.llama.token_weights import (
     sort_largest,
     sum_weights,
 )
-from stagewire.model.llama.vocabulary import create_grammar_tokenizer, load_encoder, read_eos_token_ids
+from stagewire.model.llama.vocabulary import load_encoder, read_eos_token_ids
 from stagewire.model.logprobs import TokenLogprob, encode_logprobs
 
 _MIN_TEMPERATURE = 1e-5

@@ -1,17 +1,25 @@
 """The model's own tokenizer and chat templates."""
 
+import sys
 from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
 
-from stagewire.model.chat import ChatMessage, Conversation, InputError, JsonObject, OutputSyntax, Prompt, ToolChoice
+from stagewire.model.chat import (
+    ChatMessage,
+    Conversation,
+    GrammarCompilation,
+    InputError,
+    JsonObject,
+    Prompt,
+)
 from stagewire.model.llama.chat_format import ChatFormat
 from stagewire.model.llama.chat_template import load_chat_templates
 from stagewire.model.llama.control_tokens import ChatEncoder
 from stagewire.model.llama.files import ModelFiles
-from stagewire.model.llama.grammar import GrammarBuilder
-from stagewire.model.llama.tool_syntax import GENERIC
-from stagewire.model.llama.vocabulary import create_grammar_tokenizer, load_encoder, read_eos_token_ids
+from stagewire.model.llama.grammar import GrammarSource
+from stagewire.model.llama.grammar_process import GrammarCompiler
+from stagewire.model.llama.vocabulary import load_encoder, read_eos_token_ids
 
 _REPLACEMENT_CHARACTER = "\ufffd"
 
@@ -43,16 +51,16 @@ class IncrementalDetokenizer:
 class TransformersTokenizer:
     """A `ChatTokenizer`. Safe to call from several threads."""
 
-    def __init__(self, files: ModelFiles) -> None:
+    def __init__(self, files: ModelFiles, embedding_count: int = sys.maxsize) -> None:
+        """`embedding_count` is the number of tokens that the weights have. The tokenizer's files may list more."""
         self._encoder = encoder = load_encoder(files)
-        self.vocabulary_size: int = encoder.get_vocab_size()
+        self.vocabulary_size: int = min(encoder.get_vocab_size(), embedding_count)
         self._context_ids = encoder.encode("a", add_special_tokens=False).ids
-        grammar_tokenizer = create_grammar_tokenizer(encoder, read_eos_token_ids(files))
-        self.has_token_bytes = grammar_tokenizer is not None
-        self._grammar_builder = GrammarBuilder(grammar_tokenizer, GENERIC, ())
+        self._grammar_compiler = GrammarCompiler(encoder, read_eos_token_ids(files))
+        self.has_token_bytes = self._grammar_compiler.has_token_bytes
         chat_encoder = ChatEncoder(encoder)
         self._chat_formats = {
-            name: ChatFormat(template, encoder, chat_encoder, grammar_tokenizer)
+            name: ChatFormat(template, encoder, chat_encoder, self._grammar_compiler)
             for name, template in load_chat_templates(files).items()
         }
 
@@ -71,8 +79,8 @@ class TransformersTokenizer:
             raise InputError("messages", "the model has no chat template: use /v1/completions")
         return chat_format.encode_conversation(conversation)
 
-    def build_json_grammar(self, schema: JsonObject) -> str:
-        return self._grammar_builder.build_grammar(ToolChoice(), schema, OutputSyntax())
+    def build_json_grammar(self, schema: JsonObject) -> str | GrammarCompilation:
+        return self._grammar_compiler.prepare_grammar(GrammarSource(schema))
 
     def create_detokenizer(self) -> IncrementalDetokenizer:
         return IncrementalDetokenizer(self._encoder.decode, self._context_ids)

@@ -3,7 +3,6 @@
 import re
 
 import msgspec
-from llguidance import LLTokenizer
 from tokenizers import AddedToken, Tokenizer
 
 from stagewire.errors import UsageError
@@ -78,14 +77,3 @@ def describe_encoder(encoder: Tokenizer) -> JsonObject:
     """Return the JSON document of `encoder`. The vocabulary and the merges stay undecoded."""
     document: JsonObject = msgspec.json.decode(encoder.to_str(), type=dict[str, msgspec.Raw])
     return {**document, "added_tokens": msgspec.json.decode(document["added_tokens"])}
-
-
-def create_grammar_tokenizer(encoder: Tokenizer, eos_token_ids: list[int]) -> LLTokenizer | None:
-    """Return the vocabulary in which no text matches a control token, or None if tokens are not byte strings."""
-    document = describe_encoder(encoder)
-    for token in document["added_tokens"]:
-        token["special"] = is_control_token(token)
-    try:
-        return LLTokenizer(msgspec.json.encode(document).decode(), eos_token=eos_token_ids or None)
-    except ValueError:
-        return None

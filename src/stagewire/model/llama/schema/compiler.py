@@ -1,8 +1,9 @@
 """Combines the keywords of a schema. llguidance's own compiler accepts only one spelling of each value."""
 
+import contextlib
 import functools
 import itertools
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from decimal import Decimal
 from typing import Any, TypeVar
 
@@ -19,6 +20,7 @@ from stagewire.model.llama.schema.strings import StringTerminals
 Branch = tuple[Node, ...]  # A value must satisfy each node, whose combining keywords have been expanded.
 T = TypeVar("T")
 
+MAX_REFERENCE_DEPTH = 256  # Of nested values or combined schemas, followed through `$ref`.
 _NODE_WORK = 30
 _NULL = Node(type="null")
 _OBJECT = {"type": "object"}
@@ -36,6 +38,7 @@ class SchemaCompiler:
         self._symbols: dict[frozenset[Node], str | None] = {}
         self._recursive_symbols: set[str | None] = set()
         self._unchecked_choices: list[list[list[Branch]]] = []
+        self._depth = 0
 
     def compile_schema(self, schema: JsonObject, *, is_strict: bool, is_object: bool = False) -> str:
         """Return the name of the schema's rule. Raises `SchemaError`."""
@@ -51,6 +54,19 @@ class SchemaCompiler:
             raise SchemaError("no output satisfies it")
         self._rules.check_rule_count(symbol)
         return symbol
+
+    @contextlib.contextmanager
+    def _enter_level(self) -> Iterator[None]:
+        if self._depth > MAX_REFERENCE_DEPTH:
+            raise SchemaError(
+                f"the schema is nested deeper than {MAX_REFERENCE_DEPTH} levels through `$ref`, "
+                "or a `$ref` is only a cycle"
+            )
+        self._depth += 1
+        try:
+            yield
+        finally:
+            self._depth -= 1
 
     def _compile_value(self, schemas: Iterable[Schema]) -> str | None:
         branches = self._combine_branches(map(self._expand_schema, schemas))
@@ -69,7 +85,8 @@ class SchemaCompiler:
             return [] if schema is False else [()]
         if id(schema) not in self._branches:
             self._rules.charge_work(_NODE_WORK)
-            self._branches[id(schema)] = schema, self._expand_node(self._document.read_node(schema))
+            with self._enter_level():
+                self._branches[id(schema)] = schema, self._expand_node(self._document.read_node(schema))
         return self._branches[id(schema)][1]
 
     def _expand_node(self, node: Node) -> list[Branch]:
@@ -106,7 +123,8 @@ class SchemaCompiler:
             self._recursive_symbols.add(self._symbols[key])
             return self._symbols[key]
         name = self._symbols[key] = self._rules.create_rule_name()
-        alternatives = list(filter(None, self._list_alternatives(branch)))
+        with self._enter_level():
+            alternatives = list(filter(None, self._list_alternatives(branch)))
         if name not in self._recursive_symbols:
             self._symbols[key] = self._rules.define_choice(alternatives) if alternatives else None
         elif alternatives:

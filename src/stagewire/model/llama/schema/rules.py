@@ -2,14 +2,12 @@
 
 import itertools
 import re
-import time
 from collections.abc import Callable, Iterable
 
 MAX_WORK = 1_000_000  # A unit is one character of a definition, or about a microsecond of other work.
 # Of one schema, with each group as a rule. llguidance recurses through them, and overflows its stack from 2,500.
 _MAX_RULE_COUNT = 1_200
 _TOO_COMPLEX = "the schemas are too complex: use fewer patterns, bounds, alternatives or properties"
-_YIELD_INTERVAL_WORK = 500
 _MASK_WORK = 400
 _CHECK_FUELS = (50_000, 2_000_000)  # Few terminals need the second, and the budget allows few.
 _FUEL_PER_WORK = 8
@@ -38,10 +36,6 @@ class RuleSet:
         self._work = 0
 
     def charge_work(self, work: int) -> None:
-        if self._work % _YIELD_INTERVAL_WORK + work >= _YIELD_INTERVAL_WORK:
-            time.sleep(
-                0
-            )  # Releases the GIL, for which the event loop would otherwise wait 5 ms after each system call.
         self._work += work
         if self._work > MAX_WORK:
             raise SchemaError(_TOO_COMPLEX)

@@ -1,0 +1,76 @@
+"""Compiles grammars in child processes, because llguidance's fuel bounds neither all of its work nor its stack."""
+
+import functools
+import sys
+import threading
+from collections import OrderedDict
+from collections.abc import Callable
+
+import msgspec
+from tokenizers import Tokenizer
+
+from stagewire.model.chat import GrammarCompilation, InputError, InputName
+from stagewire.model.fork_server import MAX_CPU_TIME_S, MAX_MEMORY_MIB, ForkServer, JobAbortedError, serve_jobs
+from stagewire.model.llama.grammar import GrammarBuilder, GrammarSource
+from stagewire.model.llama.grammar_vocabulary import create_grammar_tokenizer
+
+_CACHED_GRAMMAR_COUNT = 32  # An agent sends the same tools with each request.
+_RECURSION_LIMIT = 5_000  # `SchemaCompiler` uses up to 8 frames for each level of a schema.
+_SETUP_DECODER = msgspec.msgpack.Decoder(tuple[str, list[int]])
+_RESULT_DECODER = msgspec.json.Decoder(str | tuple[InputName, str])  # A grammar, or the arguments of an `InputError`.
+
+
+class GrammarCompiler:
+    """Thread-safe."""
+
+    def __init__(self, encoder: Tokenizer, eos_token_ids: list[int]) -> None:
+        self.has_token_bytes = create_grammar_tokenizer(encoder, eos_token_ids) is not None
+        self._server = ForkServer(__name__, lambda: msgspec.msgpack.encode((encoder.to_str(), eos_token_ids)))
+        self._grammars: OrderedDict[bytes, str] = OrderedDict()
+        self._lock = threading.Lock()
+
+    def prepare_grammar(self, source: GrammarSource) -> str | GrammarCompilation:
+        """Return the grammar if it is cached. Does not block. Raises `InputError`."""
+        if not self.has_token_bytes:
+            raise InputError(source.input_name, "the model's tokenizer is neither byte-level nor has a byte fallback")
+        job = msgspec.json.encode(source)
+        with self._lock:
+            if job not in self._grammars:
+                return functools.partial(self._compile_grammar, job, source.input_name)
+            self._grammars.move_to_end(job)
+            return self._grammars[job]
+
+    def _compile_grammar(self, job: bytes, input_name: InputName) -> str:
+        if grammar := self._grammars.get(job):
+            return grammar
+        try:
+            result: str | tuple[InputName, str] = _RESULT_DECODER.decode(self._server.run_job(job))
+        except (JobAbortedError, msgspec.DecodeError):
+            limits = f"{MAX_CPU_TIME_S} s of CPU time, {MAX_MEMORY_MIB} MiB of memory or its stack"
+            raise InputError(input_name, f"the schemas are too complex: their compilation exceeds {limits}") from None
+        if not isinstance(result, str):
+            raise InputError(*result)
+        with self._lock:
+            self._grammars[job] = result
+            if len(self._grammars) > _CACHED_GRAMMAR_COUNT:
+                self._grammars.popitem(last=False)
+        return result
+
+
+def _create_job_handler(setup: bytes) -> Callable[[bytes], bytes]:
+    document, eos_token_ids = _SETUP_DECODER.decode(setup)
+    tokenizer = create_grammar_tokenizer(Tokenizer.from_str(document), eos_token_ids)
+
+    def handle_job(job: bytes) -> bytes:
+        try:
+            builder = GrammarBuilder(tokenizer, msgspec.json.decode(job, type=GrammarSource))
+            return msgspec.json.encode(builder.build_grammar())
+        except InputError as error:
+            return msgspec.json.encode((error.name, str(error)))
+
+    return handle_job
+
+
+if __name__ == "__main__":
+    sys.setrecursionlimit(_RECURSION_LIMIT)
+    serve_jobs(_create_job_handler)
