@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import json
 import socket
 import subprocess
 from urllib.parse import urlsplit
@@ -7,9 +8,10 @@ from urllib.parse import urlsplit
 import pytest
 
 from stagewire.client import AsyncClient, proxy
-from stagewire.entry.errors import OverloadedError
+from stagewire.client.events import EventParser
+from stagewire.entry.errors import OverloadedError, UnavailableError
 from stagewire.entry.records import Outcome
-from tests.support.http_api import create_session, run_proxy_process, serve_scripted_api
+from tests.support.http_api import API_KEY, create_session, run_proxy_process, serve_scripted_api
 from tests.support.transport import wait_until
 
 BODY = {"prompt": "Hello", "max_tokens": 3, "stream": True}
@@ -127,3 +129,62 @@ async def test_foreign_origin_is_forwarded_only_to_entry_nodes_that_check_keys(a
     async with serve_scripted_api(api_keys=[]) as keyless_api, open_proxy_session(keyless_api.url) as session:
         assert (await session.get("/v1/models", headers=headers)).status == 403
         assert (await session.get("/v1/models")).status == 200
+
+
+async def send_raw_request(api, head):
+    async with AsyncClient(api.url) as client, proxy.serve_proxy(client, "127.0.0.1:0") as listener:
+        reader, writer = await asyncio.open_connection("127.0.0.1", listener.port)
+        body = json.dumps(BODY)
+        headers = f"Host: localhost\r\nAuthorization: Bearer {API_KEY}\r\nContent-Length: {len(body)}"
+        with contextlib.closing(writer):
+            writer.write(f"POST /v1/completions {head}\r\n{headers}\r\n\r\n{body}".encode("latin-1"))
+            return await asyncio.wait_for(reader.read(), 20)
+
+
+async def test_http_1_0_stream_is_closed_despite_keep_alive(api):
+    assert (await send_raw_request(api, "HTTP/1.0\r\nConnection: keep-alive")).endswith(b"[DONE]\n\n")
+
+
+async def test_idempotency_key_that_cannot_be_forwarded_is_refused(api):
+    response = await send_raw_request(api, "HTTP/1.0\r\nIdempotency-Key: order-é")
+    assert b" 400 " in response and b"`Idempotency-Key`" in response
+    assert not api.service.states
+
+
+@pytest.mark.parametrize(
+    ("route", "field", "event_type"), [("completions", "prompt", None), ("responses", "input", "error")]
+)
+async def test_refused_resume_ends_the_stream_with_the_refusal(api, route, field, event_type):
+    api.service.is_automatic = False
+    async with open_proxy_session(api.url) as session:
+        response = await session.post(f"/v1/{route}", json={field: "Hello", "stream": True})
+        api.context.authenticator.set_keys([])
+        (await api.service.submissions.get()).detach_clients()
+        event = json.loads(EventParser().parse_chunk(await response.read())[-2].data)
+    assert (event.get("type"), event["error"]["code"]) == (event_type, "invalid_api_key")
+    assert "API key" in event["error"]["message"]
+
+
+@pytest.mark.parametrize("error", [ConnectionResetError(), UnavailableError("insufficient_entry_nodes", "No quorum.")])
+async def test_delete_that_fails_over_reports_its_own_success(api, error):
+    delete_request = api.service.delete_request
+
+    async def delete_without_answer(*arguments):
+        await delete_request(*arguments)
+        raise error
+
+    api.service.delete_request = delete_without_answer
+    async with open_proxy_session(api.url, api.url.replace("127.0.0.1", "localhost")) as session:
+        request_id = (await session.post("/v1/responses", json={"input": "Hi"})).headers["X-Request-Id"]
+        response = await session.delete(f"/v1/responses/{request_id}?stream=true")
+        assert await response.json() == {"id": request_id, "object": "response", "deleted": True}
+    async with open_proxy_session(api.url) as session:
+        assert (await session.delete(f"/v1/responses/{request_id}")).status == 404
+
+
+async def test_client_resumes_a_response(api):
+    response = await api.session.post("/v1/responses", json={"input": "Hi", "max_tokens": 3, "ignore_eos": True})
+    result = await response.json()
+    async with AsyncClient(api.url, API_KEY) as client, client.resume_stream(result["id"]) as stream:
+        assert await stream.read_text() == result["output"][0]["content"][0]["text"]
+    assert (stream.finish_reason, stream.usage.completion_tokens) == ("length", 3)

@@ -2,7 +2,9 @@
 
 import contextlib
 import importlib
+import io
 import re
+import secrets
 import sys
 from typing import Annotated
 
@@ -14,6 +16,7 @@ from stagewire.transport.keys import read_secret
 
 # Generated text must not send escape sequences to the terminal.
 _CONTROL_CHARACTERS = re.compile("[\x00-\x08\x0b-\x1f\x7f-\x9f]")
+_INVALID_INPUT_STATUSES = (400, 403, 404, 413)
 
 Messages = list[dict[str, str]]
 
@@ -26,15 +29,22 @@ def run_chat(
     system: Annotated[str | None, typer.Option(help="The system prompt.")] = None,
     max_tokens: Annotated[int | None, typer.Option(min=1, help="The token limit of each answer.")] = None,
     temperature: Annotated[float, typer.Option(min=0, max=2, help="0 selects greedy decoding.")] = 0.0,
-    seed: Annotated[int | None, typer.Option(help="The sampling seed. Default: a new one for each answer.")] = None,
+    seed: Annotated[
+        int | None,
+        typer.Option(
+            help="The sampling seed. Default: a new one for each answer of a real model, 0 for the synthetic one."
+        ),
+    ] = None,
 ) -> None:
     """Chat with a running cluster. The API key is read from STAGEWIRE_API_KEY."""
-    options = GenerationOptions(temperature=temperature)
+    options = GenerationOptions(temperature=temperature, cache_salt=secrets.token_hex(16))  # Caches its own turns.
     if seed is not None:
         options["seed"] = seed
     if max_tokens is not None:
         options["max_tokens"] = max_tokens
     initial_messages = [{"role": "system", "content": system}] if system else []
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")  # The locale may lack a character of the answer.
     try:
         with Client(entries, read_secret("STAGEWIRE_API_KEY")) as client:
             if prompt is None and sys.stdin.isatty():
@@ -45,9 +55,12 @@ def run_chat(
     except UnicodeError as error:
         raise UsageError(f"the prompt is not valid UTF-8: {error}") from None
     except ClientError as error:
-        if isinstance(error, StatusError) and error.status == 401:
+        status = error.status if isinstance(error, StatusError) else None
+        if status == 401:
             raise UsageError("the entry nodes require a valid API key in STAGEWIRE_API_KEY") from None
-        raise UsageError(str(error)) from None
+        if status in _INVALID_INPUT_STATUSES:
+            raise UsageError(str(error)) from None
+        raise SystemExit(f"error: {' '.join(str(error).splitlines())}") from None
 
 
 def _run_conversation(client: Client, initial_messages: Messages, options: GenerationOptions) -> None:

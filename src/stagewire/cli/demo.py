@@ -6,6 +6,7 @@ import statistics
 import threading
 import time
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -15,14 +16,17 @@ from rich.console import Console
 from rich.live import Live
 from rich.table import Table
 
+from stagewire.api.errors import ApiError
 from stagewire.api.parsing import parse_generation_request
 from stagewire.cli.cluster_options import PipelinesOption, interrupt_on_termination
 from stagewire.cli.options import ConfigOption
 from stagewire.client import AsyncClient, ClientError
 from stagewire.config import Config, load_config
+from stagewire.errors import UsageError
 from stagewire.launcher.event_logs import select_events
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.model.backends import create_backend
+from stagewire.model.interface import ModelBackend
 from stagewire.model.reference import ReferenceModel
 
 PROMPTS = (
@@ -58,11 +62,13 @@ def run_demo(config_path: ConfigOption = None, pipeline_count: PipelinesOption =
     interrupt_on_termination()
     console = Console(markup=False, highlight=False, emoji=False)
     config = load_config(config_path)
-    is_slow = create_backend(config.model).is_blocking
-    max_tokens = min(OUTPUT_TOKENS, config.model.default_output_tokens)
-    sampling = {"max_tokens": max_tokens, "min_tokens": max_tokens, "temperature": 0}
+    backend = create_backend(config.model)
+    is_slow = backend.is_blocking
     prompts = PROMPTS[: SLOW_MODEL_STREAM_COUNT if is_slow else None]
-    streams = [_Stream({"messages": [{"role": "user", "content": prompt}], **sampling}) for prompt in prompts]
+    bodies = [{"messages": [{"role": "user", "content": prompt}]} for prompt in prompts]
+    max_tokens = min(OUTPUT_TOKENS, _compute_output_limit(bodies, backend, config))
+    sampling = {"max_tokens": max_tokens, "min_tokens": max_tokens, "temperature": 0}
+    streams = [_Stream({**body, **sampling}) for body in bodies]
     cluster = LocalCluster(config, pipeline_count=pipeline_count)
     console.print(f"Starting {cluster.describe_shape()}")
     with cluster:
@@ -89,6 +95,18 @@ def run_demo(config_path: ConfigOption = None, pipeline_count: PipelinesOption =
     console.print(
         f"PASS: all {len(streams)} streams are byte-identical to the single-process reference", style="bold green"
     )
+
+
+def _compute_output_limit(bodies: Sequence[object], backend: ModelBackend, config: Config) -> int:
+    """Return the most tokens that the configuration and the context allow each of `bodies` by default."""
+    tokenizer = backend.load_tokenizer()
+    try:
+        requests = [
+            parse_generation_request(msgspec.json.encode(body), None, backend, tokenizer, config) for body in bodies
+        ]
+    except ApiError as error:
+        raise UsageError(f"the configured model refuses the demo's prompts: {error}") from None
+    return min(request.sampling.max_tokens for request in requests)
 
 
 def _render_streams(streams: list[_Stream], width: int) -> Table:

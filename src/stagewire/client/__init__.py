@@ -2,7 +2,14 @@
 
 from stagewire.client.async_client import AsyncClient
 from stagewire.client.entry_pool import HttpResponse
-from stagewire.client.errors import ClientError, ProtocolError, StatusError, StreamError, UnreachableError
+from stagewire.client.errors import (
+    ClientClosedError,
+    ClientError,
+    ProtocolError,
+    StatusError,
+    StreamError,
+    UnreachableError,
+)
 from stagewire.client.event_stream import EventStream
 from stagewire.client.events import ServerEvent
 from stagewire.client.sync_client import Client, SyncTokenStream
@@ -11,6 +18,7 @@ from stagewire.client.token_stream import GenerationOptions, Token, TokenStream,
 __all__ = [
     "AsyncClient",
     "Client",
+    "ClientClosedError",
     "ClientError",
     "EventStream",
     "GenerationOptions",

@@ -9,10 +9,10 @@ from urllib.parse import quote
 import msgspec
 
 from stagewire.api.sse import DIGEST_HEADER
-from stagewire.client.entry_monitor import Entry
 from stagewire.client.entry_pool import EntryPool, HttpResponse, parse_entry_url
-from stagewire.client.errors import ProtocolError, StatusError
+from stagewire.client.errors import ProtocolError
 from stagewire.client.event_stream import EventStream
+from stagewire.client.http_call import HttpCall
 from stagewire.client.token_stream import GenerationOptions, TokenStream
 from stagewire.errors import UsageError
 
@@ -28,7 +28,7 @@ def parse_entry_urls(entry_urls: str | Sequence[str]) -> list[str]:
 
 
 class AsyncClient:
-    """Spreads requests over `entry_urls`. An accepted stream is resumed for up to `resume_timeout_s` after a loss."""
+    """Spreads requests over `entry_urls`. A request is resumed for up to `resume_timeout_s` after a loss."""
 
     def __init__(
         self,
@@ -105,17 +105,8 @@ class AsyncClient:
         idempotency_key: str | None = None,
     ) -> HttpResponse:
         """Send a non-streaming request, with failover. A status of 400 or above raises `StatusError`."""
-        pool = self._get_pool()
         headers = self._build_headers(body, api_key, idempotency_key)
-
-        async def send(entry: Entry) -> HttpResponse:
-            async with pool.session.request(method, entry.url + path, data=body, headers=headers) as response:
-                content = await response.read()
-            if response.status >= 400:
-                raise StatusError(response.status, response.headers, content)
-            return HttpResponse(response.status, response.headers, content)
-
-        return await pool.try_entries(send)
+        return await HttpCall(self._get_pool(), method, path, body, headers, self._resume_timeout_s).fetch_response()
 
     async def get_request(self, request_id: str) -> dict[str, Any]:
         return await self._fetch_json("GET", f"/v1/requests/{quote(request_id, safe='')}")

@@ -9,14 +9,16 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 from urllib.parse import urlsplit
+from weakref import WeakSet
 
 import aiohttp
 
 from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, EntryMonitor, Health
-from stagewire.client.errors import ClientError, StatusError, UnreachableError
+from stagewire.client.errors import ClientClosedError, ClientError, StatusError, UnreachableError
 from stagewire.errors import UsageError
 from stagewire.transport.sockets import configure_stream_socket
 
+CALL_TIMEOUT_S = 30.0  # For one node to answer a call that waits for no token.
 FALLBACK_PERIOD_S = 2.0  # After the healthier nodes refused a request, an unhealthy one keeps its own for this long.
 
 T = TypeVar("T")
@@ -40,6 +42,11 @@ def parse_entry_url(text: str) -> str:
     if not is_valid:
         raise UsageError(f"{text!r} is not an entry node URL such as http://127.0.0.1:8000")
     return url.rstrip("/").removesuffix("/v1")
+
+
+def release_frames(error: BaseException) -> None:
+    """aiohttp raises one shared exception object, whose traceback would keep each request's prompt and key."""
+    error.__traceback__ = error.__context__ = None
 
 
 def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
@@ -70,10 +77,15 @@ class EntryPool:
         self.session = _create_session(ssl_context)
         self.entries = [Entry(url) for url in urls]
         self.monitor = EntryMonitor(self.entries, _create_session(ssl_context))
+        self.stream_responses: WeakSet[aiohttp.ClientResponse] = WeakSet()
+        self.is_closed = False
         self._rotation = random.randrange(len(urls))
 
     async def close(self) -> None:
+        self.is_closed = True
         await self.monitor.close()
+        for response in list(self.stream_responses):  # Closing only the session would not wake their readers.
+            response.close()
         await self.session.close()
 
     async def try_entries(
@@ -86,7 +98,7 @@ class EntryPool:
         self._rotation += 1
         remaining = list(entries or self.entries)
         last_error: ClientError | None = None
-        while remaining:
+        while remaining and not self.is_closed:
             best_health = max(entry.health for entry in remaining)
             candidates = [entry for entry in remaining if entry.health == best_health]
             entry = preferred if preferred in candidates else candidates[self._rotation % len(candidates)]
@@ -96,13 +108,16 @@ class EntryPool:
             try:
                 return await self._send_abortably(entry, send)
             except StatusError as error:
-                if error.status < 500 or error.headers.get("x-should-retry") == "false":
+                if not error.is_retryable:
                     raise
                 self.monitor.start_probe(entry)  # A healthy node answers 503 for a request beyond a partition.
                 last_error = error
             except CONNECTION_ERRORS as error:
                 entry.health = Health.UNREACHABLE
                 last_error = last_error or _describe_connection_error(entry.url, error)
+                release_frames(error)
+        if self.is_closed:
+            raise ClientClosedError
         assert last_error is not None
         raise last_error
 

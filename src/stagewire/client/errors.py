@@ -22,6 +22,13 @@ class UnreachableError(ClientError):
     """No entry node answered."""
 
 
+class ClientClosedError(ClientError):
+    """The client was closed before or during the call."""
+
+    def __init__(self) -> None:
+        super().__init__("the client is closed")
+
+
 class ProtocolError(ClientError):
     """An entry node sent a malformed event, or a token out of order."""
 
@@ -49,3 +56,8 @@ class StatusError(ClientError):
         self.body = body
         self.code = detail.code
         self.message = detail.message
+
+    @property
+    def is_retryable(self) -> bool:
+        """Whether another entry node, or a later attempt, may succeed."""
+        return self.status >= 500 and self.headers.get("x-should-retry") != "false"

@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Mapping
+from collections import deque
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Self
 
@@ -11,13 +12,13 @@ import msgspec
 
 from stagewire.api.sse import DIGEST_HEADER
 from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, Health
-from stagewire.client.entry_pool import EntryPool
+from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, release_frames
 from stagewire.client.errors import ClientError, StatusError, UnreachableError
 from stagewire.client.events import EventOrder, EventParser, ServerEvent
+from stagewire.client.retry import RetrySchedule
 
 # An entry node sends a keep-alive every 5 s, so this timeout finds a single dead connection to a live node.
 _STREAM_TIMEOUT = aiohttp.ClientTimeout(total=None, sock_connect=5, sock_read=12)
-_MAX_BACKOFF_S = 0.5
 
 
 class ConnectionRecord(msgspec.Struct, omit_defaults=True):
@@ -60,15 +61,14 @@ class EventStream:
         self._path = path
         self._body = body
         self._headers = headers
-        self._resume_timeout_s = resume_timeout_s
+        self._retries = RetrySchedule(resume_timeout_s)
         self._connection: _Connection | None = None
         self._hedge: asyncio.Task[_Connection | None] | None = None
         self._last_entry: Entry | None = None
         # The query of a GET may set the first index, as `starting_after` does.
         self._order = EventOrder(last_event_id, is_first_index_known="?" not in path)
         self._is_finished = False
-        self._backoff_s = 0.0
-        self._resume_deadline: float | None = None
+        self._unread_events: deque[ServerEvent] = deque()
 
     @property
     def last_event_id(self) -> int | None:
@@ -81,10 +81,15 @@ class EventStream:
     async def __aexit__(self, *exception_info: object) -> None:
         self.close()
 
-    async def __aiter__(self) -> AsyncIterator[ServerEvent]:
-        while events := await self.read_events():
-            for event in events:
-                yield event
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> ServerEvent:
+        if not self._unread_events:
+            self._unread_events = deque(await self.read_events())
+        if not self._unread_events:
+            raise StopAsyncIteration
+        return self._unread_events.popleft()
 
     def close(self) -> None:
         """Disconnect. The request is not cancelled."""
@@ -94,6 +99,9 @@ class EventStream:
 
     async def read_events(self) -> list[ServerEvent]:
         """Return at least one event, or none at the end of the stream."""
+        if self._unread_events:
+            events, self._unread_events = list(self._unread_events), deque()
+            return events
         while not self._is_finished:
             if self._order.error:
                 raise self._order.error
@@ -107,7 +115,8 @@ class EventStream:
         try:
             chunk, connection.unread_chunk = connection.unread_chunk or await connection.response.content.readany(), b""
             connection.record.is_truncated = not chunk
-        except CONNECTION_ERRORS:
+        except CONNECTION_ERRORS as error:
+            release_frames(error)
             chunk = b""
         if self._is_finished:  # Another task closed the stream.
             return []
@@ -118,7 +127,7 @@ class EventStream:
         entry.record_chunk(self._start_hedge, is_first=not connection.has_events)
         events = self._order.accept_events(connection.parser.parse_chunk(chunk))
         if events or chunk.startswith(b":"):
-            self._resume_deadline = None
+            self._retries.record_success()
         if events:
             connection.has_events = True
             self._cancel_hedge()  # It started before these events.
@@ -133,15 +142,15 @@ class EventStream:
 
     async def _open_connection(self, entry: Entry) -> _Connection:
         path, body, headers = self._path, self._body, dict(self._headers)
-        if self.request_id and body is not None:
-            path, body = f"/v1/requests/{self.request_id}/stream", None
         if self.last_event_id is not None:
             headers["Last-Event-ID"] = str(self.last_event_id)
             if digest := self.response_headers.get(DIGEST_HEADER):
                 headers[DIGEST_HEADER] = digest
-        response = await self._pool.session.request(
-            "GET" if body is None else "POST", entry.url + path, data=body, headers=headers, timeout=_STREAM_TIMEOUT
-        )
+        async with asyncio.timeout(2 * CALL_TIMEOUT_S):  # `sock_read` starts only after the upload.
+            response = await self._pool.session.request(
+                "GET" if body is None else "POST", entry.url + path, data=body, headers=headers, timeout=_STREAM_TIMEOUT
+            )
+        self._pool.stream_responses.add(response)
         if response.status != 200:
             async with response:
                 if response.status == 404 and self.connections:
@@ -154,6 +163,8 @@ class EventStream:
     def _adopt_connection(self, connection: _Connection) -> None:
         self.response_headers = connection.response.headers
         self.request_id = self.request_id or self.response_headers.get("X-Request-Id")
+        if self.request_id and self._body is not None:
+            self._path, self._body = f"/v1/requests/{self.request_id}/stream", None
         self.connections.append(connection.record)
         self._connection, self._last_entry = connection, connection.entry
         self._order.discard_held_events()
@@ -213,18 +224,11 @@ class EventStream:
 
     async def _resume(self) -> None:
         """Try every entry node once: immediately after a loss, and with backoff from then on."""
-        if self._resume_deadline is None:
-            self._resume_deadline = time.monotonic() + self._resume_timeout_s
-            self._backoff_s = 0.025
-        elif time.monotonic() > self._resume_deadline:
-            raise UnreachableError(f"no entry node resumed {self.request_id} within {self._resume_timeout_s:g} s")
-        else:
-            await asyncio.sleep(self._backoff_s)
-            self._backoff_s = min(2 * self._backoff_s, _MAX_BACKOFF_S)
+        await self._retries.wait_for_retry(str(self.request_id))
         try:
             await self._connect()
         except UnreachableError:
             pass
         except StatusError as error:
-            if error.status < 500 and error.status != 429:
+            if not error.is_retryable and error.status != 429:
                 raise

@@ -7,11 +7,11 @@ from collections.abc import AsyncIterator, Mapping
 from time import monotonic
 
 import msgspec
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 
-from stagewire.api.authentication import check_local_origin, read_bearer_token
+from stagewire.api.authentication import REQUEST_ID_PREFIXES, check_local_origin, read_bearer_token
 from stagewire.api.body_reader import BodyReader
-from stagewire.api.errors import RETRY_HEADERS, ApiError
+from stagewire.api.errors import RETRY_HEADERS, ApiError, InvalidRequestError
 from stagewire.api.listener import Listener, serve_routes
 from stagewire.api.sse import (
     DIGEST_HEADER,
@@ -20,6 +20,7 @@ from stagewire.api.sse import (
     SSE_HEADERS,
     read_last_event_id,
     render_error_frames,
+    render_response_error_frames,
 )
 from stagewire.client.async_client import AsyncClient
 from stagewire.client.errors import ClientError, StatusError, UnreachableError
@@ -44,6 +45,7 @@ class _Proxy:
 
     async def forward_request(self, request: web.Request) -> web.StreamResponse:
         await self._check_access(request)
+        _check_header_encoding(request)
         path = str(request.rel_url)
         api_key = read_bearer_token(request)
         idempotency_key = request.headers.get("Idempotency-Key")
@@ -97,7 +99,12 @@ class _ForwardedError(ApiError):
     """An entry node's error response, unchanged."""
 
     def __init__(self, error: StatusError) -> None:
-        super().__init__(error.status, "", "", headers=_select_headers(error.headers))
+        super().__init__(
+            error.status,
+            error.code or "invalid_entry_response",
+            error.message or str(error),
+            headers=_select_headers(error.headers),
+        )
         self._body = error.body
 
     def render_body(self) -> bytes:
@@ -121,6 +128,8 @@ async def serve_proxy(client: AsyncClient, http_address: str) -> AsyncIterator[L
 
 async def _relay_stream(request: web.Request, stream: EventStream) -> web.StreamResponse:
     response = web.StreamResponse(headers={**SSE_HEADERS, **_select_headers(stream.response_headers)})
+    if request.version < HttpVersion11:
+        response.force_close()  # Only the close ends the body.
     await response.prepare(request)
     written_at = monotonic()
 
@@ -142,13 +151,26 @@ async def _relay_stream(request: web.Request, stream: EventStream) -> web.Stream
             await write_frames(b"".join([event.raw for event in events]))
     except ClientError as error:
         failure = _translate_error(error)
-        await write_frames(render_error_frames(failure.code, failure.message))
+        is_response = (stream.request_id or "").startswith(REQUEST_ID_PREFIXES["responses"])
+        render_frames = render_response_error_frames if is_response else render_error_frames
+        await write_frames(render_frames(failure.code, failure.message))
     finally:
         keep_alive_task.cancel()
     return response
 
 
+def _check_header_encoding(request: web.Request) -> None:
+    """aiohttp cannot send bytes that are not UTF-8, and dropping them would make different keys equal."""
+    for name in ("Authorization", "Idempotency-Key", DIGEST_HEADER):
+        try:
+            request.headers.get(name, "").encode()
+        except UnicodeError:
+            raise InvalidRequestError(name, f"The proxy forwards `{name}` only if it is ASCII or UTF-8.") from None
+
+
 def _is_streaming(request: web.Request, body: bytes) -> bool:
+    if request.method == "DELETE":
+        return False
     if request.method != "POST":
         return request.path.endswith("/stream") or request.query.get("stream", "").lower() in ("true", "1")
     try:

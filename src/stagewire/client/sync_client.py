@@ -1,35 +1,22 @@
 """The blocking client: `AsyncClient` on an event loop in a background thread."""
 
-import asyncio
+import contextlib
 import ssl
-import threading
-from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
-from typing import Any, Self, TypeVar, Unpack
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any, Self, Unpack
 
 from stagewire.client.async_client import DEFAULT_RESUME_TIMEOUT_S, AsyncClient
+from stagewire.client.errors import ClientClosedError
+from stagewire.client.loop_thread import LoopThread
 from stagewire.client.token_stream import GenerationOptions, TokenStream, Usage
-
-T = TypeVar("T")
-
-
-def _run_in_loop(loop: asyncio.AbstractEventLoop, function: Callable[[], Awaitable[T]]) -> T:
-    async def call_function() -> T:
-        return await function()
-
-    future = asyncio.run_coroutine_threadsafe(call_function(), loop)
-    try:
-        return future.result()
-    finally:
-        future.cancel()  # After KeyboardInterrupt.
 
 
 class SyncTokenStream:
     """An accepted request. Iteration yields pieces of text, and raises `StreamError` if the request fails."""
 
-    def __init__(self, loop: asyncio.AbstractEventLoop, create_stream: Callable[[], TokenStream]) -> None:
+    def __init__(self, loop: LoopThread, create_stream: Callable[[], TokenStream]) -> None:
         self._loop = loop
-        self._stream = _run_in_loop(loop, lambda: create_stream().__aenter__())
-        self._texts = aiter(self._stream)
+        self._stream = loop.run_function(lambda: create_stream().__aenter__())
 
     @property
     def request_id(self) -> str | None:
@@ -50,7 +37,7 @@ class SyncTokenStream:
         self.close()
 
     def __iter__(self) -> Iterator[str]:
-        while (text := _run_in_loop(self._loop, lambda: anext(self._texts, None))) is not None:
+        while (text := self._loop.run_function(lambda: anext(self._stream, None))) is not None:
             yield text
 
     def read_text(self) -> str:
@@ -59,7 +46,8 @@ class SyncTokenStream:
 
     def close(self) -> None:
         """Disconnect. The request is not cancelled."""
-        _run_in_loop(self._loop, self._stream.__aexit__)
+        with contextlib.suppress(ClientClosedError):
+            self._loop.run_function(self._stream.__aexit__)
 
 
 class Client:
@@ -74,9 +62,7 @@ class Client:
         ssl_context: ssl.SSLContext | None = None,
     ) -> None:
         self._client = AsyncClient(entry_urls, api_key, resume_timeout_s=resume_timeout_s, ssl_context=ssl_context)
-        self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, name="stagewire-client", daemon=True)
-        self._thread.start()
+        self._loop = LoopThread()
 
     def __enter__(self) -> Self:
         return self
@@ -85,13 +71,8 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        if self._loop.is_closed():
-            return
-        _run_in_loop(self._loop, self._client.close)
-        _run_in_loop(self._loop, self._loop.shutdown_asyncgens)
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
-        self._loop.close()
+        """Calls and streams in other threads raise `ClientClosedError`. No request is cancelled."""
+        self._loop.close(self._client.close)
 
     def stream_chat(
         self,
@@ -115,13 +96,13 @@ class Client:
         return SyncTokenStream(self._loop, lambda: self._client.resume_stream(request_id, last_event_id))
 
     def get_request(self, request_id: str) -> dict[str, Any]:
-        return _run_in_loop(self._loop, lambda: self._client.get_request(request_id))
+        return self._loop.run_function(lambda: self._client.get_request(request_id))
 
     def cancel_request(self, request_id: str) -> dict[str, Any]:
-        return _run_in_loop(self._loop, lambda: self._client.cancel_request(request_id))
+        return self._loop.run_function(lambda: self._client.cancel_request(request_id))
 
     def delete_request(self, request_id: str) -> dict[str, Any]:
-        return _run_in_loop(self._loop, lambda: self._client.delete_request(request_id))
+        return self._loop.run_function(lambda: self._client.delete_request(request_id))
 
     def get_cluster(self) -> dict[str, Any]:
-        return _run_in_loop(self._loop, self._client.get_cluster)
+        return self._loop.run_function(self._client.get_cluster)

@@ -1,6 +1,7 @@
-"""Decode the events of a chat or text completion into tokens."""
+"""Decode the events of a chat completion, a text completion or a response into tokens."""
 
-from collections.abc import AsyncIterator, Sequence
+from collections import deque
+from collections.abc import Sequence
 from typing import NamedTuple, Self, TypedDict
 
 import msgspec
@@ -50,10 +51,26 @@ class _Choice(msgspec.Struct, gc=False):
     finish_reason: str | None = None
 
 
+class _ResponseUsage(msgspec.Struct):
+    input_tokens: int
+    output_tokens: int
+    input_tokens_details: PromptTokenDetails | None = None
+
+
+class _Response(msgspec.Struct):
+    status: str
+    usage: _ResponseUsage | None = None
+    incomplete_details: dict[str, str | None] | None = None
+
+
 class _Chunk(msgspec.Struct, gc=False):
     choices: tuple[_Choice, ...] = ()
     usage: Usage | None = None
     error: ErrorDetail | None = None
+    # The fields of a Responses API event.
+    type: str = ""
+    delta: str = ""
+    response: _Response | None = None
 
 
 _CHUNK_DECODER = msgspec.json.Decoder(_Chunk)
@@ -68,6 +85,8 @@ class TokenStream:
         self.usage: Usage | None = None
         self.final_text = ""  # Text outside any token: a possible stop prefix, released at the end of the sequence.
         self._error: ErrorDetail | None = None
+        self._unread_tokens: deque[Token] = deque()
+        self._is_final_text_read = False
 
     @property
     def request_id(self) -> str | None:
@@ -80,12 +99,18 @@ class TokenStream:
     async def __aexit__(self, *exception_info: object) -> None:
         self.events.close()
 
-    async def __aiter__(self) -> AsyncIterator[str]:
-        while tokens := await self.read_tokens():
-            for token in tokens:
-                yield token.text
-        if self.final_text:
-            yield self.final_text
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> str:
+        if not self._unread_tokens:
+            self._unread_tokens = deque(await self.read_tokens())
+        if self._unread_tokens:
+            return self._unread_tokens.popleft().text
+        if self._is_final_text_read or not self.final_text:
+            raise StopAsyncIteration
+        self._is_final_text_read = True
+        return self.final_text
 
     async def read_text(self) -> str:
         """Return the rest of the output."""
@@ -93,6 +118,9 @@ class TokenStream:
 
     async def read_tokens(self) -> list[Token]:
         """Return at least one token, or none once the request has completed."""
+        if self._unread_tokens:
+            tokens, self._unread_tokens = list(self._unread_tokens), deque()
+            return tokens
         while events := await self.events.read_events():
             if tokens := [token for event in events if (token := self._decode_event(event))]:
                 return tokens
@@ -111,12 +139,20 @@ class TokenStream:
             raise ProtocolError(f"malformed chunk: {error}") from error
         self._error = chunk.error or self._error
         self.usage = chunk.usage or self.usage
-        text = ""
+        text = chunk.delta if chunk.type == "response.output_text.delta" else ""
         if chunk.choices:
             choice = chunk.choices[0]
             text = (choice.delta.content if choice.delta else choice.text) or ""
             self.finish_reason = choice.finish_reason or self.finish_reason
+        elif chunk.response is not None:
+            self._read_response(chunk.response)
         if event.event_id is None:
             self.final_text += text
             return None
         return Token(event.event_id, text)
+
+    def _read_response(self, response: _Response) -> None:
+        if usage := response.usage:
+            self.usage = Usage(usage.input_tokens, usage.output_tokens, usage.input_tokens_details)
+        if response.status in ("completed", "incomplete"):
+            self.finish_reason = "length" if response.incomplete_details == {"reason": "max_output_tokens"} else "stop"

@@ -1,0 +1,60 @@
+"""Non-streaming calls across entry nodes that fail."""
+
+import asyncio
+
+import pytest
+
+from stagewire.client import AsyncClient, StatusError, UnreachableError, entry_monitor, http_call
+from tests.support.scripted_entry import serve_scripts
+from tests.support.transport import wait_until
+
+
+async def generate_answer(urls, **options):
+    async with AsyncClient(urls, **options) as client, asyncio.timeout(20):
+        return (await client.send_request("POST", "/v1/completions", b"{}")).body
+
+
+async def test_generation_survives_more_losses_than_there_are_entry_nodes():
+    async with serve_scripts(["reset"], ["reset"], 503, 503, ["reset"], [b"answer"]) as entries:
+        assert await generate_answer(entries.urls) == b"answer"
+    assert len({request.headers["Idempotency-Key"] for request in entries.requests}) == 1
+
+
+async def test_interrupted_generation_ends_at_the_resume_timeout():
+    async with serve_scripts(["reset"], *[503] * 100) as entries:
+        with pytest.raises(UnreachableError, match="no entry node resumed"):
+            await generate_answer(entries.urls, resume_timeout_s=0.1)
+
+
+async def test_generation_that_no_node_accepted_fails_at_once():
+    async with serve_scripts(503, 503) as entries:
+        with pytest.raises(StatusError, match="503"):
+            await generate_answer(entries.urls)
+        for site in entries.sites.values():
+            await site.stop()
+        with pytest.raises(UnreachableError, match="did not answer"):
+            await generate_answer(entries.urls)
+
+
+async def test_calls_to_the_only_entry_node_time_out_if_it_is_frozen(monkeypatch):
+    monkeypatch.setattr(http_call, "CALL_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(http_call, "LIVENESS_INTERVAL_S", 0.01)
+    monkeypatch.setattr(entry_monitor, "PROBE_TIMEOUT_S", 0.01)
+    async with serve_scripts(entry_count=1) as entries, AsyncClient(entries.urls) as client:
+        entries.host_states = dict.fromkeys(entries.sites, "freeze")
+        for call in (client.get_request, client.cancel_request, client.delete_request):
+            with pytest.raises(UnreachableError, match="timeout"):
+                await asyncio.wait_for(call("id"), 20)
+        with pytest.raises(UnreachableError, match="timeout"):
+            await generate_answer(entries.urls, resume_timeout_s=0.1)
+
+
+@pytest.mark.extended
+async def test_generation_has_no_timeout_while_its_node_answers_probes(monkeypatch):
+    monkeypatch.setattr(http_call, "CALL_TIMEOUT_S", 4)
+    monkeypatch.setattr(http_call, "LIVENESS_INTERVAL_S", 0.25)
+    async with serve_scripts(["wait", b"answer"], entry_count=1) as entries:
+        generation = asyncio.create_task(generate_answer(entries.urls, resume_timeout_s=0))
+        await wait_until(lambda: entries.probe_count >= 18, timeout_s=20)
+        entries.is_released.set()
+        assert await generation == b"answer"
