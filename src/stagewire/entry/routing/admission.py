@@ -2,7 +2,7 @@
 
 import bisect
 from collections.abc import Sequence
-from operator import attrgetter, itemgetter
+from operator import itemgetter
 
 from stagewire.config import EntryConfig
 from stagewire.entry.errors import OverloadedError
@@ -11,6 +11,7 @@ from stagewire.entry.routing.fair_share import Usage, UsageTable
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.router import Candidate
 from stagewire.entry.routing.stream import Stream
+from stagewire.entry.routing.stream_shares import StreamShares
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S
 
 RESERVE_FRACTION = 0.1  # Of the streams. Only callers below their fair share may use it.
@@ -47,6 +48,7 @@ class AdmissionController:
     def __init__(self, config: EntryConfig, usage: UsageTable) -> None:
         self._config = config
         self._usage = usage
+        self.stream_shares = StreamShares(usage)
 
     def check_request(self, record: RequestRecord, views: Sequence[PipelineView]) -> None:
         """Raise `OverloadedError` if this entry node, or the cluster of `views`, has no room for another stream."""
@@ -121,19 +123,15 @@ class AdmissionController:
             raise create_refusal(f"this entry node holds {total.prompt_count} prompt tokens of unfinished requests")
 
     def _check_streams(self, record: RequestRecord, stream_count: int, capacity: int) -> None:
-        """Shares apply to this entry node's part of the cluster's streams."""
         if stream_count >= capacity:
             raise create_refusal(f"the cluster is at its limit of {capacity} streams")
-        reserve, usage = round(capacity * RESERVE_FRACTION), self._usage
-        key_count, user_count = usage.get_key_usage(record).stream_count, usage.get_user_usage(record).stream_count
-        if stream_count < capacity - reserve or not key_count:
+        reserve = round(capacity * RESERVE_FRACTION)
+        if stream_count < capacity - reserve:
             return
-        local_fraction = usage.total.stream_count / stream_count
-        local_capacity = (capacity - reserve) * local_fraction
-        key_share, user_share = usage.compute_shares(record, local_capacity, attrgetter("stream_count"))
+        shares = self.stream_shares.compute_shares(record, stream_count, capacity - reserve)
         prefix = f"the cluster is near its limit of {capacity} streams"
         # Half of the reserve lets a key's light users in while its heavy users hold all of its share.
-        if key_count >= key_share + reserve / 2 * local_fraction:
+        if shares.key_count and shares.key_count >= shares.key_share + reserve / 2 * shares.known_fraction:
             raise create_refusal(f"{prefix}, and this caller uses its fair share")
-        if user_count and user_count + 1 > user_share:
+        if shares.user_count and shares.user_count + 1 > shares.user_share:
             raise create_refusal(f"{prefix}, and this user uses their fair share")

@@ -70,6 +70,7 @@ class Dispatcher(Actor):
         self.recent_failovers = self._table.recent_failovers
         self._usage = UsageTable()
         self._admission = AdmissionController(config.entry, self._usage)
+        self.stream_shares = self._admission.stream_shares
         self._locations = LocationIndex()
         self._reserved_streams: dict[str, Stream] = {}  # By request id, until `start_stream`.
         self._position_times: dict[int, float] = {}  # By pipeline: beside a full ring of streams, as it was last ready.

@@ -1,6 +1,6 @@
 """What each API key and each of its users demands of this entry node, and their max-min fair shares (S3)."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -69,15 +69,9 @@ class UsageTable:
             self._keys[record.principal].users.get(record.user, Usage()) if record.principal in self._keys else Usage()
         )
 
-    def compute_shares(
-        self, record: RequestRecord, capacity: float, get_demand: Callable[[Usage], float]
-    ) -> tuple[float, float]:
-        """Return the fair shares of `capacity` for the record's API key and for its user."""
-        other_keys = ((get_demand(key.total), key.weight) for key in self._list_other_keys(record))
-        key_share = compute_fair_share(capacity, other_keys, record.weight)
-        users = self._keys[record.principal].users if record.principal in self._keys else {}
-        other_users = ((get_demand(usage), 1.0) for user, usage in users.items() if user != record.user)
-        return key_share, compute_fair_share(key_share, other_users)
+    def list_keys(self) -> Iterable[tuple[str, _KeyUsage]]:
+        """Return the principal and the usage of each API key."""
+        return self._keys.items()
 
     def count_preceding_positions(self, record: RequestRecord) -> float:
         """Return the waiting positions that fair queueing would serve until this user's waiting prompts are done."""
