@@ -37,8 +37,8 @@ def test_slabs_are_aligned_and_request_huge_pages():
 
 
 def test_idle_slabs_are_unmapped_and_blocks_in_use_are_kept():
-    pool = BlockPool(HUGE_PAGE_BYTES // 4)
-    blocks = [pool.allocate_block() for _ in range(4 * RESERVE_BLOCKS)]
+    pool = BlockPool(HUGE_PAGE_BYTES // 8)
+    blocks = [pool.allocate_block() for _ in range(8 * RESERVE_BLOCKS)]
     slabs = weakref.WeakSet(block.allocation[1][0] for block in blocks)
     kept = blocks[2 * RESERVE_BLOCKS]
     kept[:] = 7
@@ -46,8 +46,15 @@ def test_idle_slabs_are_unmapped_and_blocks_in_use_are_kept():
     pool.trim_slabs()
     assert len(slabs) == RESERVE_BLOCKS
     pool.trim_slabs()
-    assert len(slabs) == RESERVE_BLOCKS // 4 + 1
+    assert len(slabs) == RESERVE_BLOCKS // 8 + 1
     assert (kept == 7).all()
+
+
+@pytest.mark.parametrize("block_bytes", [2**18, 2**20, 2**22, 2**24])
+def test_reserve_is_bounded_in_bytes(block_bytes):
+    pool = BlockPool(block_bytes)
+    pool.fill_reserve()
+    assert len(pool.free_slots) * block_bytes <= 16 * 2**20
 
 
 def import_blocks(missing_index=None):

@@ -23,6 +23,7 @@ MIN_POOLED_BYTES = 64 * 2**10
 HUGE_PAGE_BYTES = 2 * 2**20
 MIN_SLAB_BLOCKS = 4
 RESERVE_BLOCKS = 64  # The threads keep this many slots free.
+MAX_RESERVE_BYTES = 16 * 2**20  # The reserve is resident, and outside the KV budget.
 THREAD_COUNT = 2  # On a virtual machine, one faults pages in at half the rate at which copies arrive.
 TRIM_INTERVAL_S = 10.0  # Further slots that stay free for this long return to the kernel.
 
@@ -48,6 +49,8 @@ class BlockPool:
         self.free_slots: deque[_Slot] = deque()  # The most recently freed is last.
         self._block_bytes = block_bytes
         self._slab_bytes = -(-MIN_SLAB_BLOCKS * block_bytes // HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES
+        has_reserve = THREAD_COUNT * self._slab_bytes <= MAX_RESERVE_BYTES  # Each thread adds whole slabs.
+        self._reserve_count = min(RESERVE_BLOCKS, MAX_RESERVE_BYTES // block_bytes) if has_reserve else 0
         self._min_free_count = 0  # Since the previous trim.
         self._wakeups: queue.SimpleQueue[None] = queue.SimpleQueue()
 
@@ -58,7 +61,7 @@ class BlockPool:
             slot, *others = self._map_slab()
             self.free_slots.extend(reversed(others))
         self._min_free_count = min(self._min_free_count, len(self.free_slots))
-        if len(self.free_slots) < RESERVE_BLOCKS and self._wakeups.empty():
+        if len(self.free_slots) < self._reserve_count and self._wakeups.empty():
             self._wakeups.put(None)
         block = PooledBlock(self._block_bytes, np.uint8, *slot)
         block.allocation = self.free_slots, slot
@@ -76,7 +79,7 @@ class BlockPool:
                 self.trim_slabs()
 
     def fill_reserve(self) -> None:
-        while len(self.free_slots) < RESERVE_BLOCKS:
+        while len(self.free_slots) < self._reserve_count:
             slots = self._map_slab()
             np.ndarray(self._slab_bytes, np.uint8, *slots[0])[::1024] = 0  # numpy releases the GIL for this.
             self.free_slots.extend(slots)
@@ -85,7 +88,7 @@ class BlockPool:
         """Unmap the slabs beyond the reserve whose slots have all been free since the previous call."""
         idle_slots = []
         with contextlib.suppress(IndexError):
-            for _ in range(self._min_free_count - RESERVE_BLOCKS):
+            for _ in range(self._min_free_count - self._reserve_count):
                 idle_slots.append(self.free_slots.popleft())
         idle_counts = Counter(slab for slab, _ in idle_slots)
         slab_blocks = self._slab_bytes // self._block_bytes
