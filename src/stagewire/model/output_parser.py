@@ -63,7 +63,7 @@ class OutputParser:
         """Whether the text so far ends after the marker of a call, or inside its header or its arguments."""
         if self._parse_section != self._parse_separator:
             return self._parse_section == self._parse_arguments
-        openings = filter(None, ["{", self._syntax.call_start and self._syntax.call_start.text])
+        openings = filter(None, ["{", self._syntax.call_start.text if self._syntax.call_start else ""])
         return not self.items or self.items[-1].kind != "call" or any(text in self._held_text for text in openings)
 
     def convert_finish_reason(self, reason: str | None) -> str | None:

@@ -1,7 +1,9 @@
 """Builds the llguidance grammar that limits an answer to valid tool calls or to a JSON schema."""
 
+import contextlib
 import functools
 import json
+from collections.abc import Iterator
 
 import msgspec
 from llguidance import LLTokenizer
