@@ -176,7 +176,7 @@ class StageActor(Actor):
             wiring_messages.Heartbeat: self._handle_heartbeat,
             wiring_messages.EpochLeft: self._handle_epoch_left,
             LinkProbe: lambda _, probe: self._ring_links.record_arrival(probe.epoch, False),
-            stage_messages.OpenSequence: table.open_sequence,
+            stage_messages.OpenSequence: self.worker.open_sequence,
             stage_messages.CloseSequence: self.worker.close_sequence,
             stage_messages.SetCopyTargets: table.set_copy_targets,
             stage_messages.FindBlocks: table.finder.answer_query,

@@ -75,6 +75,7 @@ class BlockRange(msgspec.Struct, array_like=True):
     request_id: str
     previous_key: bytes
     headers: list[BlockHeader]
+    is_fetched: bool = False  # Otherwise it is a standby copy.
 
 
 class RowRange(msgspec.Struct, array_like=True, gc=False):
@@ -94,6 +95,7 @@ class StoreBlocks(Message, tag="store_blocks"):
     ranges: list[BlockRange]
     row_ranges: list[RowRange]
     released_request_ids: list[str]
+    ended_fetch_ids: list[int] = msgspec.field(default_factory=list)  # No further block follows for these.
 
 
 class FindBlocks(Message, tag="find_blocks"):
@@ -110,8 +112,9 @@ class BlocksFound(Message, tag="blocks_found"):
 
 
 class FetchBlocks(Message, tag="fetch_blocks"):
-    """Asks for `StoreBlocks` messages. It replaces the sender's earlier fetch for the request, so no keys cancel it."""
+    """Asks for `StoreBlocks` messages. It replaces the sender's earlier fetch with `fetch_id`, so no keys cancel it."""
 
+    fetch_id: int
     request_id: str
     previous_key: bytes
     keys: list[bytes]
@@ -127,6 +130,7 @@ class BulkFrame(Message, tag="bulk_frame"):
     number: int
     needs_acknowledgement: bool
     body: BulkBody
+    is_partial: bool = False  # The next frame continues the payload.
 
 
 class BulkAcknowledgement(Message, tag="bulk_acknowledgement", gc=False):

@@ -21,6 +21,7 @@ from stagewire.pipeline.messages import Location
 from stagewire.pipeline.names import STAGE_ACTOR_ID
 from stagewire.pipeline.stage_messages import OpenSequence, SequenceOpened, SetCopyTargets, StoreBlocks
 from stagewire.pipeline.wiring.fence import Wiring
+from stagewire.transport.event_log import RateLimitedLog
 from stagewire.transport.interface import NodeId
 
 
@@ -34,6 +35,7 @@ class SequenceTable:
         self._receiver = BlockReceiver(context.backend, self.manager)
         self._fetcher = BlockFetcher(context, self.manager, self.finder)
         self._context = context
+        self._log = RateLimitedLog(context.environment)
 
     def open_sequence(self, sender: ActorAddress, message: OpenSequence) -> None:
         """Pin the longest prefix that this stage has or can fetch, and report its length to the first stage."""
@@ -42,12 +44,12 @@ class SequenceTable:
             return
         root_key = compute_root_key(self._context.backend.fingerprint, wiring.stage, spec.cache_namespace)
         chain = BlockChain(spec.request_id, root_key, array("I", spec.packed_token_ids))
-        sequence = self.sequences[spec.attempt_id] = Sequence(spec, spec.input_count, chain)
         keys = chain.compute_keys(spec.input_count - 1)  # The last position is never reused: its output is needed.
-        chain.blocks += self.manager.pin_prefix(keys)
-        self.manager.reserve_blocks(spec.max_block_count)
         source_ids = self._select_peers(wiring, spec.block_sources)
+        sequence = self.sequences[spec.attempt_id] = Sequence(spec, spec.input_count, chain)
+        self.manager.reserve_blocks(spec.max_block_count)
         self.copies.add_chain(chain, source_ids)
+        chain.blocks += self.manager.pin_prefix(keys)
         self.copies.set_targets(chain, self._select_peers(wiring, spec.copy_targets))
         sources = [ActorAddress(node_id, STAGE_ACTOR_ID) for node_id in source_ids if not self._is_dead(node_id)]
         for source in sources:
@@ -77,11 +79,13 @@ class SequenceTable:
         self.copies.schedule_copies(chain)
 
     def store_blocks(self, sender: ActorAddress, message: StoreBlocks, payload: memoryview | None) -> None:
+        pin_fetched = partial(self._fetcher.handle_blocks, sender)
         try:
-            is_intact = self._receiver.store_blocks(message, payload or memoryview(b""))
-        except MemoryError:  # Only the copy is lost (S7).
+            is_intact = self._receiver.store_blocks(message, payload or memoryview(b""), pin_fetched)
+        except Exception as error:  # Only the copy is lost (S7).
+            self._log.count_event("model_failed", error=type(error).__name__)
             is_intact = False
-        self._fetcher.handle_blocks(sender)
+        self._fetcher.end_fetches(message.ended_fetch_ids)
         if not is_intact:
             self._fetcher.handle_loss(sender)
 

@@ -17,7 +17,7 @@ from stagewire.pipeline.execution.work_queue import WorkQueue
 from stagewire.pipeline.links.ring_links import RingLinks
 from stagewire.pipeline.messages import EndReason
 from stagewire.pipeline.speed import SpeedMeter
-from stagewire.pipeline.stage_messages import Batch, BatchFinished, CloseSequence, SequenceFailed
+from stagewire.pipeline.stage_messages import Batch, BatchFinished, CloseSequence, OpenSequence, SequenceFailed
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.transport.event_log import RateLimitedLog
 
@@ -85,6 +85,13 @@ class Worker:
         self._queue.add_work(work)
         if self.running is None:
             self.run_passes()
+
+    def open_sequence(self, sender: ActorAddress, message: OpenSequence) -> None:
+        try:
+            self.table.open_sequence(sender, message)
+        except Exception as error:
+            self._log.count_event("model_failed", error=type(error).__name__)
+            self.fail_sequence(message.spec.attempt_id, EndReason.MODEL_ERROR)
 
     def close_sequence(self, sender: ActorAddress, message: CloseSequence) -> None:
         self._remove_sequence(message.attempt_id, is_finished=message.is_finished)
@@ -283,7 +290,10 @@ class Worker:
     def _free_caches(self) -> None:
         while self._closed_sequences:
             if (cache := self._closed_sequences.pop().cache) is not None:
-                cache.free()
+                try:
+                    cache.free()
+                except Exception as error:  # A failed pass may have left the cache in any state.
+                    self._log.count_event("model_failed", error=type(error).__name__)
 
     def _reject_batch(self, batch: Batch, reason: str) -> None:
         self._count_rejection(batch.pipeline, batch.epoch, sum(segment[2] for segment in batch.segments), reason)

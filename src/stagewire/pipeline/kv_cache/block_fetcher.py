@@ -1,5 +1,6 @@
 """Fetches the blocks that an opening sequence lacks, from whichever live stage stores most of them (S7)."""
 
+import itertools
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -22,6 +23,7 @@ MIN_TRANSFER_TIMEOUT_S = 1.0  # For a source that has answered. It covers a TCP 
 
 @dataclass(slots=True, eq=False)
 class _Fetch:
+    fetch_id: int
     chain: BlockChain
     missing_keys: deque[bytes]
     block_replay_s: float
@@ -50,6 +52,7 @@ class BlockFetcher:
         self._finder = finder
         self._saved_share = 1 - context.backend.kv_bytes_per_token / context.backend.activation_bytes
         self._fetches: dict[BlockChain, _Fetch] = {}
+        self._fetch_ids = itertools.count()
 
     def start_fetch(
         self,
@@ -70,7 +73,8 @@ class BlockFetcher:
         if is_short or not sources or not position_time_s:
             handle_end()
             return
-        fetch = _Fetch(chain, deque(keys), block_replay_s, ring_time_s, handle_end, len(sources), self._clock.now())
+        fetch_id, now = next(self._fetch_ids), self._clock.now()
+        fetch = _Fetch(fetch_id, chain, deque(keys), block_replay_s, ring_time_s, handle_end, len(sources), now)
         self._fetches[chain] = fetch
         for source in sources:
             self._finder.find_blocks(source, chain.request_id, keys, partial(self._handle_count, fetch, source))
@@ -81,10 +85,10 @@ class BlockFetcher:
             if fetch.timer is not None:
                 fetch.timer.cancel()
             if fetch.source is not None and fetch.missing_keys:
-                self._actor.send(fetch.source, FetchBlocks(chain.request_id, b"", []))
+                self._actor.send(fetch.source, FetchBlocks(fetch.fetch_id, chain.request_id, b"", []))
 
     def handle_blocks(self, sender: ActorAddress) -> None:
-        """Pin whatever has arrived. A source sends one request's blocks at a time, so any block is progress."""
+        """Pin the fetched blocks that have arrived. A source serves one fetch at a time, so the others only queue."""
         for fetch in [fetch for fetch in self._fetches.values() if fetch.source == sender]:
             fetch.progress_at = self._clock.now()
             for block in self._manager.pin_prefix(fetch.missing_keys):
@@ -92,6 +96,11 @@ class BlockFetcher:
                 fetch.missing_keys.popleft()
             if not fetch.missing_keys:
                 self._end_fetch(fetch)
+
+    def end_fetches(self, fetch_ids: list[int]) -> None:
+        """The source has sent what it had of these fetches. The rest is replayed."""
+        for fetch in [fetch for fetch in self._fetches.values() if fetch.fetch_id in fetch_ids]:
+            self._end_fetch(fetch)
 
     def handle_loss(self, address: ActorAddress) -> None:
         for fetch in [fetch for fetch in self._fetches.values() if fetch.source == address]:
@@ -114,7 +123,8 @@ class BlockFetcher:
             return
         chain, keys = fetch.chain, list(fetch.missing_keys)[: fetch.found_counts[source]]
         fetch.source, fetch.missing_keys, fetch.progress_at = source, deque(keys), self._clock.now()
-        self._actor.send(source, FetchBlocks(chain.request_id, chain.last_key if chain.blocks else b"", keys))
+        previous_key = chain.last_key if chain.blocks else b""
+        self._actor.send(source, FetchBlocks(fetch.fetch_id, chain.request_id, previous_key, keys))
         self._set_timer(fetch)
 
     def _set_timer(self, fetch: _Fetch) -> None:

@@ -1,5 +1,7 @@
 """Verifies and stores the KV blocks and rows that other stages send."""
 
+from collections.abc import Callable
+
 from xxhash import xxh3_64_intdigest
 
 from stagewire.model.interface import BlockImporter, KvBlock, ModelBackend
@@ -22,11 +24,18 @@ class BlockReceiver:
         self._importer = backend if isinstance(backend, BlockImporter) else None
         self._manager = manager
 
-    def store_blocks(self, message: StoreBlocks, payload: memoryview) -> bool:
-        """Retain whatever has the right checksum, and return whether every block had."""
+    def store_blocks(
+        self, message: StoreBlocks, payload: memoryview, pin_fetched: Callable[[], None] = lambda: None
+    ) -> bool:
+        """Retain whatever has the right checksum, and return whether every block had.
+
+        `pin_fetched` is called after each fetched range, before a later range can evict it.
+        """
         is_intact, offset = True, 0
         for block_range in message.ranges:
             is_intact &= self._store_range(block_range, payload[offset:])
+            if block_range.is_fetched:
+                pin_fetched()
             offset += sum(header.byte_count for header in block_range.headers)
         for row_range in message.row_ranges:
             self._store_rows(row_range, payload[offset : offset + row_range.byte_count])

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS, KvBlock
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
+from stagewire.pipeline.cost import EFFICIENT_FRAME_BYTES, NOTICEABLE_DELAY_S
 from stagewire.pipeline.kv_cache.block_chain import BlockChain
 from stagewire.pipeline.kv_cache.block_manager import Block, BlockManager
 from stagewire.pipeline.kv_cache.block_receiver import compute_checksum
@@ -24,10 +24,14 @@ class Transfer:
     blocks: list[Block]
     target: NodeId
     previous_key: bytes = b""  # Of the block before `blocks`, unless they start the sequence.
-    is_fetch: bool = False
+    fetch_id: int | None = None  # None for a standby copy.
     row_source: BlockChain | None = None  # Its rows follow the blocks.
     sent_count: int = 0
     sent_row_count: int = 0
+
+    @property
+    def is_fetch(self) -> bool:
+        return self.fetch_id is not None
 
     @property
     def unsent_count(self) -> int:
@@ -74,10 +78,11 @@ class BlockSender:
 
     def answer_fetch(self, sender: ActorAddress, fetch: FetchBlocks) -> None:
         transfers = self._pending[sender.node_id]
-        for transfer in [item for item in transfers if item.is_fetch and item.request_id == fetch.request_id]:
+        for transfer in [item for item in transfers if item.fetch_id == fetch.fetch_id]:
             del transfers[transfer]
-        if blocks := self._manager.find_prefix(fetch.keys):
-            transfers[Transfer(fetch.request_id, blocks, sender.node_id, fetch.previous_key, is_fetch=True)] = None
+        if fetch.keys:
+            blocks = self._manager.find_prefix(fetch.keys)
+            transfers[Transfer(fetch.request_id, blocks, sender.node_id, fetch.previous_key, fetch.fetch_id)] = None
         self._flush_target(sender.node_id)
 
     def handle_room(self, target: NodeId) -> None:
@@ -105,7 +110,7 @@ class BlockSender:
         while (transfers or target in self._releases) and link.has_room:
             message = StoreBlocks([], [], self._releases.pop(target, []))
             parts = self._fill_message(message, transfers, link.get_frame_bytes())
-            if parts or message.released_request_ids:
+            if parts or message.released_request_ids or message.ended_fetch_ids:
                 link.send_frame(message, memoryview(parts[0]) if len(parts) == 1 else b"".join(parts))
         if transfers or target in self._releases:
             self._blocked_targets.add(target)
@@ -122,11 +127,15 @@ class BlockSender:
             blocks += parts
             if not transfer.unsent_count:
                 del transfers[transfer]
+                if transfer.fetch_id is not None:
+                    message.ended_fetch_ids.append(transfer.fetch_id)
                 rows += (row_parts := _take_rows(message, transfer))
                 parts += row_parts
             byte_count = sum(map(len, parts))
             self.copied_bytes += 0 if transfer.is_fetch else byte_count
             if (free_bytes := free_bytes - byte_count) < self._block_bytes and (transfer.unsent_count or blocks):
+                break
+            if free_bytes < -EFFICIENT_FRAME_BYTES:  # The message holds only rows.
                 break
         return blocks + rows
 
@@ -136,7 +145,7 @@ def _take_blocks(message: StoreBlocks, transfer: Transfer, max_count: int) -> li
     if not (blocks := transfer.blocks[start : start + max_count]):
         return []
     previous_key = transfer.blocks[start - 1].key if start else transfer.previous_key
-    message.ranges.append(block_range := BlockRange(transfer.request_id, previous_key, []))
+    message.ranges.append(block_range := BlockRange(transfer.request_id, previous_key, [], transfer.is_fetch))
     for block in blocks:
         checksum = compute_checksum(previous_key, block.key, block.data)
         block_range.headers.append(BlockHeader(previous_key := block.key, len(block.data), checksum))

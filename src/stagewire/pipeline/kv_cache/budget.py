@@ -37,10 +37,18 @@ def compute_capacities(config: Config, backend: ModelBackend) -> tuple[int, int]
     block_bytes = BLOCK_POSITIONS * backend.kv_bytes_per_token + BLOCK_OVERHEAD_BYTES
     context_blocks = count_blocks(backend.max_context_tokens)
     if config.stage.kv_budget_mib is None:
-        limit_blocks = compute_budget_limit(read_memory_limit()) // block_bytes
+        memory_bytes = read_memory_limit()
+        if (max_blocks := memory_bytes // 2 // block_bytes) < context_blocks:
+            raise UsageError(
+                f"one sequence of max_context_tokens = {backend.max_context_tokens} needs "
+                f"{context_blocks * block_bytes / 2**20:.0f} MiB of KV blocks, over half of this stage's "
+                f"{memory_bytes // 2**20} MiB of memory: lower [model] max_context_tokens, or set [stage] kv_budget_mib"
+            )
+        limit_blocks = compute_budget_limit(memory_bytes) // block_bytes
+        min_blocks = min(2 * context_blocks, max_blocks)  # One sequence, and the copy of another.
         output_blocks = min(count_blocks(config.model.get_output_limit(backend.max_context_tokens)), context_blocks)
         base_capacity = min(DEFAULT_BUDGET_CONTEXTS * context_blocks, limit_blocks)
-        capacity = max(base_capacity, min(MAX_RUNNING_ATTEMPTS * output_blocks, limit_blocks), context_blocks)
+        capacity = max(base_capacity, min(MAX_RUNNING_ATTEMPTS * output_blocks, limit_blocks), min_blocks)
         return capacity, min(base_capacity // 2, MAX_PREFIX_CACHE_BYTES // block_bytes)
     capacity = int(config.stage.kv_budget_mib * 2**20) // block_bytes
     if capacity < context_blocks:
