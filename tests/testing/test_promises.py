@@ -1,11 +1,15 @@
 import gzip
 import json
+import math
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from stagewire.client.event_stream import ConnectionRecord
 from stagewire.errors import UsageError
 from stagewire.launcher.event_logs import load_event_logs
+from stagewire.testing import recording
 from stagewire.testing.history import FaultRecord, HistoryWriter, load_history
 from stagewire.testing.promises import is_verified, verify_promises
 from tests.support.histories import build_attempt_event, build_epoch_events, build_history, build_stream
@@ -47,6 +51,8 @@ def test_promises_without_evidence_do_not_pass():
         ({"recorded_on": ["store-1", "store-1"]}, "durability"),
         ({"not_found_at": 5.0}, "durability"),
         ({"outcome": "unfinished"}, "durability"),
+        ({"final_status": "failed"}, "durability"),
+        ({"final_status": "running"}, "durability"),
         ({"outcome": "lost"}, "durability"),
         ({"connections": [ConnectionRecord("http://entry", 0.6, is_truncated=True)]}, "durability"),
         ({"token_indexes": [0, 1, 1]}, "output"),
@@ -87,6 +93,33 @@ def test_only_a_request_accepted_inside_a_partition_may_wait_for_its_end(
     stream = build_stream(token_times=(20, 70), connections=[ConnectionRecord(url, 19.6)])
     history = build_history(stream, faults=[FaultRecord(partitioned_at, "partition", "inside", healed_at)])
     assert select_promises("fail", history) == expected_failures
+
+
+def test_request_that_is_unavailable_at_the_end_leaves_durability_untested():
+    history = build_history(build_stream(final_status="completed"), build_stream("other", final_status="unavailable"))
+    assert "durability" in select_promises("untested", history)
+
+
+@pytest.mark.parametrize(("failure_count", "deadline", "expected"), [(1, 0, "unavailable"), (2, math.inf, "completed")])
+async def test_final_lookup_is_repeated_until_its_deadline(monkeypatch, failure_count, deadline, expected):
+    monkeypatch.setattr(recording, "AUDIT_RETRY_INTERVAL_S", 0)
+    state = {"status": "completed", "text": "text", "pipeline": None}
+    client = SimpleNamespace(get_request=AsyncMock(side_effect=[*[TimeoutError] * failure_count, state]))
+    await recording.audit_request(client, stream := build_stream(), deadline)
+    assert stream.final_status == expected
+
+
+@pytest.mark.parametrize(
+    ("omitted_events", "later_events", "status"),
+    [
+        (("node_started", "epoch_started"), [], "pass"),
+        (("epoch_started",), [], "fail"),
+        (("node_started", "epoch_started"), build_epoch_events("ca", 2, started_at=1.9)[:2], "fail"),
+    ],
+)
+def test_logs_may_begin_inside_an_epoch(omitted_events, later_events, status):
+    events = [event for event in EVENTS if event["event"] not in omitted_events] + later_events
+    assert "epochs" in select_promises(status, build_history(build_stream()), events)
 
 
 def test_late_refusal_fails():

@@ -1,12 +1,13 @@
 """Pure checks over recorded streams and events. Each `find_*` function returns one message for each violation."""
 
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Container, Iterable, Sequence
 
 from stagewire.launcher.event_logs import Event, select_events
 from stagewire.model.reference import ReferenceOutput
-from stagewire.testing.history import StreamRecord
+from stagewire.testing.history import UNAVAILABLE_STATUS, StreamRecord
 
 Interval = tuple[float, float]
 
@@ -30,11 +31,14 @@ def find_durability_violations(streams: Iterable[StreamRecord]) -> list[str]:
             messages.append(
                 f"{stream.request_id} was 404 {stream.not_found_at - stream.accepted_at:.1f} s after its 200"
             )
+        streamed_status = "cancelled" if stream.error_code == "cancelled" else stream.outcome
         if stream.outcome not in ("completed", "failed"):
             cause = f": {stream.error_message}" if stream.error_message else ""
             messages.append(f"{stream.request_id} is {stream.outcome} after {len(stream.texts)} tokens{cause}")
         elif any(connection.is_truncated for connection in stream.connections):
             messages.append(f"{stream.request_id}: a response ended cleanly without an outcome")
+        elif stream.final_status not in (None, UNAVAILABLE_STATUS, streamed_status):
+            messages.append(f"{stream.request_id} was streamed as {streamed_status}, but is now {stream.final_status}")
     return messages
 
 
@@ -69,7 +73,10 @@ def describe_mismatch(stream: StreamRecord, expected: ReferenceOutput) -> str | 
 
 
 def find_epoch_violations(events: Sequence[Event], clock_skew_s: float = 0.0) -> list[str]:
-    """Find processing outside a started epoch, or after a higher epoch with a common member started."""
+    """Find processing outside a started epoch, or after a higher epoch with a common member started.
+
+    A log without `node_started` may begin inside an epoch. Its wiring is then taken from another member's log.
+    """
     messages = {}
     first_starts: dict[int, dict[int, Event]] = defaultdict(dict)  # By pipeline and epoch.
     joined_members: dict[tuple[str, int, int], set[str]] = {}
@@ -78,11 +85,17 @@ def find_epoch_violations(events: Sequence[Event], clock_skew_s: float = 0.0) ->
         joined_members[key] = set(start["members"])
         if first_starts[start["pipeline"]].setdefault(start["epoch"], start)["members"] != start["members"]:
             messages[key] = f"pipeline {start['pipeline']} epoch {start['epoch']} has two different wirings"
+    complete_since: dict[str, float] = {}  # By node id. From then on, its log has every `epoch_started`.
+    for event in select_events(events, "node_started", "epoch_started"):
+        complete_since[event["node_id"]] = min(event["time"], complete_since.get(event["node_id"], math.inf))
     for report in select_events(events, "epoch_progress", "epoch_ended"):
         if not report["processed_count"]:
             continue
         key = report["node_id"], report["pipeline"], report["epoch"]
         subject = f"pipeline {report['pipeline']} stage {report['stage']} processed in epoch {report['epoch']}"
+        if key not in joined_members and report["time"] <= complete_since.get(report["node_id"], math.inf):
+            other_start = first_starts[report["pipeline"]].get(report["epoch"], {})
+            joined_members[key] = {report["node_id"], *other_start.get("members", ())}
         if key not in joined_members or report["last_processed_at"] is None:
             messages[key] = f"{subject}, but logged no epoch_started or no last_processed_at"
             continue

@@ -17,6 +17,7 @@ from stagewire.testing.workloads import WorkloadSpec
 
 HISTORY_FILE_NAME = "history.jsonl"
 COMPACT_HISTORY_FILE_NAME = "history.jsonl.gz"
+UNAVAILABLE_STATUS = "unavailable"
 _TICKS_PER_S = 10_000
 
 # failed: an explicit error after acceptance. lost: a resume was refused. unfinished: the client stopped waiting.
@@ -44,6 +45,7 @@ class StreamRecord(msgspec.Struct, tag="stream", omit_defaults=True):
     recorded_on: list[str] | None = None  # From a lookup directly after acceptance.
     pipelines: list[tuple[float, int]] = []  # From lookups: when the request was seen on which pipeline.
     stored_text: str | None = None  # From a lookup at the end of the run, if the status was `completed`.
+    final_status: str | None = None  # From that lookup. It is `UNAVAILABLE_STATUS` if no entry node could tell.
     not_found_at: float | None = None  # A lookup within the retention period returned 404.
     is_cancel_requested: bool = False  # By the load generator, after the measurement.
 

@@ -20,7 +20,7 @@ import uvloop
 from stagewire.client import AsyncClient, ClientError
 from stagewire.config import Config
 from stagewire.testing.history import StreamRecord
-from stagewire.testing.recording import look_up_request, record_stream
+from stagewire.testing.recording import LOOKUP_TIMEOUT_S, audit_request, look_up_request, record_stream
 from stagewire.testing.workloads import Workload, WorkloadSpec, count_message_tokens
 
 PROGRESS_INTERVAL_S = 0.5
@@ -160,11 +160,12 @@ class LoadWorker:
 
     async def _audit_streams(self, remaining_count: int) -> None:
         """Look ended requests up once more, as late as possible, to find any that a later fault erased."""
+        retry_deadline = time.monotonic() + LOOKUP_TIMEOUT_S
         while len(self._unaudited) > remaining_count:
             record = self._unaudited.popleft()
             try:
                 if record.request_id and time.time() - record.sent_at < self._plan.config.entry.retention_s / 2:
-                    await look_up_request(self._client, record)
+                    await audit_request(self._client, record, retry_deadline)
             finally:
                 _write_line(record)
 

@@ -11,7 +11,7 @@ from stagewire.launcher.event_logs import Event, select_events
 from stagewire.testing import checks
 from stagewire.testing.attribution import FaultAttribution, list_url_labels
 from stagewire.testing.checks import Interval, merge_intervals
-from stagewire.testing.history import History, StreamRecord
+from stagewire.testing.history import UNAVAILABLE_STATUS, History, StreamRecord
 from stagewire.testing.reference_comparison import compare_streams
 
 MAX_SAMPLE_SPACING_S = 2.0  # Nothing is assumed about a longer time between two cluster samples.
@@ -67,8 +67,12 @@ def _verify_durability(history: History) -> PromiseResult:
     evidence = f"{len(streams)} accepted, {failed_count} explicit errors, copies counted for {lookup_count}"
     if not history.is_complete:
         evidence += "; the history lacks some of the requests that were sent"
+    if unavailable_count := sum(stream.final_status == UNAVAILABLE_STATUS for stream in streams):
+        evidence += f"; no entry node could report {unavailable_count} of them at the end"
     violations = checks.find_durability_violations(streams)
-    return _create_result("durability", violations, history.is_complete and lookup_count > 0, evidence)
+    return _create_result(
+        "durability", violations, history.is_complete and lookup_count > 0 and not unavailable_count, evidence
+    )
 
 
 def _verify_output(history: History, differences: Sequence[str | None]) -> PromiseResult:

@@ -6,9 +6,10 @@ from collections.abc import Sequence
 from typing import Any
 
 from stagewire.client import AsyncClient, ClientError, ProtocolError, StatusError, StreamError, TokenStream
-from stagewire.testing.history import StreamRecord
+from stagewire.testing.history import UNAVAILABLE_STATUS, StreamRecord
 
 LOOKUP_TIMEOUT_S = 10.0
+AUDIT_RETRY_INTERVAL_S = 0.5
 
 
 def send_requests(
@@ -19,7 +20,7 @@ def send_requests(
     async def send_request(client: AsyncClient, body: dict[str, Any]) -> StreamRecord:
         await record_stream(client, record := StreamRecord(body, time.time()))
         if record.request_id:
-            await look_up_request(client, record)
+            await audit_request(client, record, time.monotonic() + LOOKUP_TIMEOUT_S)
         return record
 
     async def send_all() -> list[StreamRecord]:
@@ -47,8 +48,18 @@ async def record_stream(client: AsyncClient, record: StreamRecord, accepted: asy
         record.not_found_at = min(stream.events.not_found_times.values(), default=record.not_found_at)
 
 
-async def look_up_request(client: AsyncClient, record: StreamRecord) -> None:
-    """Record what the request log says about an accepted request, if any entry node can tell."""
+async def audit_request(client: AsyncClient, record: StreamRecord, retry_deadline: float) -> None:
+    """Record the final status of an ended request. Repeat a failed lookup until the monotonic `retry_deadline`."""
+    while not (status := await look_up_request(client, record)):
+        record.final_status = UNAVAILABLE_STATUS
+        if record.not_found_at is not None or time.monotonic() >= retry_deadline:
+            return
+        await asyncio.sleep(AUDIT_RETRY_INTERVAL_S)
+    record.final_status = status
+
+
+async def look_up_request(client: AsyncClient, record: StreamRecord) -> str | None:
+    """Record what the request log says about an accepted request. Return its status, if any entry node can tell."""
     assert record.request_id is not None
     try:
         async with asyncio.timeout(LOOKUP_TIMEOUT_S):
@@ -56,13 +67,14 @@ async def look_up_request(client: AsyncClient, record: StreamRecord) -> None:
     except (ClientError, TimeoutError) as error:
         if isinstance(error, StatusError) and error.status == 404:
             record.not_found_at = time.time()
-        return
+        return None
     if record.recorded_on is None:
         record.recorded_on = state["recorded_on"]
     if state["pipeline"] is not None and not record.ended_at:
         record.pipelines.append((time.time(), state["pipeline"]))
     if state["status"] == "completed":
         record.stored_text = state["text"]
+    return str(state["status"])
 
 
 async def _record_tokens(stream: TokenStream, record: StreamRecord) -> None:
