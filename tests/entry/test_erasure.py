@@ -10,7 +10,7 @@ from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.records import Outcome
 from stagewire.entry.request_log.copies import create_tombstone
 from stagewire.entry.request_log.disk import DiskError
-from stagewire.entry.request_log.retention import MAX_NOT_STORED_UNFINISHED_AGE_S, MAX_UNFINISHED_AGE_S
+from stagewire.entry.request_log.retention import MAX_ABSENCE_S, MAX_DOWNTIME_S
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import UNIX_TIME, EntryCluster, create_copy, open_log
 from tests.support.filesystems import mount_tmpfs, requires_mount
@@ -109,27 +109,27 @@ def test_old_disk_does_not_bring_an_erased_request_back(is_snapshot_finished, is
         assert not cluster.world.get_events("request_taken_over")
 
 
-@pytest.mark.parametrize(
-    ("reason", "max_age_s"), [("deleted", MAX_UNFINISHED_AGE_S), ("not_stored", MAX_NOT_STORED_UNFINISHED_AGE_S)]
-)
-async def test_tombstone_outlasts_an_unfinished_copy_and_then_expires(tmp_path, reason, max_age_s):
+@pytest.mark.parametrize(("reason", "max_age_s"), [("deleted", MAX_ABSENCE_S), ("not_stored", MAX_DOWNTIME_S)])
+@pytest.mark.parametrize(("elapsed_s", "expected_ids"), [(59, ["unfinished", "tombstone"]), (61, ["unfinished"])])
+async def test_downtime_expires_a_tombstone_and_never_an_unfinished_copy(
+    tmp_path, reason, max_age_s, elapsed_s, expected_ids
+):
     copy = create_copy("unfinished", is_stored=reason == "deleted")
     async with open_log(tmp_path) as log:
         await log.write_copies([copy, create_tombstone(create_copy("tombstone"), reason, UNIX_TIME)])
-    for elapsed_s, expected_ids in [(-1, ["unfinished", "tombstone"]), (1, ["tombstone"]), (61, [])]:
-        async with open_log(tmp_path, unix_time=UNIX_TIME + max_age_s + elapsed_s) as log:
-            await log.delete_expired_requests()
-            copies = (await log.read_copies(["unfinished", "tombstone"], 2**20)).copies
-            assert [copy.request_id for copy in copies] == expected_ids
-            assert len(await log.list_unfinished_requests()) == expected_ids.count("unfinished")
+    async with open_log(tmp_path, unix_time=UNIX_TIME + max_age_s + elapsed_s) as log:
+        await log.delete_expired_requests()
+        copies = (await log.read_copies(["unfinished", "tombstone"], 2**20)).copies
+        assert [copy.request_id for copy in copies] == expected_ids
+        assert len(await log.list_unfinished_requests()) == 1
 
 
-async def test_restart_keeps_a_request_that_has_run_for_longer_than_a_store_may_be_down(tmp_path):
+async def test_copy_becomes_dormant_only_after_one_long_downtime_and_stays_so_after_a_restart(tmp_path):
     async with open_log(tmp_path) as log:
         await log.write_copies([create_copy("unfinished", is_stored=False)])
-    for step in range(1, 4):
-        async with open_log(tmp_path, unix_time=UNIX_TIME + step * 0.6 * MAX_NOT_STORED_UNFINISHED_AGE_S) as log:
-            assert len(await log.list_unfinished_requests()) == 1
+    for factor, is_dormant in [(0.6, False), (1.2, False), (1.8, False), (3, True), (3.1, True)]:
+        async with open_log(tmp_path, unix_time=UNIX_TIME + factor * MAX_DOWNTIME_S) as log:
+            assert [copy.is_dormant for copy in (await log.read_copies(["unfinished"], 2**20)).copies] == [is_dormant]
             await log.save_clock()
 
 

@@ -62,11 +62,22 @@ def test_drain_finishes_a_short_stream_and_hands_a_long_one_over(max_tokens, is_
         assert (client.entry is not entry) == is_moved
 
 
-def test_drain_of_all_entry_nodes_at_once_ends_within_a_second():
+def test_drain_of_all_entry_nodes_at_once_ends_within_a_second_if_no_client_is_attached():
     with EntryCluster().start() as cluster:
-        cluster.accept_request(cluster.entries[0], "request", max_tokens=400).subscribe(lambda: None)
+        cluster.accept_request(cluster.entries[0], "request", max_tokens=400)
+        cluster.world.run_for(1.1)
         for entry in cluster.entries:
             entry.drain()
+        cluster.wait_until(lambda: not cluster.entries, 1)
+
+
+def test_drain_of_all_entry_nodes_at_once_ends_within_a_second_of_an_attached_stream():
+    with EntryCluster().start() as cluster:
+        state = cluster.accept_request(cluster.entries[0], "request", max_tokens=400)
+        state.subscribe(lambda: None)
+        for entry in cluster.entries:
+            entry.drain()
+        cluster.wait_until(lambda: state.status == "completed", 18)
         cluster.wait_until(lambda: not cluster.entries, 1)
 
 

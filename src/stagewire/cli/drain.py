@@ -74,6 +74,11 @@ async def _drain_node(target: str, seeds: list[Address]) -> None:
             environment.network, await _resolve_address(address), node_id, StartDrain(), EXIT_TIMEOUT_S, print_delay
         )
     assert isinstance(reply, DrainFinished)
+    if reply.incomplete_reason is not None:
+        raise SystemExit(
+            f"error: node {reply.node_id} at {address} stopped before its drain was complete, "
+            f"so keep its data directory: {reply.incomplete_reason}"
+        )
     print(f"Node {reply.node_id} at {address} has drained and stopped.")
 
 

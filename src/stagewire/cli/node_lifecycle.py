@@ -10,6 +10,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any
 
 from stagewire.api.health import FAILED_RELOADS_TAG, publish_tag
+from stagewire.errors import UsageError
 from stagewire.node.base import Node
 from stagewire.transport.environment import log_unhandled_exceptions, reload_cluster_keys, run_event_loop
 
@@ -75,6 +76,8 @@ async def serve_until_stopped(node: Node, **started_fields: object) -> int:
     if failure.done():
         log.write_event("node_failed", detail=str(failure.exception()))
         await node.stop()
+        if isinstance(error := failure.exception(), UsageError):
+            raise error
         return 1
     log.write_event("node_draining")
     try:

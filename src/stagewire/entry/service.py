@@ -27,10 +27,8 @@ from stagewire.entry.request_log.copies import (
     merge_store_sets,
 )
 from stagewire.entry.request_log.disk import Disk
-from stagewire.entry.request_log.log_messages import SyncNotice
 from stagewire.entry.request_log.lookup import LookupMode, LookupResult
 from stagewire.entry.request_log.replication import choose_holders, create_quorum_error
-from stagewire.entry.request_log.roster import StoreState
 from stagewire.entry.requests.driver import Driver
 from stagewire.entry.requests.log_actor import LogActor
 from stagewire.entry.requests.request_state import RequestState
@@ -38,8 +36,6 @@ from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.requests.time_slice import TimeSlice
 from stagewire.entry.routing.dispatcher import Dispatcher
 
-DRAIN_TIMEOUT_S = 20.0
-STREAM_DRAIN_TIMEOUT_S = 18.0
 PEER_TIMEOUT_S = 0.2  # For a peer that membership knows, but that has not answered yet.
 POLL_INTERVAL_S = 0.02
 
@@ -214,7 +210,7 @@ class EntryService:
             return "draining"
         if len(self._stores.list_writable_stores()) < QUORUM_SIZE:
             return "insufficient_entry_nodes"
-        if not self.actor.synchronizer.has_caught_up:
+        if not self.actor.synchronizer.has_caught_up or self._stores.should_report_backlog():
             return "entry_node_syncing"
         return None if self._dispatcher.has_ready_pipeline() else "no_pipeline_ready"
 
@@ -227,37 +223,11 @@ class EntryService:
             "request_copies_fetched_total": self.actor.synchronizer.fetched_copy_count,
             "request_log_rows_damaged": len(self.actor.log.damaged_ids),
             "request_log_rows_restored_total": self.actor.maintenance.restored_row_count,
+            "request_log_writable": float(self.actor.log.is_writable),
+            "request_log_has_backlog": float(self._stores.has_backlog),
             "stores_in_roster": len(self._stores.roster.active_stores),
             "stores_writable": len(self._stores.list_writable_stores()),
         }
-
-    async def drain(self) -> None:
-        """Hand every request over, and wait until other stores hold this store's copies.
-
-        A client that is receiving tokens may first finish its stream, because it may be unable to resume.
-        """
-        actor, stores, clock = self.actor, self._stores, self._context.clock
-        stores.is_draining, started_at = True, clock.now()
-        for peer in stores.responsive_peers.values():
-            actor.send(peer.address, SyncNotice())
-        while stores.list_writable_stores() and not self._finish_drain():
-            if (elapsed_s := clock.now() - started_at) > DRAIN_TIMEOUT_S:
-                self._context.environment.log.write_event("request_log_drain_incomplete", store_id=self.store_id)
-                break
-            actor.driver_table.release_requests(keep_streaming=elapsed_s < STREAM_DRAIN_TIMEOUT_S)
-            actor.repairer.check_stores()
-            await asyncio.sleep(POLL_INTERVAL_S)
-        actor.driver_table.release_requests(keep_streaming=False)
-
-    def _finish_drain(self) -> bool:
-        """Return whether this store has nothing left to hand over. Retire it if a quorum of other stores remains."""
-        repairer = self.actor.repairer
-        if self._drivers or self.actor.log.pending_write_count or not repairer.find_replica_stores():
-            return False
-        if len(repairer.get_status().replicated_on) >= QUORUM_SIZE:
-            self._stores.roster.set_state(self.store_id, StoreState.RETIRED)
-            self.actor.synchronizer.publish_store()
-        return True
 
     async def _record_cancel(self, record: RequestRecord, copy: RequestCopy) -> RequestCopy:
         await self._wait_for_writable_stores()

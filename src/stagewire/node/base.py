@@ -28,6 +28,7 @@ class Node(abc.ABC):
     ) -> None:
         self.environment = environment
         self.config = config
+        self.incomplete_drain_reason: str | None = None  # Set by `_hand_over_work`. It fails `stagewire drain`.
         self.backend = backend or create_backend(config.model)
         settings = membership_settings or MembershipSettings()
         tags = {VERSION_TAG: __version__}
@@ -45,11 +46,12 @@ class Node(abc.ABC):
 
     async def drain(self) -> None:
         """Hand over this node's work, leave the cluster and stop every actor."""
+        self.control.cancel_drain_preparation()
         try:
             await self._hand_over_work()
         finally:
             await self.stop()
-        self.control.report_drain_finished()
+        self.control.report_drain_finished(self.incomplete_drain_reason)
 
     async def stop(self) -> None:
         """Leave the cluster and stop every actor, without a handover."""

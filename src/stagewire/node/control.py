@@ -34,6 +34,7 @@ class DrainDelayed(msgspec.Struct, tag=True):
 
 class DrainFinished(msgspec.Struct, tag=True):
     node_id: NodeId
+    incomplete_reason: str | None = None  # Set if the node stopped with work that it had not handed over.
 
 
 ControlMessage = FindMember | FoundMember | StartDrain | DrainDelayed | DrainFinished
@@ -86,10 +87,15 @@ class ControlServer:
     def remove_waiter(self, connection: Connection) -> None:
         self._drain_waiters.pop(connection, None)
 
-    def report_drain_finished(self) -> None:
+    def cancel_drain_preparation(self) -> None:
+        if self._drain_task is not None:
+            self._drain_task.cancel()
+
+    def report_drain_finished(self, incomplete_reason: str | None = None) -> None:
         """Reply to each `StartDrain`. The connections stay open until the node's network closes."""
+        reply = DrainFinished(self._membership.environment.node_id, incomplete_reason)
         for connection in self._drain_waiters:
-            connection.send_frame(msgspec.msgpack.encode(DrainFinished(self._membership.environment.node_id)))
+            connection.send_frame(msgspec.msgpack.encode(reply))
 
     async def _request_drain(self) -> None:
         await self._prepare_drain(self._report_delay)

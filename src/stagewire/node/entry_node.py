@@ -1,10 +1,11 @@
 """Assembles an entry node, without its HTTP server."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from stagewire.api.health import build_health_body
 from stagewire.api.peer_exchange import PeerExchange
 from stagewire.config import Config
+from stagewire.entry.drain import EntryDrain
 from stagewire.entry.models import ModelSelector, load_models
 from stagewire.entry.request_log.disk import Disk
 from stagewire.entry.routing.dispatcher import Dispatcher
@@ -38,6 +39,7 @@ class EntryNode(Node):
         self.dispatcher.fingerprints = fingerprints
         self.model_selector = ModelSelector(self.system, self.models, self.dispatcher)
         self.service = EntryService(self.system, self.dispatcher, self.models, disk, config)
+        self._drain = EntryDrain(self.service.actor)
         self.exchange = PeerExchange(self.system)
         self.planner = Planner(
             self.system,
@@ -54,6 +56,9 @@ class EntryNode(Node):
         if len(self.models) > 1:  # The choice of a request's model needs a view of the stage nodes.
             await self.membership.wait_until_synced()
 
+    async def prepare_drain(self, report_delay: Callable[[str], None]) -> None:
+        await self._drain.wait_until_dispensable(report_delay)
+
     def check_health(self) -> str | None:
         return self.service.check_health()
 
@@ -69,4 +74,4 @@ class EntryNode(Node):
         )
 
     async def _hand_over_work(self) -> None:
-        await self.service.drain()
+        self.incomplete_drain_reason = await self._drain.hand_over_requests()

@@ -78,6 +78,7 @@ class ChangeCursor(msgspec.Struct, frozen=True, array_like=True):
 
     run_id: str = ""
     change_number: int = 0
+    generation: int = 0  # See `RequestLog.add_unwritten_holders`.
 
 
 class StoreStatus(msgspec.Struct, frozen=True, array_like=True):
@@ -86,6 +87,10 @@ class StoreStatus(msgspec.Struct, frozen=True, array_like=True):
     is_repairing: bool = False
     replicated_on: StoreSet = ()  # If not empty, these stores hold enough copies of each of the sender's requests.
     awaits_syncs: bool = False  # A silent store can leave the roster once the peers have read the sender's feed.
+    has_backlog: bool = False  # See `StoreDirectory.has_backlog`.
+    unsynced_stores: StoreSet = ()  # The sender's copies may lack the changes of these stores.
+    has_moved: bool = False  # The sender's store has run at another address, so it replaces no store at this one.
+    started_at: float = 0.0  # Unix seconds. Of two processes with one store id, the later one exits.
 
 
 class SyncRequest(Message, tag="sync_request"):
@@ -94,7 +99,7 @@ class SyncRequest(Message, tag="sync_request"):
     store_id: StoreId
     cursor: ChangeCursor
     roster: dict[StoreId, int]
-    read_cursor: ChangeCursor | None = None  # Where to continue while the sender's disk takes only tombstones.
+    read_cursor: ChangeCursor | None = None  # Where to continue while the sender takes no new rows.
 
 
 class SyncReply(Message, tag="sync_reply"):
@@ -112,8 +117,10 @@ class SyncNotice(Message, tag="sync_notice"):
 
 class FetchCopies(Message, tag="fetch_copies"):
     request_ids: list[str]
+    max_bytes: int  # The reply ends with the copy that reaches this size.
 
 
 class FetchReply(Message, tag="fetch_reply"):
     copies: list[RequestCopy] | None  # None if the sender's disk failed.
     remaining_ids: list[str]  # Omitted to bound the size of the reply.
+    damaged_ids: list[str]

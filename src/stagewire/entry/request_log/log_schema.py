@@ -68,6 +68,12 @@ def check_columns(connection: sqlite3.Connection) -> None:
 def rebuild_indexes(connection: sqlite3.Connection) -> None:
     """SQLite refuses to change a row whose indexed columns differ from its index entries."""
     connection.execute("REINDEX")
+    if (problem := connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
+        raise sqlite3.DatabaseError(problem)
+
+
+def delete_metadata(connection: sqlite3.Connection, key: str) -> None:
+    connection.execute("DELETE FROM metadata WHERE key = ?", (key,))
 
 
 def read_metadata(connection: sqlite3.Connection) -> dict[str, bytes | None]:

@@ -27,6 +27,7 @@ class Maintenance:
         """`save_state` writes metadata once in each interval. `reload_state` runs when the disk is writable again."""
         self._context.actor.spawn_task(self._maintain_log(save_state, reload_state))
         self._context.actor.spawn_task(self._verify_log())
+        self._context.actor.spawn_task(self._log.watchdog.monitor_disk())
 
     async def _maintain_log(
         self, save_state: Callable[[], Awaitable[None]], reload_state: Callable[[], Awaitable[None]]
@@ -58,14 +59,23 @@ class Maintenance:
                 if change_number or self._context.clock.now() >= resume_at:
                     change_number = await self._log.verify_rows(change_number) or 0
                     resume_at = self._context.clock.now() + VERIFICATION_PAUSE_S
+                    if not change_number:
+                        await self._log.refresh_holder_sets()
             request_ids = list(itertools.islice(self._log.damaged_ids, MAX_REPAIR_COUNT))
             await asyncio.gather(*map(self._restore_row, request_ids))
 
     async def _restore_row(self, request_id: str) -> None:
-        """The lookup also reads the local row, which marks it again if it is still damaged."""
+        """The lookup also reads the local row, which marks it again if it is still damaged.
+
+        The row may have been one of the two with an outcome or a tombstone, so the other one must have answered.
+        """
         self._log.damaged_ids.pop(request_id, None)
-        copy = (await self._look_up_request(request_id)).copy
-        if copy is not None and request_id in self._log.damaged_ids:
+        result = await self._look_up_request(request_id)
+        if (
+            (copy := result.copy)
+            and (result.is_conclusive or copy.is_tombstone)
+            and request_id in self._log.damaged_ids
+        ):
             with suppress(DiskError):
                 await self._context.write_copies([copy])
                 self.restored_row_count += 1

@@ -11,7 +11,6 @@ from typing import NamedTuple
 import msgspec
 
 from stagewire.entry.request_log.copies import (
-    TOMBSTONE_PRECEDENCE,
     RequestCopy,
     StoreId,
     StoreSet,
@@ -34,6 +33,12 @@ class ReadResult(NamedTuple):
 
 def read_last_change_number(connection: sqlite3.Connection) -> int:
     return connection.execute("SELECT max(change_number) FROM requests").fetchone()[0] or 0
+
+
+def read_last_write_time(connection: sqlite3.Connection, row_limit: int, max_bytes: int) -> float:
+    """Return the latest time in the last rows. Version 1 saved no clock, and a full disk cannot save it."""
+    rows = _read_rows(connection, "change_number > ? ORDER BY change_number DESC", 0, row_limit, max_bytes)
+    return max((row.written_at or row.finished_at or -math.inf for row in rows if row.is_intact()), default=-math.inf)
 
 
 def list_holder_sets(connection: sqlite3.Connection) -> list[StoreSet]:
@@ -114,17 +119,29 @@ def verify_rows(
 
 
 def list_changes(
-    connection: sqlite3.Connection, holder: StoreId, after_change_number: int, row_limit: int
+    connection: sqlite3.Connection,
+    holder: StoreId,
+    extra_holder_sets: Sequence[StoreSet],
+    after_change_number: int,
+    row_limit: int,
 ) -> tuple[str, int | None]:
     """Summarize those of the next `row_limit` rows that `holder` must hold, as `[[id, holders, precedence]]`.
 
+    It must also hold the rows with `extra_holder_sets`, which do not name it.
     Also return the last change number that was read, or None at the end of the feed.
     """
     summaries, row_count, last_change_number = connection.execute(
-        "SELECT json_group_array(json_array(request_id, holders, precedence)) FILTER (WHERE instr(holders, ?)), "
+        "SELECT json_group_array(json_array("
+        "request_id, iif(instr(holders, :holder), holders, holders || ',' || :holder), precedence)) "
+        "FILTER (WHERE instr(holders, :holder) OR holders IN (SELECT value FROM json_each(:extra_holder_sets))), "
         "count(*), max(change_number) FROM (SELECT change_number, request_id, holders, precedence FROM requests "
-        "WHERE change_number > ? ORDER BY change_number LIMIT ?)",
-        (holder, after_change_number, row_limit),
+        "WHERE change_number > :after_change_number ORDER BY change_number LIMIT :row_limit)",
+        {
+            "holder": holder,
+            "extra_holder_sets": msgspec.json.encode([",".join(holders) for holders in extra_holder_sets]).decode(),
+            "after_change_number": after_change_number,
+            "row_limit": row_limit,
+        },
     ).fetchone()
     return summaries, last_change_number if row_count == row_limit else None
 
@@ -154,10 +171,10 @@ def find_outdated_requests(
     return outdated_ids, holder_sets
 
 
-def find_erased_requests(connection: sqlite3.Connection, summaries: str) -> list[str]:
+def find_outdated_rows(connection: sqlite3.Connection, summaries: str) -> list[str]:
     rows = connection.execute(
         "SELECT request_id FROM json_each(?) CROSS JOIN requests ON request_id = json_extract(value, '$[0]') "
-        f"WHERE json_extract(value, '$[2]') = {TOMBSTONE_PRECEDENCE} AND precedence < {TOMBSTONE_PRECEDENCE}",
+        "WHERE precedence < json_extract(value, '$[2]')",
         (summaries,),
     )
     return [request_id for (request_id,) in rows]
@@ -190,18 +207,6 @@ def delete_expired_rows(
         ).rowcount
         for kind in RowKind
         if kind is not RowKind.NOT_STORED
-    )
-
-
-def delete_abandoned_rows(connection: sqlite3.Connection, policy: RetentionPolicy) -> None:
-    rows = _read_unfinished_rows(connection)
-    _delete_rows(connection, [row.change_number for row in rows if policy.is_abandoned(row.kind, row.written_at)])
-
-
-def delete_dormant_row(connection: sqlite3.Connection, request_id: str, policy: RetentionPolicy) -> None:
-    rows = _read_rows(connection, f"request_id = ? AND {_UNFINISHED}", request_id, 1, 1)
-    _delete_rows(
-        connection, [row.change_number for row in rows if row.is_intact() and policy.is_dormant(row.written_at)]
     )
 
 

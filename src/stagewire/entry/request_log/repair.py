@@ -4,6 +4,7 @@ Repair only adds a store to a request's holders. That store then fetches the cop
 """
 
 import asyncio
+from collections.abc import Collection
 from contextlib import suppress
 
 from stagewire.entry.request_log.copies import QUORUM_SIZE, REPLICA_COUNT, StoreId, StoreSet
@@ -11,6 +12,7 @@ from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import StoreStatus, SyncNotice
 from stagewire.entry.request_log.replication import choose_replacements
+from stagewire.entry.request_log.retention import MAX_ABSENCE_S
 from stagewire.entry.request_log.roster import StoreState
 
 REPAIR_DELAY_S = 1.5  # A store that is silent for less time is not replaced.
@@ -40,32 +42,58 @@ class Repairer:
     def get_status(self) -> StoreStatus:
         is_repairing = bool(self._plan_repairs(delay_s=0))
         replica_stores = self.find_replica_stores()
-        replicated_on = () if self._stores.list_unsynced_stores() else replica_stores
+        replicated_on = () if self._stores.list_unsynced_stores(includes_stale=False) else replica_stores
         writable_stores = tuple(self._stores.list_writable_stores())
         awaits_syncs = not replica_stores and len(set(self._list_silent_stores()) - self._repaired_stores) == 1
-        self._status = StoreStatus(writable_stores, self._stores.is_draining, is_repairing, replicated_on, awaits_syncs)
+        self._status = StoreStatus(
+            writable_stores,
+            self._stores.is_draining,
+            is_repairing,
+            replicated_on,
+            awaits_syncs,
+            self._stores.has_backlog,
+            self._stores.list_unsynced_stores(),
+            self._stores.has_moved,
+            self._stores.started_at,
+        )
         self._status_expires_at = self._context.clock.now() + REPAIR_DELAY_S
         return self._status
 
     def find_replica_stores(self) -> StoreSet:
         """Return the writable stores if they have fsynced all the copies that this log requires of them, else ()."""
         writable_stores = self._stores.list_writable_stores()
-        required_count = min(REPLICA_COUNT, len(writable_stores))
-        required_change_number = self._get_required_change_number(writable_stores)
-        current_stores = {self._log.store_id} | {
-            peer.store_id
-            for peer in self._stores.responsive_peers.values()
-            if peer.acknowledged_change_number >= required_change_number
-        }
-        current_stores.intersection_update(writable_stores)
-        if all(len(current_stores.intersection(holders)) >= required_count for holders in self._log.holder_sets):
-            return tuple(writable_stores)
-        return ()
+        return tuple(writable_stores) if self._have_enough_copies(writable_stores) else ()
 
-    def _get_required_change_number(self, writable_stores: list[StoreId]) -> int:
-        """Return the last change of a row that names an unavailable store. Under load, peers always trail the rest."""
-        is_writable = set(writable_stores).issuperset
-        return max((number for holders, number in self._log.holder_sets.items() if not is_writable(holders)), default=0)
+    def is_log_dispensable(self) -> bool:
+        """Return whether the peers that remain, including those with a full disk, hold enough copies of every row."""
+        store_ids = [peer.store_id for peer in self._stores.responsive_peers.values() if not peer.status.is_draining]
+        return self._have_enough_copies(store_ids)
+
+    def _have_enough_copies(self, store_ids: Collection[StoreId]) -> bool:
+        """Return whether each row is on `REPLICA_COUNT` of `store_ids` at two sites, as far as there are that many."""
+        stores, log = self._stores, self._log
+        # Under load the peers always trail the feed, so only the rows that name another store must be acknowledged.
+        is_available = set(store_ids).issuperset
+        last_number = max(
+            (number for holders, number in log.holder_sets.items() if not is_available(holders)), default=0
+        )
+        current_stores = {log.store_id} | {
+            peer.store_id
+            for peer in stores.responsive_peers.values()
+            if log.resolve_cursor(peer.acknowledged_cursor, peer.store_id) >= last_number
+            # An earlier status does not show that the peer began to drain at the same time.
+            and (not stores.is_draining or peer.status_requested_at >= stores.drain_started_at)
+        }
+        current_stores.intersection_update(store_ids)
+        copy_count = min(max(len(store_ids), 1), REPLICA_COUNT)
+        has_sites = self._spans_sites(store_ids)
+        return all(
+            len(holders) >= copy_count and (not has_sites or self._spans_sites(holders))
+            for holders in map(current_stores.intersection, map(log.get_all_holders, log.holder_sets))
+        )
+
+    def _spans_sites(self, store_ids: Collection[StoreId]) -> bool:
+        return len(set(map(self._stores.get_site, store_ids))) > 1
 
     def _get_silence_s(self, store_id: StoreId) -> float:
         if store_id == self._log.store_id or store_id in self._stores.responsive_peers:
@@ -82,47 +110,56 @@ class Repairer:
 
     def _plan_repairs(self, delay_s: float = REPAIR_DELAY_S) -> dict[StoreSet, list[StoreId]]:
         """Return the stores to add to each holder set. Holders with the same view choose the same stores."""
-        if not self._log.is_writable:
-            return {}
         writable_stores = self._stores.list_writable_stores()
         counted_stores = {
             store_id for store_id in self._list_silent_stores() if self._get_silence_s(store_id) < delay_s
         }
         counted_stores.update(writable_stores)
-        return {
-            holders: store_ids
-            for holders in self._log.holder_sets
-            if (store_ids := choose_replacements(holders, counted_stores, writable_stores))
-        }
+        plan = {}
+        for holders in self._log.holder_sets:
+            all_holders = self._log.get_all_holders(holders)
+            store_ids = choose_replacements(all_holders, counted_stores, writable_stores, self._stores.get_site)
+            if store_ids or (self._log.is_writable and all_holders != holders):
+                plan[holders] = store_ids
+        return plan
 
     async def _repair_copies(self) -> None:
         with suppress(DiskError):
             while plan := self._plan_repairs():
                 for holders, store_ids in plan.items():
-                    row_count = await self._log.add_holders(holders, store_ids)
+                    row_count = 0
+                    if self._log.is_writable:
+                        row_count = await self._log.add_holders(holders, store_ids)
+                    else:
+                        self._log.add_unwritten_holders(holders, store_ids)
                     self.repaired_copy_count += row_count
                     for peer in filter(None, map(self._stores.responsive_peers.get, store_ids)):
                         self._context.actor.send(peer.address, SyncNotice())
                     await asyncio.sleep(row_count / REPAIR_ROWS_PER_S)
 
     def _mark_lost_stores(self) -> None:
-        """Two silent stores may hold the only copies of a request, so a repair covers one store at a time.
-
-        A repaired store stays active while membership has a live process for it, which may accept requests.
-        """
+        """Two silent stores may hold the only copies of a request, so a repair covers one store at a time."""
         silent_stores = self._list_silent_stores()
         self._repaired_stores.intersection_update(silent_stores)
         unrepaired_stores = [store_id for store_id in silent_stores if store_id not in self._repaired_stores]
         if len(unrepaired_stores) == 1 and self._is_repair_complete(unrepaired_stores[0]):
             self._repaired_stores.update(unrepaired_stores)
-        live_stores = {peer.store_id for peer in self._stores.peers.values()}
         for store_id in silent_stores:
-            if store_id in self._repaired_stores and store_id not in live_stores:
-                self._stores.roster.set_state(store_id, StoreState.LOST)
-                self._context.environment.log.write_event("store_lost", store_id=store_id)
+            if store_id in self._repaired_stores:
+                self._mark_store_lost(store_id)
+
+    def _mark_store_lost(self, store_id: StoreId) -> None:
+        """A store stays active while membership has a live process for it, which may accept requests."""
+        is_live = any(peer.store_id == store_id for peer in self._stores.peers.values())
+        if not is_live and store_id in self._stores.roster.active_stores:
+            self._stores.roster.set_state(store_id, StoreState.LOST)
+            self._context.environment.log.write_event("store_lost", store_id=store_id)
 
     def _retire_stores(self) -> None:
-        """A stopped store stays lost while another store may be alive, and hold a request that the two accepted."""
+        """A stopped store stays lost while another store may be alive, and hold a request that the two accepted.
+
+        Two silent stores may go on accepting requests across a partition, so they stay lost for `MAX_ABSENCE_S`.
+        """
         roster = self._stores.roster
         store_ids = [*self._list_silent_stores(), *roster.lost_stores]
         have_all_stopped = all(map(self._stores.has_store_stopped, store_ids))
@@ -131,6 +168,13 @@ class Repairer:
                 reason = "stopped"
             elif self._get_silence_s(store_id) > self._retirement_timeout_s:
                 reason = "retention_elapsed"
+                if (
+                    len(store_ids) >= QUORUM_SIZE
+                    and not have_all_stopped
+                    and self._get_silence_s(store_id) < MAX_ABSENCE_S
+                ):
+                    self._mark_store_lost(store_id)
+                    continue
             else:
                 continue
             roster.set_state(store_id, StoreState.RETIRED)

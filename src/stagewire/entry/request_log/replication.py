@@ -3,7 +3,7 @@
 import asyncio
 import statistics
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 
@@ -51,15 +51,22 @@ def choose_holders(context: LogContext) -> StoreSet:
 
 
 def choose_replacements(
-    holders: StoreSet, counted_stores: set[StoreId], candidates: Iterable[StoreId]
+    holders: StoreSet,
+    counted_stores: set[StoreId],
+    candidates: Iterable[StoreId],
+    get_site: Callable[[StoreId], str | None] = lambda store_id: None,
 ) -> list[StoreId]:
-    """Return the stores to add to `holders`. Nodes with the same view choose the same stores."""
-    missing_count = REPLICA_COUNT - len(counted_stores.intersection(holders))
-    if missing_count <= 0:
-        return []
-    store_ids = [store_id for store_id in candidates if store_id not in holders]
+    """Return the stores to add, so that `REPLICA_COUNT` holders at two sites count. Equal views give equal results."""
+    counted_holders = counted_stores.intersection(holders)
+    sites = set(map(get_site, counted_holders))
+    missing_count = max(REPLICA_COUNT - len(counted_holders), 0)
+    store_ids = [each for each in candidates if each not in holders and (missing_count or get_site(each) not in sites)]
     store_ids.sort(key=lambda store_id: xxhash.xxh3_64_intdigest("".join((*holders, store_id)).encode()))
-    return store_ids[:missing_count]
+    replacements = store_ids[:missing_count]
+    sites.update(map(get_site, replacements))
+    if len(sites) == 1 and (remote_store := next((each for each in store_ids if get_site(each) not in sites), None)):
+        return [*replacements[:-1], remote_store]
+    return replacements
 
 
 class Replicator:

@@ -1,6 +1,7 @@
 """One data directory's store of requests, and its change feed."""
 
 import sqlite3
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any, TypeVar
@@ -10,6 +11,7 @@ import msgspec
 from stagewire.entry.request_log import log_schema, queries
 from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet, merge_store_sets
 from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError
+from stagewire.entry.request_log.disk_timeout import DiskWatchdog
 from stagewire.entry.request_log.log_messages import ChangeCursor
 from stagewire.entry.request_log.retention import RetentionPolicy
 from stagewire.entry.request_log.store_clock import ClockState, StoreClock
@@ -44,46 +46,59 @@ class RequestLog:
         self.pending_write_count = 0
         self.holder_sets: dict[StoreSet, int] = {}  # The holders of every row, with a bound on their change numbers.
         self.unwritten_tombstones: dict[str, RequestCopy] = {}  # They hide their rows until a write succeeds.
+        self.watchdog = DiskWatchdog(disk)
         self._disk = disk
         self._environment = environment
         self._clock = StoreClock(environment.clock, ClockState())
-        self._policy = RetentionPolicy(retention_s, self._clock.now())
+        self._policy = RetentionPolicy(retention_s)
         self._has_corrupt_index = False
         self._initial_metadata: dict[str, bytes | None] = {}
         self._runs: list[ChangeCursor] = []
+        self._unwritten_holders: dict[StoreSet, StoreSet] = {}
+        self._feed_generations: Counter[StoreId] = Counter()
 
-    @property
-    def can_have_expired_requests(self) -> bool:
-        """Whether this store has run for a whole retention period. A newer store's denial proves no expiry."""
-        return self._clock.get_run_time_s() > self._policy.retention_s
+    can_have_expired_requests = False
+
+    async def delete_dormant_request(self, request_id: str) -> None:
+        """A denial deletes nothing."""
 
     async def open(self) -> None:
+        """A database whose structure or store id is damaged is renamed, and a new store takes its place."""
         try:
-            version = await self._read(log_schema.read_version)
-            self.is_new = version == 0
-            if version < log_schema.FORMAT_VERSION:
-                new_id = msgspec.msgpack.encode(f"{self._environment.random.getrandbits(64):016x}")
-                await self._write(log_schema.migrate_schema, version, {"store_id": new_id} if self.is_new else {})
-            await self._read(log_schema.check_columns)
-            self._initial_metadata = await self._read(log_schema.read_metadata)
-            last_change_number = await self._read(queries.read_last_change_number)
-            self.holder_sets = dict.fromkeys(await self._read(queries.list_holder_sets), last_change_number)
-            await self.list_unfinished_requests()  # The node cannot start without them.
-        except CorruptionError as error:
-            raise _create_damage_error(str(error)) from error
+            try:
+                await self._load_store()
+            except CorruptionError as error:
+                path = await self._disk.replace_database()
+                self._environment.log.write_event("request_log_replaced", error=str(error), path=path)
+                await self._load_store()
         except DiskError as error:
             raise UsageError(f"cannot open the request log: {error}") from error
+        await self.probe_disk()
+
+    async def _load_store(self) -> None:
+        version = await self._read(log_schema.read_version)
+        self.is_new = version == 0
+        if version < log_schema.FORMAT_VERSION:
+            new_id = msgspec.msgpack.encode(f"{self._environment.random.getrandbits(64):016x}")
+            await self._write(log_schema.migrate_schema, version, {"store_id": new_id} if self.is_new else {})
+        await self._read(log_schema.check_columns)
+        self._initial_metadata = await self._read(log_schema.read_metadata)
+        last_change_number = await self._read(queries.read_last_change_number)
+        last_write_time = await self._read(queries.read_last_write_time, PAGE_ROW_COUNT, MAX_VERIFY_BYTES)
+        self.holder_sets = dict.fromkeys(await self._read(queries.list_holder_sets), last_change_number)
+        await self.list_unfinished_requests()  # The node cannot start without them.
         store_id = next(filter(None, [self.pop_metadata(key, str) for key in STORE_ID_KEYS]), None)
         if store_id is None:
-            raise _create_damage_error("the store id is damaged")
-        self._clock = StoreClock(self._environment.clock, self.pop_metadata("clock", ClockState))
-        self._policy = RetentionPolicy(self._policy.retention_s, self._clock.now(), self._clock.saved_state.store_time)
-        self.has_long_downtime = self._policy.opened_at - self._policy.stopped_at > self._policy.retention_s / 2
+            raise CorruptionError("the store id is damaged")
+        clock_state = self.pop_metadata("clock", ClockState)
+        self._clock = StoreClock(self._environment.clock, clock_state, last_write_time, self._policy.max_downtime_s)
+        self.has_long_downtime = self._clock.has_long_downtime
+        resumed_at = self._clock.now() if self.has_long_downtime else self.pop_metadata("resumed_at", float)
+        self._policy = RetentionPolicy(self._policy.retention_s, resumed_at)
         runs = self.pop_metadata("runs", list[ChangeCursor])[-MAX_RUN_COUNT:]
         self.last_change_number = max([last_change_number, *(run.change_number for run in runs)])
         self._runs = [*runs, self.get_cursor()]
         self.store_id = store_id
-        await self.probe_disk()
 
     async def probe_disk(self) -> None:
         """Record this run, and enable writes if that succeeds.
@@ -96,7 +111,7 @@ class RequestLog:
             if self._has_corrupt_index:
                 await self._write(log_schema.rebuild_indexes)
                 self._has_corrupt_index = False
-            await self._write(queries.delete_abandoned_rows, self._policy, durable=False)
+            await self.refresh_holder_sets()
             values: dict[str, object] = {"runs": self._runs, "probe": bytes(WRITE_PROBE_BYTES)}
             await self._write_metadata(values | dict.fromkeys(STORE_ID_KEYS, self.store_id))
             await self._write_metadata({"probe": b""})
@@ -105,12 +120,12 @@ class RequestLog:
     async def truncate_wal(self) -> None:
         self.has_erased_content = False
         with self._track_write():
-            await self._disk.truncate_wal()
+            async with self.watchdog.limit_duration():
+                await self._disk.truncate_wal()
 
     async def save_clock(self) -> None:
-        if state := self._clock.get_unsaved_state():
-            await self.write_metadata("clock", state)
-            self._clock.saved_state = state
+        self._check_writable()
+        await self._write_metadata({"clock": self._clock.get_state(), "resumed_at": self._policy.resumed_at})
 
     def pop_metadata(self, key: str, value_type: type[T]) -> T:
         """Return the value that `key` had at start-up, or an empty `value_type` if it was missing or damaged."""
@@ -169,8 +184,11 @@ class RequestLog:
     def get_cursor(self) -> ChangeCursor:
         return ChangeCursor(self._environment.node_id, self.last_change_number)
 
-    def resolve_cursor(self, cursor: ChangeCursor) -> int:
-        """Return the change number up to which the owner of `cursor` has read this disk's feed."""
+    def resolve_cursor(self, cursor: ChangeCursor, holder: StoreId = "") -> int:
+        """Return the change number up to which `holder`, the owner of `cursor`, has read this disk's feed."""
+        generation = self._feed_generations[holder]
+        if generation and (cursor.run_id, cursor.generation) != (self._environment.node_id, generation):
+            return 0
         for run, next_run in zip(self._runs, [*self._runs[1:], self.get_cursor()], strict=True):
             if run.run_id == cursor.run_id:
                 return min(cursor.change_number, next_run.change_number)
@@ -178,13 +196,16 @@ class RequestLog:
 
     async def list_changes(self, holder: StoreId, after_change_number: int) -> tuple[str, ChangeCursor, bool]:
         """Return one page of the feed for `holder`, the cursor after it, and whether more pages follow."""
-        end = self.get_cursor()
+        end = msgspec.structs.replace(self.get_cursor(), generation=self._feed_generations[holder])
         if after_change_number == end.change_number:
             return "[]", end, False
-        summaries, change_number = await self._read(queries.list_changes, holder, after_change_number, PAGE_ROW_COUNT)
+        extra_holder_sets = [holders for holders, added in self._unwritten_holders.items() if holder in added]
+        summaries, change_number = await self._read(
+            queries.list_changes, holder, extra_holder_sets, after_change_number, PAGE_ROW_COUNT
+        )
         if change_number is None:
             return summaries, end, False
-        return summaries, ChangeCursor(end.run_id, change_number), True
+        return summaries, msgspec.structs.replace(end, change_number=change_number), True
 
     async def find_outdated_requests(self, summaries: str) -> list[str]:
         """Compare a page of another store's feed with this log."""
@@ -203,24 +224,45 @@ class RequestLog:
         self.holder_sets |= dict.fromkeys(holder_sets, base_change_number + PAGE_ROW_COUNT)
         return request_ids
 
-    async def find_erased_requests(self, summaries: str) -> list[str]:
-        """Return the requests that have a tombstone in a page of another store's feed, and content in this log."""
-        return await self._read(queries.find_erased_requests, summaries)
+    async def find_outdated_rows(self, summaries: str) -> list[str]:
+        """Like `find_outdated_requests`, but write nothing, and ignore the requests that have no row in this log."""
+        return [] if summaries == "[]" else await self._read(queries.find_outdated_rows, summaries)
+
+    def get_all_holders(self, holders: StoreSet) -> StoreSet:
+        """Return `holders` with the stores that `add_unwritten_holders` has added."""
+        return merge_store_sets(holders, self._unwritten_holders.get(holders, holders))
+
+    def add_unwritten_holders(self, holders: StoreSet, store_ids: Sequence[StoreId]) -> None:
+        """List the rows that have `holders` in the feeds for `store_ids`, without a write.
+
+        The rows keep their change numbers, so those feeds get a new generation, which rewinds their cursors.
+        """
+        self._unwritten_holders[holders] = merge_store_sets(self._unwritten_holders.get(holders, ()), store_ids)
+        self._feed_generations.update(store_ids)
+
+    async def refresh_holder_sets(self) -> None:
+        """Forget the holder sets whose rows have expired, and add those of writes that ended after their timeout."""
+        change_number = self.last_change_number
+        stored = {
+            holders: self.holder_sets.get(holders, change_number)
+            for holders in await self._read(queries.list_holder_sets)
+        }
+        self.holder_sets = stored | {
+            holders: number for holders, number in self.holder_sets.items() if number > change_number
+        }
 
     async def add_holders(self, holders: StoreSet, store_ids: Sequence[StoreId]) -> int:
         """Add `store_ids` to the holders of one page of the rows that have `holders`. Return the row count."""
         self._check_writable()
-        new_holders = merge_store_sets(holders, store_ids)
+        new_holders = merge_store_sets(self.get_all_holders(holders), store_ids)
         base_change_number = self._allocate_change_numbers(PAGE_ROW_COUNT)
         row_count = await self._write(queries.replace_holders, holders, new_holders, base_change_number, PAGE_ROW_COUNT)
         if row_count:
             self.holder_sets[new_holders] = base_change_number + row_count
         if row_count < PAGE_ROW_COUNT:
-            del self.holder_sets[holders]
+            self.holder_sets.pop(holders, None)
+            self._unwritten_holders.pop(holders, None)
         return row_count
-
-    async def delete_dormant_request(self, request_id: str) -> None:
-        await self._write(queries.delete_dormant_row, request_id, self._policy, durable=False)
 
     async def delete_expired_requests(self) -> None:
         """Runs also while the disk is full, because deleted rows make room for new ones."""
@@ -251,14 +293,20 @@ class RequestLog:
             raise DiskError("an earlier write failed, and the disk has not recovered")
 
     async def _read(self, function: Callable[..., T], *arguments: Any) -> T:
-        return await self._disk.run_transaction(_bind_arguments(function, arguments), durable=False)
+        try:
+            async with self.watchdog.limit_duration():
+                return await self._disk.run_transaction(_bind_arguments(function, arguments), durable=False)
+        except DiskError as error:
+            self._handle_disk_error(error)  # Copies that cannot be read must not count.
+            raise
 
     async def _write(
         self, function: Callable[..., T], *arguments: Any, durable: bool = True, is_erasure: bool = False
     ) -> T:
         with self._track_write():
             transaction = _bind_arguments(function, arguments)
-            return await self._disk.run_transaction(transaction, durable=durable, is_erasure=is_erasure)
+            async with self.watchdog.limit_duration():
+                return await self._disk.run_transaction(transaction, durable=durable, is_erasure=is_erasure)
 
     @contextmanager
     def _track_write(self) -> Iterator[None]:
@@ -266,17 +314,16 @@ class RequestLog:
         try:
             yield
         except DiskError as error:
-            if self.is_writable:
-                self._environment.log.write_event("request_log_write_failed", error=str(error))
-            self.is_writable = False
-            self._has_corrupt_index |= isinstance(error, CorruptionError)
+            self._handle_disk_error(error)
             raise
         finally:
             self.pending_write_count -= 1
 
-
-def _create_damage_error(cause: str) -> UsageError:
-    return UsageError(f"cannot open the request log: {cause}; use an empty --data-dir, which other entry nodes fill")
+    def _handle_disk_error(self, error: DiskError) -> None:
+        if self.is_writable:
+            self._environment.log.write_event("request_log_write_failed", error=str(error))
+        self.is_writable = False
+        self._has_corrupt_index |= isinstance(error, CorruptionError)
 
 
 def _bind_arguments(function: Callable[..., T], arguments: tuple[Any, ...]) -> Callable[[sqlite3.Connection], T]:

@@ -1,13 +1,12 @@
 """How long a store keeps each kind of row. All times are of the store's own clock."""
 
 import enum
-import math
 from dataclasses import dataclass
 
 ERASURE_DELAY_S = 60.0  # From the outcome of a request with `store: false`.
-# A store that was down for longer discards its unfinished copies. Tombstones are kept longer still.
-MAX_UNFINISHED_AGE_S = 7 * 24 * 3600.0
-MAX_NOT_STORED_UNFINISHED_AGE_S = 3600.0  # Shorter, because each such request leaves a tombstone.
+# A tombstone is kept for `retention_s` plus one of these times, so that a store that returns within it erases its copy.
+MAX_DOWNTIME_S = 3600.0  # Short, because every request leaves a tombstone.
+MAX_ABSENCE_S = 7 * 24 * 3600.0  # After a delete, or if a holder was absent at the expiry.
 
 
 class RowKind(enum.IntEnum):
@@ -20,8 +19,12 @@ class RowKind(enum.IntEnum):
 @dataclass(frozen=True, slots=True)
 class RetentionPolicy:
     retention_s: float
-    opened_at: float
-    stopped_at: float = -math.inf  # The last time that the previous run saved.
+    resumed_at: float = 0.0  # The end of the last downtime that exceeded `max_downtime_s`.
+
+    @property
+    def max_downtime_s(self) -> float:
+        """The shortest lifetime of a tombstone."""
+        return self.retention_s + MAX_DOWNTIME_S
 
     def get_lifetime_s(self, kind: int) -> float:
         """Return the time from the outcome of a row until it expires."""
@@ -31,15 +34,10 @@ class RetentionPolicy:
             case RowKind.NOT_STORED:
                 return min(ERASURE_DELAY_S, self.retention_s)
             case RowKind.DELETED_TOMBSTONE:
-                return MAX_UNFINISHED_AGE_S + self.retention_s
+                return MAX_ABSENCE_S + self.retention_s
             case _:
-                return MAX_NOT_STORED_UNFINISHED_AGE_S + self.retention_s
+                return self.max_downtime_s
 
     def is_dormant(self, written_at: float | None) -> bool:
-        """Return whether an unfinished row is so old that its request may have ended and expired on other stores."""
-        return written_at is not None and written_at < self.opened_at - self.retention_s
-
-    def is_abandoned(self, kind: int, written_at: float | None) -> bool:
-        """Return whether an unfinished row was offline so long that its tombstone, if any, may have expired."""
-        max_age_s = MAX_UNFINISHED_AGE_S if kind == RowKind.STORED else MAX_NOT_STORED_UNFINISHED_AGE_S
-        return written_at is not None and max(written_at, self.stopped_at) < self.opened_at - max_age_s
+        """Return whether an unfinished row was offline for so long that its tombstone, if any, may have expired."""
+        return (written_at or 0.0) < self.resumed_at

@@ -1,5 +1,6 @@
 """Converts between a `RequestCopy` and its checksummed row in the table `requests`."""
 
+import math
 from typing import NamedTuple
 
 import msgspec
@@ -7,18 +8,21 @@ import xxhash
 from msgspec.structs import replace
 
 from stagewire.entry.records import Outcome
-from stagewire.entry.request_log.copies import RequestCopy, StoreSet, create_tombstone, decode_record
+from stagewire.entry.request_log.copies import RequestCopy, StoreSet, create_tombstone
 from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
 
 
-class _StorageOption(msgspec.Struct):
-    is_stored: bool = True
+class _RecordHeader(msgspec.Struct):
+    """Release 0.3.0 stored records with None in other fields, which do not decode as a `RequestRecord`."""
+
+    request_id: str
+    is_stored: bool | None = True
 
 
 _encode = msgspec.msgpack.encode
 _decode_output = msgspec.msgpack.Decoder(tuple[list[int], Outcome | None]).decode
 _decode_logprobs = msgspec.msgpack.Decoder(list[bytes]).decode
-_decode_storage_option = msgspec.msgpack.Decoder(_StorageOption).decode
+_decode_header = msgspec.msgpack.Decoder(_RecordHeader).decode
 
 
 def compute_checksum(value: object) -> int:
@@ -55,7 +59,7 @@ class Row(NamedTuple):
             return self.checksum == self.compute_checksum()
         try:
             _decode_output(self.output)
-            return decode_record(self.record).request_id == self.request_id
+            return _decode_header(self.record).request_id == self.request_id
         except (ValueError, TypeError):
             return False
 
@@ -66,13 +70,13 @@ class Row(NamedTuple):
         logprobs = _decode_logprobs(self.logprobs) if self.logprobs else []
         copy = RequestCopy(self.request_id, self.record, *stores, *_decode_output(self.output), logprobs, age_s)
         if copy.outcome is None:
-            is_abandoned = policy.is_abandoned(self.kind, self.written_at)
-            return None if is_abandoned else replace(copy, is_dormant=policy.is_dormant(self.written_at))
+            return replace(copy, is_dormant=policy.is_dormant(self.written_at))
         if age_s < policy.get_lifetime_s(self.kind):
             return copy
-        return (
-            create_tombstone(copy, "not_stored", copy.outcome.finished_at) if self.kind == RowKind.NOT_STORED else None
-        )
+        # Only a wall clock can have measured a greater age, and that must erase no copy on another store.
+        if self.kind != RowKind.NOT_STORED or age_s > policy.max_downtime_s:
+            return None
+        return create_tombstone(copy, "not_stored", copy.outcome.finished_at)
 
 
 def encode_row(change_number: int, copy: RequestCopy, now: float) -> Row:
@@ -87,7 +91,7 @@ def encode_row(change_number: int, copy: RequestCopy, now: float) -> Row:
         copy.record,
         int(_get_kind(copy)),
         _encode(copy.logprobs) if copy.logprobs else None,
-        now,
+        -math.inf if copy.is_dormant else now,
         None,
     )
     return row._replace(checksum=row.compute_checksum())
@@ -96,4 +100,4 @@ def encode_row(change_number: int, copy: RequestCopy, now: float) -> Row:
 def _get_kind(copy: RequestCopy) -> RowKind:
     if copy.outcome is not None and (reason := copy.outcome.erasure_reason):
         return RowKind.DELETED_TOMBSTONE if reason == "deleted" else RowKind.NOT_STORED_TOMBSTONE
-    return RowKind.STORED if _decode_storage_option(copy.record).is_stored else RowKind.NOT_STORED
+    return RowKind.NOT_STORED if _decode_header(copy.record).is_stored is False else RowKind.STORED

@@ -1,11 +1,12 @@
 """This node's view of the other entry nodes and their stores."""
 
 import asyncio
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from stagewire.actor import ActorAddress
-from stagewire.entry.request_log.copies import StoreId, StoreSet, merge_store_sets
+from stagewire.entry.request_log.copies import QUORUM_SIZE, StoreId, StoreSet, merge_store_sets
 from stagewire.entry.request_log.log_messages import ChangeCursor, StoreStatus
 from stagewire.entry.request_log.request_log import RequestLog
 from stagewire.entry.request_log.roster import Roster
@@ -16,6 +17,7 @@ STORE_TAG = "store"  # "STORE_ID:ROSTER_VERSION" in an entry node's member recor
 CALL_TIMEOUT_S = 2.0  # Plus four round trips.
 MAX_ROUND_TRIP_S = 1.0
 MAX_STALL_ALLOWANCE_S = 20.0
+MIN_BACKLOG_DURATION_S = 1.0  # A burst of ordinary writes causes a shorter one.
 
 
 @dataclass(slots=True, eq=False)
@@ -24,10 +26,11 @@ class Peer:
 
     address: ActorAddress
     store_id: StoreId
-    site: str
     status: StoreStatus = field(default_factory=StoreStatus)
     round_trip_s: float = MAX_ROUND_TRIP_S
-    acknowledged_change_number: int = 0  # Of this node's feed.
+    status_requested_at: float = -math.inf
+    acknowledged_cursor: ChangeCursor = field(default_factory=ChangeCursor)  # In this node's feed.
+    backlog_started_at: float = math.inf  # Since then, the peer's feed has had more than one message could carry.
     read_cursor: ChangeCursor | None = None  # See `SyncRequest`.
     is_synced: bool = False  # The last sync left nothing to fetch, or failed, so there is nothing to wait for.
     sync_requested: asyncio.Event = field(default_factory=asyncio.Event)
@@ -46,15 +49,45 @@ class StoreDirectory:
         self.addresses: dict[StoreId, str] = {}  # Where each store last ran.
         self.last_reply_times: dict[StoreId, float] = {}
         self.synced_stores: dict[StoreId, None] = {}  # This run has read their feeds to the end.
-        self.is_draining = False
+        self.stale_since: dict[StoreId, float] = {}  # This store may have missed their changes before that time.
+        self.sites: dict[StoreId, str] = {}
+        self.has_moved = False  # This store has run at another address.
+        self.started_at = membership.environment.clock.get_unix_time()
+        self.drain_started_at = math.inf
         self._log = log
         self._membership = membership
-        self._site = membership.local_record.site
+        self._clock = membership.environment.clock
+
+    @property
+    def is_draining(self) -> bool:
+        return self.drain_started_at < math.inf
+
+    @property
+    def has_backlog(self) -> bool:
+        """Whether this store is still fetching copies that were assigned to it."""
+        started_at = min((peer.backlog_started_at for peer in self.peers.values()), default=math.inf)
+        return self._clock.now() - started_at > MIN_BACKLOG_DURATION_S
 
     @property
     def is_isolated(self) -> bool:
         """Whether several peers are silent and none answers. This node is then the likelier cause."""
         return len(self.peers) > 1 and not self.responsive_peers
+
+    def should_report_backlog(self) -> bool:
+        """Only one node fails its health check for a backlog, or one crash would take all out of a load balancer."""
+        other_stores = set(self.list_writable_stores()) - {self._log.store_id}
+        return (
+            self.has_backlog
+            and len(other_stores) >= QUORUM_SIZE
+            and not any(
+                self.responsive_peers[each].status.has_backlog for each in other_stores if each < self._log.store_id
+            )
+        )
+
+    def mark_stale(self, store_ids: Iterable[StoreId]) -> None:
+        """Count `store_ids` as unsynced until their next sync, if other stores can form a quorum without this one."""
+        if len(self.roster.active_stores) > QUORUM_SIZE:
+            self.stale_since |= dict.fromkeys(store_ids, self._clock.now())
 
     def get_stall_allowance_s(self, node_ids: Iterable[NodeId] | None = None) -> float:
         """Return what to add to a timeout on `node_ids`, by default on all responsive peers.
@@ -82,15 +115,22 @@ class StoreDirectory:
             store_ids.append(self._log.store_id)
         return sorted(store_ids)
 
-    def list_unsynced_stores(self) -> StoreSet:
-        """Return the stores that may hold requests which this store recorded and then lost with an old disk."""
-        if self._log.is_new and self.synced_stores:
-            return ()
-        return tuple(
+    def list_unsynced_stores(self, *, includes_stale: bool = True) -> StoreSet:
+        """Return the stores that may have requests which this store lost with an old disk, or changes that it missed.
+
+        Replaced stores can never be synced with, so they are omitted once no other store is unsynced.
+        """
+        has_lost_nothing = self._log.is_new and bool(self.synced_stores)
+        store_ids = tuple(
             store_id
             for store_id in self.roster.active_stores
-            if store_id != self._log.store_id and store_id not in self.synced_stores and not self._is_replaced(store_id)
+            if store_id != self._log.store_id
+            and (
+                not (has_lost_nothing or store_id in self.synced_stores)
+                or (includes_stale and store_id in self.stale_since)
+            )
         )
+        return () if all(map(self._is_replaced, store_ids)) else store_ids
 
     def is_roster_complete(self) -> bool:
         """Return whether membership has synced, and the store id of each live entry node is known."""
@@ -115,13 +155,14 @@ class StoreDirectory:
         return [record for record in self.entry_records.values() if record.tags.get(STORE_TAG, "").startswith(store_id)]
 
     def _is_replaced(self, store_id: StoreId) -> bool:
-        """Return whether the store has no live process, and another store answers at its last address."""
+        """Return whether the store has no live process, and a store that was created at its last address answers."""
         address = self.addresses.get(store_id)
-        responsive_stores = {self._log.store_id, *self.responsive_peers}
+        has_moved = {peer.store_id: peer.status.has_moved for peer in self.responsive_peers.values()}
+        has_moved[self._log.store_id] = self.has_moved
         return (
             address is not None
-            and store_id not in responsive_stores
-            and address in map(self.addresses.get, responsive_stores)
+            and store_id not in has_moved
+            and any(self.addresses.get(other) == address and not has_moved[other] for other in has_moved)
             and not any(record.is_live for record in self._list_records(store_id))
         )
 
@@ -136,9 +177,8 @@ class StoreDirectory:
             for other in filter(None, map(self.entry_records.get, node_ids))
         )
 
-    def get_site(self, store_id: StoreId) -> str:
-        peer = self.responsive_peers.get(store_id)
-        return self._site if peer is None else peer.site
+    def get_site(self, store_id: StoreId) -> str | None:
+        return self.sites.get(store_id)
 
     def get_latency_s(self, store_id: StoreId) -> float:
         """Return the time that a message from the store takes, or 0 if that is unknown."""

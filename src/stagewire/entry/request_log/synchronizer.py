@@ -3,14 +3,16 @@
 The same exchange carries the roster, and tells which stores are responsive and writable.
 """
 
+import asyncio
+import math
 from contextlib import suppress
 
 from stagewire.actor import ActorAddress, CallError
 from stagewire.entry.request_log.copies import StoreId
 from stagewire.entry.request_log.disk import DiskError
+from stagewire.entry.request_log.fetcher import Fetcher, FetchResult
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import (
-    FETCH_LANE,
     LOG_ACTOR_ID,
     ChangeCursor,
     FetchCopies,
@@ -21,12 +23,12 @@ from stagewire.entry.request_log.log_messages import (
     SyncRequest,
 )
 from stagewire.entry.request_log.roster import StoreState, get_store_state
-from stagewire.entry.request_log.stores import STORE_TAG, Peer
+from stagewire.entry.request_log.stores import CALL_TIMEOUT_S, STORE_TAG, Peer
+from stagewire.errors import UsageError
 from stagewire.membership import MemberRecord
 from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.transport.interface import NodeId
 
-MAX_FETCH_BYTES = 256 * 1024
 SYNC_INTERVAL_S = 0.5
 FAST_SYNC_INTERVAL_S = 0.02  # While the peer drains or repairs.
 REPLACEMENT_TIMEOUT_S = 6.0  # The longest call timeout without stalls: by then every peer has noticed a stopped store.
@@ -41,14 +43,19 @@ class Synchronizer:
         self._membership = context.actor.system.membership
         self._cursors: dict[StoreId, ChangeCursor] = {}
         self._saved_metadata: dict[str, object] = {}
-        self._started_at = 0.0
+        self._started_at = self._checked_at = 0.0
+        self._clone_ids: set[NodeId] = set()  # Other processes with this store's id.
 
     def start(self) -> None:
-        self._started_at = self._context.clock.now()
+        self._started_at = self._checked_at = self._context.clock.now()
         if not self._log.has_long_downtime:  # Otherwise it reads the feeds again, and fetches what it expired early.
             self._cursors = self._log.pop_metadata("cursors", dict[StoreId, ChangeCursor])
         self._stores.addresses = self._log.pop_metadata("addresses", dict[StoreId, str])
-        self._stores.addresses[self._log.store_id] = self._membership.local_record.address
+        store_id, local_record = self._log.store_id, self._membership.local_record
+        has_new_address = self._stores.addresses.get(store_id, local_record.address) != local_record.address
+        self._stores.has_moved = self._log.pop_metadata("has_moved", bool) or has_new_address
+        self._stores.addresses[store_id], self._stores.sites[store_id] = local_record.address, local_record.site
+        self._actor.call_every(SYNC_INTERVAL_S, self._detect_pause)
         self._stores.roster.merge_versions(self._log.pop_metadata("roster", dict[StoreId, int]))
         self._stores.roster.set_state(self._log.store_id, StoreState.ACTIVE)
         self.publish_store()
@@ -67,9 +74,9 @@ class Synchronizer:
 
     async def answer_sync(self, node_id: NodeId, request: SyncRequest, status: StoreStatus) -> SyncReply:
         self._merge_roster(request.roster)
-        change_number = self._log.resolve_cursor(request.read_cursor or request.cursor)
+        change_number = self._log.resolve_cursor(request.read_cursor or request.cursor, request.store_id)
         if peer := self._stores.peers.get(node_id):
-            peer.acknowledged_change_number = self._log.resolve_cursor(request.cursor)
+            peer.acknowledged_cursor = request.cursor
             if self._stores.responsive_peers.get(peer.store_id) is not peer:
                 peer.sync_requested.set()
         is_first_sync = request.cursor.run_id != self._context.environment.node_id
@@ -83,27 +90,44 @@ class Synchronizer:
 
     async def answer_fetch(self, request: FetchCopies) -> FetchReply:
         try:
-            result = await self._log.read_copies(request.request_ids, MAX_FETCH_BYTES)
+            result = await self._log.read_copies(request.request_ids, request.max_bytes)
         except DiskError:
-            return FetchReply(None, request.request_ids)
-        return FetchReply([copy for copy in result.copies if not copy.is_dormant], result.unread_ids)
+            return FetchReply(None, request.request_ids, [])
+        return FetchReply(result.copies, result.unread_ids, result.damaged_ids)
 
     async def save_metadata(self) -> None:
         """Persist the roster, cursors and addresses if they changed, and forget the stores that were retired."""
         stores = self._stores
         retained_stores = stores.roster.get_versions()
-        for table in (self._cursors, stores.synced_stores, stores.last_reply_times, stores.addresses):
+        for table in (
+            self._cursors,
+            stores.synced_stores,
+            stores.stale_since,
+            stores.last_reply_times,
+            stores.addresses,
+        ):
             for store_id in [store_id for store_id in table if store_id not in retained_stores]:
                 del table[store_id]
+        stores.sites = {key: site for key, site in stores.sites.items() if key in stores.roster.versions}
         values = {
             "roster": dict(stores.roster.versions),
             "cursors": dict(self._cursors),
             "addresses": dict(stores.addresses),
+            "has_moved": stores.has_moved,
         }
         for key, value in values.items():
             if value != self._saved_metadata.get(key):
                 await self._log.write_metadata(key, value)
                 self._saved_metadata[key] = value
+
+    def _count_copies(self, copy_count: int) -> None:
+        self.fetched_copy_count += copy_count
+
+    def _detect_pause(self) -> None:
+        """After a pause that outlasts a call, the peers may have recorded changes without this store."""
+        previous, self._checked_at = self._checked_at, self._context.clock.now()
+        if self._checked_at - previous > SYNC_INTERVAL_S + CALL_TIMEOUT_S:
+            self._stores.mark_stale(self._stores.responsive_peers)
 
     def _mark_peer_synced(self, peer: Peer) -> None:
         """A new store also waits for silent peers to time out, because it may have to replace one of them."""
@@ -137,27 +161,58 @@ class Synchronizer:
         if STORE_TAG not in new.tags:
             return
         store_id, version = new.tags[STORE_TAG].split(":")
-        self._merge_roster({store_id: int(version)})
+        self._stores.sites[store_id] = new.site
+        # A disk from a backup lacks the copies of a later drain, so only a witness of the drain may report it.
+        is_witness = new.node_id in self._stores.peers or store_id in self._stores.synced_stores
+        if is_witness or get_store_state(int(version)) is not StoreState.RETIRED:
+            self._merge_roster({store_id: int(version)})
+        is_clone = store_id == self._log.store_id and new.node_id != self._context.environment.node_id
+        if is_clone and new.is_live and new.node_id not in self._clone_ids:
+            self._clone_ids.add(new.node_id)
+            self._actor.spawn_task(self._check_clone(new.node_id))
         if new.is_live and store_id != self._log.store_id and new.node_id not in self._stores.peers:
             if get_store_state(int(version)) is StoreState.ACTIVE:  # Its disk may not have its latest version.
                 self._stores.roster.set_state(store_id, StoreState.ACTIVE)
             self._stores.addresses.setdefault(store_id, new.address)
-            peer = self._stores.peers[new.node_id] = Peer(ActorAddress(new.node_id, LOG_ACTOR_ID), store_id, new.site)
+            peer = self._stores.peers[new.node_id] = Peer(ActorAddress(new.node_id, LOG_ACTOR_ID), store_id)
             self._actor.spawn_task(self._follow_peer(peer))
+
+    async def _check_clone(self, node_id: NodeId) -> None:
+        """Fail this node if an earlier process with its store id answers. After a restart, the earlier one is gone."""
+        address, store_id = ActorAddress(node_id, LOG_ACTOR_ID), self._log.store_id
+        while (record := self._membership.get_member(node_id)) and record.is_live:
+            with suppress(CallError):
+                request = SyncRequest(store_id, ChangeCursor(), {})
+                reply = await self._actor.call(address, request, SyncReply, REPLACEMENT_TIMEOUT_S)
+                is_later = (self._stores.started_at, self._context.environment.node_id) > (
+                    reply.status.started_at,
+                    node_id,
+                )
+                if is_later and not self._actor.system.failure.done():
+                    message = (
+                        f"the data directory is a copy of store {store_id}, which runs at {record.address}; "
+                        "use an empty --data-dir, or stop that node first"
+                    )
+                    self._actor.system.failure.set_exception(UsageError(message))
+            await asyncio.sleep(SYNC_INTERVAL_S)
+        self._clone_ids.remove(node_id)
 
     async def _follow_peer(self, peer: Peer) -> None:
         """Runs until the peer is both unresponsive and dead, so a false death interrupts nothing."""
-        node_id = peer.address.node_id
+        node_id, fetcher = peer.address.node_id, Fetcher(self._context, peer, self._count_copies)
         self._actor.monitor(peer.address)
         self._membership.push_local_record([node_id])
         try:
             while True:
                 try:
-                    with suppress(DiskError):
-                        while await self._sync_page(peer):
-                            pass
+                    while await self._sync_page(peer, fetcher):
+                        pass
                     is_urgent = peer.status.is_draining or peer.status.is_repairing or peer.status.awaits_syncs
+                except DiskError:
+                    self._stores.mark_stale([peer.store_id])
+                    peer.backlog_started_at, is_urgent = math.inf, False
                 except CallError:
+                    peer.backlog_started_at = math.inf
                     self._stores.mark_unresponsive(peer)
                     self._mark_peer_synced(peer)
                     record, is_urgent = self._membership.get_member(node_id), False
@@ -170,11 +225,11 @@ class Synchronizer:
             self._actor.demonitor(peer.address)
             del self._stores.peers[node_id]
 
-    async def _sync_page(self, peer: Peer) -> bool:
+    async def _sync_page(self, peer: Peer, fetcher: Fetcher) -> bool:
         """Apply the next page of the peer's feed, and return whether more pages follow."""
         stores, clock = self._stores, self._context.clock
         cursor = self._cursors.get(peer.store_id, ChangeCursor())
-        if self._log.is_writable:
+        if self._log.is_writable and not stores.is_draining:
             peer.read_cursor = None
         request = SyncRequest(self._log.store_id, cursor, stores.roster.get_versions(), peer.read_cursor)
         sent_at, timeout_s = clock.now(), stores.get_call_timeout_s(peer)
@@ -185,7 +240,7 @@ class Synchronizer:
                 raise
             # The timer was late, so this node was stalled, and the reply may be unread.
             reply = await self._actor.call(peer.address, request, SyncReply, stores.get_call_timeout_s(peer))
-        peer.status, peer.is_synced = reply.status, False
+        peer.status, peer.status_requested_at, peer.is_synced = reply.status, sent_at, False
         peer.record_round_trip(clock.now() - sent_at)
         if stores.is_isolated:  # That time says nothing about the other stores, so their repair delay restarts.
             stores.last_reply_times.clear()
@@ -198,27 +253,40 @@ class Synchronizer:
         self._merge_roster(reply.roster)
         if reply.addresses:
             stores.addresses = reply.addresses | stores.addresses
-        if stores.is_draining or reply.summaries is None:
-            return False
-        if request.read_cursor or (reply.summaries != "[]" and not self._log.is_writable):
-            await self._fetch_copies(peer, await self._log.find_erased_requests(reply.summaries))
-            peer.read_cursor = reply.cursor
-            return reply.has_more and reply.cursor != request.read_cursor  # A peer of 0.3.0 ignores `read_cursor`.
-        await self._fetch_copies(peer, await self._log.find_outdated_requests(reply.summaries))
-        self._cursors[peer.store_id] = reply.cursor
-        if not reply.has_more:
-            stores.synced_stores[peer.store_id] = None
-            is_repaired = self._log.store_id in reply.status.writable_stores and not reply.status.is_repairing
-            if is_repaired or not self._log.is_new:
-                self._mark_peer_synced(peer)
-        return reply.has_more
+        return await self._apply_page(peer, fetcher, reply)
 
-    async def _fetch_copies(self, peer: Peer, request_ids: list[str]) -> None:
-        while request_ids:
-            timeout_s = 2 * self._stores.get_call_timeout_s(peer)
-            reply = await self._actor.call(peer.address, FetchCopies(request_ids), FetchReply, timeout_s, FETCH_LANE)
-            if reply.copies is None:
-                raise DiskError(f"store {peer.store_id} cannot read its request log")
-            await self._context.write_copies(reply.copies)
-            self.fetched_copy_count += len(reply.copies)
-            request_ids = reply.remaining_ids
+    async def _apply_page(self, peer: Peer, fetcher: Fetcher, reply: SyncReply) -> bool:
+        """A full or draining store only updates its existing rows, under a cursor that acknowledges nothing."""
+        stores, summaries = self._stores, reply.summaries
+        if summaries is None:
+            self._skip_unreadable_peer(peer)
+            return False
+        takes_rows = not peer.read_cursor and not stores.is_draining and (self._log.is_writable or summaries == "[]")
+        find_requests = self._log.find_outdated_requests if takes_rows else self._log.find_outdated_rows
+        result = await fetcher.fetch_copies(await find_requests(summaries))
+        if result is FetchResult.UNREADABLE:
+            self._skip_unreadable_peer(peer)
+            return False
+        if result is FetchResult.COMPLETE and takes_rows:
+            self._cursors[peer.store_id] = reply.cursor
+        elif result is FetchResult.COMPLETE:
+            peer.read_cursor = reply.cursor
+        if reply.has_more or result is not FetchResult.COMPLETE:
+            peer.backlog_started_at = min(peer.backlog_started_at, self._context.clock.now())
+            return result is not FetchResult.FAILED
+        peer.backlog_started_at = math.inf
+        if takes_rows:
+            stores.synced_stores[peer.store_id] = None
+        if fetcher.damaged_ids:
+            stores.mark_stale([peer.store_id])
+        elif stores.stale_since.get(peer.store_id, math.inf) <= peer.status_requested_at:
+            del stores.stale_since[peer.store_id]
+        is_repaired = self._log.store_id in reply.status.writable_stores and not reply.status.is_repairing
+        if takes_rows and (is_repaired or not self._log.is_new):
+            self._mark_peer_synced(peer)
+        return False
+
+    def _skip_unreadable_peer(self, peer: Peer) -> None:
+        """The peer's disk failed, so this node's health does not wait for it. It does not count as synced."""
+        peer.backlog_started_at = math.inf
+        self._mark_peer_synced(peer)

@@ -20,6 +20,7 @@ from stagewire.testing.simulation.world import SimulatedProcess, World
 T = TypeVar("T")
 
 _WRITE_LATENCY_S = 0.0002
+_HUNG_POLL_INTERVAL_S = 0.25
 _WRITEBACK_PROBABILITY = 0.05  # That the kernel persists a commit before its fsync has finished.
 
 
@@ -33,6 +34,7 @@ class SimulatedDisk:
         # Recovery stops at them, so no later commit is durable until that log is truncated.
         self.has_dropped_pages = False
         self.fsync_latency_s = 0.002
+        self.is_hung = False  # While true, no fsync ends.
         self.image = self.durable_image = image  # Serialized SQLite databases.
         self.random = world.create_random()
         self._world = world
@@ -100,6 +102,11 @@ class _OpenDisk:
     async def truncate_wal(self) -> None:
         await self.run_transaction(mark_truncation, durable=True)
 
+    async def replace_database(self) -> str:
+        self._disk.image = self._disk.durable_image = b""
+        self._connection = _load_image(b"")
+        return "damaged"
+
     async def close(self) -> None:
         await self.run_transaction(lambda connection: None, durable=False)
         self._is_closed = True
@@ -120,6 +127,9 @@ class _OpenDisk:
 
     def _finish_fsync(self, group: list[Transaction], results: list[Any], previous_image: bytes) -> None:
         disk = self._disk
+        if disk.is_hung:
+            self._loop.call_later(_HUNG_POLL_INTERVAL_S, self._finish_fsync, group, results, previous_image)
+            return
         if disk.failing_fsync_count:
             disk.failing_fsync_count -= 1
             disk.has_dropped_pages |= previous_image != disk.durable_image

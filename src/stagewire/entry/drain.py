@@ -1,0 +1,82 @@
+"""Hands an entry node's requests and stored copies over to the other entry nodes."""
+
+import asyncio
+from collections.abc import Callable
+
+from stagewire.entry.request_log.copies import QUORUM_SIZE
+from stagewire.entry.request_log.log_messages import SyncNotice
+from stagewire.entry.request_log.roster import StoreState
+from stagewire.entry.requests.log_actor import LogActor
+
+DRAIN_TIMEOUT_S = 20.0
+STREAM_DRAIN_TIMEOUT_S = 18.0
+POLL_INTERVAL_S = 0.02
+REPORT_INTERVAL_S = 1.0
+
+
+class EntryDrain:
+    def __init__(self, actor: LogActor) -> None:
+        self._actor = actor
+        self._stores, self._clock = actor.stores, actor.context.clock
+
+    async def wait_until_dispensable(self, report_delay: Callable[[str], None]) -> None:
+        """Wait, with no timeout, until other stores hold every copy. The node serves until one of them is writable."""
+        report_at = self._clock.now()
+        while True:
+            if set(self._stores.list_writable_stores()) - {self._actor.log.store_id}:
+                self._begin_drain()
+            if self._stores.is_draining:
+                self._advance_drain()
+            if not (reason := self._describe_missing_copies() or self._describe_pending_work()):
+                return
+            if self._clock.now() >= report_at:
+                report_at = self._clock.now() + REPORT_INTERVAL_S
+                report_delay(reason)
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def hand_over_requests(self) -> str | None:
+        """Hand over what the writable stores can take within `DRAIN_TIMEOUT_S`. Describe the copies that remain.
+
+        A client that is receiving tokens may first finish its stream, because it may be unable to resume.
+        """
+        actor, deadline = self._actor, self._clock.now() + DRAIN_TIMEOUT_S
+        self._begin_drain()
+        while self._clock.now() < deadline and (self._describe_pending_work() or self._can_hand_over_copies()):
+            self._advance_drain()
+            await asyncio.sleep(POLL_INTERVAL_S)
+        actor.driver_table.release_requests(keep_streaming=False)
+        if reason := self._describe_missing_copies():
+            actor.context.environment.log.write_event("request_log_drain_incomplete", store_id=actor.log.store_id)
+        elif not self._describe_pending_work() and len(actor.repairer.get_status().replicated_on) >= QUORUM_SIZE:
+            self._stores.roster.set_state(actor.log.store_id, StoreState.RETIRED)
+            actor.synchronizer.publish_store()
+        return reason
+
+    def _begin_drain(self) -> None:
+        if not self._stores.is_draining:
+            self._stores.drain_started_at = self._clock.now()
+            for peer in self._stores.responsive_peers.values():
+                self._actor.send(peer.address, SyncNotice())
+                peer.sync_requested.set()
+
+    def _advance_drain(self) -> None:
+        self._actor.driver_table.release_requests(keep_streaming=self._may_streams_continue())
+        self._actor.repairer.check_stores()
+
+    def _may_streams_continue(self) -> bool:
+        return self._clock.now() - self._stores.drain_started_at < STREAM_DRAIN_TIMEOUT_S
+
+    def _can_hand_over_copies(self) -> bool:
+        return bool(self._stores.list_writable_stores()) and not self._actor.repairer.find_replica_stores()
+
+    def _describe_missing_copies(self) -> str | None:
+        if self._actor.repairer.is_log_dispensable():
+            return None
+        if self._can_hand_over_copies():
+            return "other entry nodes have not copied all of its stored requests yet"
+        return "too few other entry nodes can store its requests; start one, or free space on their disks"
+
+    def _describe_pending_work(self) -> str | None:
+        if self._actor.driver_table.drivers or self._actor.log.pending_write_count:
+            return "its streams have not ended yet"
+        return None
