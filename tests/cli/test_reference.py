@@ -53,3 +53,34 @@ def test_request_file_without_requests_is_an_error():
     result = run_command("reference", "--requests", "-", input_text="\n")
     assert (result.returncode, result.stdout) == (2, "")
     assert "has no requests" in result.stderr
+
+
+def test_request_for_the_previous_model_is_answered_by_it(tmp_path):
+    (path := tmp_path / "config.toml").write_text(
+        '[model]\nactivation_bytes = 512\n[previous_model]\naliases = ["old"]'
+    )
+    body = json.dumps(json.loads(BODY) | {"model": "old"})
+    result = run_command("reference", "--config", path, "--requests", "-", input_text=f"{body}\n{BODY}")
+    previous_answer, answer = map(json.loads, result.stdout.splitlines())
+    assert previous_answer == EXPECTED_RESULT != answer
+
+
+FAILING_BACKEND_SOURCE = """
+from stagewire.model.synthetic import SyntheticBackend
+
+class Backend(SyntheticBackend):
+    def load_stage(self, stage_index):
+        stage = super().load_stage(stage_index)
+        sample_tokens = stage.sample_tokens
+        stage.sample_tokens = lambda states, rows: 1 / (states[0].sampling.seed - 13) and sample_tokens(states, rows)
+        return stage
+"""
+
+
+def test_lines_after_a_failed_generation_are_answered(tmp_path):
+    (tmp_path / "failing.py").write_text(FAILING_BACKEND_SOURCE)
+    (path := tmp_path / "config.toml").write_text('[model]\nbackend = "failing:Backend"')
+    lines = f'{{"prompt": "Hi", "seed": 13}}\n{BODY}'
+    result = run_command("reference", "--config", path, "--requests", "-", input_text=lines, PYTHONPATH=str(tmp_path))
+    assert_error_line(result, "line 1: generation_failed: ZeroDivisionError")
+    assert json.loads(result.stdout.splitlines()[1]) == EXPECTED_RESULT

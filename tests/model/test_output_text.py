@@ -72,3 +72,15 @@ def test_detokenizer_exception_ends_the_output_with_an_error():
         output.append_token(token_id)
     assert (output.texts, output.is_stopped) == (["a", "", ""], True)
     assert output.error_message == "The detokenizer raised IndexError at token 1."
+
+
+@pytest.mark.parametrize(
+    ("stop", "expected"),
+    [("<s>", ("ab", True)), ("b<s>c", ("a", True)), ("<s>x", ("abcd", False)), ("b<s>cde", ("abcd", False))],
+)
+def test_stop_string_matches_a_special_token_that_has_no_text(stop, expected):
+    sampling = SamplingParams(9, stop=(stop,), stop_tokens=((1, "<s>"),))
+    output = OutputText(SimpleNamespace(decode_token=["ab", "", "cd"].__getitem__), sampling)
+    for token_id in range(3):
+        output.append_token(token_id)
+    assert ("".join(output.texts) + output.get_held_text(), output.is_stopped) == expected

@@ -143,4 +143,5 @@ class TinyModel:
             logprobs.append(sample.logprobs)
             output.append_token(sample.token_id)
         text = "".join(output.texts) + output.get_held_text()
-        return ReferenceOutput(state.token_ids[state.prompt_count :], output.texts, text, finish_reason, logprobs)
+        token_ids = state.token_ids[state.prompt_count :]
+        return ReferenceOutput(token_ids, output.texts, text, finish_reason, logprobs, output.withheld_counts)

@@ -14,9 +14,11 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from stagewire.api.authentication import REQUEST_ID_BYTES, REQUEST_ID_PREFIXES, Caller
 from stagewire.api.body_reader import SMALL_BODY_BYTES, BodyReader
+from stagewire.api.compilation_queue import CompilationQueue
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import ApiError, InvalidRequestError
 from stagewire.api.fields import RequestFields, may_have_schema
@@ -62,6 +64,7 @@ class GenerationRoutes:
         self._latency = latency
         self._parser_executor = parser_executor
         self._parser_locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._compilation_queue = CompilationQueue()
         self._body_reader = body_reader
         self._flush_queue = FlushQueue()
 
@@ -147,8 +150,15 @@ class GenerationRoutes:
             create_record, context, caller, endpoint, request_id, is_idempotent, body, models
         )
         if len(body) <= SMALL_BODY_BYTES and not may_have_schema(body):
-            return parse_body()
-        return await self._run_parser(caller, parse_body)
+            parsed, record = parse_body()
+        else:
+            parsed, record = await self._run_parser(caller, parse_body)
+        if parsed.compile_grammar is not None and not is_resume:  # A resume uses the stored record.
+            grammar = await self._compilation_queue.run_compilation(
+                caller.principal, parsed.user, parsed.compile_grammar
+            )
+            record = replace(record, sampling=replace(record.sampling, grammar=grammar))
+        return parsed, record
 
     async def _run_parser(self, caller: Caller, function: Callable[[], T]) -> T:
         async with self._parser_locks.setdefault(caller.principal, asyncio.Lock()):  # API keys take turns.

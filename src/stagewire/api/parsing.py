@@ -10,7 +10,7 @@ from stagewire.api.fields import Endpoint, RequestFields, create_unsupported_err
 from stagewire.api.json_depth import MAX_JSON_DEPTH, exceeds_depth
 from stagewire.api.prompts import PROMPT_FIELDS, UNSUPPORTED_BY_MODEL, create_context_error, encode_prompt
 from stagewire.config import Config, ModelConfig
-from stagewire.model.chat import OutputSyntax, Prompt, is_chat_tokenizer
+from stagewire.model.chat import GrammarCompilation, OutputSyntax, Prompt, find_special_tokens, is_chat_tokenizer
 from stagewire.model.interface import ModelBackend, SamplingParams, Tokenizer
 from stagewire.model.synthetic_tokenizer import SyntheticTokenizer
 
@@ -52,6 +52,7 @@ class ParsedRequest(msgspec.Struct, frozen=True):
     prompt_cache_key: str
     is_stored: bool
     has_date: bool
+    compile_grammar: GrammarCompilation | None = None  # If set, its result must replace `sampling.grammar`.
 
 
 def parse_generation_request(
@@ -63,20 +64,20 @@ def parse_generation_request(
     *,
     request_id: str = "",
     created_at: float | None = None,
+    is_compilation_deferred: bool = False,
 ) -> ParsedRequest:
     """Parse `body`, or raise `ApiError`. If `endpoint` is None, the prompt field that is present selects it.
 
     The default seed derives from `request_id`, and is 0 without one. A chat template's date is that of `created_at`.
+    Unless `is_compilation_deferred`, the call blocks while a schema compiles.
     """
     fields = RequestFields(body)
     endpoint = _select_endpoint(fields, endpoint)
     check_model_id(fields.read_value("model") or backend.model_id, backend, config.model.aliases)
     fields.check_supported()
-    prompt = encode_prompt(fields, endpoint, tokenizer, backend.max_context_tokens, created_at)
+    prompt = encode_prompt(fields, endpoint, tokenizer, backend.max_context_tokens, created_at, is_compilation_deferred)
     max_tokens = _read_max_tokens(fields, len(prompt.token_ids), backend.max_context_tokens, config.model)
-    sampling = _read_sampling(
-        fields, prompt, max_tokens, "" if isinstance(tokenizer, SyntheticTokenizer) else request_id
-    )
+    sampling = _read_sampling(fields, prompt, max_tokens, tokenizer, request_id)
     _check_sampling(fields, sampling, tokenizer)
     syntax = prompt.syntax or (None if sampling.top_logprobs is None else OutputSyntax())
     return ParsedRequest(
@@ -89,6 +90,7 @@ def parse_generation_request(
         prompt_cache_key=fields.read_value("prompt_cache_key", ""),
         is_stored=fields.read_value("store", True),
         has_date=prompt.has_date,
+        compile_grammar=prompt.compile_grammar,
     )
 
 
@@ -153,11 +155,14 @@ def _read_max_tokens(fields: RequestFields, prompt_tokens: int, context_tokens: 
     return max_tokens
 
 
-def _read_sampling(fields: RequestFields, prompt: Prompt, max_tokens: int, seed_source: str) -> SamplingParams:
+def _read_sampling(
+    fields: RequestFields, prompt: Prompt, max_tokens: int, tokenizer: Tokenizer, request_id: str
+) -> SamplingParams:
+    seed_source = "" if isinstance(tokenizer, SyntheticTokenizer) else request_id
     min_tokens = fields.read_value("min_tokens", 0)
     if min_tokens > max_tokens:
         raise InvalidRequestError("min_tokens", f"`min_tokens` is {min_tokens}, above the output limit {max_tokens}.")
-    if prompt.grammar:
+    if prompt.grammar or prompt.compile_grammar:
         fields.refuse_fields(("min_tokens", "ignore_eos"), "together with tools or a JSON format")
     stop = fields.read_value("stop", [])
     stop_strings = tuple(filter(None, [stop] if isinstance(stop, str) else stop))
@@ -179,6 +184,7 @@ def _read_sampling(fields: RequestFields, prompt: Prompt, max_tokens: int, seed_
         logit_bias=tuple(sorted(fields.read_value("logit_bias", {}).items())),
         top_logprobs=_read_top_logprobs(fields),
         grammar=prompt.grammar,
+        stop_tokens=find_special_tokens(tokenizer, stop_strings),
     )
 
 

@@ -26,10 +26,16 @@ def create_record(
     """Use the first of `ranked_models` that accepts `body`. Raises `ApiError`.
 
     For a `body` that is large or has a schema, this runs outside the event loop's thread.
+    The record lacks its grammar if the parsed request has a `compile_grammar`.
     """
     created_at = context.membership.environment.clock.get_unix_time()
     parse_body = functools.partial(
-        parse_generation_request, body, endpoint, request_id=request_id, created_at=created_at
+        parse_generation_request,
+        body,
+        endpoint,
+        request_id=request_id,
+        created_at=created_at,
+        is_compilation_deferred=True,
     )
     retiring_models = [model for model in context.models if model not in ranked_models]
     model, parsed = _choose_model([*ranked_models, *retiring_models], parse_body)

@@ -13,14 +13,16 @@ import msgspec
 import typer
 
 from stagewire.api.errors import ApiError
-from stagewire.api.parsing import parse_generation_request
+from stagewire.api.parsing import ParsedRequest, parse_generation_request
 from stagewire.cli.options import ConfigOption
-from stagewire.config import Config, load_config
+from stagewire.config import Config, ModelConfig, load_config
 from stagewire.errors import UsageError
 from stagewire.model.logprobs import describe_logprobs
 from stagewire.model.reference import ReferenceModel
 
 MAX_LINE_CHARACTERS = 8 * 2**20
+
+_ModelLoader = Callable[[ModelConfig], ReferenceModel]
 
 
 class ReferenceResult(msgspec.Struct, omit_defaults=True):
@@ -71,7 +73,9 @@ def run_reference(
         raise UsageError("--chat and the sampling options apply to PROMPT only: set them in each body of --requests")
     config = load_config(config_path)
     created_at = date.replace(tzinfo=UTC).timestamp() if date else None
-    generate_result = functools.partial(_generate_result, ReferenceModel(config.model), config, created_at)
+    load_model = functools.cache(ReferenceModel)
+    load_model(config.model)
+    generate_result = functools.partial(_generate_result, load_model, config, created_at)
     if requests is not None:
         raise typer.Exit(_answer_requests(requests, generate_result))
     prompt_field = {"messages": [{"role": "user", "content": prompt}]} if chat else {"prompt": prompt}
@@ -115,9 +119,30 @@ def _read_bodies(path: Path) -> Iterator[tuple[int, bytes]]:
         raise UsageError(f"{path}: the file is not encoded as UTF-8") from error
 
 
-def _generate_result(model: ReferenceModel, config: Config, created_at: float | None, body: bytes) -> ReferenceResult:
-    request = parse_generation_request(body, None, model.backend, model.tokenizer, config, created_at=created_at)
-    output = model.generate(request.prompt_ids, request.sampling)
+def _parse_body(
+    load_model: _ModelLoader, config: Config, created_at: float | None, body: bytes
+) -> tuple[ReferenceModel, ParsedRequest]:
+    """As in a cluster, `[previous_model]` gets a body that `[model]` refuses."""
+    errors = []
+    for model_config in filter(None, (config.model, config.previous_model)):
+        model, own_config = load_model(model_config), msgspec.structs.replace(config, model=model_config)
+        try:
+            return model, parse_generation_request(
+                body, None, model.backend, model.tokenizer, own_config, created_at=created_at
+            )
+        except ApiError as error:
+            errors.append(error)
+    raise min(errors, key=lambda error: error.code == "model_not_found")
+
+
+def _generate_result(
+    load_model: _ModelLoader, config: Config, created_at: float | None, body: bytes
+) -> ReferenceResult:
+    model, request = _parse_body(load_model, config, created_at, body)
+    try:
+        output = model.generate(request.prompt_ids, request.sampling)
+    except Exception as error:  # As in a cluster, an exception of the backend fails only its request.
+        raise ApiError(503, "generation_failed", f"generation_failed: {type(error).__name__}: {error}") from error
     result = ReferenceResult(output.text, output.finish_reason, len(request.prompt_ids), len(output.token_ids))
     if request.presentation.syntax is None:
         return result

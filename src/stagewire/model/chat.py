@@ -1,6 +1,6 @@
 """A conversation with tools, and the optional part of a tokenizer that turns it into a prompt."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any, Literal, Protocol, TypeGuard
 
 import msgspec
@@ -106,6 +106,12 @@ class ChatTokenizer(Tokenizer, Protocol):
     def encode_conversation(self, conversation: Conversation) -> Prompt: ...
 
     def build_json_grammar(self, schema: JsonObject) -> str | GrammarCompilation: ...
+
+
+def find_special_tokens(tokenizer: Tokenizer, texts: Iterable[str]) -> tuple[tuple[int, str], ...]:
+    """Return the id and the text of each item of the optional `tokenizer.special_tokens` that occurs in `texts`."""
+    tokens: dict[int, str] = getattr(tokenizer, "special_tokens", {})
+    return tuple(sorted({item for text in texts for item in tokens.items() if item[1] in text}))
 
 
 def is_chat_tokenizer(tokenizer: Tokenizer) -> TypeGuard[ChatTokenizer]:

@@ -30,6 +30,8 @@ class SamplingParams(msgspec.Struct, frozen=True, omit_defaults=True):
     logit_bias: tuple[tuple[int, float], ...] = ()  # Distinct token ids, each with its bias.
     top_logprobs: int | None = None  # The number of alternatives in `Sample.logprobs`. None requests no logprobs.
     grammar: str = ""  # In llguidance's Lark syntax. The output is one of its sentences, or a prefix at `max_tokens`.
+    # The id and the text of each special token that `stop` spells. The detokenizer returns no text for these.
+    stop_tokens: tuple[tuple[int, str], ...] = ()
 
 
 class KvBlock(Protocol):

@@ -2,8 +2,9 @@
 
 import itertools
 import re
+from collections import deque
 from collections.abc import Callable
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -29,6 +30,14 @@ class OutputItem(msgspec.Struct):
         return "".join(self.texts)
 
 
+class _TokenSpan(NamedTuple):
+    """The offsets of a token's text in the output. They are equal for a token that ends inside a character."""
+
+    token_index: int
+    start: int
+    end: int
+
+
 def format_call_header(name: str, arguments_key: str) -> str:
     """Return the text that precedes a call's arguments."""
     return f'{{"name": "{name}", "{arguments_key}": '
@@ -42,6 +51,7 @@ class OutputParser:
 
     def __init__(self, syntax: OutputSyntax) -> None:
         self.items: list[OutputItem] = []
+        self.content_token_indexes: list[int] = []  # Of the tokens whose text is, or begins, in the content so far.
         self._syntax = syntax
         self._compact_headers = tuple(
             f'{"".join(opening)}"name":"{name}",{key}:'
@@ -51,12 +61,31 @@ class OutputParser:
         if syntax.reasoning_end and not syntax.reasoning_start:
             self._parse_section = self._parse_reasoning
         self._has_reasoned = False
-        self._marker: Marker | None = None  # Its token has arrived, but a possible stop string withholds its text.
-        self._unsplit_text = ""  # Up to the text of `_marker`.
+        self._reasoning_end_index = 0  # Of the marker's token, if `_has_reasoned`.
+        markers = filter(None, (syntax.reasoning_start, syntax.reasoning_end, syntax.call_start))
+        self._markers = {marker.token_id: marker for marker in markers}
+        # Their tokens have arrived, but a possible stop string withholds text up to their ends.
+        self._pending_markers: deque[tuple[Marker, _TokenSpan]] = deque()
+        self._unparsed_text = ""  # It precedes the end of the first pending marker.
+        self._parsed_length = 0
+        self._last_span = _TokenSpan(-1, 0, 0)
+        self._unassigned_spans: deque[_TokenSpan] = deque()  # Of the tokens that may still turn out to be content.
         self._held_text = ""  # A possible call header.
         self._deltas: list[Delta] = []
         self._depth = 0  # Of the JSON objects in the arguments.
         self._is_in_string = self._is_escaped = False
+
+    @property
+    def decoded_length(self) -> int:
+        """The number of characters of the tokens so far, withheld ones included."""
+        return self._last_span.end
+
+    @property
+    def reasoning_token_count(self) -> int:
+        """The number of tokens up to the end of the reasoning item, if there is one."""
+        if not self.items or self.items[0].kind != "reasoning":
+            return 0
+        return 1 + (self._reasoning_end_index if self._has_reasoned else self._last_span.token_index)
 
     @property
     def has_truncated_call(self) -> bool:
@@ -71,46 +100,64 @@ class OutputParser:
         has_calls = bool(self.items) and self.items[-1].kind == "call" and self._depth == 0
         return "tool_calls" if reason == "stop" and has_calls and self.items[-1].texts else reason
 
-    def parse_token(self, token_id: int, text: str) -> list[Delta]:
+    def parse_token(self, token_id: int, text: str, withheld_count: int = 0) -> list[Delta]:
+        """`text` and `withheld_count` are the token's in `OutputText.texts` and `OutputText.withheld_counts`."""
         self._deltas = []
-        self._marker = self._marker or self._match_marker(token_id)
-        if self._marker is None:
-            self._parse_section(text)
-            return self._deltas
-        self._unsplit_text += text
-        if (index := self._unsplit_text.rfind(self._marker.text)) >= 0:
-            marker, text, self._marker, self._unsplit_text = self._marker, self._unsplit_text, None, ""
-            self._parse_section(text[:index])
-            self._enter_section(marker)
-            self._parse_section(text[index + len(marker.text) :])
+        self._unparsed_text += text
+        released_length = self._parsed_length + len(self._unparsed_text)
+        span = _TokenSpan(self._last_span.token_index + 1, self._last_span.end, released_length + withheld_count)
+        self._last_span = span
+        self._unassigned_spans.append(span)
+        if token_id in self._markers:
+            self._pending_markers.append((self._markers[token_id], span))
+        self._parse_released_markers(released_length)
+        if not self._pending_markers:
+            self._parse_section(self._take_text(released_length))
         return self._deltas
 
     def parse_ending(self, final_text: str) -> list[Delta]:
         """Parse the text that follows the last token, and release what was held."""
         self._deltas = []
-        self._parse_section(self._unsplit_text + final_text)
+        self._unparsed_text += final_text
+        released_length = self._parsed_length + len(self._unparsed_text)
+        self._parse_released_markers(released_length)
+        self._parse_section(self._take_text(released_length))
         if self._parse_section == self._parse_answer_start:
             self._parse_content(self._take_held_text())
         return self._deltas
 
-    def _match_marker(self, token_id: int) -> Marker | None:
-        syntax, section = self._syntax, self._parse_section
-        markers: tuple[Marker | None, ...] = ()
-        if section == self._parse_reasoning:
-            markers = (syntax.reasoning_end,)
-        elif section == self._parse_answer_start and not self._has_reasoned:
-            markers = (syntax.reasoning_start, syntax.call_start)
-        elif section in (self._parse_answer_start, self._parse_content):
-            markers = (syntax.call_start,)
-        return next((marker for marker in markers if marker and marker.token_id == token_id), None)
+    def _take_text(self, end: int) -> str:
+        """Remove and return the unparsed text up to the offset `end`."""
+        length, self._parsed_length = end - self._parsed_length, end
+        text, self._unparsed_text = self._unparsed_text[:length], self._unparsed_text[length:]
+        return text
 
-    def _enter_section(self, marker: Marker) -> None:
+    def _parse_released_markers(self, released_length: int) -> None:
+        while self._pending_markers and self._pending_markers[0][1].end <= released_length:
+            marker, span = self._pending_markers.popleft()
+            self._parse_section(self._take_text(max(span.start, span.end - len(marker.text))))
+            if marker in self._list_expected_markers():
+                self._unassigned_spans.remove(span)
+                self._enter_section(marker, span.token_index)
+                self._take_text(span.end)
+
+    def _list_expected_markers(self) -> list[Marker | None]:
+        """Any other marker is text of the current section."""
+        syntax, section = self._syntax, self._parse_section
+        if section == self._parse_reasoning:
+            return [syntax.reasoning_end]
+        if section == self._parse_answer_start and not self._has_reasoned:
+            return [syntax.reasoning_start, syntax.call_start]
+        return [syntax.call_start] if section in (self._parse_answer_start, self._parse_content) else []
+
+    def _enter_section(self, marker: Marker, token_index: int) -> None:
         if (held_text := self._take_held_text()).strip(" \n"):
             self._parse_content(held_text)
         if marker == self._syntax.reasoning_start:
             self._parse_section = self._parse_reasoning
         elif marker == self._syntax.reasoning_end:
             self._parse_section, self._has_reasoned = self._parse_answer_start, True
+            self._reasoning_end_index = token_index
         else:
             self._parse_section = self._parse_separator
 
@@ -133,6 +180,10 @@ class OutputParser:
         self._parse_section(text)
 
     def _parse_content(self, text: str) -> None:
+        start, spans = self._parsed_length - len(text), self._unassigned_spans
+        while text and spans and spans[0].start < self._parsed_length:
+            if (span := spans.popleft()).end > start or span.start == start:
+                self.content_token_indexes.append(span.token_index)
         self._append_text("content", text)
 
     def _parse_separator(self, text: str) -> None:

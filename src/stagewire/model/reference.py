@@ -20,11 +20,13 @@ class ReferenceOutput(msgspec.Struct, frozen=True):
     text: str  # All of `texts`, then any text that was held back at the end of the sequence.
     finish_reason: FinishReason
     logprobs: list[bytes] = []  # One element per token.
+    withheld_counts: dict[int, int] = {}  # As in `OutputText`.
 
     def parse_output(self, syntax: OutputSyntax) -> tuple[OutputParser, list[list[Delta]]]:
         """Return the parser after the whole output, and the deltas of each token and of the ending."""
         parser = OutputParser(syntax)
-        deltas = list(map(parser.parse_token, self.token_ids, self.texts))
+        counts = (self.withheld_counts.get(index, 0) for index in range(len(self.texts)))
+        deltas = list(map(parser.parse_token, self.token_ids, self.texts, counts))
         return parser, [*deltas, parser.parse_ending(self.text[sum(map(len, self.texts)) :])]
 
 
@@ -49,7 +51,8 @@ class ReferenceModel:
                 break
         is_truncated = len(token_ids) == sampling.max_tokens and not output.is_stopped
         text = "".join(output.texts) + output.get_held_text()
-        return ReferenceOutput(token_ids, output.texts, text, "length" if is_truncated else "stop", logprobs)
+        reason: FinishReason = "length" if is_truncated else "stop"
+        return ReferenceOutput(token_ids, output.texts, text, reason, logprobs, output.withheld_counts)
 
     def _generate_tokens(self, prompt_ids: Sequence[int], sampling: SamplingParams) -> Iterator[tuple[int, bytes]]:
         if not prompt_ids:

@@ -57,8 +57,8 @@ class StructuredCompletionFormat(CompletionFormat):
     def _parse_tokens(self, token_count: int) -> dict[str, object]:
         """Return the delta of the last token that this call parsed."""
         delta: dict[str, object] = {}
-        for index, deltas in self._answer.parse_tokens(token_count):
-            self._text_offsets.append(self._text_offsets[-1] + len(self._state.texts[index]))
+        for _, deltas in self._answer.parse_tokens(token_count):
+            self._text_offsets.append(self._answer.parser.decoded_length)
             delta = self._build_delta(deltas)
         return delta
 

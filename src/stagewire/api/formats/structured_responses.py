@@ -36,8 +36,6 @@ class StructuredResponseFormat(ResponseFormat):
         self._sequence_number = self._opening_event_count  # Of the next event.
         self._open_count = 0  # Items that have been added.
         self._logprobs: list[dict[str, object]] = []  # Of the content's tokens.
-        self._unsent_logprobs: list[dict[str, object]] = []  # Of tokens that may turn out to begin the content.
-        self._reasoning_token_count = 0
 
     def render_token(self, index: int, text: str) -> bytes:
         *item_events, token_event = events = self._parse_tokens(index + 1)
@@ -57,8 +55,7 @@ class StructuredResponseFormat(ResponseFormat):
         return self._list_delta_events(self._answer.parse_ending())
 
     def _is_truncated(self, outcome: Outcome) -> bool:
-        reason = self._answer.parser.convert_finish_reason(outcome.finish_reason)
-        return reason == "length" or (reason == "stop" and any(item.kind == "call" for item in self._answer.items))
+        return super()._is_truncated(outcome) or self._answer.parser.has_truncated_call
 
     def _list_closing_events(self, status: str) -> list[Event]:
         return self._list_item_events(self._open_count - 1, status)[1] if self._open_count else []
@@ -70,19 +67,16 @@ class StructuredResponseFormat(ResponseFormat):
         ]
 
     def _count_reasoning_tokens(self) -> int:
-        return self._reasoning_token_count
+        return self._answer.parser.reasoning_token_count
 
     def _parse_tokens(self, token_count: int) -> list[Event]:
         """Return the events of the last token that this call parsed. Each token has at least one."""
         events: list[Event] = []
-        for index, deltas in self._answer.parse_tokens(token_count):
-            if self._state.logprobs[index]:
-                self._unsent_logprobs.append(describe_logprobs(self._state.logprobs[index]))
+        for _, deltas in self._answer.parse_tokens(token_count):
             if self._open_count:
                 deltas = deltas or [(self._open_count - 1, "")]
             events = self._list_delta_events(deltas) or self._list_creation_events()[1:]
             self._sequence_number += len(events)
-            self._reasoning_token_count += self._open_count == 1 and self._answer.items[0].kind == "reasoning"
         return events
 
     def _list_delta_events(self, deltas: list[Delta]) -> list[Event]:
@@ -94,12 +88,18 @@ class StructuredResponseFormat(ResponseFormat):
                 self._open_count += 1
             kind = self._answer.items[item_index].kind
             fields = {**self._locate_item(item_index), "delta": text}
-            logprobs, self._unsent_logprobs = self._unsent_logprobs, []
             if kind == "content":
-                fields["logprobs"] = logprobs
-                self._logprobs += logprobs
+                fields["logprobs"] = self._take_unsent_logprobs()
             events.append((f"{_EVENT_PREFIXES[kind]}.delta", fields))
         return events
+
+    def _take_unsent_logprobs(self) -> list[dict[str, object]]:
+        if self._state.record.sampling.top_logprobs is None:
+            return []
+        indexes = self._answer.parser.content_token_indexes[len(self._logprobs) :]
+        logprobs = [describe_logprobs(self._state.logprobs[index]) for index in indexes]
+        self._logprobs += logprobs
+        return logprobs
 
     def _list_item_events(self, index: int, status: str) -> tuple[list[Event], list[Event]]:
         """Return the events that open an item, and those that close it with `status`."""

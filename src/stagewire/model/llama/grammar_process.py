@@ -11,7 +11,7 @@ from tokenizers import Tokenizer
 
 from stagewire.model.chat import GrammarCompilation, InputError, InputName
 from stagewire.model.fork_server import MAX_CPU_TIME_S, MAX_MEMORY_MIB, ForkServer, JobAbortedError, serve_jobs
-from stagewire.model.llama.grammar import GrammarBuilder, GrammarSource
+from stagewire.model.llama.grammar import GrammarBuilder, GrammarSource, check_schema_sizes
 from stagewire.model.llama.grammar_vocabulary import create_grammar_tokenizer
 
 _CACHED_GRAMMAR_COUNT = 32  # An agent sends the same tools with each request.
@@ -33,6 +33,7 @@ class GrammarCompiler:
         """Return the grammar if it is cached. Does not block. Raises `InputError`."""
         if not self.has_token_bytes:
             raise InputError(source.input_name, "the model's tokenizer is neither byte-level nor has a byte fallback")
+        check_schema_sizes(source)
         job = msgspec.json.encode(source)
         with self._lock:
             if job not in self._grammars:

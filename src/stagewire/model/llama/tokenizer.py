@@ -55,6 +55,8 @@ class TransformersTokenizer:
         """`embedding_count` is the number of tokens that the weights have. The tokenizer's files may list more."""
         self._encoder = encoder = load_encoder(files)
         self.vocabulary_size: int = min(encoder.get_vocab_size(), embedding_count)
+        added_tokens = encoder.get_added_tokens_decoder()
+        self.special_tokens = {token_id: token.content for token_id, token in added_tokens.items() if token.special}
         self._context_ids = encoder.encode("a", add_special_tokens=False).ids
         self._grammar_compiler = GrammarCompiler(encoder, read_eos_token_ids(files))
         self.has_token_bytes = self._grammar_compiler.has_token_bytes

@@ -1,0 +1,61 @@
+"""Slow schema compilations delay neither other users' schemas nor requests without one."""
+
+import asyncio
+import threading
+
+import pytest
+from msgspec.structs import replace
+
+from stagewire.api import submission
+from stagewire.api.compilation_queue import MAX_COMPILATIONS, MAX_COMPILATIONS_PER_USER, CompilationQueue
+from tests.support.transport import wait_until
+
+
+@pytest.fixture
+def release():
+    yield (event := threading.Event())
+    event.set()
+
+
+@pytest.mark.parametrize(("slow_users", "other_key"), [("aaaaaaaa", "first"), ("abcdefgh", "second")])
+async def test_backlog_of_one_user_or_key_leaves_a_compiler_for_another(release, slow_users, other_key):
+    queue = CompilationQueue()
+    tasks = [asyncio.create_task(queue.run_compilation("first", user, release.wait)) for user in slow_users]
+    await asyncio.sleep(0)
+    assert await asyncio.wait_for(queue.run_compilation(other_key, "other", lambda: "grammar"), 60) == "grammar"
+    release.set()
+    assert all(await asyncio.gather(*tasks))
+
+
+async def test_compilation_of_a_disconnected_client_counts_until_it_ends(release):
+    queue, started = CompilationQueue(), []
+    for _ in range(2 * MAX_COMPILATIONS):
+        task = asyncio.create_task(queue.run_compilation("key", "user", lambda: started.append(1) or release.wait()))
+        await asyncio.sleep(0)
+        task.cancel()
+        await asyncio.wait([task])
+    await wait_until(lambda: len(started) >= MAX_COMPILATIONS_PER_USER)
+    release.set()
+    assert await queue.run_compilation("key", "user", lambda: len(started)) == MAX_COMPILATIONS_PER_USER
+
+
+async def test_parser_thread_is_free_while_a_schema_compiles(api, monkeypatch, release):
+    parse_request, is_compiling = submission.parse_generation_request, threading.Event()
+
+    def compile_grammar():
+        is_compiling.set()
+        release.wait()
+        return 'start: "a"'
+
+    def parse_with_schema(*arguments, **options):
+        assert options["is_compilation_deferred"]
+        parsed = parse_request(*arguments, **options)
+        return replace(parsed, compile_grammar=compile_grammar) if parsed.user == "slow" else parsed
+
+    monkeypatch.setattr(submission, "parse_generation_request", parse_with_schema)
+    body = {"prompt": "Hello", "max_tokens": 1, "session_id": "x" * 20_000}
+    slow_post = asyncio.ensure_future(api.session.post("/v1/completions", json=body | {"user": "slow"}))
+    await wait_until(is_compiling.is_set)
+    assert (await api.session.post("/v1/completions", json=body)).status == 200
+    release.set()
+    assert api.service.states[(await slow_post).headers["X-Request-Id"]].record.sampling.grammar == 'start: "a"'
