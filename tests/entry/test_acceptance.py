@@ -70,7 +70,8 @@ def test_stall_timer_does_not_run_before_acceptance():
         cluster.isolate_machines(entry)
         assert_refused(cluster, entry, "request", 3, is_idempotent=True)
         cluster.world.run_for(15)
-        assert entry.node.service.actor.driver_table.drivers["request"].outcome is None
+        assert not cluster.world.get_events("request_finished")
+        assert cluster.sum_statistic("requests_failed_total") == 0
         with pytest.raises(UnavailableError):
             cluster.find_request(entry, "request")
         cluster.network.heal()

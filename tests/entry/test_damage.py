@@ -156,8 +156,7 @@ def test_damaged_row_is_never_served_and_is_repaired(column, byte_index, is_read
         cluster.world.run_for(10)
         assert read_column(entry, column) == content
         assert cluster.sum_statistic("request_log_rows_damaged") == 0
-        cluster.isolate_machines(entry)
-        cluster.verify_request(entry, request_id)
+        cluster.verify_stored_request(entry, request_id)
 
 
 def test_damaged_holders_do_not_add_a_store_to_the_roster():
@@ -170,8 +169,7 @@ def test_damaged_holders_do_not_add_a_store_to_the_roster():
         entry = cluster.restart_entry(entry)
         cluster.world.run_for(5)
         assert cluster.sum_statistic("stores_in_roster") == 9
-        cluster.isolate_machines(entry)
-        cluster.verify_request(entry, request_id)
+        cluster.verify_stored_request(entry, request_id)
 
 
 async def test_row_that_differs_from_its_index_entry_can_be_replaced(tmp_path):

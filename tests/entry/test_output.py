@@ -97,9 +97,14 @@ def test_records_with_one_id_and_different_content_are_not_merged(max_tokens):
         for state in states:
             expected = cluster.reference.generate(state.record.prompt_ids, state.record.sampling)
             assert state.texts == expected.texts[: len(state.texts)]
-        assert {cluster.find_request(entry, "request").outcome.error_code for entry in cluster.entries} == {
-            "token_mismatch"
-        }
+        found = [cluster.find_request(entry, "request") for entry in cluster.entries]
+        if max_tokens == 1:  # The first side had completed the request.
+            assert {(state.status, state.get_text()) for state in found} == {("completed", states[0].get_text())}
+        else:
+            assert {state.outcome.error_code for state in found} == {"token_mismatch"}
+        for entry in cluster.entries:
+            state = entry.process.run_until_complete(entry.node.service.resume_request("request", "principal", 0))
+            assert (state.outcome.error_code, state.texts) == ("token_mismatch", [])
 
 
 class FailingTokenizer(SyntheticTokenizer):

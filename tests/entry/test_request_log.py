@@ -39,7 +39,7 @@ async def test_version_1_log_is_migrated(tmp_path):
         assert log.pop_metadata("checkpoints", dict[str, StoredProgress])["unfinished"].token_ids == [4, 5]
         await log.verify_rows(0)
     with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection:
-        assert connection.execute("PRAGMA user_version").fetchone() == (2,)
+        assert connection.execute("PRAGMA user_version").fetchone() == (3,)
         assert connection.execute("SELECT count(checksum) FROM requests").fetchone() == (2,)
     async with open_log(tmp_path) as log:
         assert await log.read_copies(["finished", "unfinished"], 2**20) == ([finished, unfinished], [], [])
@@ -47,9 +47,9 @@ async def test_version_1_log_is_migrated(tmp_path):
 
 async def test_newer_format_is_refused_and_left_unchanged(tmp_path):
     with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection:
-        connection.executescript("PRAGMA journal_mode = WAL; PRAGMA user_version = 3")
+        connection.executescript("PRAGMA journal_mode = WAL; PRAGMA user_version = 4")
     content = (tmp_path / DATABASE_NAME).read_bytes()
-    with pytest.raises(UsageError, match="format version 3"):
+    with pytest.raises(UsageError, match="format version 4"):
         async with open_log(tmp_path):
             pass
     assert (tmp_path / DATABASE_NAME).read_bytes() == content

@@ -181,11 +181,10 @@ def test_completion_on_one_side_of_a_partition_supersedes_the_failure_on_the_oth
         assert state.outcome.error_code == "stage_unavailable"
         cluster.network.heal()
         cluster.world.run_for(30)
-        cluster.isolate_machines(entry)
-        cluster.verify_request(entry, "request")
+        cluster.verify_stored_request(entry, "request")
 
 
-def test_completion_that_no_store_could_record_supersedes_a_concurrent_cancel():
+def test_acknowledged_cancel_outlasts_a_completion_that_no_store_could_record():
     with EntryCluster().start() as cluster:
         entry = cluster.entries[0]
         client = cluster.submit_request(sampling=LONG_OUTPUT, entry=entry)
@@ -198,7 +197,7 @@ def test_completion_that_no_store_could_record_supersedes_a_concurrent_cancel():
         cluster.world.run_for(20)
         entry.disk.is_full = False
         for entry in cluster.entries:
-            cluster.verify_request(entry, client.record.request_id)
+            assert cluster.find_request(entry, client.record.request_id).status == "cancelled"
 
 
 def test_tokens_relayed_from_a_stalled_driver_restart_the_stall_timer():
@@ -253,7 +252,7 @@ def test_client_that_is_ahead_of_a_cut_off_holder_gets_the_whole_stall_timeout()
         entry, cut_off_entry, _ = cluster.entries
         client = cluster.submit_request(sampling=SamplingParams(max_tokens=1500, ignore_eos=True), entry=entry)
         cluster.wait_until(lambda: client.stream.texts)
-        cluster.isolate_machines(cut_off_entry)
+        cluster.isolate_machines(*cluster.entries[1:])  # A single store answers no resume.
         cluster.world.run_for(15)
         client.connect(cut_off_entry)
         cluster.wait_until(lambda: client.is_finished)
@@ -261,24 +260,27 @@ def test_client_that_is_ahead_of_a_cut_off_holder_gets_the_whole_stall_timeout()
         assert 20 <= client.stream.ended_at - client.stream.token_times[-1] <= 22
 
 
-def stream_past_a_cut_off_holder(cluster, has_failed=True):
-    """Return a client that is still streaming, and a cut-off holder whose driver has just failed, or is about to."""
-    entry, cut_off_entry, _ = cluster.entries
+def stream_past_cut_off_holders(cluster, holder_count, has_expired=True):
+    """Return a client that is still streaming, and a cut-off holder whose stall timer has expired, or is about to."""
+    entry = cluster.entries[0]
     client = cluster.submit_request(sampling=SamplingParams(max_tokens=1800, ignore_eos=True), entry=entry)
     cluster.wait_until(lambda: client.stream.texts)
-    cluster.isolate_machines(cut_off_entry)
-    drivers = cut_off_entry.node.service.actor.driver_table.drivers
-    cluster.wait_until(lambda: drivers)
-    (driver,) = drivers.values()
-    cluster.wait_until(lambda: driver.outcome if has_failed else driver.update_state().stalled_s > 5.2)
-    assert (driver.outcome is not None and driver.outcome.error_code == "stage_unavailable") == has_failed
+    cut_off_entries = cluster.list_holders(client.record.request_id)[1 : 1 + holder_count]
+    cluster.isolate_machines(*cut_off_entries)
+    tables = {each: each.node.service.actor.driver_table.drivers for each in cut_off_entries}
+    cluster.wait_until(lambda: any(tables.values()))
+    cut_off_entry = next(filter(tables.get, tables))
+    (driver,) = tables[cut_off_entry].values()
+    assert cluster.world.run_until(lambda: driver.update_state().stalled_s > 5.2, 60, interval_s=0)
+    cluster.world.run_for(0.5 if has_expired else 0)
     return client, cut_off_entry
 
 
 @pytest.mark.parametrize("sync_time_s", [0, 8])
-def test_failure_of_a_cut_off_holder_does_not_end_a_request_that_has_later_tokens(sync_time_s):
-    with EntryCluster(stall_timeout_s=5).start() as cluster:
-        client, cut_off_entry = stream_past_a_cut_off_holder(cluster)
+@pytest.mark.parametrize("holder_count", [1, 2])
+def test_failure_of_a_cut_off_holder_does_not_end_a_request_that_has_later_tokens(holder_count, sync_time_s):
+    with EntryCluster(stall_timeout_s=5).start(entry_count=2 + holder_count) as cluster:
+        client, cut_off_entry = stream_past_cut_off_holders(cluster, holder_count)
         cluster.network.heal()
         cut_off_entry = cluster.restart_entry(cut_off_entry)
         cluster.world.run_for(sync_time_s)
@@ -286,14 +288,13 @@ def test_failure_of_a_cut_off_holder_does_not_end_a_request_that_has_later_token
         client.disconnect()
         client.entry.process.kill()
         cluster.world.run_for(35)
-        cluster.isolate_machines(cut_off_entry)
-        cluster.verify_request(cut_off_entry, client.record.request_id)
+        cluster.verify_stored_request(cut_off_entry, client.record.request_id)
 
 
 @pytest.mark.parametrize("has_failed", [False, True])
 def test_client_that_is_ahead_of_a_failure_gets_the_stall_timeout_once(has_failed):
-    with EntryCluster(stall_timeout_s=5).start() as cluster:
-        client, cut_off_entry = stream_past_a_cut_off_holder(cluster, has_failed)
+    with EntryCluster(stall_timeout_s=5).start(entry_count=4) as cluster:
+        client, cut_off_entry = stream_past_cut_off_holders(cluster, 2, has_failed)
         client.connect(cut_off_entry)
         cluster.wait_until(lambda: client.is_finished)
         stream = client.stream

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.request_log.copies import RequestCopy, encode_record
+from stagewire.entry.request_log.copies import RequestCopy, decode_record, encode_record
 from stagewire.entry.request_log.disk import open_disk
 from stagewire.entry.request_log.request_log import RequestLog
 from stagewire.model.interface import SamplingParams
@@ -114,3 +114,11 @@ class EntryCluster(SimulatedCluster):
         assert state.status == "completed"
         assert (state.texts, state.outcome.finish_reason) == (expected.texts, expected.finish_reason)
         assert "".join(state.texts) + state.final_text == expected.text
+
+    def verify_stored_request(self, entry, request_id):
+        """Verify the row on the disk of `entry`, which a lookup would merge with the other stores' rows."""
+        (copy,) = entry.process.run_until_complete(entry.node.service.actor.log.read_copies([request_id], 1)).copies
+        record = decode_record(copy.record)
+        expected = self.reference.generate(record.prompt_ids, record.sampling)
+        assert (copy.token_ids, copy.outcome.finish_reason) == (expected.token_ids, expected.finish_reason)
+        self.verify_request(entry, request_id)

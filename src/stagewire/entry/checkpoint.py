@@ -11,3 +11,4 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     waited_s: float = 0.0  # For the next token, with a usable pipeline.
     former_pipelines: tuple[int, ...] = ()  # Their stages may still store some of the request's KV blocks.
     is_stalled: bool = False  # `stalled_s` is increasing.
+    delivered_count: int = 0  # The most tokens that any client has received.

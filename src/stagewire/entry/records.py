@@ -7,7 +7,7 @@ import msgspec
 from stagewire.model.interface import FinishReason, SamplingParams
 
 OutcomeStatus = Literal["completed", "failed", "cancelled"]
-ErasureReason = Literal["deleted", "not_stored"]
+ErasureReason = Literal["deleted", "not_stored", "expired", "expired_with_absent_holder"]
 
 
 class RequestRecord(msgspec.Struct, frozen=True):
@@ -45,6 +45,5 @@ class Outcome(msgspec.Struct, frozen=True, omit_defaults=True):
     error_message: str | None = None
     finished_at: float = 0.0  # Unix seconds.
     cached_token_count: int = 0
-    # Of a failure: the tokens that a client had when the stall timer started, if the driver had fewer.
-    client_token_count: int = 0
+    outcome_id: int = 0  # Random. The node that created the outcome recognizes it by this, also in a tombstone.
     erasure_reason: ErasureReason | None = None  # Set in a tombstone, which has no record and no tokens.

@@ -1,8 +1,8 @@
 """The operations that an entry node offers to its API: submit, resume, find, cancel, delete and drain."""
 
 import asyncio
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+import dataclasses
+from collections.abc import Awaitable, Callable, Sequence
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -13,17 +13,19 @@ from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.models import ServedModel, is_model_changing
-from stagewire.entry.records import RequestRecord
+from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.request_log.copies import (
+    NO_BALLOT,
     QUORUM_SIZE,
-    TOKEN_MISMATCH,
+    Proposal,
     RequestCopy,
     StoreId,
     compute_digest,
     create_cancel_outcome,
+    create_mismatch_outcome,
     create_tombstone,
-    decode_record,
     encode_record,
+    load_record,
     merge_store_sets,
 )
 from stagewire.entry.request_log.disk import Disk
@@ -90,7 +92,7 @@ class EntryService:
         if last_event_id is not None:
             return await self.resume_request(record.request_id, record.principal, last_event_id)
         self._check_serving()
-        if is_idempotent and record.request_id not in self._drivers:
+        if is_idempotent:
             result = await self.actor.look_up_request(record.request_id, LookupMode.SUBMIT)
             if result.copy is not None:
                 return await self._resume_from_lookup(record.request_id, record.principal, result)
@@ -111,7 +113,11 @@ class EntryService:
         Nodes that cannot reach each other may accept one idempotent id with different models or prompts. `digest`
         names the one that the client's tokens belong to. Without it, the other stores must rule out a second.
         """
-        state = await self._resume_request(request_id, owner, last_event_id)
+        self._check_serving()
+        result = await self.actor.look_up_request(request_id, LookupMode.RESUME)
+        state = await self._resume_from_lookup(request_id, owner, result, last_event_id)
+        if last_event_id is not None and result.copy is not None and result.copy.has_conflict:
+            return self._create_mismatch_state(state.record)
         if last_event_id is None or state.record.has_random_id or (state.outcome and not state.token_ids):
             return state
         if digest is not None:
@@ -119,9 +125,8 @@ class EntryService:
                 raise UnavailableError("request_conflict", "this entry node has another model or prompt for that id")
         elif self._may_content_differ(state.record) and self._may_miss_acceptance(state.recorded_on):
             result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
-            if result.copy is not None and result.copy.outcome and result.copy.outcome.error_code == TOKEN_MISMATCH:
-                self.actor.replicator.replicate_in_background(result.copy)
-                return self._create_snapshot(state.record, result.copy)
+            if result.copy is not None and result.copy.has_conflict:
+                return self._create_mismatch_state(state.record)
             if not result.is_conclusive or self._may_miss_acceptance([*state.recorded_on, *result.answering_stores]):
                 message = (
                     "too few entry nodes answered to tell which model and prompt the client's tokens came from; "
@@ -141,14 +146,11 @@ class EntryService:
         stores = {*self._stores.roster.active_stores, *self._stores.list_lost_stores()}
         return len(stores.difference(known_stores)) >= QUORUM_SIZE
 
-    async def _resume_request(self, request_id: str, owner: str, last_event_id: int | None) -> RequestState:
-        self._check_serving()
-        if driver := self._drivers.get(request_id):
-            return await self._attach_client(driver, owner)
-        result = await self.actor.look_up_request(request_id, LookupMode.RESUME)
-        if last_event_id is not None:
-            result = result.discard_stale_failure(last_event_id + 1)
-        return await self._resume_from_lookup(request_id, owner, result)
+    def _create_mismatch_state(self, record: RequestRecord) -> RequestState:
+        """The client's tokens may belong to the other of two conflicting copies, so no token may follow them."""
+        state = self._state_factory.create_state(record)
+        state.set_outcome(create_mismatch_outcome(self._context.clock.get_unix_time()))
+        return state
 
     async def has_request(self, request_id: str) -> bool:
         """Return whether `submit_request` would resume an idempotent `request_id`."""
@@ -158,18 +160,13 @@ class EntryService:
     async def find_request(self, request_id: str, owner: str) -> RequestState:
         """Ask the other stores even if this node drives the request, because they may have acknowledged a cancel."""
         result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
-        if driver := self._drivers.get(request_id):
-            _check_owner(driver.state.record, owner)
-            if result.copy is not None:
-                driver.handle_copy(result.copy)
-                _check_not_erased(result.copy)
-            await self._wait_for_quorum(driver)
-            if driver.outcome is not None:
-                return self._create_snapshot(driver.state.record, driver.build_copy(driver.outcome))
+        record, copy = await self._confirm_request(request_id, owner, result)
+        copy = await self.actor.decide_outcome(record, copy)
+        if copy.outcome is None and (driver := self._drivers.get(request_id)) and driver.outcome is None:
             self._state_factory.check_model(driver.state.record)
             driver.update_state()
             return driver.state
-        state = await self._create_recorded_snapshot(*_get_request(request_id, owner, result))
+        state = self._create_snapshot(record, copy)
         if state.outcome is None:
             orphan_status = "queued" if self._dispatcher.has_ready_pipeline() else "paused"
             state.status = result.driver.status if result.driver else orphan_status
@@ -179,30 +176,29 @@ class EntryService:
 
     async def cancel_request(self, request_id: str, owner: str) -> RequestState:
         """Return once two stores have fsynced the cancel. A request that has already ended keeps its outcome."""
-        if driver := self._drivers.get(request_id):
-            _check_owner(driver.state.record, owner)
-            record, copy = driver.state.record, driver.build_copy(driver.outcome)
-        else:
-            result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
-            record, copy = _get_request(request_id, owner, result)
-        if copy.outcome is None or copy.outcome.status == "cancelled":
-            copy = await self._record_cancel(record, copy)
-        return self._create_snapshot(record, copy)
-
-    async def delete_request(self, request_id: str, owner: str) -> None:
-        """Cancel the request and erase its content. Return once two stores have fsynced the tombstone."""
-        replicator, unix_time = self.actor.replicator, self._context.clock.get_unix_time()
         result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
-        if result.copy is not None and result.copy.is_tombstone:  # The call that created it may have failed.
-            await replicator.replicate_tombstone(result.copy)
-        record, copy = _get_request(request_id, owner, result)
-        if copy.outcome is None and len(self._stores.list_writable_stores()) >= QUORUM_SIZE:
-            with suppress(UnavailableError):  # A disk that has just filled up still takes the tombstone.
-                copy = await self._record_cancel(record, copy)
-        await replicator.replicate_tombstone(create_tombstone(copy, "deleted", unix_time))
-        if copy.outcome is None:
-            cancelled = replace(copy, outcome=create_cancel_outcome(unix_time))
-            self._finish_reporter.report_request(self._create_snapshot(record, cancelled))
+        record, copy = await self._confirm_request(request_id, owner, result)
+        outcome = create_cancel_outcome(self._context.clock.get_unix_time())
+        return self._create_snapshot(record, await self.actor.decide_outcome(record, copy, outcome))
+
+    async def delete_request(
+        self, request_id: str, owner: str, prepare_erasure: Callable[[RequestRecord], Awaitable[None]] | None = None
+    ) -> None:
+        """Cancel the request and erase its content. Return once two stores have fsynced the tombstone."""
+        unix_time = self._context.clock.get_unix_time()
+        result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
+        if result.copy is not None and result.copy.is_tombstone:  # A holder may still lack it.
+            await self.actor.replicator.replicate_tombstone(result.copy)
+        record, copy = await self._get_request(request_id, owner, result)
+        outcome = create_cancel_outcome(unix_time)
+        try:
+            copy = await self.actor.decide_outcome(record, copy, outcome)
+        except UnavailableError:  # A disk that takes nothing else may still take the tombstone.
+            copy = replace(copy, outcome=self.actor.register_outcome(record, copy, outcome))
+        if prepare_erasure is not None:
+            await prepare_erasure(record)
+        tombstone = replace(create_tombstone(copy, "deleted", unix_time), recorded_on=())
+        await self.actor.replicator.replicate_tombstone(tombstone)
 
     def check_health(self) -> str | None:
         """Return why this node should receive no prompts, or None."""
@@ -229,13 +225,6 @@ class EntryService:
             "stores_writable": len(self._stores.list_writable_stores()),
         }
 
-    async def _record_cancel(self, record: RequestRecord, copy: RequestCopy) -> RequestCopy:
-        await self._wait_for_writable_stores()
-        outcome = create_cancel_outcome(self._context.clock.get_unix_time())
-        recorded = await self.actor.replicator.replicate_copy(replace(copy, outcome=copy.outcome or outcome))
-        if copy.outcome is None and recorded.outcome == outcome:
-            self._finish_reporter.report_request(self._create_snapshot(record, recorded))
-        return recorded
 
     async def _accept_request(self, record: RequestRecord, is_idempotent: bool) -> RequestState:
         """The stream starts during the write, but no client sees a token before the quorum."""
@@ -246,53 +235,91 @@ class EntryService:
         try:
             state = await self._attach_client(driver, record.principal)
         except UnavailableError as error:
-            if not is_idempotent and not driver.state.is_detached:  # No client can learn the id.
-                driver.handle_error(error.code, error.message)
+            if len(driver.recorded_on) < QUORUM_SIZE:
+                self._withdraw_request(driver, error)
             raise
+        if is_idempotent:
+            driver.duplicate_check = self.actor.spawn_task(self.actor.check_duplicates(driver))
         self._accepted_count += 1
         return state
 
-    async def _attach_client(self, driver: Driver, owner: str) -> RequestState:
-        _check_owner(driver.state.record, owner)
-        self._state_factory.check_model(driver.state.record)
+    def _withdraw_request(self, driver: Driver, error: UnavailableError) -> None:
+        """Stop a request that was not accepted. Only if no client can learn its id is it certain that none will be."""
+        driver.release_request()
+        if driver.state.record.has_random_id:
+            outcome = Outcome("failed", None, error.code, error.message, self._context.clock.get_unix_time())
+            copy = replace(driver.build_copy(), proposal=Proposal(NO_BALLOT, outcome))
+            self.actor.replicator.replicate_in_background(copy)
+
+    async def _attach_client(self, driver: Driver, owner: str, last_event_id: int | None = None) -> RequestState:
+        state = driver.state
+        _check_owner(state.record, owner)
+        self._state_factory.check_model(state.record)
+        if last_event_id is not None:
+            state.client_token_count = max(state.client_token_count, last_event_id + 1)
         with driver.expect_client():
-            await self._wait_for_quorum(driver)
-        if driver.outcome is not None:
-            _check_not_erased(driver.build_copy(driver.outcome))
-        return driver.state
+            driver.record_delivery()
+            if len(driver.recorded_on) < QUORUM_SIZE:
+                copy = await self.actor.replicator.replicate_copy(driver.build_copy())
+                state.recorded_on = list(merge_store_sets(driver.recorded_on, copy.recorded_on))
+                if copy.outcome is not None:  # It may have ended earlier, on stores that the lookup did not reach.
+                    return self._create_snapshot(state.record, copy)
+        return state
 
-    async def _wait_for_quorum(self, driver: Driver) -> None:
-        if len(driver.recorded_on) < QUORUM_SIZE:
-            copy = await self.actor.replicator.replicate_copy(driver.build_copy())
-            driver.state.recorded_on = list(merge_store_sets(driver.recorded_on, copy.recorded_on))
+    async def _resume_from_lookup(
+        self, request_id: str, owner: str, result: LookupResult, last_event_id: int | None = None
+    ) -> RequestState:
+        record, copy = await self._confirm_request(request_id, owner, result)
+        try:
+            copy = await self.actor.decide_outcome(record, copy)
+        except UnavailableError:
+            if copy.proposal is None or copy.proposal.outcome.status != "completed":
+                raise
+            copy = replace(copy, outcome=copy.proposal.outcome)  # As for a client that had stayed attached.
+        if copy.outcome is not None:
+            return self._create_snapshot(record, copy)
+        await self._takeover_slice.wait_for_turn()  # One reply can wake many resumes.
+        self._check_serving()
+        self._state_factory.check_model(record)
+        result = dataclasses.replace(result, copy=copy)
+        driver = self._drivers.get(request_id) or self.actor.take_over_request(record, result, "resume")
+        return await self._attach_client(driver, owner, last_event_id)
 
-    async def _resume_from_lookup(self, request_id: str, owner: str, result: LookupResult) -> RequestState:
-        record, copy = _get_request(request_id, owner, result)
-        if copy.outcome is None:
-            await self._takeover_slice.wait_for_turn()  # One reply can wake many resumes.
-            self._check_serving()
-            self._state_factory.check_model(record)
-            driver = self._drivers.get(request_id) or self.actor.take_over_request(record, result, "resume")
-            return await self._attach_client(driver, owner)
-        return await self._create_recorded_snapshot(record, copy)
+    async def _get_request(
+        self, request_id: str, owner: str, result: LookupResult
+    ) -> tuple[RequestRecord, RequestCopy]:
+        if (copy := result.copy) is None:
+            if result.is_complete:
+                raise _create_not_found_error(request_id)
+            message = f"too few entry nodes answered to tell whether request {request_id!r} exists"
+            raise UnavailableError("insufficient_entry_nodes", message)
+        if copy.is_tombstone and len(copy.recorded_on) < QUORUM_SIZE:  # The call that created it may have failed.
+            await self.actor.replicator.replicate_tombstone(copy)
+        _check_not_erased(copy)
+        record = load_record(copy.record)
+        _check_owner(record, owner)
+        return record, copy
 
-    async def _create_recorded_snapshot(self, record: RequestRecord, copy: RequestCopy) -> RequestState:
+    async def _confirm_request(
+        self, request_id: str, owner: str, result: LookupResult
+    ) -> tuple[RequestRecord, RequestCopy]:
+        """A reply that shows a request is an acceptance, so two stores must have recorded it."""
+        record, copy = await self._get_request(request_id, owner, result)
         if len(copy.recorded_on) < QUORUM_SIZE:
             copy = await self.actor.replicator.replicate_copy(copy)
-        return self._create_snapshot(record, copy)
+        return record, copy
 
     def _create_snapshot(self, record: RequestRecord, copy: RequestCopy) -> RequestState:
         _check_not_erased(copy)
         factory = self._state_factory
+        if copy.has_conflict:  # The other content may have won.
+            record = load_record(copy.record)
         if copy.outcome is None or copy.outcome.status == "completed":  # An error can be reported without the text.
             factory.check_model(record)
         state = self._finished_states.get(record.request_id)  # Many clients may read one long answer.
         if state is None or state.outcome != copy.outcome or len(state.token_ids) != len(copy.token_ids):
-            state = factory.create_state(record)
-            if factory.can_decode(record):
-                state.append_tokens(copy.token_ids, copy.logprobs)
+            state = factory.create_snapshot(record, copy)
             if copy.outcome is not None:
-                state.set_outcome(copy.outcome)
                 self._finished_states[record.request_id] = state
         active_stores = [store_id for store_id in copy.recorded_on if store_id in self._stores.roster.active_stores]
         state.recorded_on = active_stores if len(active_stores) >= QUORUM_SIZE else list(copy.recorded_on)
@@ -308,19 +335,6 @@ class EntryService:
     def _check_serving(self) -> None:
         if self._stores.is_draining:
             raise UnavailableError("draining", "this entry node is shutting down; use another entry node")
-
-
-def _get_request(request_id: str, owner: str, result: LookupResult) -> tuple[RequestRecord, RequestCopy]:
-    if result.copy is not None:
-        _check_not_erased(result.copy)
-        record = decode_record(result.copy.record)
-        _check_owner(record, owner)
-        return record, result.copy
-    if result.is_complete:
-        raise _create_not_found_error(request_id)
-    raise UnavailableError(
-        "insufficient_entry_nodes", f"too few entry nodes answered to tell whether request {request_id!r} exists"
-    )
 
 
 def _check_not_erased(copy: RequestCopy) -> None:

@@ -1,8 +1,7 @@
 """Combines concurrent operations on one store into one message, one task and one SQL statement."""
 
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
-from itertools import zip_longest
 from typing import Generic, TypeVar
 
 from stagewire.actor import Actor, CallError
@@ -12,9 +11,24 @@ from stagewire.entry.request_log.stores import Peer
 MIN_FLUSH_INTERVAL_S = 0.01
 MAX_BATCH_LENGTH = 64
 MAX_BATCH_BYTES = 256 * 1024
+MAX_MESSAGE_BYTES = 2**20  # Of a message with several items.
 
 Item = TypeVar("Item")
 Reply = TypeVar("Reply")
+
+
+def split_items(items: Iterable[Item], count_bytes: Callable[[Item], int]) -> Iterator[list[Item]]:
+    """Yield at least one list. Each has at most `MAX_MESSAGE_BYTES`, or one item."""
+    part: list[Item] = []
+    part_bytes = 0
+    for item in items:
+        item_bytes = count_bytes(item)
+        if part and part_bytes + item_bytes > MAX_MESSAGE_BYTES:
+            yield part
+            part, part_bytes = [], 0
+        part.append(item)
+        part_bytes += item_bytes
+    yield part
 
 
 @dataclass(slots=True)
@@ -49,6 +63,8 @@ class Batcher(Generic[Item, Reply]):
                 self._clock.call_later(delay_s, self._flush_batches)
             else:
                 self._clock.call_soon(self._flush_batches)
+        if peer in self._batches and self._batches[peer].byte_count + byte_count > MAX_BATCH_BYTES:
+            self._flush_batch(peer)
         batch = self._batches.get(peer) or self._batches.setdefault(peer, _Batch())
         batch.items.append(item)
         batch.callbacks.append(callback)
@@ -66,11 +82,16 @@ class Batcher(Generic[Item, Reply]):
         self._actor.spawn_task(self._send_batch(peer, self._batches.pop(peer)))
 
     async def _send_batch(self, peer: Peer | None, batch: _Batch[Item, Reply]) -> None:
+        """A store may answer only the first items, to bound the size of its reply. The others are sent again."""
+        index = 0
         try:
-            replies = await self._send_items(peer, batch.items)
+            while index < len(batch.items) and (replies := await self._send_items(peer, batch.items[index:])):
+                for reply in replies:
+                    index += 1
+                    batch.callbacks[index - 1](reply)
         except (CallError, DiskError):
-            replies = ()
+            pass
         finally:
             self._in_flight_count -= 1
-        for callback, reply in zip_longest(batch.callbacks, replies):
-            callback(reply)
+        for callback in batch.callbacks[index:]:
+            callback(None)

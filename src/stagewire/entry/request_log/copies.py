@@ -4,19 +4,24 @@ from collections.abc import Iterable
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
 from stagewire.entry.records import ErasureReason, Outcome, RequestRecord
+from stagewire.model.interface import SamplingParams
 
 StoreId = str  # 16 hexadecimal digits, random for each data directory.
 StoreSet = tuple[StoreId, ...]  # Sorted, without duplicates.
+Ballot = tuple[int, int]  # A counter, and a random number that makes the ballot unique.
 
 REPLICA_COUNT = 3
 QUORUM_SIZE = 2
 TOKEN_MISMATCH = "token_mismatch"
 STAGE_UNAVAILABLE = "stage_unavailable"
+NO_BALLOT: Ballot = (-1, 0)
+INVALID_FINGERPRINT = "invalid"  # Of a stored record whose fields have the wrong types.
+MAX_TOKEN_ID_BYTES = 5  # In MessagePack.
 
 _OUTCOME_RANKS = {"failed": 1, "cancelled": 2, "completed": 3}
-_MISMATCH_RANK = 4
 _TOMBSTONE_RANK = 5
 TOMBSTONE_PRECEDENCE = _TOMBSTONE_RANK << 32
 
@@ -35,16 +40,42 @@ class _RecordContent(msgspec.Struct):
 _decode_content = msgspec.msgpack.Decoder(_RecordContent).decode
 
 
+class _RecordOwner(msgspec.Struct):
+    request_id: str
+    principal: str
+    created_at: float
+    key_name: str = ""
+
+
+class Proposal(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An outcome that may have been chosen. With `NO_BALLOT` it has not, but a client may have received it."""
+
+    ballot: Ballot
+    outcome: Outcome
+
+
 class RequestCopy(msgspec.Struct, frozen=True, array_like=True, gc=False):
     request_id: str
     record: bytes  # An encoded `RequestRecord`. Only a node that serves the request decodes it.
     holders: StoreSet  # Stores that must hold a copy.
     recorded_on: StoreSet = ()  # Stores that are known to have fsynced one.
     token_ids: list[int] = []
-    outcome: Outcome | None = None
+    outcome: Outcome | None = None  # Final: two stores have accepted it.
     logprobs: list[bytes] = []  # See `compact_logprobs`.
     age_s: float = 0.0  # Of the outcome when the copy was read. Unlike a time, it means the same on every node.
     is_dormant: bool = False  # See `RetentionPolicy.is_dormant`. Alone, it may have expired elsewhere.
+    ballot: Ballot = NO_BALLOT  # The highest that was promised.
+    proposal: Proposal | None = None  # The one with the highest ballot, until there is an outcome.
+    has_conflict: bool = False  # Another copy had other content or tokens, which a client may have received.
+
+    @property
+    def has_decision(self) -> bool:
+        """Whether writing the copy serves to end the request, and not to accept it."""
+        return self.outcome is not None or self.ballot != NO_BALLOT
+
+    @property
+    def byte_count(self) -> int:
+        return len(self.record) + count_output_bytes(self.token_ids, self.logprobs)
 
     @property
     def is_tombstone(self) -> bool:
@@ -52,39 +83,35 @@ class RequestCopy(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def precedence(self) -> int:
-        """A store must fetch this copy if its own has a lower precedence. Unfinished copies are all equal."""
-        rank = get_outcome_rank(self.outcome)
-        return rank << 32 | (len(self.token_ids) if 0 < rank < _MISMATCH_RANK else 0)
+        """A store must fetch this copy if its own has a lower precedence."""
+        if self.outcome is None:
+            return 0 if self.proposal is None else self.proposal.ballot[0] - NO_BALLOT[0] + 1
+        if self.is_tombstone:
+            return TOMBSTONE_PRECEDENCE
+        return get_outcome_rank(self.outcome) << 32 | self.has_conflict << 31 | len(self.token_ids)
+
+
+def load_record(data: bytes) -> RequestRecord:
+    """Decode a stored record. An invalid one, which 0.3.0 could store, keeps its owner, and no model can run it."""
+    try:
+        return decode_record(data)
+    except msgspec.ValidationError:
+        owner = msgspec.structs.asdict(msgspec.msgpack.decode(data, type=_RecordOwner))
+        return RequestRecord(
+            **owner, user="", fingerprint=INVALID_FINGERPRINT, prompt_ids=[], sampling=SamplingParams(max_tokens=0)
+        )
+
+
+def count_output_bytes(token_ids: list[int], logprobs: list[bytes]) -> int:
+    """Return a bound on their size in a message."""
+    return MAX_TOKEN_ID_BYTES * (len(token_ids) + len(logprobs)) + sum(map(len, logprobs))
 
 
 def get_outcome_rank(outcome: Outcome | None) -> int:
+    """Final outcomes differ only if two stores on each side of a partition have decided. The higher rank then wins."""
     if outcome is None:
         return 0
-    if outcome.erasure_reason is not None:
-        return _TOMBSTONE_RANK
-    return _MISMATCH_RANK if outcome.error_code == TOKEN_MISMATCH else _OUTCOME_RANKS[outcome.status]
-
-
-def is_recoverable_failure(outcome: Outcome | None) -> bool:
-    """Whether one driver failed for a reason that need not stop another driver."""
-    return get_outcome_rank(outcome) == _OUTCOME_RANKS["failed"]
-
-
-def is_stall_failure(outcome: Outcome | None) -> bool:
-    return outcome is not None and outcome.error_code == STAGE_UNAVAILABLE
-
-
-def is_client_ahead(client_token_count: int, known_count: int, record: RequestRecord) -> bool:
-    """Whether a client has more than `known_count` tokens, and no more than `record` can produce."""
-    return known_count < client_token_count <= record.sampling.max_tokens
-
-
-def is_stale_failure(copy: RequestCopy, client_token_count: int) -> bool:
-    """Whether the stall timer that failed `copy` started before the last of a client's `client_token_count` tokens."""
-    if copy.outcome is None or not is_stall_failure(copy.outcome):
-        return False
-    known_count = max(len(copy.token_ids), copy.outcome.client_token_count)
-    return is_client_ahead(client_token_count, known_count, decode_record(copy.record))
+    return _OUTCOME_RANKS[outcome.status] if outcome.erasure_reason is None else _TOMBSTONE_RANK
 
 
 def merge_store_sets(store_ids: StoreSet, other_ids: Iterable[StoreId]) -> StoreSet:
@@ -125,9 +152,10 @@ def create_cancel_outcome(unix_time: float, erasure_reason: ErasureReason | None
 
 
 def create_tombstone(copy: RequestCopy, reason: ErasureReason, unix_time: float) -> RequestCopy:
-    return RequestCopy(
-        copy.request_id, b"", copy.holders, copy.recorded_on, [], create_cancel_outcome(unix_time, reason)
+    outcome = replace(
+        create_cancel_outcome(unix_time, reason), outcome_id=copy.outcome.outcome_id if copy.outcome else 0
     )
+    return RequestCopy(copy.request_id, b"", copy.holders, copy.recorded_on, [], outcome)
 
 
 def create_mismatch_outcome(unix_time: float) -> Outcome:
@@ -136,38 +164,52 @@ def create_mismatch_outcome(unix_time: float) -> Outcome:
     )
 
 
-def create_mismatch_copy(copy: RequestCopy, unix_time: float) -> RequestCopy:
-    failed = RequestCopy(copy.request_id, copy.record, copy.holders, outcome=create_mismatch_outcome(unix_time))
-    return merge_copies(copy, failed, unix_time)
+def _get_latest_outcome(copy: RequestCopy) -> Outcome | None:
+    return copy.outcome or (copy.proposal.outcome if copy.proposal else None)
 
 
 def _get_merge_rank(copy: RequestCopy) -> tuple[float, ...]:
-    """A later token disproves `stage_unavailable`, so that failure loses to an unfinished copy with more tokens.
-
-    Of two equal outcomes the earlier one wins, so that one of two drivers reports the request.
-    """
-    if copy.outcome is None:
-        return 0, len(copy.token_ids), -1
-    if is_stall_failure(copy.outcome):
-        return 0, len(copy.token_ids), copy.outcome.client_token_count, -copy.outcome.finished_at
-    return get_outcome_rank(copy.outcome), -copy.outcome.finished_at
+    if outcome := copy.outcome:
+        return get_outcome_rank(outcome), -outcome.finished_at, outcome.outcome_id, len(copy.token_ids), copy.age_s
+    return (0, *copy.proposal.ballot, -copy.proposal.outcome.finished_at) if copy.proposal else (-1,)
 
 
-def merge_copies(copy: RequestCopy, other: RequestCopy, unix_time: float) -> RequestCopy:
-    """Return the longer token list with the higher outcome, or a failure if the records or the tokens conflict."""
-    winner = max(copy, other, key=_get_merge_rank)
+def are_copies_conflicting(copy: RequestCopy, other: RequestCopy) -> bool:
+    if copy.is_tombstone or other.is_tombstone:
+        return False
     shorter, longer = sorted((copy, other), key=lambda candidate: len(candidate.token_ids))
-    is_shorter_complete = shorter.outcome is not None and shorter.outcome.status == "completed"
-    token_ids, outcome, age_s = longer.token_ids, winner.outcome, winner.age_s
-    if get_outcome_rank(outcome) >= _MISMATCH_RANK:
-        token_ids = []
-    elif (
-        has_token_mismatch(token_ids, shorter.token_ids)
-        or (is_shorter_complete and token_ids != shorter.token_ids)
+    is_shorter_complete = (outcome := _get_latest_outcome(shorter)) is not None and outcome.status == "completed"
+    return (
+        has_token_mismatch(longer.token_ids, shorter.token_ids)
+        or (is_shorter_complete and longer.token_ids != shorter.token_ids)
         or not has_same_content(copy.record, other.record)
-    ):
-        token_ids, outcome, age_s = [], create_mismatch_outcome(unix_time), 0.0
+    )
+
+
+def merge_copies(copy: RequestCopy, other: RequestCopy) -> RequestCopy:
+    """Prefer a tombstone, then an outcome, then the proposal with the higher ballot, and add the longer token list.
+
+    After a conflict, only an outcome or a proposal keeps tokens, and only its own.
+    """
+    winner = max(copy, other, key=_get_merge_rank)
     holders = merge_store_sets(copy.holders, other.holders)
     recorded_on = merge_store_sets(copy.recorded_on, other.recorded_on)
-    logprobs = longer.logprobs if token_ids else []
-    return RequestCopy(copy.request_id, winner.record, holders, recorded_on, token_ids, outcome, logprobs, age_s)
+    if winner.is_tombstone:  # The stores that recorded the request have not necessarily recorded its tombstone.
+        is_same_kind = copy.is_tombstone and other.is_tombstone
+        return replace(winner, holders=holders, recorded_on=recorded_on if is_same_kind else winner.recorded_on)
+    outcome = _get_latest_outcome(winner)
+    is_mismatch = outcome is not None and outcome.error_code == TOKEN_MISMATCH
+    has_conflict = is_mismatch or copy.has_conflict or other.has_conflict or are_copies_conflicting(copy, other)
+    source = winner if has_conflict else max(copy, other, key=lambda candidate: len(candidate.token_ids))
+    has_tokens = not is_mismatch and (outcome is not None or not has_conflict)
+    return replace(
+        winner,
+        holders=holders,
+        recorded_on=recorded_on,
+        token_ids=source.token_ids if has_tokens else [],
+        logprobs=source.logprobs if has_tokens else [],
+        is_dormant=copy.is_dormant and other.is_dormant,
+        ballot=NO_BALLOT if winner.outcome else max(copy.ballot, other.ballot),
+        proposal=None if winner.outcome else winner.proposal,
+        has_conflict=has_conflict,
+    )

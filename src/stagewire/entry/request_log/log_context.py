@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from stagewire.actor import Actor
-from stagewire.entry.request_log.copies import RequestCopy
+from stagewire.entry.request_log.copies import RequestCopy, StoreId
 from stagewire.entry.request_log.request_log import RequestLog
 from stagewire.entry.request_log.stores import StoreDirectory
 from stagewire.transport.interface import Clock, Environment
@@ -19,12 +19,22 @@ class LogContext:
     log: RequestLog
     stores: StoreDirectory
     handle_copy: Callable[[RequestCopy], None]  # Applies a stored copy to the requests in memory.
-    handle_unstored_copy: Callable[[RequestCopy], None]
-    discard_stale_failure: Callable[[RequestCopy], RequestCopy]  # Compares a copy with the tokens in memory.
+    handle_peer_copy: Callable[[RequestCopy], None]  # The same for a copy that this store may not hold.
+    merge_unstored_progress: Callable[[RequestCopy], RequestCopy]  # Adds what this node has only in memory.
+
+    def is_store_silent(self, store_id: StoreId) -> bool:
+        """Return whether the last sync with each of the store's processes failed. A new peer has not failed."""
+        stores = self.stores
+        if store_id == self.log.store_id or store_id in stores.responsive_peers:
+            return False
+        return all(peer.is_synced for peer in stores.peers.values() if peer.store_id == store_id)
 
     async def write_copies(self, copies: list[RequestCopy]) -> list[RequestCopy]:
         """Merge `copies` into the log and into the requests in memory. Return the merged copies after an fsync."""
-        merged_copies = await self.log.write_copies(list(map(self.discard_stale_failure, copies)))
+        for copy in copies:
+            if copy.outcome is not None:  # It ends the request even if the disk fails or hangs.
+                self.handle_copy(copy)
+        merged_copies = await self.log.write_copies(copies)
         for copy in merged_copies:
             self.handle_copy(copy)
         return merged_copies

@@ -4,7 +4,7 @@ import msgspec
 
 from stagewire.actor import Message
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet
+from stagewire.entry.request_log.copies import Proposal, RequestCopy, StoreId, StoreSet
 
 LOG_ACTOR_ID = "request-log"
 FETCH_LANE = 1  # Repair traffic must not delay acceptance.
@@ -21,7 +21,7 @@ class StoreReply(msgspec.Struct, array_like=True, gc=False):
 
 
 class StoreReplies(Message, tag="store_replies"):
-    replies: list[StoreReply]  # Empty if the sender stored nothing.
+    replies: list[StoreReply]  # For a prefix of the copies. Empty if the sender stored nothing.
 
 
 class DriverStatus(msgspec.Struct, array_like=True, gc=False):
@@ -40,6 +40,7 @@ class Progress(msgspec.Struct, array_like=True, gc=False):
     driver: DriverStatus | None = None  # In heartbeats only.
     logprobs: list[bytes] = []  # See `compact_logprobs`.
     content_hash: int = 0  # Of the record that the tokens belong to.
+    proposal: Proposal | None = None  # A completion that no two stores could record. `token_ids` is then whole.
 
 
 class ProgressBatch(Message, tag="progress_batch"):
@@ -66,11 +67,11 @@ class LookupReply(msgspec.Struct, array_like=True, gc=False):
     copy: RequestCopy | None = None
     checkpoint: Checkpoint | None = None
     driver: DriverStatus | None = None  # Set if the sender drives the request.
-    can_have_expired_requests: bool = False
+    is_damaged: bool = False  # The sender has a row that it cannot read, so this is no denial.
 
 
 class LookupReplies(Message, tag="lookup_replies"):
-    replies: list[LookupReply | None]  # For a prefix of the ids. None stands for a damaged row.
+    replies: list[LookupReply]  # For a prefix of the ids.
 
 
 class ChangeCursor(msgspec.Struct, frozen=True, array_like=True):

@@ -32,6 +32,7 @@ _MIGRATIONS = (
         "DROP INDEX requests_by_finished_at",
         "CREATE INDEX requests_by_kind ON requests (kind, finished_at)",
     ),
+    (),  # Version 3 appends a ballot, a proposal and a conflict flag to `output`.
 )
 FORMAT_VERSION = len(_MIGRATIONS)
 

@@ -96,7 +96,7 @@ def write_copies(
     merged = dict(stored)
     for copy in copies:
         previous = merged.get(copy.request_id)
-        merged[copy.request_id] = copy if previous is None else merge_copies(previous, copy, now)
+        merged[copy.request_id] = copy if previous is None else merge_copies(previous, copy)
     changed_copies = [copy for copy in merged.values() if copy != stored.get(copy.request_id)]
     _replace_rows(connection, changed_copies, base_change_number, now)
     return [merged[copy.request_id] for copy in copies]

@@ -2,16 +2,15 @@
 
 import asyncio
 import statistics
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from functools import partial
 
 import xxhash
 from msgspec.structs import replace
 
 from stagewire.entry.errors import UnavailableError
-from stagewire.entry.request_log.batching import Batcher
+from stagewire.entry.request_log.batching import Batcher, split_items
 from stagewire.entry.request_log.copies import (
     QUORUM_SIZE,
     REPLICA_COUNT,
@@ -72,8 +71,10 @@ def choose_replacements(
 class Replicator:
     def __init__(self, context: LogContext) -> None:
         self._context = context
-        self._batcher = Batcher(context.actor, self._send_copies)
-        self._tombstone_batcher = Batcher(context.actor, self._send_copies)  # A full disk takes only such batches.
+        # A store that refuses new requests still takes decisions and tombstones, so each kind has its own batches.
+        self._batchers: dict[tuple[bool, bool], Batcher[RequestCopy, StoreReply]] = defaultdict(
+            lambda: Batcher(context.actor, self._send_copies)
+        )
         self._quorum_times_s = deque([0.0], maxlen=QUORUM_SAMPLE_COUNT)
 
     async def replicate_copy(self, copy: RequestCopy) -> RequestCopy:
@@ -81,37 +82,41 @@ class Replicator:
 
         The write to a slower holder continues in the background.
         """
-        write, started_at = self._start_write(copy), self._context.clock.now()
+        write, started_at = self.start_write(copy, copy.holders), self._context.clock.now()
         copy = await write.wait_for_quorum(statistics.median_low(self._quorum_times_s))
         self._quorum_times_s.append(self._context.clock.now() - started_at)
         return copy
 
     def replicate_in_background(self, copy: RequestCopy) -> None:
-        self._start_write(copy)
+        self.start_write(copy, copy.holders)
 
     async def replicate_tombstone(self, tombstone: RequestCopy) -> None:
-        """Wait for every responsive holder too, because a driver serves a resume without asking another store."""
-        write = self._start_write(tombstone)
-        await write.wait_for_quorum(statistics.median_low(self._quorum_times_s))
-        await write.wait_for_replies()
+        """Wait for every responsive holder too, because a resume does not wait for every store."""
+        write = self.start_write(tombstone, tombstone.holders)
+        confirmed = await write.wait_for_quorum(statistics.median_low(self._quorum_times_s))
+        write = self.start_write(confirmed, confirmed.holders)  # Its `recorded_on` lets one store answer 404 alone.
+        timeout_s = WRITE_TIMEOUT_S + self._context.stores.get_stall_allowance_s()
+        await write.wait_for_replies(self._context.clock.now() + timeout_s)
 
-    def _start_write(self, copy: RequestCopy) -> "QuorumWrite":
-        write = QuorumWrite(self._context, self._tombstone_batcher if copy.is_tombstone else self._batcher, copy)
-        write.write_to_holders()
+    def start_write(self, copy: RequestCopy, store_ids: StoreSet) -> "QuorumWrite":
+        write = QuorumWrite(self._context, self._batchers[copy.has_decision, copy.is_tombstone], copy)
+        for store_id in store_ids:
+            write.write_to_store(store_id)
         return write
 
     async def store_local_copies(self, copies: list[RequestCopy]) -> list[StoreReply]:
-        context, merged_copies = self._context, []
-        if not context.stores.is_draining:
-            with suppress(DiskError):
-                merged_copies = await context.write_copies(copies)
-        if not merged_copies:
-            for copy in copies:
-                context.handle_unstored_copy(copy)
-        return [
-            StoreReply(None if (merged.precedence, merged.outcome) == (copy.precedence, copy.outcome) else merged)
-            for copy, merged in zip(copies, merged_copies, strict=False)
-        ]
+        """A promise includes the tokens and the completion that this node has only in memory."""
+        context = self._context
+        if context.stores.is_draining and not all(copy.has_decision for copy in copies):
+            return []
+        try:
+            merged_copies = await context.write_copies(
+                [context.merge_unstored_progress(copy) if copy.ballot[0] > 0 else copy for copy in copies]
+            )
+        except DiskError:
+            return []
+        replies = map(_create_reply, copies, merged_copies)
+        return next(split_items(replies, lambda reply: copy.byte_count if (copy := reply.superseding_copy) else 0))
 
     async def _send_copies(self, peer: Peer | None, copies: list[RequestCopy]) -> list[StoreReply]:
         if peer is None:
@@ -120,70 +125,77 @@ class Replicator:
         return (await self._context.actor.call(peer.address, StoreCopies(copies), StoreReplies, timeout_s)).replies
 
 
+def _create_reply(copy: RequestCopy, merged: RequestCopy) -> StoreReply:
+    has_news = replace(merged, recorded_on=copy.recorded_on, age_s=copy.age_s) != copy
+    return StoreReply(merged if has_news else None)
+
+
 class QuorumWrite:
     def __init__(self, context: LogContext, batcher: Batcher[RequestCopy, StoreReply], copy: RequestCopy) -> None:
+        self.copy = copy  # Merged with every reply.
+        self.acknowledging_stores: list[StoreId] = []
         self._context = context
         self._batcher = batcher
-        self._copy = copy
-        self._acknowledgement_count = 0
         self._targets: list[StoreId] = []  # Distinct.
         self._pending_count = 0
         self._has_changed = asyncio.Event()
 
-    def write_to_holders(self) -> None:
-        for store_id in self._copy.holders:
-            if store_id == self._context.log.store_id or store_id in self._context.stores.responsive_peers:
-                self._start_write(store_id)
+    def write_to_store(self, store_id: StoreId) -> None:
+        """A silent store is not awaited. It still gets an outcome, because possibly only its disk hangs."""
+        context, copy = self._context, self.copy
+        peers = [peer for peer in context.stores.peers.values() if peer.store_id == store_id]
+        if context.is_store_silent(store_id):
+            if copy.outcome is not None and peers:
+                self._batcher.submit_item(peers[-1], copy, lambda reply: None, copy.byte_count)
+            return
+        self._targets.append(store_id)
+        self._pending_count += 1
+        peer = None if store_id == context.log.store_id else context.stores.responsive_peers.get(store_id) or peers[-1]
+        self._batcher.submit_item(peer, copy, partial(self._handle_reply, store_id), copy.byte_count)
 
     async def wait_for_quorum(self, usual_time_s: float) -> RequestCopy:
         context, clock = self._context, self._context.clock
         allowance_s = context.stores.get_stall_allowance_s(())
-        usual_time_s = max(usual_time_s, context.stores.get_max_round_trip_s(self._copy.holders))
+        usual_time_s = max(usual_time_s, context.stores.get_max_round_trip_s(self.copy.holders))
         hedge_delay_s = HEDGE_DELAY_S + 2 * usual_time_s + allowance_s
         hedge_at = clock.now() + hedge_delay_s
         deadline = clock.now() + WRITE_TIMEOUT_S + context.stores.get_stall_allowance_s()
-        while self._acknowledgement_count < QUORUM_SIZE:
+        while len(self.acknowledging_stores) < QUORUM_SIZE:
             now = clock.now()
             if now >= deadline:
-                raise create_quorum_error(self._acknowledgement_count)
-            while self._acknowledgement_count + self._pending_count < QUORUM_SIZE:
+                raise create_quorum_error(len(self.acknowledging_stores))
+            while len(self.acknowledging_stores) + self._pending_count < QUORUM_SIZE:
                 if not self._add_holder():
-                    raise create_quorum_error(self._acknowledgement_count + self._pending_count)
+                    raise create_quorum_error(len(self.acknowledging_stores) + self._pending_count)
             if now >= hedge_at:
                 self._add_holder()
                 hedge_delay_s *= 2
                 hedge_at = now + hedge_delay_s
             await context.wait_for_event(self._has_changed, min(hedge_at, deadline) - now + 0.002)
-        return self._copy
+        return self.copy
 
-    async def wait_for_replies(self) -> None:
-        """Each call to a peer has a timeout. The local disk has none, so `WRITE_TIMEOUT_S` applies."""
-        clock = self._context.clock
-        deadline = clock.now() + WRITE_TIMEOUT_S + self._context.stores.get_stall_allowance_s()
-        while self._pending_count and (remaining_s := deadline - clock.now()) > 0:
+    async def wait_for_replies(self, deadline: float, is_decided: Callable[[], bool] = lambda: False) -> bool:
+        """Wait until `is_decided`, or until each store has replied or failed. Return False if `deadline` is earlier."""
+        while self._pending_count and not is_decided():
+            if (remaining_s := deadline - self._context.clock.now()) <= 0:
+                return False
             await self._context.wait_for_event(self._has_changed, remaining_s + 0.002)
+        return True
 
     def _add_holder(self) -> bool:
         candidates = [store for store in self._context.stores.list_writable_stores() if store not in self._targets]
         if candidates:
             store_id = self._context.environment.random.choice(candidates)
-            self._copy = replace(self._copy, holders=merge_store_sets(self._copy.holders, [store_id]))
-            self._start_write(store_id)
+            self.copy = replace(self.copy, holders=merge_store_sets(self.copy.holders, [store_id]))
+            self.write_to_store(store_id)
         return bool(candidates)
-
-    def _start_write(self, store_id: StoreId) -> None:
-        self._targets.append(store_id)
-        self._pending_count += 1
-        peer = None if store_id == self._context.log.store_id else self._context.stores.responsive_peers[store_id]
-        self._batcher.submit_item(peer, self._copy, partial(self._handle_reply, store_id), len(self._copy.record))
 
     def _handle_reply(self, store_id: StoreId, reply: StoreReply | None) -> None:
         self._pending_count -= 1
         if reply is not None:
-            self._acknowledgement_count += 1
-            self._copy = replace(self._copy, recorded_on=merge_store_sets(self._copy.recorded_on, [store_id]))
+            self.acknowledging_stores.append(store_id)
+            self.copy = replace(self.copy, recorded_on=merge_store_sets(self.copy.recorded_on, [store_id]))
             if reply.superseding_copy is not None:
-                self._copy = merge_copies(self._copy, reply.superseding_copy, self._context.clock.get_unix_time())
-            self._context.handle_copy(self._copy)
-        if reply is None or self._acknowledgement_count >= QUORUM_SIZE:
-            self._has_changed.set()
+                self.copy = merge_copies(self.copy, reply.superseding_copy)
+            self._context.handle_peer_copy(self.copy)
+        self._has_changed.set()

@@ -5,10 +5,18 @@ from typing import NamedTuple
 
 import msgspec
 import xxhash
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from stagewire.entry.records import Outcome
-from stagewire.entry.request_log.copies import RequestCopy, StoreSet, create_tombstone
+from stagewire.entry.request_log.copies import (
+    NO_BALLOT,
+    Ballot,
+    Proposal,
+    RequestCopy,
+    StoreSet,
+    create_tombstone,
+    decode_record,
+)
 from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
 
 
@@ -19,8 +27,18 @@ class _RecordHeader(msgspec.Struct):
     is_stored: bool | None = True
 
 
+class _Output(msgspec.Struct, array_like=True, gc=False):
+    """The fields of a `RequestCopy` in the column `output`. Versions 1 and 2 wrote the first two."""
+
+    token_ids: list[int]
+    outcome: Outcome | None
+    ballot: Ballot = NO_BALLOT
+    proposal: Proposal | None = None
+    has_conflict: bool = False
+
+
 _encode = msgspec.msgpack.encode
-_decode_output = msgspec.msgpack.Decoder(tuple[list[int], Outcome | None]).decode
+_decode_output = msgspec.msgpack.Decoder(_Output).decode
 _decode_logprobs = msgspec.msgpack.Decoder(list[bytes]).decode
 _decode_header = msgspec.msgpack.Decoder(_RecordHeader).decode
 
@@ -68,7 +86,8 @@ class Row(NamedTuple):
         age_s = 0.0 if self.finished_at is None else max(now - self.finished_at, 0.0)
         stores = parse_store_set(self.holders), parse_store_set(self.recorded_on)
         logprobs = _decode_logprobs(self.logprobs) if self.logprobs else []
-        copy = RequestCopy(self.request_id, self.record, *stores, *_decode_output(self.output), logprobs, age_s)
+        output = asdict(_decode_output(self.output))
+        copy = RequestCopy(self.request_id, self.record, *stores, logprobs=logprobs, age_s=age_s, **output)
         if copy.outcome is None:
             return replace(copy, is_dormant=policy.is_dormant(self.written_at))
         if age_s < policy.get_lifetime_s(self.kind):
@@ -87,7 +106,7 @@ def encode_row(change_number: int, copy: RequestCopy, now: float) -> Row:
         ",".join(copy.recorded_on),
         copy.precedence,
         None if copy.outcome is None else now - copy.age_s,
-        _encode((copy.token_ids, copy.outcome)),
+        _encode(_Output(copy.token_ids, copy.outcome, copy.ballot, copy.proposal, copy.has_conflict)),
         copy.record,
         int(_get_kind(copy)),
         _encode(copy.logprobs) if copy.logprobs else None,

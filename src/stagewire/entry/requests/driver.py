@@ -1,5 +1,6 @@
 """Runs one request on this entry node, from its acceptance or takeover to its outcome (I8, I9)."""
 
+import asyncio
 import math
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -10,21 +11,21 @@ from msgspec.structs import replace
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.records import Outcome
+from stagewire.entry.request_log.agreement import Agreement
 from stagewire.entry.request_log.copies import (
+    NO_BALLOT,
     QUORUM_SIZE,
+    STAGE_UNAVAILABLE,
+    Proposal,
     RequestCopy,
     StoreId,
     StoreSet,
+    are_copies_conflicting,
     compact_logprobs,
     compute_content_hash,
     create_mismatch_outcome,
-    create_tombstone,
-    get_outcome_rank,
     has_same_content,
     has_token_mismatch,
-    is_client_ahead,
-    is_recoverable_failure,
-    is_stale_failure,
     merge_copies,
     merge_store_sets,
 )
@@ -42,6 +43,8 @@ from stagewire.transport.interface import NodeId
 MAX_TOKEN_LAG = 32  # A driver that is further behind another adopts its tokens.
 SUBSCRIBE_TIMEOUT_S = 1.0  # A client that was given the state counts as attached for this long.
 TOKEN_MEMORY_S = 0.5  # A token shows for this long that a node reaches a pipeline.
+REFUSAL_TIMEOUT_S = 1.0  # A client's `stage_unavailable` waits at most this long for the other stores.
+PROPOSAL_TIMEOUT_S = 2.0  # Then the driver completes the decision that another node began.
 
 
 class DriverOwner(Protocol):
@@ -56,7 +59,9 @@ class DriverOwner(Protocol):
 
     def announce_acceptance(self, driver: "Driver") -> None: ...
 
-    def remove_driver(self, driver: "Driver", *, is_finished: bool) -> None: ...
+    def announce_completion(self, driver: "Driver") -> None: ...
+
+    def remove_driver(self, driver: "Driver") -> None: ...
 
 
 class Driver:
@@ -68,7 +73,10 @@ class Driver:
         self.content_hash = compute_content_hash(copy.record)
         self.holders = copy.holders
         self.recorded_on = copy.recorded_on
-        self.outcome: Outcome | None = None  # Clients see it only after it was written.
+        self.outcome: Outcome | None = None  # Once the stream has stopped. Another outcome may become final.
+        self.final_copy: RequestCopy | None = None
+        self.duplicate_check: asyncio.Task[None] | None = None  # It adds the holders of a simultaneous acceptance.
+        self.first_holders = () if copy.recorded_on else copy.holders  # See `Agreement.decide_outcome`.
         self._table = table
         self._context = table.context
         self._encoded_record = copy.record
@@ -78,7 +86,11 @@ class Driver:
         self._stalled_s_at_heartbeat = checkpoint.stalled_s
         self._is_stall_timer_running = False
         self._is_new_request = not copy.recorded_on
-        self._client_token_count = 0  # At the last reset of the stall timer for a client that was ahead.
+        self._delivered_count = checkpoint.delivered_count
+        self._ended_token_count = 0  # The most tokens that this driver knew of when it reached `outcome`.
+        self._remote_client_until = 0.0
+        self._proposal: Proposal | None = None  # Of another node.
+        self._proposal_deadline = math.inf
         self._subscribe_deadline = 0.0
         self._waiting_client_count = 0
         self._first_token_at: float | None = None  # Unix seconds.
@@ -88,6 +100,11 @@ class Driver:
 
     @property
     def has_client(self) -> bool:
+        """Whether a client waits here, or at another driver that may relay this one's tokens."""
+        return self._has_local_client or self._context.clock.now() < self._remote_client_until
+
+    @property
+    def _has_local_client(self) -> bool:
         return (
             bool(self.state.subscribers or self._waiting_client_count)
             or self._context.clock.now() < self._subscribe_deadline
@@ -107,6 +124,7 @@ class Driver:
         if not state.token_ids:
             self._first_token_at = self._context.clock.get_unix_time()
         state.append_token(token_id, logprobs)
+        self.record_delivery()
         self._table.received_token_count += 1
         self._table.schedule_progress(self)
         if state.output_text.is_stopped:
@@ -120,22 +138,30 @@ class Driver:
 
     def handle_error(self, code: str, message: str) -> None:
         unix_time = self._context.clock.get_unix_time()
-        token_counts = self.state.cached_token_count, self._client_token_count
-        self.end_request(Outcome("failed", None, code, message, unix_time, *token_counts))
+        self.end_request(Outcome("failed", None, code, message, unix_time, self.state.cached_token_count))
 
-    def end_request(self, outcome: Outcome, *, is_adopted: bool = False) -> None:
-        """`is_adopted` means that `outcome` came from a store, so the node that created it reports it."""
+    def end_request(self, outcome: Outcome) -> None:
         if self.outcome is None:
+            if not outcome.outcome_id:
+                outcome = self._table.finish_reporter.register_outcome(self.request_id, outcome, self._report_request)
+            self.outcome, self._ended_token_count = outcome, max(len(self.state.token_ids), self._delivered_count)
             self._stream.stop()
-            self._context.actor.spawn_task(self._record_outcome(None if is_adopted else outcome))
-        if get_outcome_rank(outcome) > get_outcome_rank(self.outcome):
-            self.outcome = outcome
+            self._context.actor.spawn_task(self._decide_outcome(outcome))
+
+    def record_delivery(self) -> None:
+        """Restart the stall timer if a client has tokens that none had. A reconnection alone defers nothing."""
+        state = self.state
+        client_count = state.client_token_count if state.client_token_count <= state.record.sampling.max_tokens else 0
+        delivered_count = max(client_count, len(state.token_ids) if self._has_local_client else 0)
+        if delivered_count > self._delivered_count:
+            self._delivered_count = delivered_count
+            self._stall_timer.reset()
 
     def release_request(self) -> None:
         """Stop without an outcome, because another node drives the request or will take it over."""
-        if self.outcome is None:
+        if self.outcome is None and not self.state.is_detached:
             self._stream.stop(is_finished=False)
-            self._table.remove_driver(self, is_finished=False)
+            self._table.remove_driver(self)
             self.state.detach_clients()
 
     @contextmanager
@@ -157,19 +183,22 @@ class Driver:
             state.pipeline = checkpoint.pipeline
             state.cached_token_count = checkpoint.cached_token_count or 0
         timer = self._stall_timer
-        return replace(checkpoint, stalled_s=timer.stalled_s, is_stalled=True) if timer.is_running else checkpoint
-
-    def build_copy(self, outcome: Outcome | None = None) -> RequestCopy:
-        token_ids, logprobs = list(self.state.token_ids), compact_logprobs(self.state.logprobs)
-        copy = RequestCopy(
-            self.request_id, self._encoded_record, self.holders, self.recorded_on, token_ids, outcome, logprobs
+        return replace(
+            checkpoint, stalled_s=timer.stalled_s, is_stalled=timer.is_running, delivered_count=self._delivered_count
         )
-        if outcome is not None and outcome.erasure_reason is not None:
-            return create_tombstone(copy, outcome.erasure_reason, outcome.finished_at)
-        return copy
+
+    def build_copy(self) -> RequestCopy:
+        token_ids, logprobs = list(self.state.token_ids), compact_logprobs(self.state.logprobs)
+        copy = RequestCopy(self.request_id, self._encoded_record, self.holders, self.recorded_on, token_ids)
+        return replace(copy, logprobs=logprobs, proposal=self.get_completion())
+
+    def get_completion(self) -> Proposal | None:
+        return Proposal(NO_BALLOT, self.outcome) if self.outcome and self.outcome.status == "completed" else None
 
     def get_status(self) -> DriverStatus:
-        return DriverStatus(self.state.status, self.is_node_stalled, self.has_client, self.holders, self.recorded_on)
+        return DriverStatus(
+            self.state.status, self.is_node_stalled, self._has_local_client, self.holders, self.recorded_on
+        )
 
     def schedule_heartbeat(self, *, resend_tokens: bool = False) -> None:
         if resend_tokens:
@@ -184,15 +213,14 @@ class Driver:
             self._table.replicator.replicate_in_background(self.build_copy())
             self.schedule_heartbeat(resend_tokens=True)
 
+    def check_proposal(self) -> None:
+        if self._proposal is not None and self._context.clock.now() > self._proposal_deadline:
+            self.end_request(self._proposal.outcome)
+
     def sample_stall_timer(self) -> None:
-        state = self.state
-        known_count = max(len(state.token_ids), self._client_token_count)
         if self._is_new_request and len(self.recorded_on) < QUORUM_SIZE:
-            self._stall_timer.reset()  # It starts at the acceptance, which a retry may reach much later.
-        elif is_client_ahead(state.client_token_count, known_count, state.record):
-            # The client has newer tokens from another driver. Each count resets once, so a reconnect defers nothing.
-            self._client_token_count = state.client_token_count
-            self._stall_timer.reset()
+            self._stall_timer.reset()  # It starts at the acceptance.
+        self.record_delivery()
         stalled_s = self._stall_timer.recorded_s
         self._is_stall_timer_running = stalled_s > self._stalled_s_at_heartbeat
         self._stalled_s_at_heartbeat = stalled_s
@@ -210,16 +238,14 @@ class Driver:
 
     def handle_copy(self, copy: RequestCopy) -> None:
         self._merge_stores(copy.holders, copy.recorded_on)
-        is_outranked = get_outcome_rank(copy.outcome) > get_outcome_rank(self.outcome)
-        if not is_outranked and (copy.is_tombstone or has_same_content(copy.record, self._encoded_record)):
-            return
-        if copy.outcome and copy.outcome.erasure_reason == "not_stored" and self.has_client:
-            return  # Another store's outcome has expired, but this node's client has not received its answer.
-        merged = merge_copies(self.build_copy(), copy, self._context.clock.get_unix_time())
-        if merged.outcome is not None and not is_recoverable_failure(merged.outcome):
-            self.end_request(merged.outcome, is_adopted=merged.outcome == copy.outcome)
-            token_count = len(self.state.token_ids)
-            self.state.append_tokens(merged.token_ids[token_count:], merged.logprobs[token_count:])
+        if copy.outcome is not None:
+            # After an expiry on another store, this node's client has still not received its answer.
+            if copy.outcome.erasure_reason in (None, "deleted") or not self._has_local_client:
+                self._finish_request(copy, copy.outcome)
+        elif copy.has_conflict or not has_same_content(copy.record, self._encoded_record):
+            self.end_request(create_mismatch_outcome(self._context.clock.get_unix_time()))
+        elif copy.proposal is not None and copy.proposal.outcome.status != "completed" and self._proposal is None:
+            self._proposal, self._proposal_deadline = copy.proposal, self._context.clock.now() + PROPOSAL_TIMEOUT_S
 
     def handle_progress(self, node_id: NodeId, progress: Progress) -> bool:
         """Process another driver's progress. Return False if that driver should resend its tokens."""
@@ -233,6 +259,12 @@ class Driver:
         token_lag = progress.start_index + len(progress.token_ids) - token_count
         if other := progress.driver:
             self._merge_stores(other.holders, other.recorded_on)
+            if other.has_client:
+                self._remote_client_until = self._context.clock.now() + 2 * SUBSCRIBE_TIMEOUT_S
+            is_current = token_lag >= 0 and progress.checkpoint.delivered_count >= self._delivered_count
+            if is_current and not other.is_stalled and progress.checkpoint.stalled_s < self._stall_timer.stalled_s:
+                self._stall_timer.restore(progress.checkpoint)  # The request advances there.
+            self._delivered_count = max(self._delivered_count, progress.checkpoint.delivered_count)
             status, local_id = self.get_status(), self._context.environment.node_id
             is_outranked = (not status.is_stalled, False, local_id) < (not other.is_stalled, other.has_client, node_id)
             if is_outranked and not status.has_client and token_lag >= -MAX_TOKEN_LAG:
@@ -254,10 +286,8 @@ class Driver:
         if self.state.output_text.is_stopped:
             self.handle_finish("stop")
             return
-        if self.state.subscribers:  # The tokens are new to a client, however long the other driver has been stalled.
-            self._stall_timer.reset()
-        else:
-            self._stall_timer.restore(checkpoint)
+        self._stall_timer.restore(checkpoint)
+        self.record_delivery()
         self._stream = self._start_stream(checkpoint)
 
     def _is_stalled(self) -> bool:
@@ -281,24 +311,70 @@ class Driver:
             self._is_heartbeat_due = True
             self._table.announce_acceptance(self)
 
-    async def _record_outcome(self, own_outcome: Outcome | None) -> None:
-        is_replicated = is_stale = False
+    async def _decide_outcome(self, outcome: Outcome) -> None:
+        refusal = None
+        if outcome.error_code == STAGE_UNAVAILABLE:
+            refusal = self._context.clock.call_later(REFUSAL_TIMEOUT_S, lambda: self._publish_undecided(outcome))
+        copy = self.build_copy()
         try:
-            # Without a quorum, peers fetch it later from this store. If no store has it, a takeover recomputes it.
+            if self.duplicate_check is not None:
+                await self.duplicate_check
             with suppress(UnavailableError):
-                copy = await self._table.replicator.replicate_copy(self.build_copy(self.outcome))
-                is_replicated = copy.outcome is not None
-                if copy.outcome != own_outcome:
-                    own_outcome = None
-            is_stale = is_stale_failure(self.build_copy(self.outcome), self.state.client_token_count)
+                agreement = Agreement(self._context, self._table.replicator, self.final_copy or self.build_copy())
+                copy = await agreement.decide_outcome(self._choose_outcome, self.first_holders)
         finally:
-            assert self.outcome is not None
-            if is_stale:  # A client with newer tokens has attached since the last heartbeat.
-                self.outcome, self._client_token_count = None, self.state.client_token_count
-                self._stall_timer.reset()
-                self._stream = self._start_stream(self._stream.get_checkpoint())
-            else:
-                self._table.remove_driver(self, is_finished=is_replicated)
-                self.state.set_outcome(self.outcome)
-                if self.outcome == own_outcome:
-                    self._table.finish_reporter.report_request(self.state, self._first_token_at)
+            if refusal is not None:
+                refusal.cancel()
+        if self.final_copy is not None:
+            return
+        if self.state.outcome is None and self._choose_outcome(copy) is None:
+            self.outcome, token_count = None, len(self.state.token_ids)
+            self._stall_timer.reset()
+            self._relay_tokens(copy.token_ids[token_count:], copy.logprobs[token_count:], self.update_state())
+            return
+        if outcome.status == "completed":
+            self._table.announce_completion(self)
+        self._table.remove_driver(self)
+        self._publish_undecided(outcome)
+
+    def _choose_outcome(self, copy: RequestCopy) -> Outcome | None:
+        """Withdraw a `stage_unavailable` if the request has advanced, or may advance across a partition."""
+        if self.outcome is None or self.outcome.error_code != STAGE_UNAVAILABLE:
+            return self.outcome
+        if max(len(copy.token_ids), self._delivered_count) > self._ended_token_count:
+            return None
+        return None if self._may_run_elsewhere(copy) and not self.has_client else self.outcome
+
+    def _may_run_elsewhere(self, copy: RequestCopy) -> bool:
+        """Return whether the previous driver and a second store may be alive and unreachable."""
+        stores = self._context.stores
+        silent_stores = {
+            store_id
+            for store_id in (*stores.roster.active_stores, *stores.roster.lost_stores)
+            if self._context.is_store_silent(store_id) and not stores.has_store_stopped(store_id)
+        }
+        is_holder_silent = not silent_stores.isdisjoint(copy.holders)
+        return not self._is_new_request and is_holder_silent and len(silent_stores) >= QUORUM_SIZE
+
+    def _publish_undecided(self, outcome: Outcome) -> None:
+        """An attached client gets its finish or its refusal, even if no second store can confirm it."""
+        if self.state.outcome is None and self._choose_outcome(self.build_copy()) is not None:
+            self.state.set_outcome(outcome)
+
+    def _finish_request(self, copy: RequestCopy, outcome: Outcome) -> None:
+        state, own_copy = self.state, replace(self.build_copy(), proposal=None)
+        self.outcome, self.final_copy = outcome, copy
+        self._stream.stop()
+        self._table.remove_driver(self)
+        if state.outcome is not None:
+            return
+        if are_copies_conflicting(own_copy, copy):
+            outcome = create_mismatch_outcome(outcome.finished_at)
+        elif len(copy.token_ids) >= (token_count := len(state.token_ids)):
+            state.append_tokens(copy.token_ids[token_count:], copy.logprobs[token_count:])
+        elif not copy.is_tombstone and not copy.has_conflict:  # A client may have received the later tokens.
+            self._table.replicator.replicate_in_background(merge_copies(copy, own_copy))
+        state.set_outcome(outcome)
+
+    def _report_request(self, copy: RequestCopy) -> None:
+        self._table.finish_reporter.report_request(self.state, self._first_token_at)

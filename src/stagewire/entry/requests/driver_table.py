@@ -4,7 +4,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.request_log.copies import RequestCopy, StoreId
+from stagewire.entry.request_log.batching import split_items
+from stagewire.entry.request_log.copies import RequestCopy, StoreId, count_output_bytes
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import Progress, ProgressBatch
 from stagewire.entry.request_log.replication import Replicator
@@ -47,11 +48,11 @@ class DriverTable:
             driver.handle_finish("stop")
         return driver
 
-    def remove_driver(self, driver: Driver, *, is_finished: bool) -> None:
+    def remove_driver(self, driver: Driver) -> None:
         del self.drivers[driver.request_id]
         if driver.outcome is not None:
             self._outcome_counts[driver.outcome.status] += 1
-        if not is_finished:
+        if driver.final_copy is None:
             self._handle_release(driver)
 
     def can_advance_requests(self) -> bool:
@@ -84,6 +85,14 @@ class DriverTable:
             self.context.clock.call_soon(self._flush_acceptances)
         self._accepted_drivers.append(driver)
 
+    def announce_completion(self, driver: Driver) -> None:
+        """Give the holders a completion that their disks could not record, before a client receives it."""
+        driver.schedule_heartbeat(resend_tokens=True)
+        progress = driver.pop_progress()
+        progress.proposal = driver.get_completion()
+        for store_id in driver.holders:
+            self._send_batch(store_id, [progress], is_release=True)
+
     def _flush_acceptances(self) -> None:
         drivers, self._accepted_drivers = self._accepted_drivers, []
         self._send_progress(drivers)
@@ -92,6 +101,7 @@ class DriverTable:
         writable_stores = set(self.context.stores.list_writable_stores())
         for driver in self.drivers.values():
             driver.replace_lost_holders(writable_stores)
+            driver.check_proposal()
             driver.sample_stall_timer()
             driver.schedule_heartbeat()
 
@@ -100,7 +110,7 @@ class DriverTable:
         self._send_progress(drivers)
 
     def _send_progress(self, drivers: Iterable[Driver], *, is_release: bool = False) -> None:
-        """Send one message to each peer that holds any of the requests."""
+        """Send a batch to each peer that holds any of the requests."""
         batches: defaultdict[StoreId, list[Progress]] = defaultdict(list)
         for driver in drivers:
             if driver.outcome is None and not driver.state.is_detached:
@@ -108,8 +118,12 @@ class DriverTable:
                 for store_id in driver.holders:
                     batches[store_id].append(progress)
         for store_id, items in batches.items():
-            if peer := self.context.stores.responsive_peers.get(store_id):
-                self.context.actor.send(peer.address, ProgressBatch(items, is_release))
+            self._send_batch(store_id, items, is_release)
+
+    def _send_batch(self, store_id: StoreId, items: list[Progress], is_release: bool) -> None:
+        if peer := self.context.stores.responsive_peers.get(store_id):
+            for part in split_items(items, lambda item: count_output_bytes(item.token_ids, item.logprobs)):
+                self.context.actor.send(peer.address, ProgressBatch(part, is_release))
 
     def get_statistics(self) -> dict[str, float]:
         running_count = sum(driver.state.status == "running" for driver in self.drivers.values())

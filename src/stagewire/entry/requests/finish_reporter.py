@@ -1,15 +1,35 @@
-"""Reports each finished request to the event log and to subscribers, on the node whose outcome was recorded."""
+"""Reports each finished request to the event log and to subscribers, on the node that created its final outcome."""
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
+from stagewire.entry.records import Outcome
+from stagewire.entry.request_log.copies import RequestCopy
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.transport.interface import Environment
+
+MAX_UNDECIDED_COUNT = 10_000  # Another side of a partition may decide a request without this node ever learning of it.
 
 
 class FinishReporter:
     def __init__(self, environment: Environment) -> None:
         self.subscribers: list[Callable[[RequestState], None]] = []
         self._log = environment.log
+        self._random = environment.random
+        self._callbacks: dict[str, dict[int, Callable[[RequestCopy], None]]] = {}  # By request id and outcome id.
+
+    def register_outcome(self, request_id: str, outcome: Outcome, report: Callable[[RequestCopy], None]) -> Outcome:
+        """Return `outcome` with an id. `report` runs once if that outcome becomes final, whichever node decides it."""
+        outcome = replace(outcome, outcome_id=self._random.getrandbits(63))
+        self._callbacks.setdefault(request_id, {})[outcome.outcome_id] = report
+        if len(self._callbacks) > MAX_UNDECIDED_COUNT:
+            del self._callbacks[next(iter(self._callbacks))]
+        return outcome
+
+    def handle_copy(self, copy: RequestCopy) -> None:
+        if copy.outcome and (report := self._callbacks.pop(copy.request_id, {}).get(copy.outcome.outcome_id)):
+            report(copy)
 
     def report_request(self, state: RequestState, first_token_at: float | None = None) -> None:
         """`first_token_at` is in Unix seconds, and None unless this node received the first token."""

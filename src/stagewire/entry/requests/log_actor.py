@@ -1,7 +1,7 @@
 """The actor through which an entry node holds, repairs and takes over requests together with its peers."""
 
 import dataclasses
-from contextlib import suppress
+import math
 from typing import Any
 
 from msgspec.structs import replace
@@ -9,15 +9,16 @@ from msgspec.structs import replace
 from stagewire.actor import Actor, ActorAddress, ActorSystem, Message
 from stagewire.config import EntryConfig
 from stagewire.entry.errors import UnavailableError
-from stagewire.entry.records import RequestRecord
-from stagewire.entry.request_log.batching import Batcher
+from stagewire.entry.records import Outcome, RequestRecord
+from stagewire.entry.request_log.agreement import Agreement
+from stagewire.entry.request_log.batching import MAX_MESSAGE_BYTES, Batcher, split_items
 from stagewire.entry.request_log.copies import (
+    INVALID_FINGERPRINT,
     RequestCopy,
     compact_logprobs,
     compute_content_hash,
-    create_mismatch_copy,
-    decode_record,
-    is_stall_failure,
+    create_mismatch_outcome,
+    load_record,
     merge_copies,
     merge_store_sets,
 )
@@ -41,7 +42,7 @@ from stagewire.entry.request_log.maintenance import Maintenance
 from stagewire.entry.request_log.repair import Repairer
 from stagewire.entry.request_log.replication import Replicator
 from stagewire.entry.request_log.request_log import RequestLog
-from stagewire.entry.request_log.stores import Peer, StoreDirectory
+from stagewire.entry.request_log.stores import CALL_TIMEOUT_S, Peer, StoreDirectory
 from stagewire.entry.request_log.synchronizer import Synchronizer
 from stagewire.entry.requests.driver import Driver
 from stagewire.entry.requests.driver_table import DriverTable
@@ -50,7 +51,6 @@ from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.routing.dispatcher import Dispatcher
 from stagewire.entry.stall_timer import advance_checkpoint
 
-MAX_LOOKUP_BYTES = 8 * 2**20
 TICK_INTERVAL_S = 0.25
 STARTUP_SYNC_TIMEOUT_S = 10.0  # Then a restarted node serves unfinished requests once any other holder has answered.
 
@@ -80,8 +80,8 @@ class LogActor(Actor):
             self.log,
             self.stores,
             self._handle_copy,
-            self._handle_unstored_copy,
-            self._discard_stale_failure,
+            self._handle_peer_copy,
+            self._merge_unstored_progress,
         )
         self.replicator = Replicator(self.context)
         self.synchronizer = Synchronizer(self.context)
@@ -97,6 +97,7 @@ class LogActor(Actor):
         self._state_factory = state_factory
         self._retention_s = config.retention_s
         self._clock = environment.clock
+        self._lease_expires_at = -math.inf  # Until then a peer counts this node as responsive.
         self._started_at = self._ticked_at = self._clock.now()
 
     async def start(self) -> None:
@@ -124,7 +125,10 @@ class LogActor(Actor):
             case LookupRequests():
                 return LookupReplies(await self._answer_lookups(message.request_ids))
             case SyncRequest():
-                return await self.synchronizer.answer_sync(sender.node_id, message, self.repairer.get_status())
+                expires_at = self._clock.now() + CALL_TIMEOUT_S + self.stores.get_stall_allowance_s(())
+                reply = await self.synchronizer.answer_sync(sender.node_id, message, self.repairer.get_status())
+                self._lease_expires_at = max(self._lease_expires_at, expires_at)
+                return reply
             case _:
                 return await self.synchronizer.answer_fetch(message)
 
@@ -135,7 +139,14 @@ class LogActor(Actor):
             peer.sync_requested.set()
 
     async def look_up_request(self, request_id: str, mode: LookupMode) -> LookupResult:
-        """Raise `UnavailableError` if the result may lack a cancel or a tombstone that a restarted store missed."""
+        """Raise `UnavailableError` if the result may lack the request, its outcome or its tombstone."""
+        result = await self._ask_synced_stores(request_id, mode)
+        if result.may_be_stale:
+            message = f"too few entry nodes answered to tell the state of request {request_id!r}"
+            raise UnavailableError("insufficient_entry_nodes", message)
+        return result
+
+    async def _ask_synced_stores(self, request_id: str, mode: LookupMode) -> LookupResult:
         result = await self._ask_stores(request_id, mode)
         if mode is not LookupMode.SUBMIT and result.copy is None and result.is_complete:
             result = await self._confirm_absence(request_id, mode)
@@ -143,7 +154,44 @@ class LogActor(Actor):
         is_unconfirmed = result.copy and not (result.copy.outcome or result.driver or result.is_conclusive)
         if result.is_unsynced or (is_starting and is_unconfirmed and self.stores.list_unsynced_stores()):
             raise UnavailableError("entry_node_syncing", "an entry node restarted and has not synced its request log")
+        if result.copy is not None:
+            self._handle_peer_copy(result.copy)
         return result
+
+    async def decide_outcome(
+        self, record: RequestRecord, copy: RequestCopy, outcome: Outcome | None = None
+    ) -> RequestCopy:
+        """Complete a pending decision, or else propose `outcome`, or the failure of a request that cannot run."""
+        outcome = outcome or self._find_failure(record, copy)
+        if copy.outcome is not None or (outcome is None and copy.proposal is None):
+            return copy
+        agreement = Agreement(self.context, self.replicator, copy)
+        return await agreement.decide_outcome(lambda merged: outcome and self.register_outcome(record, merged, outcome))
+
+    def register_outcome(self, record: RequestRecord, copy: RequestCopy, outcome: Outcome) -> Outcome:
+        """Return `outcome` with the id by which this node reports it, once it is final."""
+        reporter = self.driver_table.finish_reporter
+        finished = replace(copy, outcome=outcome)
+        return reporter.register_outcome(
+            copy.request_id,
+            outcome,
+            lambda _: reporter.report_request(self._state_factory.create_snapshot(record, finished)),
+        )
+
+    async def check_duplicates(self, driver: Driver) -> None:
+        """Of two nodes that accept one id at once, at least one finds the other's copies after writing its own."""
+        result = await self._ask_stores(driver.request_id, LookupMode.SUBMIT)
+        if result.has_duplicate or not result.is_conclusive:
+            driver.first_holders = ()
+        if result.copy is not None:
+            self._handle_peer_copy(result.copy)
+
+    def _find_failure(self, record: RequestRecord, copy: RequestCopy) -> Outcome | None:
+        unix_time = self._clock.get_unix_time()
+        if record.fingerprint == INVALID_FINGERPRINT:
+            message = 'the stored request has a parameter of the wrong type, such as the string "null"; send it again'
+            return Outcome("failed", None, "generation_failed", message, unix_time)
+        return create_mismatch_outcome(unix_time) if copy.has_conflict else None
 
     def take_over_request(self, record: RequestRecord, result: LookupResult, reason: str) -> Driver:
         """Start driving at once. The write that makes this node a holder follows in the background."""
@@ -162,7 +210,8 @@ class LogActor(Actor):
         return driver
 
     async def _ask_stores(self, request_id: str, mode: LookupMode = LookupMode.INSPECT) -> LookupResult:
-        return await Lookup(self.context, self._lookup_batcher, request_id).wait_for_result(mode)
+        has_lease = self._clock.now() < self._lease_expires_at
+        return await Lookup(self.context, self._lookup_batcher, request_id).wait_for_result(mode, has_lease)
 
     async def _confirm_absence(self, request_id: str, mode: LookupMode) -> LookupResult:
         """Repeat a lookup after asking the seeds, because stores outside the roster may have accepted the request."""
@@ -172,36 +221,31 @@ class LogActor(Actor):
 
     def _handle_copy(self, copy: RequestCopy) -> None:
         self._drivers.get(copy.request_id, self.replica_table).handle_copy(copy)
+        self.driver_table.finish_reporter.handle_copy(copy)
 
-    def _handle_unstored_copy(self, copy: RequestCopy) -> None:
-        """A cancel stops the driver. A replica stays, because possibly no store has recorded the outcome."""
-        if copy.is_tombstone:
-            self.log.unwritten_tombstones[copy.request_id] = copy
-        if driver := self._drivers.get(copy.request_id):
-            driver.handle_copy(copy)
-
-    def _discard_stale_failure(self, copy: RequestCopy) -> RequestCopy:
-        return self._merge_unstored_progress(copy) if is_stall_failure(copy.outcome) else copy
+    def _handle_peer_copy(self, copy: RequestCopy) -> None:
+        if copy.outcome or copy.request_id in self._drivers or copy.request_id in self.replica_table.replicas:
+            self._handle_copy(copy)
 
     def _merge_unstored_progress(self, copy: RequestCopy) -> RequestCopy:
         """Add the tokens and the completion that this node has only in memory."""
-        if copy.is_tombstone:
+        if copy.outcome is not None:
             return copy
         if driver := self._drivers.get(copy.request_id):
             progress = driver.build_copy()
         elif replica := self.replica_table.replicas.get(copy.request_id):
-            if replica.content_hash not in (0, compute_content_hash(copy.record)):
-                return create_mismatch_copy(copy, self._clock.get_unix_time())
+            if replica.has_mismatch or replica.content_hash not in (0, compute_content_hash(copy.record)):
+                return merge_copies(copy, replace(copy, has_conflict=True))
             progress = replace(
                 copy,
                 recorded_on=replica.recorded_on,
                 token_ids=list(replica.token_ids),
-                outcome=replica.completion,
+                proposal=replica.completion,
                 logprobs=compact_logprobs(replica.logprobs),
             )
         else:
             return copy
-        return merge_copies(copy, progress, self._clock.get_unix_time())
+        return merge_copies(copy, progress)
 
     def _handle_progress(self, sender: ActorAddress, batch: ProgressBatch) -> None:
         if peer := self.stores.peers.get(sender.node_id):
@@ -218,25 +262,26 @@ class LogActor(Actor):
         elif incomplete_ids:
             self.send(sender, ResendTokens(incomplete_ids))
 
-    async def _send_lookups(self, peer: Peer | None, request_ids: list[str]) -> list[LookupReply | None]:
+    async def _send_lookups(self, peer: Peer | None, request_ids: list[str]) -> list[LookupReply]:
         if peer is None:
             return await self._answer_lookups(request_ids)
         timeout_s = self.stores.get_call_timeout_s(peer)
         return (await self.call(peer.address, LookupRequests(request_ids), LookupReplies, timeout_s)).replies
 
-    async def _answer_lookups(self, request_ids: list[str]) -> list[LookupReply | None]:
+    async def _answer_lookups(self, request_ids: list[str]) -> list[LookupReply]:
         try:
-            copies, unread_ids, damaged_ids = await self.log.read_copies(request_ids, MAX_LOOKUP_BYTES)
+            copies, unread_ids, damaged_ids = await self.log.read_copies(request_ids, MAX_MESSAGE_BYTES)
         except DiskError:
             return []  # A failed read is not a denial.
         stored = {copy.request_id: copy for copy in copies}
         read_ids = request_ids[: len(request_ids) - len(unread_ids)]
-        return [
-            None if request_id in damaged_ids else self._build_lookup_reply(request_id, stored.get(request_id))
+        replies = (
+            self._build_lookup_reply(request_id, stored.get(request_id), request_id in damaged_ids)
             for request_id in read_ids
-        ]
+        )
+        return next(split_items(replies, lambda reply: reply.copy.byte_count if reply.copy else 0))
 
-    def _build_lookup_reply(self, request_id: str, copy: RequestCopy | None) -> LookupReply:
+    def _build_lookup_reply(self, request_id: str, copy: RequestCopy | None, is_damaged: bool) -> LookupReply:
         stores = self.stores
         reply = LookupReply(
             self.log.store_id,
@@ -244,15 +289,16 @@ class LogActor(Actor):
             stores.list_unsynced_stores(),
             stores.list_lost_stores(),
             stores.is_roster_complete(),
-            copy,
-            can_have_expired_requests=self.log.can_have_expired_requests,
+            copy and self._merge_unstored_progress(copy),
+            is_damaged=is_damaged,
         )
         if driver := self._drivers.get(request_id):
-            reply.copy = copy if copy and copy.is_tombstone else driver.build_copy(driver.outcome)
+            reply.copy = reply.copy or driver.build_copy()
+            reply.checkpoint = driver.update_state()
             if driver.outcome is None:
-                reply.checkpoint, reply.driver = driver.update_state(), driver.get_status()
-        elif copy and not copy.is_dormant and (replica := self.replica_table.replicas.get(request_id)):
-            reply.copy, reply.checkpoint = self._merge_unstored_progress(copy), replica.get_checkpoint()
+                reply.driver = driver.get_status()
+        elif copy and (replica := self.replica_table.replicas.get(request_id)):
+            reply.checkpoint = replica.get_checkpoint()
         return reply
 
     def _handle_tick(self) -> None:
@@ -262,33 +308,36 @@ class LogActor(Actor):
         self.repairer.check_stores()
         if not self.stores.is_draining and self.replica_table.replicas:
             for replica in self.replica_table.find_orphans(elapsed_s, self.driver_table.can_advance_requests()):
-                replica.is_takeover_pending = True
-                self.spawn_task(self._recover_orphan(replica))
+                if self.stores.responsive_peers or not replica.is_undecided:
+                    replica.is_takeover_pending = True
+                    self.spawn_task(self._recover_orphan(replica))
 
     async def _recover_orphan(self, replica: Replica) -> None:
+        """A node that reaches no other store may run a request, because it cannot make an outcome final."""
         try:
-            result = await self.look_up_request(replica.request_id, LookupMode.INSPECT)
+            await self._resolve_orphan(replica, await self._ask_synced_stores(replica.request_id, LookupMode.INSPECT))
         except UnavailableError:
-            return
+            replica.silence_s = 0.0
         finally:
             replica.is_takeover_pending = False
+
+    async def _resolve_orphan(self, replica: Replica, result: LookupResult) -> None:
+        if result.copy is not None and result.copy.outcome is not None:
+            self.replicator.replicate_in_background(result.copy)
+            return
         if not self.replica_table.is_orphan(replica):  # Its driver was only late, or this node is cut off.
             return
         is_stalled, replica.silence_s, replica.avoidable_stall_s = replica.avoidable_stall_s > 0, 0.0, 0.0
         if self.replica_table.replicas.get(replica.request_id) is not replica or self.stores.is_draining:
             return
-        copy = result.copy and self._merge_unstored_progress(result.copy)
-        if copy and replica.has_mismatch:
-            copy = create_mismatch_copy(copy, self._clock.get_unix_time())
-        if copy is None:
+        if result.copy is None:
             if result.is_conclusive:
                 del self.replica_table.replicas[replica.request_id]
-                with suppress(DiskError):
-                    await self.log.delete_dormant_request(replica.request_id)
-        elif copy.outcome is not None:
-            self.replicator.replicate_in_background(copy)  # The first acknowledgement removes the replica.
-        elif result.driver is None or (result.driver.is_stalled and is_stalled):
-            self.take_over_request(decode_record(copy.record), result, "driver_stalled" if result.driver else "orphan")
+            return
+        record = load_record(result.copy.record)
+        copy = await self.decide_outcome(record, self._merge_unstored_progress(result.copy))
+        if copy.outcome is None and (result.driver is None or (result.driver.is_stalled and is_stalled)):
+            self.take_over_request(record, result, "driver_stalled" if result.driver else "orphan")
 
     async def _load_replicas(self) -> None:
         """A log that was not writable may have missed outcomes that have since expired elsewhere."""

@@ -9,13 +9,12 @@ import msgspec
 from msgspec.structs import replace
 
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.records import Outcome
 from stagewire.entry.request_log.copies import (
+    Proposal,
     RequestCopy,
     StoreSet,
     compact_logprobs,
     expand_logprobs,
-    get_outcome_rank,
     has_token_mismatch,
     merge_store_sets,
 )
@@ -40,6 +39,8 @@ class StoredProgress(msgspec.Struct, array_like=True, gc=False):
     stalled_s: float
     logprobs: list[bytes] = []
     content_hash: int = 0
+    delivered_count: int = 0
+    completion: Proposal | None = None
 
 
 @dataclass(slots=True, eq=False)
@@ -52,7 +53,8 @@ class Replica:
     token_ids: list[int] = field(default_factory=list)
     logprobs: list[bytes] = field(default_factory=list)  # One element for each token.
     checkpoint: Checkpoint = field(default_factory=Checkpoint)  # As received. `get_checkpoint` has the current timer.
-    completion: Outcome | None = None  # A client may have received it, although no quorum has recorded it.
+    completion: Proposal | None = None  # A client may have received it, although no quorum has recorded it.
+    is_undecided: bool = False  # Its driver reached an outcome that no two stores could record.
     driver_id: NodeId | None = None
     is_driver_lost: bool = False  # It reset its connection, or released the request.
     is_stalled: bool = False
@@ -85,8 +87,8 @@ class ReplicaTable:
             if stored := checkpoints.get(request_id):
                 replica.token_ids, replica.recorded_on = stored.token_ids, stored.recorded_on
                 replica.logprobs = expand_logprobs(stored.logprobs, len(stored.token_ids))
-                replica.content_hash = stored.content_hash
-                replica.set_checkpoint(Checkpoint(stalled_s=stored.stalled_s))
+                replica.content_hash, replica.completion = stored.content_hash, stored.completion
+                replica.set_checkpoint(Checkpoint(stalled_s=stored.stalled_s, delivered_count=stored.delivered_count))
 
     async def save_checkpoints(self, drivers: Iterable[Driver]) -> None:
         checkpoints = {
@@ -96,6 +98,8 @@ class ReplicaTable:
                 replica.stall_timer.stalled_s,
                 compact_logprobs(replica.logprobs),
                 replica.content_hash,
+                replica.checkpoint.delivered_count,
+                replica.completion,
             )
             for replica in (*self.replicas.values(), *map(self._create_replica, drivers))
         }
@@ -105,13 +109,10 @@ class ReplicaTable:
 
     def add_released_request(self, driver: Driver) -> None:
         replica = self.replicas[driver.request_id] = self._create_replica(driver)
-        if driver.outcome is not None and driver.outcome.status == "completed":
-            replica.completion = driver.outcome
+        replica.is_undecided = driver.outcome is not None
 
     def handle_copy(self, copy: RequestCopy) -> None:
-        replica = self.replicas.get(copy.request_id)
-        completion = replica.completion if replica else None
-        if copy.outcome is not None and get_outcome_rank(copy.outcome) >= get_outcome_rank(completion):
+        if copy.outcome is not None:
             self.replicas.pop(copy.request_id, None)
         else:
             self._merge_stores(copy.request_id, copy.holders, copy.recorded_on)
@@ -139,6 +140,7 @@ class ReplicaTable:
         elif overlap_count >= 0:
             replica.token_ids += progress.token_ids[overlap_count:]
             replica.logprobs += expand_logprobs(progress.logprobs, len(progress.token_ids))[overlap_count:]
+            replica.completion = replica.completion or progress.proposal
         return overlap_count >= 0
 
     def handle_driver_loss(self, node_id: NodeId, request_ids: Iterable[str]) -> None:
@@ -192,6 +194,7 @@ class ReplicaTable:
             list(state.token_ids),
             list(state.logprobs),
             checkpoint,
+            driver.get_completion(),
         )
 
     def _create_timer(self, checkpoint: Checkpoint) -> StallTimer:
