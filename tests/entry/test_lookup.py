@@ -128,13 +128,16 @@ def test_seed_that_never_starts_delays_a_denial_only_until_a_request_can_have_ex
         assert_unknown_id_is_denied(cluster)
 
 
-def test_lost_stores_are_retired_after_the_retention_period():
+def test_two_lost_stores_are_retired_only_after_the_maximum_absence(monkeypatch):
+    monkeypatch.setattr("stagewire.entry.request_log.repair.MAX_ABSENCE_S", 120)
     with EntryCluster(retention_s=30).start(entry_count=4) as cluster:
         for entry in cluster.entries[2:]:
             entry.lose_power()
             cluster.world.run_for(MEMBER_DEATH_S)
         assert_unavailable(cluster, cluster.entries[0], "unknown")
         cluster.world.run_for(cluster.config.entry.stall_timeout_s)
+        assert_unavailable(cluster, cluster.entries[0], "unknown")
+        cluster.world.run_for(25)
         assert_unknown_id_is_denied(cluster)
 
 

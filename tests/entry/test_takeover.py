@@ -363,7 +363,8 @@ def test_request_that_a_store_missed_the_end_of_runs_again_only_if_it_never_ende
             cluster.verify_request(cluster.entries[0], "request")
         else:
             assert not cluster.world.get_events("request_taken_over")
-            assert not cluster.count_copies()
+            query = "SELECT 1 FROM requests WHERE length(record)"
+            assert not any(entry.disk.query_durable_rows(query) for entry in cluster.entries)
 
 
 def test_cancel_needs_two_stores_and_leaves_a_completed_request_unchanged():

@@ -3,6 +3,15 @@
 import msgspec
 
 
+class AttemptSummary(msgspec.Struct, frozen=True, array_like=True):
+    """The attempts of a request that produced no token. It applies only while the request has `token_count` tokens."""
+
+    token_count: int
+    start_position: int = -1  # Of the latest attempt.
+    crash_count: int = 0  # Stage processes that ended while they ran a position in `crash_range`.
+    crash_range: tuple[int, int] = (0, 0)
+
+
 class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     pipeline: int | None = None
     standby: int | None = None
@@ -12,3 +21,4 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     former_pipelines: tuple[int, ...] = ()  # Their stages may still store some of the request's KV blocks.
     is_stalled: bool = False  # `stalled_s` is increasing.
     delivered_count: int = 0  # The most tokens that any client has received.
+    attempts: AttemptSummary | None = None

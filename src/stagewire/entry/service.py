@@ -225,7 +225,6 @@ class EntryService:
             "stores_writable": len(self._stores.list_writable_stores()),
         }
 
-
     async def _accept_request(self, record: RequestRecord, is_idempotent: bool) -> RequestState:
         """The stream starts during the write, but no client sees a token before the quorum."""
         holders = merge_store_sets(choose_holders(self._context), [self.store_id])

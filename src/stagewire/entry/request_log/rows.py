@@ -15,7 +15,6 @@ from stagewire.entry.request_log.copies import (
     RequestCopy,
     StoreSet,
     create_tombstone,
-    decode_record,
 )
 from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
 

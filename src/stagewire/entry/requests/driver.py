@@ -111,6 +111,10 @@ class Driver:
         )
 
     @property
+    def client_token_count(self) -> int:
+        return self.state.client_token_count
+
+    @property
     def is_node_stalled(self) -> bool:
         """Whether the request is stalled, and no other shows that this node reaches a pipeline of its model."""
         token_at = self._table.token_times.get(self.state.record.fingerprint, -math.inf)
@@ -208,7 +212,9 @@ class Driver:
 
     def replace_lost_holders(self, writable_stores: set[StoreId]) -> None:
         """Keep the tokens on two live peers, without the delay of a repair."""
-        if store_ids := choose_replacements(self.holders, writable_stores, writable_stores):
+        if store_ids := choose_replacements(
+            self.holders, writable_stores, writable_stores, self._context.stores.get_site
+        ):
             self.holders = merge_store_sets(self.holders, store_ids)
             self._table.replicator.replicate_in_background(self.build_copy())
             self.schedule_heartbeat(resend_tokens=True)

@@ -1,10 +1,13 @@
 """The requests that this node drives, and the token batches that it sends to their other holders."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from itertools import chain
+
+from msgspec.structs import replace
 
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.request_log.batching import split_items
+from stagewire.entry.request_log.batching import MAX_MESSAGE_BYTES, split_items
 from stagewire.entry.request_log.copies import RequestCopy, StoreId, count_output_bytes
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import Progress, ProgressBatch
@@ -122,7 +125,7 @@ class DriverTable:
 
     def _send_batch(self, store_id: StoreId, items: list[Progress], is_release: bool) -> None:
         if peer := self.context.stores.responsive_peers.get(store_id):
-            for part in split_items(items, lambda item: count_output_bytes(item.token_ids, item.logprobs)):
+            for part in split_items(chain.from_iterable(map(_split_progress, items)), _count_progress_bytes):
                 self.context.actor.send(peer.address, ProgressBatch(part, is_release))
 
     def get_statistics(self) -> dict[str, float]:
@@ -133,3 +136,21 @@ class DriverTable:
             "num_requests_waiting": len(self.drivers) - running_count,
             **{f"requests_{status}_total": count for status, count in self._outcome_counts.items()},
         }
+
+
+def _count_progress_bytes(progress: Progress) -> int:
+    return count_output_bytes(progress.token_ids, progress.logprobs)
+
+
+def _split_progress(progress: Progress) -> Iterator[Progress]:
+    """Yield consecutive parts of at most `MAX_MESSAGE_BYTES`. Only the last has the status and the proposal."""
+    token_ids, logprobs, index = progress.token_ids, progress.logprobs, len(progress.token_ids) // 2
+    if not index or _count_progress_bytes(progress) <= MAX_MESSAGE_BYTES:
+        yield progress
+        return
+    first = replace(progress, token_ids=token_ids[:index], logprobs=logprobs[:index], driver=None, proposal=None)
+    yield from _split_progress(first)
+    start_index = progress.start_index + index
+    yield from _split_progress(
+        replace(progress, start_index=start_index, token_ids=token_ids[index:], logprobs=logprobs[index:])
+    )

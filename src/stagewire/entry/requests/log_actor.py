@@ -6,7 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from stagewire.actor import Actor, ActorAddress, ActorSystem, Message
+from stagewire.actor import ActorAddress, ActorSystem, Message
 from stagewire.config import EntryConfig
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.records import Outcome, RequestRecord
@@ -23,6 +23,7 @@ from stagewire.entry.request_log.copies import (
     merge_store_sets,
 )
 from stagewire.entry.request_log.disk import Disk, DiskError
+from stagewire.entry.request_log.large_calls import LargeCallActor
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import (
     LOG_ACTOR_ID,
@@ -55,8 +56,9 @@ TICK_INTERVAL_S = 0.25
 STARTUP_SYNC_TIMEOUT_S = 10.0  # Then a restarted node serves unfinished requests once any other holder has answered.
 
 
-class LogActor(Actor):
+class LogActor(LargeCallActor):
     message_types = (
+        *LargeCallActor.message_types,
         ProgressBatch,
         ResendTokens,
         SyncNotice,
@@ -118,7 +120,7 @@ class LogActor(Actor):
             case SyncNotice():
                 self.synchronizer.request_sync(sender.node_id)
 
-    async def handle_call(self, sender: ActorAddress, message: Any) -> Message:
+    async def answer_call(self, sender: ActorAddress, message: Any) -> Message:
         match message:
             case StoreCopies():
                 return StoreReplies(await self.replicator.store_local_copies(message.copies))
@@ -191,6 +193,9 @@ class LogActor(Actor):
         if record.fingerprint == INVALID_FINGERPRINT:
             message = 'the stored request has a parameter of the wrong type, such as the string "null"; send it again'
             return Outcome("failed", None, "generation_failed", message, unix_time)
+        if copy.is_dormant:
+            message = "the request's entry nodes were down for too long to tell whether it had ended; send it again"
+            return Outcome("failed", None, "request_expired", message, unix_time)
         return create_mismatch_outcome(unix_time) if copy.has_conflict else None
 
     def take_over_request(self, record: RequestRecord, result: LookupResult, reason: str) -> Driver:

@@ -58,6 +58,7 @@ class Replica:
     driver_id: NodeId | None = None
     is_driver_lost: bool = False  # It reset its connection, or released the request.
     is_stalled: bool = False
+    has_client: bool = False
     has_mismatch: bool = False
     is_takeover_pending: bool = False
     silence_s: float = 0.0
@@ -122,7 +123,7 @@ class ReplicaTable:
         replica = self.replicas.get(progress.request_id)
         if driver := progress.driver:
             replica = self._merge_stores(progress.request_id, driver.holders, driver.recorded_on)
-            replica.is_stalled = driver.is_stalled
+            replica.is_stalled, replica.has_client = driver.is_stalled, driver.has_client
         elif replica is None:
             return True
         else:
