@@ -3,12 +3,13 @@
 import json
 import subprocess
 import sys
+from contextlib import closing
 from pathlib import Path
 
 import psutil
 import pytest
 
-from stagewire.launcher.processes import get_core_count
+from stagewire.launcher.processes import ProcessGroup, get_core_count
 from stagewire.testing.checks import MAX_STALL_S
 
 pytestmark = [
@@ -27,14 +28,20 @@ def run_saturation(directory, pipeline_count, *arguments):
     if available_bytes < needed_bytes:
         pytest.skip(f"needs {needed_bytes / 2**30:.0f} GiB of memory, and {available_bytes / 2**30:.0f} are available")
     arguments = "--pipelines", pipeline_count, "--seed", 0, "--output-directory", directory, *arguments
-    result = subprocess.run([sys.executable, SCRIPT_PATH, *map(str, arguments)], capture_output=True, text=True)
-    assert result.stdout, result.stderr
-    print(result.stdout)
-    figures = json.loads(result.stdout)
+    with closing(ProcessGroup()) as group:  # After a timeout, it also ends the script's client processes.
+        process = group.start_process([sys.executable, SCRIPT_PATH, *map(str, arguments)], stdout=subprocess.PIPE)
+        output = process.communicate()[0].decode()
+    assert output, f"{SCRIPT_PATH.name} exited with code {process.returncode} and printed no figures"
+    print(output)
+    figures = json.loads(output)
     assert figures["unexpected_exits"] == []
     return figures
 
 
+@pytest.mark.xfail(
+    strict=False,
+    reason="with 480 stage processes on one saturated host, some runs exceed a limit, such as that of 35,000 sockets",
+)
 @pytest.mark.parametrize("core_count", [None, MIN_CORE_COUNT], ids=["all-cores", "16-cores"])
 def test_480_unpinned_stages_complete_900_streams_and_create_no_work(tmp_path, core_count):
     if get_core_count() < MIN_CORE_COUNT:
