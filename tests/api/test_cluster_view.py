@@ -42,12 +42,15 @@ class ObservedCluster(SimulatedCluster):
         self.wait_until(find_problem)
         return find_problem()
 
+    def create_size_file(self, machine):
+        return None
+
     def _create_reporter(self, machine):
         if isinstance(node := machine.node, EntryNode):
             context = SimpleNamespace(**vars(node), get_statistics=node.get_statistics, config_path=None)
             context.authenticator = Authenticator([])
             self.latencies[node] = LatencyMetrics()
-            self.reporters[node] = ClusterReporter(context, self.latencies[node])
+            self.reporters[node] = ClusterReporter(context, self.latencies[node], self.create_size_file(machine))
 
 
 @pytest.fixture

@@ -1,6 +1,7 @@
 """The limits of a key name on two entry nodes whose reports arrive at once. Time is virtual."""
 
 import asyncio
+import itertools
 from contextlib import ExitStack
 from types import SimpleNamespace
 
@@ -18,9 +19,10 @@ from tests.support.http_api import ScriptedService
 
 class QuotaCluster:
     def __init__(self, **limits):
-        self.now = 0.0
+        self.now, self.limits = 0.0, limits
         self.clients = {}  # By state. Closing one disconnects it.
         self._callbacks, self._reports, self._nodes = [], {}, []
+        self._subscribers, self._request_numbers = [[], []], itertools.count()
         clock = SimpleNamespace(now=lambda: self.now)
         for index in range(2):
             service = ScriptedService()
@@ -33,13 +35,17 @@ class QuotaCluster:
     def _create_exchange(self, index):
         def register_topic(name, report_type, build_report):
             def send_report():
-                self._reports[index] = build_report()
+                self._reports[index] = report = build_report()
+                for callback in self._subscribers[1 - index]:
+                    callback(report)
 
             def get_peer_reports():
                 return {sender: report for sender, report in self._reports.items() if sender != index}
 
             self._callbacks.append(send_report)
-            return SimpleNamespace(send_report=send_report, get_peer_reports=get_peer_reports)
+            return SimpleNamespace(
+                send_report=send_report, get_peer_reports=get_peer_reports, subscribers=self._subscribers[index]
+            )
 
         return SimpleNamespace(register_topic=register_topic)
 
@@ -50,14 +56,24 @@ class QuotaCluster:
 
     async def submit_request(self, index, max_tokens=90, key_name="team"):
         """The prompt has 10 tokens."""
-        service, quotas = self._nodes[index]
+        _, quotas = self._nodes[index]
         sampling = SamplingParams(max_tokens=max_tokens)
-        record = RequestRecord(str(len(service.states)), "", "", 0.0, "", [1] * 10, sampling, key_name=key_name)
+        record = RequestRecord(str(next(self._request_numbers)), "", "", 0.0, "", [1] * 10, sampling, key_name=key_name)
         with ExitStack() as client:
             client.enter_context(quotas.attach_client(record.request_id))
             state = await quotas.submit_request(record, is_idempotent=False)
             self.clients[state] = client.pop_all()
         return state
+
+    def report_end(self, index, state):
+        """Node `index` has recorded an outcome, which the driver of `state` has not applied yet."""
+        for callback in self._nodes[index][0]._finish_callbacks:
+            callback(state)
+
+    def lose_reports(self):
+        """Node 1 lets the report of node 0 expire."""
+        del self._reports[0]
+        self._callbacks[1]()
 
     def move_request(self, state, *, is_crash):
         """Node 1 takes `state` over from node 0, and its client resumes there."""
@@ -165,3 +181,47 @@ def test_submissions_beyond_the_limit_of_a_key_reserve_no_capacity():
             cluster.world.run_for(1.1)
             assert [call.result() for call in calls] == ["overloaded"] * 2 + ["stream_limit_exceeded"] * 8
         assert len(reserved_ids) == 8
+
+
+@pytest.mark.parametrize("cancel_index", [0, 1])
+@pytest.mark.parametrize("submit_index", [0, 1])
+async def test_cancel_on_any_node_frees_the_stream_and_its_tokens_at_once(cancel_index, submit_index):
+    cluster = QuotaCluster(max_streams=1, max_tokens_per_minute=60)
+    cluster.report_end(cancel_index, await cluster.submit_request(0))
+    state = await cluster.submit_request(submit_index)
+    assert state.outcome is None
+
+
+async def test_request_that_two_nodes_end_is_refunded_once():
+    cluster = QuotaCluster(max_tokens_per_minute=600)
+    state = await cluster.submit_request(0)
+    await cluster.submit_request(1, max_tokens=590)
+    for index in (0, 1, 0):
+        cluster.report_end(index, state)
+    for index in range(2):
+        with pytest.raises(OverloadedError) as raised:
+            await cluster.submit_request(index)
+        assert raised.value.retry_after_s == pytest.approx(1.1)
+
+
+async def test_peer_that_was_silent_is_not_refunded_twice():
+    cluster = QuotaCluster(max_tokens_per_minute=600)
+    state = await cluster.submit_request(0)
+    await cluster.submit_request(1, max_tokens=590)
+    cluster.lose_reports()
+    cluster.advance_time(0)
+    state.set_outcome(Outcome("completed"))
+    with pytest.raises(OverloadedError) as raised:
+        await cluster.submit_request(1)
+    assert raised.value.retry_after_s == pytest.approx(1.1)
+
+
+@pytest.mark.parametrize("idle_s", [1, 15])
+async def test_lower_limit_does_not_charge_earlier_usage_again(idle_s):
+    cluster = QuotaCluster(max_tokens_per_minute=120_000)
+    await cluster.submit_request(0, max_tokens=20_000)
+    cluster.advance_time(idle_s)
+    cluster.limits["max_tokens_per_minute"] = 6_000
+    await cluster.submit_request(1, max_tokens=6_000)
+    with pytest.raises(OverloadedError, match="6000 tokens per minute"):
+        await cluster.submit_request(1)

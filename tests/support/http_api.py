@@ -86,8 +86,8 @@ class ScriptedService:
             state.set_outcome(Outcome("cancelled"))
         return state
 
-    async def delete_request(self, request_id, principal):
-        await self.cancel_request(request_id, principal)
+    async def delete_request(self, request_id, principal, prepare_erasure):
+        await prepare_erasure((await self.cancel_request(request_id, principal)).record)
         del self.states[request_id]
 
     def subscribe_finished(self, callback):
@@ -109,11 +109,15 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
         clock=SystemClock(),
         log=SimpleNamespace(write_event=lambda event, **fields: events.append({"event": event, **fields})),
     )
-    topic = SimpleNamespace(get_peer_reports=dict, send_report=lambda: None)
+    topic = SimpleNamespace(
+        get_peer_reports=dict, send_report=lambda: None, deliver_report=lambda report: asyncio.sleep(0), subscribers=[]
+    )
     service.ranked_models = models = models or [ServedModel(MODEL.backend, MODEL.tokenizer, CONFIG)]
     context = ApiContext(
         service=service,
-        dispatcher=SimpleNamespace(describe_pipelines=list, recent_failovers=[]),
+        dispatcher=SimpleNamespace(
+            describe_pipelines=list, recent_failovers=[], stream_shares=SimpleNamespace(count_local_streams=list)
+        ),
         membership=SimpleNamespace(environment=environment, get_members=list, subscribe=lambda callback: None),
         models=models,
         rank_models=lambda position_count: service.ranked_models,

@@ -37,8 +37,8 @@ class Caller:
         scope = ["cache_salt", parsed.cache_salt] if parsed.cache_salt else ["user", parsed.user]
         if parsed.prompt_cache_key:
             scope += ["prompt_cache_key", parsed.prompt_cache_key]
-        elif not (parsed.is_stored or parsed.cache_salt or parsed.user):  # Nothing tells its user from the others.
-            scope = ["request_id", request_id]
+        elif not (parsed.cache_salt or parsed.user):  # Nothing tells its user from the others.
+            return request_id
         return hashlib.sha256(msgspec.json.encode((self.principal, *scope))).digest()[:16].hex()
 
     def create_request_id(self, endpoint: Endpoint, idempotency_key: str | None, body: bytes) -> str:

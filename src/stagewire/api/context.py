@@ -26,3 +26,4 @@ class ApiContext:
     exchange: PeerExchange
     get_statistics: Callable[[], dict[str, float]]
     config_path: Path | None = None
+    data_directory: Path | None = None

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from stagewire.api.authentication import REQUEST_ID_BYTES, REQUEST_ID_PREFIXES, Caller
 from stagewire.api.body_reader import SMALL_BODY_BYTES, BodyReader
+from stagewire.api.cache_generations import CacheGenerations
 from stagewire.api.compilation_queue import CompilationQueue
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import ApiError, InvalidRequestError
@@ -67,6 +68,7 @@ class GenerationRoutes:
         self._compilation_queue = CompilationQueue()
         self._body_reader = body_reader
         self._flush_queue = FlushQueue()
+        self._cache_generations = CacheGenerations(context.exchange, context.membership)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -99,6 +101,7 @@ class GenerationRoutes:
             if is_resume or record is None:
                 state = await self._resume_request(request, request_id, caller.owner, last_event_id)
             else:
+                record = self._cache_generations.assign_namespace(record)
                 state = await _shield_call(self._quotas.submit_request(record, is_idempotent=is_idempotent))
             timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
             output_format = create_format(state, last_event_id)
@@ -174,7 +177,7 @@ class GenerationRoutes:
 
     async def _delete_request(self, object_name: str, request: web.Request) -> web.Response:
         request_id, owner = self._identify_request(request)
-        await _shield_call(self._service.delete_request(request_id, owner))
+        await _shield_call(self._service.delete_request(request_id, owner, self._cache_generations.retire_namespace))
         return web.json_response({"id": request_id, "object": object_name, "deleted": True})
 
     async def _get_response(self, request: web.Request) -> web.StreamResponse:

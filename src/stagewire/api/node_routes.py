@@ -9,6 +9,7 @@ from aiohttp import web
 
 from stagewire.api.authentication import Authenticator
 from stagewire.api.cluster_view.reporter import ClusterReporter
+from stagewire.api.cluster_view.size_file import SizeFile
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import RETRY_HEADERS, ApiError
 from stagewire.api.health import build_health_body
@@ -27,7 +28,8 @@ class NodeRoutes:
     def __init__(self, context: ApiContext, authenticator: Authenticator, latency: LatencyMetrics) -> None:
         self._context = context
         self._authenticator = authenticator
-        self.reporter = ClusterReporter(context, latency)
+        size_file = SizeFile(context.data_directory) if context.data_directory else None
+        self.reporter = ClusterReporter(context, latency, size_file)
         self._started_at = int(context.membership.environment.clock.get_unix_time())
         asset_directory = resources.files("stagewire.api") / "dashboard"
         self._assets = {path.name: path.read_bytes() for path in asset_directory.iterdir()}

@@ -1,11 +1,13 @@
 """Entry nodes send each other small periodic reports, from which each derives figures for the whole cluster."""
 
+import asyncio
+import contextlib
 from collections.abc import Callable
 from typing import Any, Generic, NamedTuple, TypeVar
 
 import msgspec
 
-from stagewire.actor import Actor, ActorAddress, ActorSystem, Message
+from stagewire.actor import Actor, ActorAddress, ActorSystem, CallError, Message
 from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.transport.interface import NodeId
 
@@ -21,6 +23,10 @@ class PeerReport(Message, tag="peer_report"):
     body: msgspec.Raw
 
 
+class ReportReceipt(Message, tag="report_receipt"):
+    pass
+
+
 class _ReceivedReport(NamedTuple):
     received_at: float
     body: Any
@@ -28,6 +34,7 @@ class _ReceivedReport(NamedTuple):
 
 class Topic(Generic[T]):
     def __init__(self, actor: Actor, name: str, report_type: type[T], build_report: Callable[[], T]) -> None:
+        self.subscribers: list[Callable[[T], None]] = []  # Each is called with every report that arrives.
         self._actor = actor
         self._name = name
         self._build_report = build_report
@@ -42,17 +49,39 @@ class Topic(Generic[T]):
 
     def send_report(self) -> None:
         """Build a report now, and send it to the other entry nodes."""
-        report = PeerReport(self._name, msgspec.Raw(msgspec.msgpack.encode(self._build_report())))
-        for member in self._actor.system.membership.get_members():
-            if member.role == ENTRY_ROLE and member.is_live and member.node_id != self._actor.address.node_id:
-                self._actor.send(ActorAddress(member.node_id, EXCHANGE_ACTOR_ID), report)
+        message = self._encode_report(self._build_report())
+        for address in self._list_peer_addresses():
+            self._actor.send(address, message)
+
+    async def deliver_report(self, report: T) -> None:
+        """Return once each other entry node has `report` or is unreachable, or after `EXCHANGE_INTERVAL_S`."""
+        message = self._encode_report(report)
+
+        async def call_peer(address: ActorAddress) -> None:
+            with contextlib.suppress(CallError):
+                await self._actor.call(address, message, ReportReceipt, EXCHANGE_INTERVAL_S)
+
+        await asyncio.gather(*map(call_peer, self._list_peer_addresses()))
 
     def store_report(self, node_id: NodeId, body: msgspec.Raw) -> None:
-        self._reports[node_id] = _ReceivedReport(self._get_time(), self._decoder.decode(body))
+        report = self._decoder.decode(body)
+        self._reports[node_id] = _ReceivedReport(self._get_time(), report)
+        for callback in self.subscribers:
+            callback(report)
 
     def remove_expired_reports(self) -> None:
         oldest_time = self._get_time() - REPORT_TIMEOUT_S
         self._reports = {node_id: item for node_id, item in self._reports.items() if item.received_at > oldest_time}
+
+    def _encode_report(self, report: T) -> PeerReport:
+        return PeerReport(self._name, msgspec.Raw(msgspec.msgpack.encode(report)))
+
+    def _list_peer_addresses(self) -> list[ActorAddress]:
+        return [
+            ActorAddress(member.node_id, EXCHANGE_ACTOR_ID)
+            for member in self._actor.system.membership.get_members()
+            if member.role == ENTRY_ROLE and member.is_live and member.node_id != self._actor.address.node_id
+        ]
 
 
 class PeerExchange(Actor):
@@ -77,6 +106,10 @@ class PeerExchange(Actor):
                 topic.store_report(sender.node_id, message.body)
             except msgspec.ValidationError as error:  # The sender runs another release.
                 self.system.record_undecodable_message(sender.node_id, EXCHANGE_ACTOR_ID, error)
+
+    async def handle_call(self, sender: ActorAddress, message: PeerReport) -> Message:
+        self.receive(sender, message, None)
+        return ReportReceipt()
 
     def _send_reports(self) -> None:
         for topic in self._topics.values():

@@ -13,10 +13,11 @@ from dataclasses import dataclass
 import msgspec
 
 from stagewire.api.api_keys import KeyPolicy
-from stagewire.api.peer_exchange import PeerExchange
+from stagewire.api.peer_exchange import REPORT_TIMEOUT_S, PeerExchange
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.routing.stream_shares import KeyStreams, StreamShares
 from stagewire.entry.service import EntryService
 from stagewire.transport.interface import Clock, NodeId
 
@@ -26,19 +27,24 @@ _MINUTE_S = 60.0
 class UsageReport(msgspec.Struct, frozen=True):
     """One entry node's usage by key name, for names that have a limit."""
 
-    stream_counts: dict[str, int]
+    stream_ids: dict[str, list[str]]  # Request ids.
     charged_token_counts: dict[str, int]  # Since the node started, less its refunds.
     unused_token_counts: dict[str, int] = {}  # Charged, and not yet generated.
+    ended_ids: list[str] = []  # Of requests that it ended recently, which their driver may not know yet.
 
 
 @dataclass
 class _TokenBucket:
     used_tokens: float = 0.0
     updated_at: float = 0.0
+    tokens_per_minute: int = 0  # The rate since `updated_at`.
 
     def add_tokens(self, token_count: int, tokens_per_minute: int, now: float) -> None:
-        remaining_tokens = max(0.0, self.used_tokens - (now - self.updated_at) * tokens_per_minute / _MINUTE_S)
+        remaining_tokens = max(0.0, self.used_tokens - (now - self.updated_at) * self.tokens_per_minute / _MINUTE_S)
+        if tokens_per_minute < self.tokens_per_minute:  # A lower limit does not prolong the wait for earlier usage.
+            remaining_tokens *= tokens_per_minute / self.tokens_per_minute
         self.used_tokens, self.updated_at = max(0.0, remaining_tokens + token_count), now
+        self.tokens_per_minute = tokens_per_minute
 
 
 @dataclass
@@ -50,6 +56,12 @@ class _Charge:
     @property
     def generated_count(self) -> int:
         return 0 if self.state is None else len(self.state.token_ids)
+
+
+def exchange_stream_counts(exchange: PeerExchange, shares: StreamShares) -> None:
+    """Give `shares` the other entry nodes' stream counts, so that fair shares apply to the whole cluster."""
+    topic = exchange.register_topic("stream_counts", list[KeyStreams], shares.count_local_streams)
+    shares.list_peer_reports = lambda: topic.get_peer_reports().values()
 
 
 class Quotas:
@@ -68,8 +80,10 @@ class Quotas:
         self._client_counts: Counter[str] = Counter()  # By request id.
         self._charged_token_counts: Counter[str] = Counter()
         self._peer_reports: dict[NodeId, UsageReport] = {}  # Their charges are already in the buckets.
+        self._end_times: dict[str, float] = {}  # By request id, for `UsageReport.ended_ids`.
         self._topic = exchange.register_topic("usage", UsageReport, self._build_report)
-        service.subscribe_finished(lambda state: self._report_change(state.record.request_id))
+        self._topic.subscribers.append(self._handle_peer_report)
+        service.subscribe_finished(self._record_end)
 
     @contextmanager
     def attach_client(self, request_id: str) -> Iterator[None]:
@@ -102,9 +116,9 @@ class Quotas:
         name, policy = record.key_name, self._get_policy(record.key_name)
         if not policy.has_limit or record.request_id in self._charges:
             return
-        stream_count = self._update_charges()[name]
-        stream_count += sum(report.stream_counts.get(name, 0) for report in self._peer_reports.values())
-        if policy.max_streams is not None and stream_count >= policy.max_streams:
+        stream_ids = set(self._update_charges().get(name, ()))
+        stream_ids.update(*(report.stream_ids.get(name, ()) for report in self._peer_reports.values()))
+        if policy.max_streams is not None and len(stream_ids - self._collect_ended_ids()) >= policy.max_streams:
             message = f"the API key {name!r} is at its limit of {policy.max_streams} concurrent requests"
             raise OverloadedError("stream_limit_exceeded", message)
         # Any remainder admits a request, so one that is larger than the limit delays later ones and still runs.
@@ -115,29 +129,47 @@ class Quotas:
         self._charges[record.request_id] = _Charge(record, 0)
         self._topic.send_report()
 
+    def _record_end(self, state: RequestState) -> None:
+        if self._get_policy(state.record.key_name).has_limit:
+            self._end_times[state.record.request_id] = self._clock.now()
+            self._topic.send_report()
+
+    def _handle_peer_report(self, report: UsageReport) -> None:
+        """Refund at once the accepted requests that the peer has ended."""
+        if any(charge and charge.state for charge in map(self._charges.get, report.ended_ids)):
+            self._topic.send_report()
+
+    def _collect_ended_ids(self) -> set[str]:
+        return set(self._end_times).union(*(report.ended_ids for report in self._peer_reports.values()))
+
     def _report_change(self, request_id: str) -> None:
         """The client's next request may reach a peer before the periodic report."""
         if request_id in self._charges:
             self._topic.send_report()
 
-    def _update_charges(self) -> Counter[str]:
+    def _update_charges(self) -> dict[str, list[str]]:
         """Charge and refund what has changed since the last call. Return the streams that each name holds here."""
         self._apply_peer_reports()
-        active_states = {state.record.request_id: state for state in self._service.list_active_states()}
+        ended_ids = self._collect_ended_ids()
+        active_states = {
+            state.record.request_id: state
+            for state in self._service.list_active_states()
+            if state.outcome is None and state.record.request_id not in ended_ids
+        }
         for request_id, state in active_states.items():
             if self._get_policy(state.record.key_name).has_limit:  # It has no charge yet if it was taken over.
                 self._charges.setdefault(request_id, _Charge(state.record, len(state.token_ids))).state = state
-        stream_counts: Counter[str] = Counter()
+        stream_ids: dict[str, list[str]] = {}
         for request_id, charge in list(self._charges.items()):
             record, output_count = charge.record, charge.generated_count
             if charge.state is not None and request_id not in active_states:
                 del self._charges[request_id]
             elif record.is_background or request_id in self._client_counts:
-                stream_counts[record.key_name] += 1
+                stream_ids.setdefault(record.key_name, []).append(request_id)
                 output_count = record.sampling.max_tokens
             self._charge_tokens(record.key_name, output_count - charge.output_count)
             charge.output_count = output_count
-        return stream_counts
+        return stream_ids
 
     def _charge_tokens(self, name: str, token_count: int) -> None:
         if token_count:
@@ -153,9 +185,12 @@ class Quotas:
         return bucket.used_tokens
 
     def _apply_peer_reports(self) -> None:
-        """A peer's first report is only a baseline, because the age of its charges is unknown."""
+        """Of a peer's first report, only the tokens that it may refund count. The age of the rest is unknown."""
         previous_reports, self._peer_reports = self._peer_reports, self._topic.get_peer_reports()
         for node_id, report in self._peer_reports.items():
+            if node_id not in previous_reports:
+                for name, token_count in report.unused_token_counts.items():
+                    self._debit_bucket(name, token_count)
             previous_counts = previous_reports.pop(node_id, report).charged_token_counts
             for name, token_count in report.charged_token_counts.items():
                 if new_token_count := token_count - previous_counts.get(name, 0):
@@ -165,11 +200,13 @@ class Quotas:
                 self._debit_bucket(name, -token_count)
 
     def _build_report(self) -> UsageReport:
-        stream_counts = self._update_charges()
+        oldest_time = self._clock.now() - REPORT_TIMEOUT_S
+        self._end_times = {request_id: time for request_id, time in self._end_times.items() if time > oldest_time}
+        stream_ids = self._update_charges()
         unused_counts: Counter[str] = Counter()
         for charge in self._charges.values():
             unused_counts[charge.record.key_name] += charge.output_count - charge.generated_count
-        return UsageReport(dict(stream_counts), dict(self._charged_token_counts), dict(unused_counts))
+        return UsageReport(stream_ids, dict(self._charged_token_counts), dict(unused_counts), list(self._end_times))
 
     def _get_policy(self, name: str) -> KeyPolicy:
         return self._get_policies().get(name) or KeyPolicy()

@@ -51,7 +51,7 @@ def run_entry(arguments: list[str]) -> None:
             cleanup.push_async_callback(disk.close)
             node = EntryNode(environment, config, disk, seeds=options.seeds, site=options.site, backend=backend)
             await start_node(node, options.metrics, cleanup, lambda: _reload_secrets(node, authenticator, certificate))
-            context = _create_api_context(node, authenticator, options.config)
+            context = _create_api_context(node, authenticator, options.config, options.data_dir)
             port = await cleanup.enter_async_context(serve_api(context, options.http, certificate=certificate))
             host = parse_address(node.membership.local_record.address if is_wildcard else options.http)[0]
             url = f"{'https' if certificate else 'http'}://{format_address(host, port)}"
@@ -64,7 +64,9 @@ def run_entry(arguments: list[str]) -> None:
     run_node_process(serve_entry())
 
 
-def _create_api_context(node: EntryNode, authenticator: Authenticator, config_path: Path | None) -> ApiContext:
+def _create_api_context(
+    node: EntryNode, authenticator: Authenticator, config_path: Path | None, data_directory: Path
+) -> ApiContext:
     return ApiContext(
         service=node.service,
         dispatcher=node.dispatcher,
@@ -77,6 +79,7 @@ def _create_api_context(node: EntryNode, authenticator: Authenticator, config_pa
         exchange=node.exchange,
         get_statistics=node.get_statistics,
         config_path=config_path.absolute() if config_path else None,
+        data_directory=data_directory,
     )
 
 

@@ -10,6 +10,7 @@ from typing import Annotated
 import typer
 
 from stagewire.api.api_keys import API_KEYS_VARIABLE, load_api_keys
+from stagewire.api.cluster_view.size_file import SIZE_FILE_NAME
 from stagewire.cli.cluster_options import EntriesOption, PipelinesOption, SparesOption, interrupt_on_termination
 from stagewire.cli.options import ConfigOption
 from stagewire.config import load_config
@@ -44,6 +45,8 @@ def run_up(
         api_keys=[key.token for key in load_api_keys()],
         api_keys_path=Path(path) if (path := os.environ.get(f"{API_KEYS_VARIABLE}_FILE")) else None,
     )
+    for size_path in data_directory.glob(f"*/{SIZE_FILE_NAME}") if data_directory else ():
+        size_path.unlink()  # The options set the size, which may be below that of the previous run.
     typer.echo(f"Starting {cluster.describe_shape()}")
     with contextlib.suppress(KeyboardInterrupt), cluster:
         key_path = cluster.root_directory / "local-cluster.key"

@@ -9,7 +9,7 @@ from stagewire.api.cluster_view.members import MemberState, MemberView, label_me
 from stagewire.api.cluster_view.model_change import find_model_change_problems
 from stagewire.api.cluster_view.phrases import format_count, format_list
 from stagewire.api.cluster_view.refusals import find_refusal_problems
-from stagewire.api.cluster_view.snapshot import SEVERITIES, ClusterSnapshot, Problem, Severity
+from stagewire.api.cluster_view.snapshot import SEVERITIES, ClusterSnapshot, Problem, Severity, StoreProblem
 from stagewire.api.cluster_view.vacancies import Vacancy, list_unfillable_vacancies
 from stagewire.api.health import explain_health_reason
 from stagewire.pipeline.names import ENTRY_ROLE, StageName
@@ -36,7 +36,21 @@ _MEMBER_REMEDIES: dict[MemberState, tuple[Severity, str, str]] = {
         "Restart each with this entry node's [model] table and model files, or add its model as [previous_model].",
     ),
     "loading": ("notice", "still loading", "Wait. If this lasts, check the node's disk and its model download."),
-    "draining": ("notice", "draining", "Wait: a drain takes at most 25 s."),
+    "draining": (
+        "notice",
+        "draining",
+        "Wait: SIGTERM takes at most 25 s, and `stagewire drain` prints what it awaits.",
+    ),
+}
+_STORE_REMEDIES: dict[StoreProblem, tuple[str, str]] = {
+    "unwritable": (
+        "unable to write the request log, because the disk is full, failing or hung",
+        "Free disk space. Or start another entry node, and then run `stagewire drain` for this one.",
+    ),
+    "backlog": (
+        "still copying stored requests, which have fewer copies meanwhile",
+        "Wait, and stop no entry node until this ends.",
+    ),
 }
 
 
@@ -50,6 +64,7 @@ def list_problems(snapshot: ClusterSnapshot) -> list[Problem]:
         *_find_vacancies(snapshot),
         *_find_pipeline_problems(snapshot),
         *_find_entry_problems(snapshot),
+        *_find_store_problems(snapshot),
         *find_model_change_problems(snapshot),
         *_find_mixed_versions(snapshot.members),
     ]
@@ -179,6 +194,14 @@ def _find_entry_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
     if snapshot.activity.entry_count < live_count:
         message = f"The traffic figures cover only {snapshot.activity.entry_count} of {live_count} entry nodes."
         yield Problem("notice", message, "If this lasts, check TCP between the `--listen` ports of the entry nodes.")
+
+
+def _find_store_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
+    live_members = [member for member in snapshot.members if member.is_live and member.state != "draining"]
+    for problem, (predicate, remedy) in _STORE_REMEDIES.items():
+        if addresses := [item.address for item in live_members if snapshot.store_problems.get(item.node_id) == problem]:
+            message = f"{format_count(len(addresses), 'entry node')} {predicate}: {format_list(addresses)}."
+            yield Problem("warning", message, remedy)
 
 
 def _find_mixed_versions(members: Sequence[MemberView]) -> Iterator[Problem]:

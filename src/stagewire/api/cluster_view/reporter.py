@@ -16,8 +16,9 @@ from stagewire.api.cluster_view.members import Condition, MemberState, MemberVie
 from stagewire.api.cluster_view.model_change import describe_model
 from stagewire.api.cluster_view.problems import list_problems
 from stagewire.api.cluster_view.request_history import RequestHistory
+from stagewire.api.cluster_view.size_file import SavedSize, SizeFile
 from stagewire.api.cluster_view.slow_nodes import add_slow_nodes
-from stagewire.api.cluster_view.snapshot import SEVERITIES, ClusterSnapshot, ModelView, Problem
+from stagewire.api.cluster_view.snapshot import SEVERITIES, ClusterSnapshot, ModelView, Problem, StoreProblem
 from stagewire.api.context import ApiContext
 from stagewire.api.latency import LatencyMetrics
 from stagewire.api.metrics import METRIC_PREFIX
@@ -35,8 +36,9 @@ Health = Literal["healthy", "degraded", "down"]
 class EntryReport(msgspec.Struct, array_like=True):
     activity: NodeActivity
     health_reason: str | None
-    pipeline_peak: Peak
-    entry_peak: Peak
+    peaks: dict[str, Peak]  # By role.
+    history_started_at: float  # Unix seconds since which some entry node has always been running.
+    store_problem: StoreProblem | None
 
 
 class Totals(msgspec.Struct):
@@ -62,7 +64,7 @@ class ClusterView(msgspec.Struct):
 
 
 class ClusterReporter(Collector):
-    def __init__(self, context: ApiContext, latency: LatencyMetrics) -> None:
+    def __init__(self, context: ApiContext, latency: LatencyMetrics, size_file: SizeFile | None = None) -> None:
         self.history: deque[ClusterActivity] = deque(maxlen=HISTORY_SAMPLE_COUNT)
         self._context = context
         self._membership = context.membership
@@ -76,6 +78,9 @@ class ClusterReporter(Collector):
             ENTRY_ROLE: ExpectedCount(1),
         }
         self._has_adopted_peaks = False
+        self._history_started_at = self._environment.clock.get_unix_time()
+        self._size_file = size_file
+        self._saved_size = size_file.load_size() if size_file else None
         self._topic = context.exchange.register_topic("activity", EntryReport, self._build_report)
         context.membership.subscribe(self._handle_member_change)
         self._count_entry_nodes()
@@ -108,6 +113,8 @@ class ClusterReporter(Collector):
             activity=activity,
             refusal_reason=max(activities, key=lambda item: item.prompts.overloaded).refusal_reason,
             health_reason=health_reason,
+            store_problems={node_id: report.store_problem for node_id, report in reports.items()}
+            | {self._environment.node_id: self._find_store_problem()},
         )
         problems = add_slow_nodes(list_problems(snapshot), self._membership.get_members())
         stage_states = Counter(member.state for member in members if member.role == STAGE_ROLE)
@@ -146,19 +153,36 @@ class ClusterReporter(Collector):
 
     def _build_report(self) -> EntryReport:
         clock, reports = self._environment.clock, self._topic.get_peer_reports()
-        pipelines, entries = self._expected_counts[STAGE_ROLE], self._expected_counts[ENTRY_ROLE]
-        now = clock.now()
-        if not self._has_adopted_peaks:  # Later, a report could predate a drain that this node has counted.
-            for report in reports.values():
-                pipelines.adopt_peak(report.pipeline_peak, now)
-                entries.adopt_peak(report.entry_peak, now)
-            self._has_adopted_peaks = bool(reports)
+        if reports and not self._has_adopted_peaks:  # Later, a report could predate a drain that this node has counted.
+            self._adopt_peaks(list(reports.values()))
         self._record_pipeline_count(self._context.dispatcher.describe_pipelines())
         self._count_entry_nodes()
         self.sampler.update_activity()
         self.history.append(self._sum_activities(self._collect_activities()))
         health_reason = self._context.service.check_health()
-        return EntryReport(self.sampler.activity, health_reason, pipelines.get_peak(now), entries.get_peak(now))
+        peaks = {role: expected.get_peak(clock.now()) for role, expected in self._expected_counts.items()}
+        if self._size_file is not None and self._has_adopted_peaks:
+            self._size_file.save_size(SavedSize(clock.get_unix_time(), peaks))
+        return EntryReport(
+            self.sampler.activity, health_reason, peaks, self._history_started_at, self._find_store_problem()
+        )
+
+    def _adopt_peaks(self, reports: Sequence[EntryReport]) -> None:
+        """The saved size is obsolete if the peers have observed the cluster ever since it was saved."""
+        clock, peak_tables = self._environment.clock, [report.peaks for report in reports]
+        self._history_started_at = min(self._history_started_at, *(report.history_started_at for report in reports))
+        if self._saved_size is not None and self._saved_size.saved_at < self._history_started_at:
+            peak_tables.append(self._saved_size.get_current_peaks(clock.get_unix_time()))
+        for peaks in peak_tables:
+            for role, peak in peaks.items():
+                self._expected_counts[role].adopt_peak(peak, clock.now())
+        self._has_adopted_peaks = True
+
+    def _find_store_problem(self) -> StoreProblem | None:
+        statistics = self._context.get_statistics()
+        if statistics.get("request_log_writable") == 0:
+            return "unwritable"
+        return "backlog" if statistics.get("request_log_has_backlog") else None
 
     def _record_pipeline_count(self, pipelines: Sequence[PipelineSummary]) -> None:
         count = sum(pipeline.state in ("ready", "other_model") for pipeline in pipelines)
@@ -207,10 +231,22 @@ class ClusterReporter(Collector):
         return sorted(events, key=lambda event: event.time, reverse=True)[:MAX_RECENT_EVENTS]
 
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
-        if old and new and old.is_live and new.status is MemberStatus.LEFT and new.role in self._expected_counts:
-            self._expected_counts[new.role].record_drain()
-        elif new and new.role == ENTRY_ROLE and new.is_live and not (old and old.is_live):
-            self._count_entry_nodes()
+        if new is None or (expected := self._expected_counts.get(new.role)) is None:
+            return
+        was_live, now = old is not None and old.is_live, self._environment.clock.now()
+        if was_live and new.status is MemberStatus.LEFT:
+            expected.record_drain(new.address, len(self._list_live_nodes(new.role)), now)
+        elif new.is_live and not was_live:
+            if old is None:
+                expected.record_join(new.address, now, is_crashed_address=self._replaces_crashed_node(new))
+            if new.role == ENTRY_ROLE:
+                self._count_entry_nodes()
+
+    def _replaces_crashed_node(self, new: MemberRecord) -> bool:
+        return any(
+            record.address == new.address and record.node_id != new.node_id and record.status is not MemberStatus.LEFT
+            for record in self._membership.get_members()
+        )
 
 
 def _collect_conditions(

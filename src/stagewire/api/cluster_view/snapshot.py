@@ -1,6 +1,6 @@
 """The input and the output of the functions that diagnose the cluster."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -15,6 +15,7 @@ from stagewire.placement.advertisement import Advertisement
 from stagewire.transport.interface import NodeId
 
 Severity = Literal["critical", "warning", "notice"]
+StoreProblem = Literal["unwritable", "backlog"]
 SEVERITIES: tuple[Severity, ...] = ("critical", "warning", "notice")
 
 
@@ -48,3 +49,4 @@ class ClusterSnapshot:
     activity: ClusterActivity
     refusal_reason: str | None  # The message of a recent 429 `overloaded`.
     health_reason: str | None
+    store_problems: Mapping[NodeId, StoreProblem | None]  # By entry node.

@@ -1,0 +1,8 @@
+# A failed reload silently kept a removed key
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** Only a log line said that the key still worked.
+- **Cause:** The cluster view knew nothing of reloads.
+- **Fix:** A tag in the member record makes it a critical problem on every entry node.
+- **Test:** The test of a refused key file in tests/cli/test_nodes.py
+- **Cost:** None.

@@ -1,0 +1,12 @@
+# The prefix cache confirmed another caller's prompt
+
+- **Found by:** The project's own records, and an independent tester (a model).
+- **Symptom:** Two callers of one key that sent no `user` saw each other in `cached_tokens`. In 0.3.0, so did callers
+  with different values of `prompt_cache_key`.
+- **Cause:** The empty user was one cache namespace, and `prompt_cache_key` was ignored.
+- **Fix:** `prompt_cache_key` is part of the namespace. A request with no identifying field has a namespace of its own.
+- **Test:** `test_callers_without_an_identity_share_no_namespace`,
+  `test_cache_namespaces_differ_unless_key_and_scope_are_equal`
+- **Cost:** Such a conversation is prefilled anew at each turn. `stagewire chat` now sends a random salt.
+- **Rejected:** Taking the previous answer in the next prompt as proof of identity. Greedy decoding lets anyone compute
+  the answer to a guessed prompt.

@@ -1,0 +1,87 @@
+"""The prefix cache confirms neither another caller's prompt nor a deleted one."""
+
+import pytest
+from msgspec.structs import replace
+
+from stagewire.api import cache_generations
+from stagewire.api.cache_generations import CacheGenerations
+from stagewire.entry.records import RequestRecord
+from stagewire.model.interface import SamplingParams
+from stagewire.testing.simulation.cluster import SimulatedCluster
+
+RECORD = RequestRecord("id", "", "", 0.0, "", [1], SamplingParams(1))
+
+
+class GenerationCluster(SimulatedCluster):
+    def __init__(self):
+        super().__init__()
+        self.generations = {}
+        self.start_callbacks.append(self._create_generations)
+
+    def _create_generations(self, machine):
+        if exchange := getattr(machine.node, "exchange", None):
+            self.generations[machine.node] = CacheGenerations(exchange, machine.node.membership)
+
+    def get_namespace(self, scope):
+        """All entry nodes must agree on it."""
+        record = replace(RECORD, cache_namespace=scope)
+        [namespace] = {self.generations[entry.node].assign_namespace(record).cache_namespace for entry in self.entries}
+        return namespace
+
+    def delete_request(self, namespace):
+        entry, record = self.entries[0], replace(RECORD, cache_namespace=namespace)
+        self.wait_until(entry.process.spawn(self.generations[entry.node].retire_namespace(record)).done)
+
+    def restart_entries(self, entries):
+        for entry in entries:
+            entry.process.kill()
+        for entry in entries:
+            self.start_entry(entry.disk, host=entry.process.host)
+        self.world.run_for(5)
+
+
+@pytest.fixture
+def cluster():
+    with GenerationCluster() as cluster:
+        cluster.start(1)
+        yield cluster
+
+
+async def submit_request(api, **fields):
+    await api.session.post("/v1/completions", json={"prompt": "Hi", "max_tokens": 1, **fields})
+    return (await api.service.submissions.get()).record
+
+
+async def test_callers_without_an_identity_share_no_namespace(api):
+    assert (await submit_request(api)).cache_namespace != (await submit_request(api)).cache_namespace
+
+
+@pytest.mark.parametrize("field", ["user", "cache_salt", "prompt_cache_key"])
+async def test_delete_retires_only_the_namespace_of_its_request(api, field):
+    deleted, other = [await submit_request(api, **{field: value}) for value in "ab"]
+    assert (await api.session.delete(f"/v1/requests/{deleted.request_id}")).status == 200
+    first, second, third = [(await submit_request(api, **{field: value})).cache_namespace for value in "aab"]
+    assert deleted.cache_namespace != first == second
+    assert third == other.cache_namespace
+
+
+def test_deleted_namespace_recurs_on_no_node_and_after_no_restart(cluster):
+    deleted = cluster.get_namespace("a" * 32)
+    cluster.delete_request(deleted)
+    current = cluster.get_namespace("a" * 32)
+    assert current != deleted
+    for entry in cluster.entries:
+        cluster.restart_entries([entry])
+        assert cluster.get_namespace("a" * 32) == current
+    cluster.restart_entries(cluster.entries)
+    assert cluster.get_namespace("a" * 32) != deleted
+
+
+def test_deleted_namespace_does_not_recur_beyond_the_scope_limit(cluster, monkeypatch):
+    monkeypatch.setattr(cache_generations, "MAX_SCOPE_COUNT", 2)
+    deleted = set()
+    for letter in "aaabcdabcdeba":
+        namespace = cluster.get_namespace(letter * 32)
+        assert namespace not in deleted
+        deleted.add(namespace)
+        cluster.delete_request(namespace)

@@ -1,0 +1,105 @@
+"""Restarts do not make the cluster view forget crashed nodes, and a faulty store is a problem."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from stagewire.api.cluster_view.capacity import PEAK_RETENTION_S, ExpectedCount, Peak
+from stagewire.api.cluster_view.size_file import SIZE_FILE_NAME, SavedSize, SizeFile
+from tests.api.test_cluster_view import ObservedCluster, start_cluster
+from tests.support.transport import wait_until
+
+
+class PersistentCluster(ObservedCluster):
+    def __init__(self):
+        super().__init__()
+        self._sizes = {}  # By disk.
+
+    def create_size_file(self, machine):
+        sizes, disk = self._sizes, machine.disk
+        return SimpleNamespace(load_size=lambda: sizes.get(disk), save_size=lambda size: sizes.update({disk: size}))
+
+    def drain_machine(self, machine):
+        self.wait_until(machine.process.spawn(machine.node.drain()).done)
+        self.world.run_for(2)
+        machine.process.kill()
+
+    def list_expected_counts(self):
+        return [self.get_view(index).totals.expected_pipelines for index in range(len(self.entries))]
+
+
+@pytest.fixture
+def cluster():
+    with PersistentCluster() as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("is_same_host", [True, False])
+def test_restart_of_a_healthy_node_hides_no_crash(cluster, is_same_host):
+    start_cluster(cluster, 2, entry_count=4, placement="pinned")
+    for machine in [cluster.entries[3], *(cluster.find_holder(1, index) for index in range(3))]:
+        machine.process.kill()
+    cluster.wait_for_problem("Missing entirely: 1 of 2 pipelines")
+    cluster.wait_for_problem("Missing: 1 of 4 entry nodes")
+    cluster.drain_machine(stage := cluster.find_holder(0, 1))
+    cluster.start_stage(1, 0, host=stage.process.host if is_same_host else None)
+    cluster.drain_machine(entry := cluster.entries[1])
+    cluster.start_entry(entry.disk, host=entry.process.host if is_same_host else None)
+    cluster.world.run_for(6)
+    assert cluster.list_expected_counts() == [2, 2, 2]
+    for index in range(3):
+        assert "Missing: 1 of 4 entry nodes" in str(cluster.get_view(index).problems)
+
+
+def test_replacement_of_a_crashed_node_is_not_the_return_of_a_drained_one():
+    expected = ExpectedCount(nodes_per_unit=1)
+    expected.record_count(5, 5, now=0)
+    expected.record_drain("drained", live_node_count=3, now=1)
+    expected.record_join("crashed", now=2, is_crashed_address=True)
+    assert expected.count == 4
+
+
+def test_expected_size_outlasts_a_restart_of_all_entry_nodes(cluster):
+    start_cluster(cluster, 2, entry_count=4)
+    entries = cluster.entries
+    for machine in [*(cluster.find_holder(1, index) for index in range(3)), *entries]:
+        machine.process.kill()
+    for entry in entries[:3]:
+        cluster.start_entry(entry.disk, host=entry.process.host)
+    cluster.world.run_for(15)
+    assert cluster.list_expected_counts() == [2, 2, 2]
+    assert "Missing: 1 of 4 entry nodes" in str(cluster.get_view().problems)
+
+
+def test_saved_size_does_not_revert_a_drain_that_the_other_nodes_saw(cluster):
+    start_cluster(cluster, 2)
+    (entry := cluster.entries[2]).process.kill()
+    for stage in [cluster.find_holder(1, index) for index in range(3)]:
+        cluster.drain_machine(stage)
+    cluster.start_entry(entry.disk, host=entry.process.host)
+    cluster.world.run_for(6)
+    assert cluster.list_expected_counts() == [1, 1, 1]
+
+
+async def test_size_file_is_private_and_expires(tmp_path):
+    (path := tmp_path / SIZE_FILE_NAME).write_bytes(b"")  # As after a power loss.
+    size_file, size = SizeFile(tmp_path), SavedSize(100.0, {"stage": Peak(3, 10.0)})
+    assert size_file.load_size() is None
+    size_file.save_size(size)
+    await wait_until(lambda: size_file.load_size() == size)
+    assert path.stat().st_mode & 0o777 == 0o600
+    assert size.get_current_peaks(105.0) == {"stage": Peak(3, 15.0)}
+    assert size.get_current_peaks(100.0 + PEAK_RETENTION_S) == {}
+
+
+@pytest.mark.parametrize(
+    ("statistics", "text"),
+    [({"request_log_writable": 0}, "unable to write"), ({"request_log_has_backlog": 1}, "copying")],
+)
+def test_store_problem_of_another_entry_node_degrades_the_cluster(cluster, statistics, text):
+    start_cluster(cluster, 1)
+    node = cluster.entries[2].node
+    get_statistics = node.service.get_statistics
+    node.service.get_statistics = lambda: get_statistics() | statistics
+    assert node.membership.local_record.address in cluster.wait_for_problem(text).message
+    assert {cluster.get_view(index).health for index in (0, 2)} == {"degraded"}
