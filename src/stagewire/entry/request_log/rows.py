@@ -1,6 +1,7 @@
 """Converts between a `RequestCopy` and its checksummed row in the table `requests`."""
 
 import math
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
@@ -34,6 +35,10 @@ class _Output(msgspec.Struct, array_like=True, gc=False):
     ballot: Ballot = NO_BALLOT
     proposal: Proposal | None = None
     has_conflict: bool = False
+
+
+class _Presentation(msgspec.Struct):
+    background: bool | None = False
 
 
 _encode = msgspec.msgpack.encode
@@ -88,7 +93,8 @@ class Row(NamedTuple):
         output = asdict(_decode_output(self.output))
         copy = RequestCopy(self.request_id, self.record, *stores, logprobs=logprobs, age_s=age_s, **output)
         if copy.outcome is None:
-            return replace(copy, is_dormant=policy.is_dormant(self.written_at))
+            record = _add_background_flag(self.record) if self.written_at is None else self.record
+            return replace(copy, record=record, is_dormant=policy.is_dormant(self.written_at))
         if age_s < policy.get_lifetime_s(self.kind):
             return copy
         # Only a wall clock can have measured a greater age, and that must erase no copy on another store.
@@ -113,6 +119,15 @@ def encode_row(change_number: int, copy: RequestCopy, now: float) -> Row:
         None,
     )
     return row._replace(checksum=row.compute_checksum())
+
+
+def _add_background_flag(record: bytes) -> bytes:
+    """A record of version 1 has `is_background` only in its `presentation`."""
+    with suppress(ValueError, KeyError):  # No checksum covers the row.
+        fields = msgspec.msgpack.decode(record, type=dict[str, msgspec.Raw])
+        if msgspec.json.decode(msgspec.msgpack.decode(fields["presentation"], type=bytes), type=_Presentation).background:
+            return _encode({**fields, "is_background": True})
+    return record
 
 
 def _get_kind(copy: RequestCopy) -> RowKind:

@@ -1,0 +1,139 @@
+"""A store that was down, paused or unable to write loses no request, and catches up before it answers."""
+
+import pytest
+
+from stagewire.entry.errors import UnavailableError
+from stagewire.entry.request_log import queries
+from stagewire.entry.request_log.disk import DiskError
+from tests.support.entry import EntryCluster
+
+HOUR_S = 3600
+
+
+def boot_with_clock_offset(cluster, offset_s):
+    cluster.start_callbacks.append(lambda machine: setattr(machine.process.clock, "unix_offset_s", offset_s))
+
+
+def stop_entries_after_missed_delete(cluster):
+    """Return the stopped entry nodes. The last one has missed the delete."""
+    entries = cluster.entries
+    cluster.accept_request(entries[0], "request", max_tokens=3)
+    cluster.world.run_for(2)
+    entries[2].process.kill()
+    cluster.delete_request(entries[0], "request")
+    cluster.world.run_for(2)
+    for entry in entries:
+        entry.process.kill()
+    return entries
+
+
+def assert_unavailable(cluster):
+    cluster.world.run_for(12)
+    for entry in cluster.entries:
+        with pytest.raises(UnavailableError):
+            cluster.find_request(entry, "request")
+
+
+def test_unfinished_request_survives_holders_that_return_in_turn():
+    with EntryCluster(retention_s=15, stall_timeout_s=5).start(entry_count=5) as cluster:
+        cluster.accept_request(cluster.entries[0], "request", max_tokens=200)
+        cluster.world.run_for(0.2)
+        holders = cluster.list_holders("request")
+        for entry in holders:
+            entry.process.kill()
+        cluster.world.run_for(26)
+        for entry in holders:
+            cluster.restart_entry(entry)
+            cluster.world.run_for(10)
+        assert [event["status"] for event in cluster.world.get_events("request_finished")] == ["completed"]
+
+
+@pytest.mark.parametrize(("downtime_s", "is_stored"), [(1.5 * HOUR_S, False), (8 * 24 * HOUR_S, True)])
+def test_unfinished_request_reaches_an_outcome_after_any_downtime(downtime_s, is_stored):
+    with EntryCluster().start() as cluster:
+        entries = cluster.entries
+        cluster.accept_request(entries[0], "request", is_stored=is_stored, max_tokens=200)
+        for entry in entries:
+            entry.process.kill()
+        boot_with_clock_offset(cluster, downtime_s)
+        entries = list(map(cluster.restart_entry, entries))
+        cluster.wait_until(lambda: cluster.world.get_events("request_finished"), 20)
+        assert cluster.find_request(entries[0], "request").outcome
+
+
+@pytest.mark.parametrize(("offset_s", "is_stored", "restart_count"), [(120, False, 1), (HOUR_S - 10, True, 3)])
+def test_clock_that_is_ahead_at_boot_erases_nothing(offset_s, is_stored, restart_count):
+    with EntryCluster().start() as cluster:
+        cluster.accept_request(cluster.entries[0], "request", is_stored=is_stored, max_tokens=3)
+        boot_with_clock_offset(cluster, offset_s)
+        for entry in cluster.entries[:restart_count]:
+            cluster.world.run_for(2)
+            cluster.restart_entry(entry)
+        cluster.world.run_for(8)
+        cluster.verify_request(cluster.entries[0], "request")
+
+
+def test_store_at_the_address_of_another_holder_serves_nothing_before_a_sync():
+    with EntryCluster().start() as cluster:
+        _, informed, absent = stop_entries_after_missed_delete(cluster)
+        entry = cluster.start_entry(absent.disk, host=informed.host)
+        assert_unavailable(cluster)
+        assert len(entry.node.service.actor.stores.list_unsynced_stores()) == 2
+
+
+def test_new_store_does_not_make_a_stale_copy_look_synced():
+    with EntryCluster().start() as cluster:
+        cluster.restart_entry(stop_entries_after_missed_delete(cluster)[2])
+        cluster.start_entry()
+        assert_unavailable(cluster)
+
+
+def test_stale_copy_does_not_replace_a_damaged_tombstone():
+    with EntryCluster().start() as cluster:
+        damaged, _, absent = stop_entries_after_missed_delete(cluster)
+        damaged.disk.flip_bit(damaged.disk.query_durable_rows("SELECT output FROM requests")[0][0], 20)
+        cluster.restart_entry(damaged)
+        cluster.restart_entry(absent)
+        assert_unavailable(cluster)
+        assert not cluster.world.get_events("request_log_row_restored")
+
+
+def test_store_that_was_paused_is_unsynced_until_its_next_sync():
+    with EntryCluster().start() as cluster:
+        entry = cluster.entries[2]
+        entry.process.pause()
+        cluster.isolate_machines(entry)
+        cluster.world.run_for(3)
+        entry.process.resume()
+        cluster.world.run_for(1)
+        assert len(entry.node.service.actor.stores.list_unsynced_stores()) == 2
+        cluster.network.heal()
+        cluster.wait_until(lambda: not entry.node.service.actor.stores.list_unsynced_stores(), 10)
+
+
+def test_store_whose_fsync_hangs_is_unwritable_until_it_ends():
+    with EntryCluster().start() as cluster:
+        entry, other, _ = cluster.entries
+        entry.disk.is_hung = True
+        cluster.wait_until(lambda: cluster.sum_statistic("request_log_writable") == 2, 7)
+        cluster.world.run_for(1)
+        state = cluster.accept_request(entry, "request", max_tokens=400)
+        cluster.cancel_request(other, "request")
+        cluster.wait_until(lambda: state.status == "cancelled", 1)
+        entry.disk.is_hung = False
+        cluster.wait_until(lambda: cluster.count_copies()["request"] == 3, 5)
+
+
+def test_unreadable_store_does_not_keep_a_new_store_unhealthy(monkeypatch):
+    with EntryCluster().start() as cluster:
+        cluster.complete_requests(3)
+        unreadable_connection, list_changes = cluster.entries[2].node.service.actor.log._disk._connection, queries.list_changes
+
+        def list_changes_or_fail(connection, *arguments):
+            if connection is unreadable_connection:
+                raise DiskError("disk I/O error")
+            return list_changes(connection, *arguments)
+
+        monkeypatch.setattr(queries, "list_changes", list_changes_or_fail)
+        entry = cluster.start_entry()
+        cluster.wait_until(lambda: entry.is_started and entry.node.check_health() is None, 5)

@@ -1,0 +1,144 @@
+"""A store gives up its copies only when other stores hold them."""
+
+import pytest
+
+from stagewire.entry.errors import UnavailableError
+from stagewire.entry.records import Outcome
+from stagewire.errors import UsageError
+from stagewire.node.control import StartDrain, call_node
+from stagewire.testing.simulation.links import LinkConditions
+from tests.support.entry import MEMBER_DEATH_S, EntryCluster, create_copy
+
+
+def start_drain_command(cluster, entry, reasons):
+    process = cluster.stages[0].process
+    return process.spawn(call_node(process.environment.network, entry.process.address, None, StartDrain(), 30, reasons.append))
+
+
+def add_entries(cluster, entry_count, site=""):
+    entries = [cluster.start_entry(site=site) for _ in range(entry_count)]
+    cluster.wait_until(lambda: cluster.is_ready(1))
+    return entries
+
+
+def fill_disks(cluster, entries):
+    for entry in entries:
+        entry.disk.is_full = True
+    cluster.wait_until(lambda: not any(entry.node.service.actor.log.is_writable for entry in entries), 70)
+
+
+def test_full_stores_hand_their_requests_to_new_stores():
+    with EntryCluster().start() as cluster:
+        request_ids, old_entries = cluster.complete_requests(6), cluster.entries
+        fill_disks(cluster, old_entries)
+        add_entries(cluster, 3)
+        for entry in old_entries:
+            entry.drain()
+            cluster.wait_until(lambda entry=entry: not entry.process.is_alive, 2)
+        assert cluster.count_copies() == dict.fromkeys(request_ids, 3)
+        assert not cluster.world.get_events("request_log_drain_incomplete")
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_drain_command_waits_until_the_other_stores_have_room(is_interrupted):
+    with EntryCluster().start() as cluster:
+        entry, _, full_entry = cluster.entries
+        fill_disks(cluster, [full_entry])
+        request_ids, reasons = cluster.complete_requests(2), []
+        command = start_drain_command(cluster, entry, reasons)
+        cluster.world.run_for(35)
+        assert not entry.node.control.drain_requested.is_set()
+        assert "too few other entry nodes" in reasons[-1]
+        if not is_interrupted:
+            full_entry.disk.is_full = False
+            cluster.wait_until(entry.node.control.drain_requested.is_set, 5)
+        entry.drain()
+        cluster.wait_until(command.done, 2)
+        assert bool(command.result().incomplete_reason) == is_interrupted
+        assert len(cluster.world.get_events("request_log_drain_incomplete")) == is_interrupted
+        assert cluster.count_copies() == dict.fromkeys(request_ids, 1 if is_interrupted else 2)
+
+
+def test_stores_that_drain_together_do_not_count_each_other():
+    with EntryCluster().start(entry_count=4) as cluster:
+        request_ids = cluster.complete_requests(8)
+        for entry in cluster.entries:  # Afterwards each request has four holders.
+            entry.drain()
+            cluster.wait_until(lambda entry=entry: not entry.process.is_alive)
+            cluster.restart_entry(entry)
+            cluster.world.run_for(2)
+        old_entries = cluster.entries
+        add_entries(cluster, 3)
+        cluster.world.run_for(2)
+        for entry in old_entries:
+            entry.drain()
+        cluster.wait_until(lambda: len(cluster.entries) == 3, 2)
+        assert cluster.count_copies() == dict.fromkeys(request_ids, 3)
+
+
+def test_store_behind_a_slow_link_is_unhealthy_until_it_has_its_copies():
+    with EntryCluster().start() as cluster:
+        store_ids = tuple(sorted(entry.node.service.store_id for entry in cluster.entries))
+        fields = {"outcome": Outcome("completed", "length"), "logprobs": [bytes(50_000)], "token_ids": [1]}
+        copies = [create_copy(str(index), store_ids, **fields) for index in range(60)]
+        for entry in cluster.entries:
+            entry.process.run_until_complete(entry.node.service.actor.log.write_copies(copies))
+        (new_entry,) = add_entries(cluster, 1)
+        cluster.network.add_conditions(LinkConditions(delay_s=0.15, bytes_per_s=2e5), new_entry.host)
+        cluster.entries[0].process.kill()
+        cluster.wait_until(lambda: new_entry.node.check_health() == "entry_node_syncing", 8)
+        assert cluster.sum_statistic("request_log_has_backlog") == 1
+        cluster.wait_until(lambda: cluster.is_ready(1))
+        assert len(cluster.count_copies([new_entry])) == len(copies)
+
+
+@pytest.mark.parametrize("fault", ["drain", "outage"])
+def test_repair_keeps_a_holder_at_a_second_site(fault):
+    with EntryCluster().start(entry_count=4) as cluster:
+        west = add_entries(cluster, 2, "west")
+        cluster.world.run_for(1)
+        if fault == "outage":
+            for entry in west:
+                entry.process.kill()
+            cluster.world.run_for(2)
+        request_ids = cluster.complete_requests(24)
+        if fault == "outage":
+            cluster.restart_entry(west[0])
+        else:
+            west[0].drain()
+        cluster.world.run_for(4)
+        assert set(cluster.count_copies([each for each in cluster.entries if each.site == "west"])) == set(request_ids)
+
+
+def test_later_of_two_processes_with_one_store_id_fails():
+    with EntryCluster().start() as cluster:
+        original = cluster.entries[0]
+        clone = cluster.start_entry(original.disk.create_snapshot())
+        cluster.world.run_for(2)
+        assert not original.node.system.failure.done()
+        with pytest.raises(UsageError, match=f"runs at {original.process.address}"):
+            clone.node.system.failure.result()
+
+
+def test_stores_from_backups_deny_no_request_of_the_stores_that_have_not_started_yet():
+    with EntryCluster().start(entry_count=6) as cluster:
+        request_ids, entries = cluster.complete_requests(24), cluster.entries
+        cluster.world.run_for(2)
+        backups = {entry: entry.disk.create_snapshot() for entry in entries}
+        for entry in reversed(entries):
+            entry.drain()
+            cluster.world.run_for(1)
+        restored = [cluster.restart_entry(entry, backups[entry]) for entry in entries[:2]]
+        cluster.world.run_for(5)
+        request_id = next(each for each in request_ids if each not in cluster.count_copies())
+        with pytest.raises(UnavailableError):
+            cluster.find_request(restored[0], request_id)
+
+
+def test_request_behind_a_partition_that_outlasts_the_retention_period_is_not_denied():
+    with EntryCluster(retention_s=5, stall_timeout_s=5).start(entry_count=4) as cluster:
+        cluster.isolate_machines(*cluster.entries[2:])
+        cluster.world.run_for(MEMBER_DEATH_S)
+        cluster.accept_request(cluster.entries[2], "request")
+        with pytest.raises(UnavailableError):
+            cluster.find_request(cluster.entries[0], "request")
