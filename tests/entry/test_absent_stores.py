@@ -127,7 +127,10 @@ def test_store_whose_fsync_hangs_is_unwritable_until_it_ends():
 def test_unreadable_store_does_not_keep_a_new_store_unhealthy(monkeypatch):
     with EntryCluster().start() as cluster:
         cluster.complete_requests(3)
-        unreadable_connection, list_changes = cluster.entries[2].node.service.actor.log._disk._connection, queries.list_changes
+        unreadable_connection, list_changes = (
+            cluster.entries[2].node.service.actor.log._disk._connection,
+            queries.list_changes,
+        )
 
         def list_changes_or_fail(connection, *arguments):
             if connection is unreadable_connection:
@@ -137,3 +140,57 @@ def test_unreadable_store_does_not_keep_a_new_store_unhealthy(monkeypatch):
         monkeypatch.setattr(queries, "list_changes", list_changes_or_fail)
         entry = cluster.start_entry()
         cluster.wait_until(lambda: entry.is_started and entry.node.check_health() is None, 5)
+
+
+@pytest.mark.parametrize("fault", ["two_restarts", "pause", "failing_disk"])
+def test_cancelled_request_stays_absent_when_holders_return_after_its_expiry(fault):
+    with EntryCluster(retention_s=5).start() as cluster:
+        entry, *others = cluster.entries
+        cluster.accept_request(entry, "request", max_tokens=500)
+        cluster.start_entry()
+        cluster.world.run_for(0.5)
+        if fault == "two_restarts":
+            for other in others:
+                other.process.kill()
+        elif fault == "pause":
+            others[0].process.pause()
+        else:
+            others[0].disk.failing_fsync_count = 10_000
+        cluster.isolate_machines(others[0])
+        cluster.cancel_request(entry, "request")
+        cluster.world.run_for(8)
+        cluster.network.heal()
+        others[0].disk.failing_fsync_count = 0
+        for other in others:
+            other.process.resume() if other.process.is_alive else cluster.restart_entry(other)
+        cluster.world.run_for(15)
+        assert not cluster.count_copies() and not cluster.count_drivers()
+        assert [event["status"] for event in cluster.world.get_events("request_finished")] == ["cancelled"]
+
+
+def test_full_disks_record_the_outcome_of_a_running_request():
+    with EntryCluster().start() as cluster:
+        state = cluster.accept_request(cluster.entries[0], "request", max_tokens=200)
+        cluster.world.run_for(1.1)
+        for entry in cluster.entries:
+            entry.disk.is_full = True
+        cluster.wait_until(lambda: state.outcome)
+        cluster.world.run_for(3)
+        for entry in cluster.entries:
+            assert entry.disk.query_durable_rows("SELECT count(finished_at) FROM requests") == [(1,)]
+            assert not entry.disk.query_durable_rows("SELECT 1 FROM metadata WHERE key = 'checkpoints'")
+
+
+def test_draining_store_erases_a_request_that_was_deleted_while_it_was_cut_off():
+    with EntryCluster().start() as cluster:
+        entry, other, _ = cluster.entries
+        (request_id,) = cluster.complete_requests(1)
+        cluster.accept_request(entry, "stream", max_tokens=1500).subscribe(lambda: None)
+        entry.drain()
+        cluster.network.cut_links([entry.host], [each.host for each in cluster.entries[1:]], udp=False)
+        cluster.world.run_for(3)
+        cluster.delete_request(other, request_id)
+        for connection in list(other.process.endpoint.connections):  # The write to the draining store is lost.
+            connection.reset()
+        cluster.network.heal()
+        cluster.wait_until(lambda: not cluster.count_copies([entry])[request_id], 12)

@@ -194,7 +194,7 @@ def test_full_disk_erases_a_request_that_was_deleted_while_it_was_cut_off():
         cluster.world.run_for(10)
         assert PROMPT_BYTES not in entry.disk.durable_image
         entry.disk.is_full = False
-        cluster.wait_until(lambda: len(cluster.count_copies([entry])) > 300)
+        cluster.wait_until(lambda: len(cluster.count_copies([entry])) == 300)
 
 
 def test_store_whose_fsyncs_fail_serves_no_deleted_request_and_erases_it_once_they_succeed():

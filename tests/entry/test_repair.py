@@ -79,6 +79,7 @@ def test_drain_of_all_entry_nodes_at_once_ends_within_a_second_of_an_attached_st
             entry.drain()
         cluster.wait_until(lambda: state.status == "completed", 18)
         cluster.wait_until(lambda: not cluster.entries, 1)
+        assert [event["status"] for event in cluster.world.get_events("request_finished")] == ["completed"]
 
 
 def test_old_disk_denies_nothing_until_it_has_synced():

@@ -8,6 +8,7 @@ from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from stagewire.entry.records import Outcome
@@ -16,6 +17,7 @@ from stagewire.entry.request_log.disk import DATABASE_NAME, DiskError, open_disk
 from stagewire.entry.request_log.disk_space import MAX_CHECKPOINT_BYTES
 from stagewire.entry.request_log.log_messages import ChangeCursor
 from stagewire.entry.request_log.request_log import PAGE_ROW_COUNT
+from stagewire.entry.request_log.retention import MAX_DOWNTIME_S
 from stagewire.entry.requests.replicas import StoredProgress
 from stagewire.errors import UsageError
 from tests.support.entry import UNIX_TIME, create_copy, create_record, open_log
@@ -83,6 +85,24 @@ async def test_shared_directory_keeps_its_mode(tmp_path):
         assert [stat.S_IMODE(path.stat().st_mode) for path in tmp_path.glob(f"{DATABASE_NAME}*")] == [0o600] * 3
 
 
+async def test_restored_database_in_a_shared_directory_becomes_private(tmp_path):
+    (tmp_path / "lost+found").mkdir()
+    (tmp_path / DATABASE_NAME).touch()
+    (tmp_path / DATABASE_NAME).chmod(0o644)
+    async with open_log(tmp_path):
+        assert {stat.S_IMODE(path.stat().st_mode) for path in tmp_path.glob(f"{DATABASE_NAME}*")} == {0o600}
+
+
+async def test_version_1_record_keeps_its_background_flag(tmp_path):
+    with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection, connection:
+        connection.executescript((Path(__file__).parent / "request_log_v1.sql").read_text())
+        (record,) = connection.execute("SELECT record FROM requests WHERE request_id = 'unfinished'").fetchone()
+        record = msgspec.msgpack.encode(msgspec.msgpack.decode(record) | {"presentation": b'{"background":true}'})
+        connection.execute("UPDATE requests SET record = ? WHERE request_id = 'unfinished'", (record,))
+    async with open_log(tmp_path) as log:
+        assert decode_record((await log.read_copies(["unfinished"], 2**20)).copies[0].record).is_background
+
+
 async def test_repeated_write_still_commits_a_page_so_that_it_is_fsynced(tmp_path):
     async with open_log(tmp_path) as log:
         sizes = []
@@ -117,7 +137,9 @@ async def test_full_disk_stays_readable_and_recovers_when_requests_expire(tmp_pa
                 await log.write_copies([create_copy(str(index), token_ids=[1] * 30_000, **EXPIRED)])
         await log.probe_disk()
         assert not log.is_writable
-        assert [copy.request_id for copy in (await log.read_copies(["0", "retained"], 2**20))[0]] == ["retained"]
+        assert [copy.request_id for copy in (await log.read_copies(["0", "retained"], 2**20))[0] if copy.record] == [
+            "retained"
+        ]
         await log.delete_expired_requests()
         await log.probe_disk()
         assert log.is_writable
@@ -148,11 +170,11 @@ async def test_expired_request_leaves_no_bytes_in_the_file(tmp_path):
 
 async def test_file_size_levels_off_as_requests_expire(tmp_path):
     sizes = []
-    for round_index in range(5):
-        async with open_log(tmp_path) as log:
+    for round_index in range(5):  # The tombstones of one round have expired in the next.
+        async with open_log(tmp_path, unix_time=UNIX_TIME + 2 * MAX_DOWNTIME_S * round_index) as log:
             request_ids = [f"{round_index}-{index}" for index in range(2 * PAGE_ROW_COUNT + 10)]
             await log.write_copies([create_copy(key, token_ids=[1] * 900, **EXPIRED) for key in request_ids])
-            await log.delete_expired_requests()
+            await log.delete_expired_requests(["a", "b"])
         sizes.append((tmp_path / DATABASE_NAME).stat().st_size)
     assert sizes[-1] == sizes[1]
 

@@ -12,7 +12,9 @@ from tests.support.entry import MEMBER_DEATH_S, EntryCluster, create_copy
 
 def start_drain_command(cluster, entry, reasons):
     process = cluster.stages[0].process
-    return process.spawn(call_node(process.environment.network, entry.process.address, None, StartDrain(), 30, reasons.append))
+    return process.spawn(
+        call_node(process.environment.network, entry.process.address, None, StartDrain(), 30, reasons.append)
+    )
 
 
 def add_entries(cluster, entry_count, site=""):

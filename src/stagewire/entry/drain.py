@@ -2,14 +2,18 @@
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 
 from stagewire.entry.request_log.copies import QUORUM_SIZE
+from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.log_messages import SyncNotice
 from stagewire.entry.request_log.roster import StoreState
 from stagewire.entry.requests.log_actor import LogActor
+from stagewire.entry.requests.replicas import SILENT_DRIVER_TIMEOUT_S
 
 DRAIN_TIMEOUT_S = 20.0
 STREAM_DRAIN_TIMEOUT_S = 18.0
+CHECKPOINT_TIMEOUT_S = 1.0
 POLL_INTERVAL_S = 0.02
 REPORT_INTERVAL_S = 1.0
 
@@ -50,6 +54,9 @@ class EntryDrain:
         elif not self._describe_pending_work() and len(actor.repairer.get_status().replicated_on) >= QUORUM_SIZE:
             self._stores.roster.set_state(actor.log.store_id, StoreState.RETIRED)
             actor.synchronizer.publish_store()
+        with suppress(DiskError, TimeoutError):  # The last checkpoints may have the tokens of a deleted request.
+            async with asyncio.timeout(CHECKPOINT_TIMEOUT_S):
+                await actor.replica_table.save_checkpoints(())
         return reason
 
     def _begin_drain(self) -> None:
@@ -79,4 +86,12 @@ class EntryDrain:
     def _describe_pending_work(self) -> str | None:
         if self._actor.driver_table.drivers or self._actor.log.pending_write_count:
             return "its streams have not ended yet"
+        if self._may_streams_continue() and len(self._stores.list_writable_stores()) < QUORUM_SIZE:
+            replicas = self._actor.replica_table.replicas.values()
+            if any(
+                each.has_client
+                and not (each.is_stalled or each.is_driver_lost or each.silence_s > SILENT_DRIVER_TIMEOUT_S)
+                for each in replicas
+            ):
+                return "another entry node needs it to record the outcome of a stream"
         return None

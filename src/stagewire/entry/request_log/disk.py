@@ -112,6 +112,8 @@ class SqliteDisk:
         # It is closed last, because closing any descriptor of the file releases SQLite's lock.
         descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
         resources.callback(os.close, descriptor)
+        for file_path in path.parent.glob(f"{path.name}*"):  # A restored file has the mode that its backup had.
+            file_path.chmod(0o600)
         _sync_directory(path.parent)
         connection = self._connection = sqlite3.connect(
             path, isolation_level=None, check_same_thread=False, cached_statements=CACHED_STATEMENT_COUNT

@@ -46,17 +46,22 @@ class SizeLimiter:
     def allocate_reserve(self) -> None:
         """Occupy space that `release_reserve` frees, because another program may fill the filesystem."""
         with suppress(OSError), open(os.open(self._reserve_path, os.O_WRONLY | os.O_CREAT, 0o600), "ab", 0) as file:
-            filesystem_bytes = shutil.disk_usage(self._reserve_path).total
-            reserve_bytes = min(MAX_RESERVE_BYTES, int(filesystem_bytes * RESERVE_FILESYSTEM_FRACTION))
             # A filesystem may compress zeroes.
-            file.write(os.urandom(max(reserve_bytes - file.tell(), 0)))
+            file.write(os.urandom(max(self._get_reserve_bytes() - file.tell(), 0)))
 
     def release_reserve(self) -> None:
-        """Let the next transaction use the reserve, and grow the database by half of the free space."""
+        """Let the next transaction use the reserve, and grow the database while half of the reserve remains.
+
+        A new page needs room both in the write-ahead log and in the database.
+        """
         self._reserve_path.unlink(missing_ok=True)
         (page_count,) = self._connection.execute("PRAGMA page_count").fetchone()
-        self._set_page_limit(page_count + shutil.disk_usage(self._paths[0]).free // 2 // self._page_bytes)
+        usable_bytes = max(shutil.disk_usage(self._paths[0]).free - self._get_reserve_bytes() // 2, 0)
+        self._set_page_limit(page_count + usable_bytes // 2 // self._page_bytes)
         self._updated_at = -math.inf
+
+    def _get_reserve_bytes(self) -> int:
+        return min(MAX_RESERVE_BYTES, int(shutil.disk_usage(self._paths[0]).total * RESERVE_FILESYSTEM_FRACTION))
 
     def _set_page_limit(self, page_count: int) -> None:
         self._connection.executescript(f"PRAGMA max_page_count = {min(max(page_count, 1), MAX_PAGE_COUNT)}")

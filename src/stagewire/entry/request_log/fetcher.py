@@ -84,7 +84,7 @@ def _split_copies(copies: list[RequestCopy]) -> Iterator[list[RequestCopy]]:
     """Yield batches that end with the copy that reaches `MAX_WRITE_BYTES`."""
     start_index = byte_count = 0
     for stop_index, copy in enumerate(copies, 1):
-        byte_count += len(copy.record) + 4 * len(copy.token_ids) + sum(map(len, copy.logprobs))
+        byte_count += copy.byte_count
         if byte_count >= MAX_WRITE_BYTES or stop_index == len(copies):
             yield copies[start_index:stop_index]
             start_index, byte_count = stop_index, 0

@@ -39,12 +39,14 @@ class Maintenance:
                 for tombstone in list(log.unwritten_tombstones.values()):  # The reserve may have room for only one.
                     await self._context.write_copies([tombstone])
             with suppress(DiskError):
-                await log.delete_expired_requests()
+                await log.delete_expired_requests(self._context.stores.list_writable_stores())
             with suppress(DiskError):
                 if not log.is_writable:
                     await log.probe_disk()
                     if log.is_writable:
                         await reload_state()
+                    else:  # They cannot be updated, and would keep the tokens of erased requests.
+                        await log.delete_metadata("checkpoints")
                 await log.save_clock()
                 await save_state()
                 if log.has_erased_content or self._context.clock.now() > self._truncated_at + TRUNCATION_INTERVAL_S:

@@ -21,7 +21,7 @@ from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
 from stagewire.entry.request_log.rows import Row, compute_checksum, encode_row, parse_store_set
 
 _UNFINISHED = f"kind IN ({RowKind.STORED}, {RowKind.NOT_STORED}) AND finished_at IS NULL"
-_ERASABLE = f"kind = {RowKind.NOT_STORED} AND finished_at < ?"
+_ERASABLE = "kind = {kind} AND finished_at < ?"
 _ROW_PLACEHOLDERS = f"({', '.join('?' * len(Row._fields))})"
 
 
@@ -81,6 +81,11 @@ def read_copies(
             result.unread_ids.extend(request_ids[index + 1 :])
             break
     return result
+
+
+def list_stored_ids(connection: sqlite3.Connection, request_ids: Sequence[str]) -> set[str]:
+    query = "SELECT request_id FROM json_each(?) CROSS JOIN requests ON request_id = value"
+    return {request_id for (request_id,) in connection.execute(query, (msgspec.json.encode(request_ids).decode(),))}
 
 
 def write_copies(
@@ -193,39 +198,36 @@ def replace_holders(
     ).rowcount
 
 
-def delete_expired_rows(
-    connection: sqlite3.Connection, policy: RetentionPolicy, now: float, row_limit: int, max_bytes: int
+def delete_expired_tombstones(
+    connection: sqlite3.Connection, policy: RetentionPolicy, now: float, row_limit: int
 ) -> int:
-    """Delete at most `row_limit` rows of each kind, of about `max_bytes`. Return the row count."""
+    """Delete at most `row_limit` tombstones of each kind. Return the row count."""
     return sum(
         connection.execute(
-            "DELETE FROM requests WHERE change_number IN (SELECT change_number FROM "
-            "(SELECT change_number, sum(size) OVER (ROWS UNBOUNDED PRECEDING) - size AS preceding_size FROM "
-            "(SELECT change_number, length(output) + length(record) + coalesce(length(logprobs), 0) AS size "
-            "FROM requests WHERE kind = ? AND finished_at <= ? LIMIT ?)) WHERE preceding_size < ?)",
-            (int(kind), now - policy.get_lifetime_s(kind), row_limit, max_bytes),
+            "DELETE FROM requests WHERE change_number IN "
+            "(SELECT change_number FROM requests WHERE kind = ? AND finished_at <= ? LIMIT ?)",
+            (int(kind), now - policy.get_lifetime_s(kind), row_limit),
         ).rowcount
-        for kind in RowKind
-        if kind is not RowKind.NOT_STORED
+        for kind in (RowKind.DELETED_TOMBSTONE, RowKind.NOT_STORED_TOMBSTONE)
     )
 
 
-def has_erasable_rows(connection: sqlite3.Connection, policy: RetentionPolicy, now: float) -> bool:
-    expiry_time = now - policy.get_lifetime_s(RowKind.NOT_STORED)
-    return connection.execute(f"SELECT 1 FROM requests WHERE {_ERASABLE}", (expiry_time,)).fetchone() is not None
+def has_erasable_rows(connection: sqlite3.Connection, kind: RowKind, policy: RetentionPolicy, now: float) -> bool:
+    query = f"SELECT 1 FROM requests WHERE {_ERASABLE.format(kind=kind)} LIMIT 1"
+    return connection.execute(query, (now - policy.get_lifetime_s(kind),)).fetchone() is not None
 
 
-def erase_not_stored_rows(
+def erase_expired_rows(
     connection: sqlite3.Connection,
     base_change_number: int,
+    kind: RowKind,
     policy: RetentionPolicy,
     now: float,
     row_limit: int,
     max_bytes: int,
 ) -> None:
-    """Replace expired requests that have `store: false` with tombstones."""
-    expiry_time = now - policy.get_lifetime_s(RowKind.NOT_STORED)
-    rows = _read_rows(connection, _ERASABLE, expiry_time, row_limit, max_bytes)
+    """Replace expired requests with tombstones."""
+    rows = _read_rows(connection, _ERASABLE.format(kind=kind), now - policy.get_lifetime_s(kind), row_limit, max_bytes)
     _delete_rows(connection, [row.change_number for row in rows])
     tombstones = [copy for row in rows if row.is_intact() and (copy := row.decode_copy(policy, now))]
     _replace_rows(connection, tombstones, base_change_number, now)

@@ -1,5 +1,6 @@
 """One data directory's store of requests, and its change feed."""
 
+import dataclasses
 import sqlite3
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -13,7 +14,7 @@ from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet, m
 from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError
 from stagewire.entry.request_log.disk_timeout import DiskWatchdog
 from stagewire.entry.request_log.log_messages import ChangeCursor
-from stagewire.entry.request_log.retention import RetentionPolicy
+from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
 from stagewire.entry.request_log.store_clock import ClockState, StoreClock
 from stagewire.errors import UsageError
 from stagewire.transport.interface import Environment
@@ -56,11 +57,6 @@ class RequestLog:
         self._runs: list[ChangeCursor] = []
         self._unwritten_holders: dict[StoreSet, StoreSet] = {}
         self._feed_generations: Counter[StoreId] = Counter()
-
-    can_have_expired_requests = False
-
-    async def delete_dormant_request(self, request_id: str) -> None:
-        """A denial deletes nothing."""
 
     async def open(self) -> None:
         """A database whose structure or store id is damaged is renamed, and a new store takes its place."""
@@ -140,6 +136,9 @@ class RequestLog:
         self._check_writable()
         await self._write_metadata({key: value})
 
+    async def delete_metadata(self, key: str) -> None:
+        await self._write(log_schema.delete_metadata, key, durable=False, is_erasure=True)
+
     async def list_unfinished_requests(self) -> list[tuple[str, StoreSet]]:
         return await self._read(queries.list_unfinished_requests)
 
@@ -157,25 +156,42 @@ class RequestLog:
         return change_number
 
     async def write_copies(self, copies: Sequence[RequestCopy]) -> list[RequestCopy]:
-        """Merge `copies` into the log, and return the merged copies after an fsync."""
+        """Merge `copies` into the log, and return the merged copies after an fsync.
+
+        A full disk takes tombstones, and the decisions of the requests that it has.
+        """
         copies = self._apply_unwritten_tombstones(copies)
         tombstones = {copy.request_id: copy for copy in copies if copy.is_tombstone}
         self.unwritten_tombstones |= tombstones
-        is_erasure = all(copy.is_tombstone for copy in copies)
-        if is_erasure and not self.is_writable:
+        if not all(copy.is_tombstone for copy in copies):
+            try:
+                self._check_writable()
+                return await self._merge_copies(copies, uses_reserve=False)
+            except DiskError:
+                if not all(copy.has_decision for copy in copies):
+                    raise
+                request_ids = {
+                    *tombstones,
+                    *await self._read(queries.list_stored_ids, [copy.request_id for copy in copies]),
+                }
+                if len(updates := [copy for copy in copies if copy.request_id in request_ids]) < len(copies):
+                    await self._merge_copies(updates, uses_reserve=True)
+                    raise
+        return await self._merge_copies(copies, uses_reserve=True)
+
+    async def _merge_copies(self, copies: Sequence[RequestCopy], *, uses_reserve: bool) -> list[RequestCopy]:
+        if not self.is_writable:
             await self.truncate_wal()  # See `probe_disk`.
-        else:
-            self._check_writable()
         copies = [
             msgspec.structs.replace(copy, recorded_on=merge_store_sets(copy.recorded_on, [self.store_id]))
             for copy in copies
         ]
         base_change_number = self._allocate_change_numbers(len(copies))
         arguments = copies, base_change_number, self._policy, self._clock.now()
-        merged = await self._write(queries.write_copies, *arguments, is_erasure=is_erasure)
-        for request_id in tombstones:
-            self.unwritten_tombstones.pop(request_id, None)
+        merged = await self._write(queries.write_copies, *arguments, is_erasure=uses_reserve)
         for copy in merged:
+            if copy.is_tombstone:
+                self.unwritten_tombstones.pop(copy.request_id, None)
             self.holder_sets[copy.holders] = base_change_number + len(copies)
             self.damaged_ids.pop(copy.request_id, None)
             self.has_erased_content |= copy.is_tombstone
@@ -264,15 +280,19 @@ class RequestLog:
             self._unwritten_holders.pop(holders, None)
         return row_count
 
-    async def delete_expired_requests(self) -> None:
+    async def delete_expired_requests(self, writable_stores: Sequence[StoreId] = ()) -> None:
         """Runs also while the disk is full, because deleted rows make room for new ones."""
-        arguments = self._policy, self._clock.now(), PAGE_ROW_COUNT, MAX_DELETE_BYTES
-        while await self._write(queries.delete_expired_rows, *arguments, durable=False, is_erasure=True):
+        self._policy = dataclasses.replace(self._policy, writable_stores=frozenset(writable_stores))
+        arguments = self._policy, self._clock.now(), PAGE_ROW_COUNT
+        while await self._write(queries.delete_expired_tombstones, *arguments, durable=False, is_erasure=True):
             pass
-        while await self._read(queries.has_erasable_rows, *arguments[:2]):
-            base_change_number = self._allocate_change_numbers(PAGE_ROW_COUNT)
-            await self._write(queries.erase_not_stored_rows, base_change_number, *arguments, is_erasure=True)
-            self.has_erased_content = True
+        for kind in (RowKind.NOT_STORED, RowKind.STORED):
+            while await self._read(queries.has_erasable_rows, kind, *arguments[:2]):
+                base_change_number = self._allocate_change_numbers(PAGE_ROW_COUNT)
+                await self._write(
+                    queries.erase_expired_rows, base_change_number, kind, *arguments, MAX_DELETE_BYTES, is_erasure=True
+                )
+                self.has_erased_content |= kind is RowKind.NOT_STORED
 
     def _apply_unwritten_tombstones(self, copies: Sequence[RequestCopy]) -> list[RequestCopy]:
         tombstones = self.unwritten_tombstones

@@ -10,16 +10,19 @@ MAX_ABSENCE_S = 7 * 24 * 3600.0  # After a delete, or if a holder was absent at 
 
 
 class RowKind(enum.IntEnum):
+    """The first two become tombstones when they expire."""
+
     STORED = 0
-    NOT_STORED = 1  # It becomes a `NOT_STORED_TOMBSTONE` when it expires.
-    DELETED_TOMBSTONE = 2
-    NOT_STORED_TOMBSTONE = 3
+    NOT_STORED = 1
+    DELETED_TOMBSTONE = 2  # Also of an expiry that a holder has missed.
+    NOT_STORED_TOMBSTONE = 3  # Of any other expiry.
 
 
 @dataclass(frozen=True, slots=True)
 class RetentionPolicy:
     retention_s: float
     resumed_at: float = 0.0  # The end of the last downtime that exceeded `max_downtime_s`.
+    writable_stores: frozenset[str] = frozenset()
 
     @property
     def max_downtime_s(self) -> float:

@@ -98,9 +98,12 @@ class Row(NamedTuple):
         if age_s < policy.get_lifetime_s(self.kind):
             return copy
         # Only a wall clock can have measured a greater age, and that must erase no copy on another store.
-        if self.kind != RowKind.NOT_STORED or age_s > policy.max_downtime_s:
+        if copy.is_tombstone or age_s > policy.max_downtime_s:
             return None
-        return create_tombstone(copy, "not_stored", copy.outcome.finished_at)
+        is_complete = policy.writable_stores.issuperset(copy.holders)
+        return create_tombstone(
+            copy, "expired" if is_complete else "expired_with_absent_holder", copy.outcome.finished_at
+        )
 
 
 def encode_row(change_number: int, copy: RequestCopy, now: float) -> Row:
@@ -125,12 +128,15 @@ def _add_background_flag(record: bytes) -> bytes:
     """A record of version 1 has `is_background` only in its `presentation`."""
     with suppress(ValueError, KeyError):  # No checksum covers the row.
         fields = msgspec.msgpack.decode(record, type=dict[str, msgspec.Raw])
-        if msgspec.json.decode(msgspec.msgpack.decode(fields["presentation"], type=bytes), type=_Presentation).background:
+        if msgspec.json.decode(
+            msgspec.msgpack.decode(fields["presentation"], type=bytes), type=_Presentation
+        ).background:
             return _encode({**fields, "is_background": True})
     return record
 
 
 def _get_kind(copy: RequestCopy) -> RowKind:
     if copy.outcome is not None and (reason := copy.outcome.erasure_reason):
-        return RowKind.DELETED_TOMBSTONE if reason == "deleted" else RowKind.NOT_STORED_TOMBSTONE
+        is_long_lived = reason in ("deleted", "expired_with_absent_holder")
+        return RowKind.DELETED_TOMBSTONE if is_long_lived else RowKind.NOT_STORED_TOMBSTONE
     return RowKind.NOT_STORED if _decode_header(copy.record).is_stored is False else RowKind.STORED

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable
 
+from stagewire.entry.request_log.copies import TOMBSTONE_PRECEDENCE
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.model.reference import ReferenceOutput
 from stagewire.testing.simulation.client import Response, SimulatedClient
@@ -11,8 +12,10 @@ from stagewire.testing.simulation.disk import SimulatedDisk
 
 
 def count_durable_copies(disks: Iterable[SimulatedDisk]) -> Counter[str]:
-    """Return, for each request id, the number of `disks` on which it would survive a power loss."""
-    return Counter(request_id for request_id, _ in _read_durable_copies(disks))
+    """Return, for each request id, the number of `disks` on which its content would survive a power loss."""
+    return Counter(
+        request_id for request_id, precedence in _read_durable_copies(disks) if precedence != TOMBSTONE_PRECEDENCE
+    )
 
 
 def read_highest_precedences(disks: Iterable[SimulatedDisk]) -> dict[str, int]:
