@@ -1,0 +1,61 @@
+"""A late or missing reply never means that an id is new, unknown or not deleted."""
+
+import pytest
+
+from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from stagewire.testing.simulation.links import LinkConditions
+from tests.support.entry import EntryCluster
+
+
+def retry_request(cluster, entry):
+    record = cluster.create_record("request", max_tokens=400)
+    call = entry.node.service.submit_request(record, is_idempotent=True, check_quota=lambda: 1 / 0)
+    return entry.process.run_until_complete(call)
+
+
+@pytest.mark.parametrize("delay_s", [0.15, 0.8])
+def test_retry_waits_for_holders_whose_links_have_become_slow(delay_s):
+    with EntryCluster().start(entry_count=5) as cluster:
+        cluster.accept_request(cluster.entries[0], "request", is_idempotent=True, max_tokens=400)
+        cluster.cancel_request(cluster.entries[0], "request")
+        entry = next(each for each in cluster.entries if each not in cluster.list_holders("request"))
+        cluster.network.add_conditions(LinkConditions(delay_s=delay_s))
+        assert retry_request(cluster, entry).status == "cancelled"
+
+
+def test_retry_is_refused_while_its_holders_are_late_but_not_yet_silent():
+    with EntryCluster().start(entry_count=5) as cluster:
+        cluster.accept_request(cluster.entries[0], "request", is_idempotent=True, max_tokens=400)
+        cluster.delete_request(cluster.entries[0], "request")
+        holders = cluster.list_holders("request")
+        for holder in holders:
+            holder.process.pause()
+        with pytest.raises(UnavailableError):
+            retry_request(cluster, next(each for each in cluster.entries if each not in holders))
+
+
+@pytest.mark.parametrize("max_tokens", [3, 4000])
+@pytest.mark.parametrize("entry_index", [0, 2])
+def test_cut_off_node_does_not_serve_a_deleted_request(entry_index, max_tokens):
+    with EntryCluster().start() as cluster:
+        cluster.accept_request(cluster.entries[0], "request", max_tokens=max_tokens)
+        cluster.world.run_for(1)
+        cluster.isolate_machines(entry := cluster.entries[entry_index])
+        cluster.delete_request(cluster.entries[1], "request")
+        for operation in (cluster.resume_request, cluster.find_request, cluster.cancel_request) * 2:
+            with pytest.raises(UnavailableError):
+                operation(entry, "request")
+
+
+def test_tombstone_on_one_store_causes_no_404():
+    with EntryCluster().start(entry_count=2) as cluster:
+        (request_id,) = cluster.complete_requests(1)
+        cluster.world.run_for(1)
+        cluster.isolate_machines(entry := cluster.entries[0])
+        for operation in (cluster.delete_request, cluster.delete_request, cluster.find_request):
+            with pytest.raises(UnavailableError):
+                operation(entry, request_id)
+        cluster.network.heal()
+        cluster.world.run_for(10)
+        with pytest.raises(RequestNotFoundError):
+            cluster.find_request(entry, request_id)

@@ -1,0 +1,52 @@
+"""The refusal counts from the last token that a client received, and only while no driver advances the request."""
+
+import itertools
+
+from stagewire.model.interface import SamplingParams
+from tests.support.entry import EntryCluster
+
+LONG_OUTPUT = SamplingParams(max_tokens=4000, ignore_eos=True)
+
+
+def assert_refused_on_time(cluster, client):
+    stream, timeout_s = client.stream, cluster.config.entry.stall_timeout_s
+    assert stream.error_code == "stage_unavailable"
+    assert timeout_s <= stream.ended_at - stream.token_times[-1] <= timeout_s + 2
+
+
+def test_client_that_is_ahead_of_the_holders_defers_nothing_by_changing_nodes():
+    with EntryCluster(stall_timeout_s=10).start() as cluster:
+        entry, *others = cluster.entries
+        client = cluster.submit_request(sampling=LONG_OUTPUT, entry=entry)
+        cluster.wait_until(lambda: len(client.stream.texts) > 10)
+        cluster.network.partition([entry.host], [other.host for other in others])
+        cluster.world.run_for(0.2)
+        for machine in (entry, cluster.find_holder(0, 1)):
+            machine.process.kill()
+        for other in itertools.islice(itertools.cycle(others), 6):
+            client.connect(other)
+            cluster.world.run_for(3)
+        assert_refused_on_time(cluster, client)
+
+
+def test_tokens_that_a_client_receives_late_restart_the_timer():
+    with EntryCluster(stall_timeout_s=10).start() as cluster:
+        client = cluster.submit_request(sampling=LONG_OUTPUT)
+        cluster.wait_until(lambda: client.stream.texts)
+        client.disconnect()
+        cluster.world.run_for(1.5)
+        cluster.find_holder(0, 1).process.kill()
+        cluster.world.run_for(4)
+        client.connect()
+        cluster.wait_until(lambda: client.is_finished)
+        assert_refused_on_time(cluster, client)
+
+
+def test_streams_of_a_node_that_reaches_no_stage_keep_their_priority_at_the_next_driver():
+    with EntryCluster().start() as cluster:
+        entry = cluster.entries[0]
+        clients = [cluster.submit_request(sampling=LONG_OUTPUT, entry=entry) for _ in range(12)]
+        cluster.wait_until(lambda: all(client.stream.texts for client in clients))
+        cluster.network.partition([entry.host], [stage.host for stage in cluster.stages])
+        cluster.world.run_for(12)
+        assert all(cluster.world.now - client.stream.token_times[-1] < 1 for client in clients)
