@@ -156,16 +156,38 @@ def test_cancel_that_races_with_a_completion_over_relay_links_is_counted_once():
             assert [event["status"] for event in events] == [status] == list_statuses(cluster, str(index))[:1]
 
 
-@pytest.mark.xfail(strict=True, reason="a stream on a cut-off entry node completes, and the status is failed")
-def test_status_equals_the_end_of_a_stream_on_a_cut_off_entry_node():
+READ_FAILURE = pytest.mark.xfail(
+    strict=True, reason="a stream on a cut-off entry node completes, and the status is failed"
+)
+
+
+@pytest.mark.parametrize("is_read", [False, pytest.param(True, marks=READ_FAILURE)])
+@pytest.mark.parametrize("max_tokens", [100, 3000])
+def test_status_equals_the_end_of_a_stream_on_a_cut_off_entry_node(max_tokens, is_read):
     with EntryCluster(stall_timeout_s=3).start() as cluster:
-        client = cluster.submit_request(entry=cluster.entries[0])
+        client = cluster.submit_request(
+            sampling=SamplingParams(max_tokens=max_tokens, ignore_eos=True), entry=cluster.entries[0]
+        )
         cluster.wait_until(lambda: client.stream.texts)
         cluster.isolate_machines(*cluster.entries[1:])
         cluster.world.run_for(15)
+        if is_read:
+            cluster.find_request(cluster.entries[1], client.record.request_id)
         cluster.network.heal()
         cluster.world.run_for(20)
-        assert list_statuses(cluster, client.record.request_id) == [client.stream.outcome] * 3
+        cluster.verify_completion()
+        assert list_statuses(cluster, client.record.request_id) == ["completed"] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="a request without a client stays paused while two entry nodes are unreachable")
+def test_request_without_a_client_is_refused_although_two_entry_nodes_are_unreachable():
+    with EntryCluster(stall_timeout_s=3).start(entry_count=4) as cluster:
+        cluster.accept_request(cluster.entries[0], "request", max_tokens=400)
+        cluster.world.run_for(0.5)
+        for machine in (*cluster.entries[:2], *cluster.stages):
+            machine.process.kill(silent=True)
+        cluster.world.run_for(15)
+        assert list_statuses(cluster) == ["failed"] * 2
 
 
 @pytest.mark.xfail(strict=True, reason="with two entry nodes on each side of a partition, a cancel becomes completed")

@@ -17,6 +17,7 @@ from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.request_log.copies import (
     NO_BALLOT,
     QUORUM_SIZE,
+    STAGE_UNAVAILABLE,
     Proposal,
     RequestCopy,
     StoreId,
@@ -37,6 +38,7 @@ from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.requests.time_slice import TimeSlice
 from stagewire.entry.routing.dispatcher import Dispatcher
+from stagewire.entry.stall_timer import STALL_MARGIN_S
 
 PEER_TIMEOUT_S = 0.2  # For a peer that membership knows, but that has not answered yet.
 POLL_INTERVAL_S = 0.02
@@ -161,7 +163,7 @@ class EntryService:
         """Ask the other stores even if this node drives the request, because they may have acknowledged a cancel."""
         result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
         record, copy = await self._confirm_request(request_id, owner, result)
-        copy = await self.actor.decide_outcome(record, copy)
+        copy = await self.actor.decide_outcome(record, copy, self._find_deferred_refusal(result))
         if copy.outcome is None and (driver := self._drivers.get(request_id)) and driver.outcome is None:
             self._state_factory.check_model(driver.state.record)
             driver.update_state()
@@ -173,6 +175,16 @@ class EntryService:
             state.pipeline = result.checkpoint.pipeline
             state.cached_token_count = result.checkpoint.cached_token_count or 0
         return state
+
+    def _find_deferred_refusal(self, result: LookupResult) -> Outcome | None:
+        """A driver defers a refusal that no client awaits. A reader gets it, unless two cut-off stores can decide."""
+        timeout_s = self._dispatcher.stall_timeout_s
+        is_due = result.driver is not None and result.checkpoint.stalled_s > timeout_s + 2 * STALL_MARGIN_S
+        store_ids = {*self._stores.roster.active_stores, *(result.driver.holders if result.driver else ())}
+        if not is_due or len(self._context.find_cut_off_stores() & store_ids) >= QUORUM_SIZE:
+            return None
+        message = f"no pipeline advanced the request for {timeout_s:g} s"
+        return Outcome("failed", None, STAGE_UNAVAILABLE, message, self._context.clock.get_unix_time())
 
     async def cancel_request(self, request_id: str, owner: str) -> RequestState:
         """Return once two stores have fsynced the cancel. A request that has already ended keeps its outcome."""
@@ -235,17 +247,17 @@ class EntryService:
             state = await self._attach_client(driver, record.principal)
         except UnavailableError as error:
             if len(driver.recorded_on) < QUORUM_SIZE:
-                self._withdraw_request(driver, error)
+                self._withdraw_request(driver, error, is_idempotent)
             raise
         if is_idempotent:
             driver.duplicate_check = self.actor.spawn_task(self.actor.check_duplicates(driver))
         self._accepted_count += 1
         return state
 
-    def _withdraw_request(self, driver: Driver, error: UnavailableError) -> None:
-        """Stop a request that was not accepted. Only if no client can learn its id is it certain that none will be."""
+    def _withdraw_request(self, driver: Driver, error: UnavailableError, is_idempotent: bool) -> None:
+        """Stop a request that was not accepted. A retry of an idempotent one may still get it accepted."""
         driver.release_request()
-        if driver.state.record.has_random_id:
+        if not is_idempotent:
             outcome = Outcome("failed", None, error.code, error.message, self._context.clock.get_unix_time())
             copy = replace(driver.build_copy(), proposal=Proposal(NO_BALLOT, outcome))
             self.actor.replicator.replicate_in_background(copy)
@@ -257,7 +269,6 @@ class EntryService:
         if last_event_id is not None:
             state.client_token_count = max(state.client_token_count, last_event_id + 1)
         with driver.expect_client():
-            driver.record_delivery()
             if len(driver.recorded_on) < QUORUM_SIZE:
                 copy = await self.actor.replicator.replicate_copy(driver.build_copy())
                 state.recorded_on = list(merge_store_sets(driver.recorded_on, copy.recorded_on))

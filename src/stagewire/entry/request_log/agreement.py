@@ -30,7 +30,11 @@ OutcomeChooser = Callable[[RequestCopy], Outcome | None]
 
 
 class Agreement:
-    def __init__(self, context: LogContext, replicator: Replicator, copy: RequestCopy) -> None:
+    def __init__(
+        self, context: LogContext, replicator: Replicator, copy: RequestCopy, *, asks_all: bool = False
+    ) -> None:
+        """With `asks_all`, the choice of the outcome waits for the tokens of every holder that is not silent."""
+        self._asks_all = asks_all
         self._context = context
         self._replicator = replicator
         self._copy = copy
@@ -69,7 +73,7 @@ class Agreement:
     async def _collect_promises(self, ballot: Ballot) -> StoreSet:
         """Return the holders that may accept a proposal with `ballot`, or () if the round must be repeated."""
         holders = self._choose_voters()
-        required_count = max(QUORUM_SIZE, len(holders) - 1)
+        required_count = max(QUORUM_SIZE, len(holders) - (0 if self._asks_all else 1))
         write = await self._run_round(replace(self._copy, holders=holders), ballot, holders, required_count)
         is_valid = self._copy.outcome is None and (self._copy.ballot, self._copy.holders) == (ballot, holders)
         return holders if is_valid and len(write.acknowledging_stores) >= QUORUM_SIZE else ()

@@ -29,6 +29,11 @@ class LogContext:
             return False
         return all(peer.is_synced for peer in stores.peers.values() if peer.store_id == store_id)
 
+    def find_cut_off_stores(self) -> set[StoreId]:
+        """Return the silent stores whose processes may be alive."""
+        store_ids = *self.stores.roster.active_stores, *self.stores.roster.lost_stores
+        return {each for each in store_ids if self.is_store_silent(each) and not self.stores.has_store_stopped(each)}
+
     async def write_copies(self, copies: list[RequestCopy]) -> list[RequestCopy]:
         """Merge `copies` into the log and into the requests in memory. Return the merged copies after an fsync."""
         for copy in copies:

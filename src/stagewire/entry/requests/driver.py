@@ -94,6 +94,7 @@ class Driver:
         self._subscribe_deadline = 0.0
         self._waiting_client_count = 0
         self._first_token_at: float | None = None  # Unix seconds.
+        self._update_stall_timeout()
         self._stream = self._start_stream(checkpoint)
         state.recorded_on = list(copy.recorded_on)
         self.update_state()
@@ -128,7 +129,7 @@ class Driver:
         if not state.token_ids:
             self._first_token_at = self._context.clock.get_unix_time()
         state.append_token(token_id, logprobs)
-        self.record_delivery()
+        self._record_delivery()
         self._table.received_token_count += 1
         self._table.schedule_progress(self)
         if state.output_text.is_stopped:
@@ -152,15 +153,6 @@ class Driver:
             self._stream.stop()
             self._context.actor.spawn_task(self._decide_outcome(outcome))
 
-    def record_delivery(self) -> None:
-        """Restart the stall timer if a client has tokens that none had. A reconnection alone defers nothing."""
-        state = self.state
-        client_count = state.client_token_count if state.client_token_count <= state.record.sampling.max_tokens else 0
-        delivered_count = max(client_count, len(state.token_ids) if self._has_local_client else 0)
-        if delivered_count > self._delivered_count:
-            self._delivered_count = delivered_count
-            self._stall_timer.reset()
-
     def release_request(self) -> None:
         """Stop without an outcome, because another node drives the request or will take it over."""
         if self.outcome is None and not self.state.is_detached:
@@ -172,6 +164,8 @@ class Driver:
     def expect_client(self) -> Iterator[None]:
         """A client counts as attached while it waits for its response, however slow the other stores are."""
         self._waiting_client_count += 1
+        self._record_delivery()
+        self._update_stall_timeout()
         try:
             yield
         finally:
@@ -226,7 +220,8 @@ class Driver:
     def sample_stall_timer(self) -> None:
         if self._is_new_request and len(self.recorded_on) < QUORUM_SIZE:
             self._stall_timer.reset()  # It starts at the acceptance.
-        self.record_delivery()
+        self._record_delivery()
+        self._update_stall_timeout()
         stalled_s = self._stall_timer.recorded_s
         self._is_stall_timer_running = stalled_s > self._stalled_s_at_heartbeat
         self._stalled_s_at_heartbeat = stalled_s
@@ -293,7 +288,7 @@ class Driver:
             self.handle_finish("stop")
             return
         self._stall_timer.restore(checkpoint)
-        self.record_delivery()
+        self._record_delivery()
         self._stream = self._start_stream(checkpoint)
 
     def _is_stalled(self) -> bool:
@@ -326,7 +321,12 @@ class Driver:
             if self.duplicate_check is not None:
                 await self.duplicate_check
             with suppress(UnavailableError):
-                agreement = Agreement(self._context, self._table.replicator, self.final_copy or self.build_copy())
+                agreement = Agreement(
+                    self._context,
+                    self._table.replicator,
+                    self.final_copy or self.build_copy(),
+                    asks_all=refusal is not None,
+                )
                 copy = await agreement.decide_outcome(self._choose_outcome, self.first_holders)
         finally:
             if refusal is not None:
@@ -344,23 +344,27 @@ class Driver:
         self._publish_undecided(outcome)
 
     def _choose_outcome(self, copy: RequestCopy) -> Outcome | None:
-        """Withdraw a `stage_unavailable` if the request has advanced, or may advance across a partition."""
-        if self.outcome is None or self.outcome.error_code != STAGE_UNAVAILABLE:
-            return self.outcome
-        if max(len(copy.token_ids), self._delivered_count) > self._ended_token_count:
-            return None
-        return None if self._may_run_elsewhere(copy) and not self.has_client else self.outcome
+        """A later token disproves `stage_unavailable`."""
+        has_advanced = max(len(copy.token_ids), self._delivered_count) > self._ended_token_count
+        return None if has_advanced and self.outcome and self.outcome.error_code == STAGE_UNAVAILABLE else self.outcome
 
-    def _may_run_elsewhere(self, copy: RequestCopy) -> bool:
-        """Return whether the previous driver and a second store may be alive and unreachable."""
-        stores = self._context.stores
-        silent_stores = {
-            store_id
-            for store_id in (*stores.roster.active_stores, *stores.roster.lost_stores)
-            if self._context.is_store_silent(store_id) and not stores.has_store_stopped(store_id)
-        }
-        is_holder_silent = not silent_stores.isdisjoint(copy.holders)
-        return not self._is_new_request and is_holder_silent and len(silent_stores) >= QUORUM_SIZE
+    def _record_delivery(self) -> None:
+        """Restart the stall timer if a client has tokens that none had. A reconnection alone defers nothing."""
+        state = self.state
+        client_count = state.client_token_count if state.client_token_count <= state.record.sampling.max_tokens else 0
+        delivered_count = max(client_count, len(state.token_ids) if self._has_local_client else 0)
+        if delivered_count > self._delivered_count:
+            self._delivered_count = delivered_count
+            self._stall_timer.reset()
+
+    def _update_stall_timeout(self) -> None:
+        """The previous driver may advance the request across a partition, so only a client's refusal is then due."""
+        is_deferred = (
+            not self._is_new_request
+            and not self.has_client
+            and not self._context.find_cut_off_stores().isdisjoint(self.holders)
+        )
+        self._stall_timer.timeout_s = math.inf if is_deferred else self._table.dispatcher.stall_timeout_s
 
     def _publish_undecided(self, outcome: Outcome) -> None:
         """An attached client gets its finish or its refusal, even if no second store can confirm it."""
