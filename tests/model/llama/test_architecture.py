@@ -70,3 +70,17 @@ def test_context_is_limited_to_the_window_that_transformers_applies(change, expe
 def test_unsupported_architecture_is_refused(change, expected_message):
     with pytest.raises(UsageError, match=expected_message):
         parse_architecture(CONFIG_JSON | change)
+
+
+@pytest.mark.parametrize(
+    ("key", "value"),
+    [
+        ("architectures", ["LlamaForSequenceClassification"]),
+        ("auto_map", {"AutoModelForCausalLM": "modeling.Custom"}),
+        ("is_causal", False),
+    ],
+)
+def test_other_model_with_a_supported_model_type_is_refused(key, value):
+    parse_architecture(CONFIG_JSON | {"architectures": ["LLaMAForCausalLM"], "auto_map": {"AutoTokenizer": []}})
+    with pytest.raises(UsageError, match=key):
+        parse_architecture(CONFIG_JSON | {key: value})

@@ -11,6 +11,7 @@ import pytest
 
 from stagewire.config import ModelConfig
 from stagewire.model.backends import create_backend
+from tests.support.hub import serve_hub
 from tests.support.models import CONFIG_JSON
 
 pytestmark = pytest.mark.extended
@@ -128,3 +129,36 @@ def test_requests_of_other_releases_formats_and_stage_counts_share_the_tokenizer
     assert all(map(backend.shares_tokenizer, fingerprints))
     other = create_directory_backend(tmp_path / "other", {"vocab_size": 1001})
     assert not any(map(other.shares_tokenizer, [*fingerprints, "synthetic/1", "transformers/0/a", ""]))
+
+
+READ_SCRIPT = """
+import sys
+from stagewire.model.llama.files import open_model_files
+print(open_model_files("owner/model", None).find_file(sys.argv[1]).read_text())
+"""
+
+
+@pytest.mark.parametrize(("file_name", "is_link"), [("model.safetensors", True), ("tokenizer.json", False)])
+def test_damaged_cached_file_is_refused_offline_and_downloaded_again_online(tmp_path, file_name, is_link):
+    def read_file(is_offline):
+        environment = os.environ | variables | {"HF_HUB_CACHE": str(tmp_path), "HF_HUB_OFFLINE": str(is_offline)}
+        command = [sys.executable, "-c", READ_SCRIPT, file_name]
+        return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+    with serve_hub({COMMIT: {file_name: b"intact"}}) as variables:
+        assert read_file(False).stdout == read_file(True).stdout == "intact\n"
+        path = tmp_path / "models--owner--model/snapshots" / COMMIT / file_name
+        (path := path.resolve() if is_link else path).unlink()
+        path.write_text("broken")
+        assert "differs from the Hub's checksum" in read_file(True).stderr
+        assert read_file(False).stdout == "intact\n"
+
+
+def test_file_whose_metadata_changed_is_still_served(tmp_path):
+    from stagewire.model.llama.files import open_model_files
+
+    (path := tmp_path / "model.safetensors").write_text("weights")
+    files = open_model_files(str(tmp_path), None)
+    (tmp_path / "copy").write_text("weights")
+    (tmp_path / "copy").replace(path)
+    assert files.find_file(path.name) == path

@@ -15,6 +15,7 @@ pytest.importorskip("numba")
 from stagewire.errors import UsageError
 from stagewire.model.llama import self_test
 from stagewire.model.llama.architecture import parse_architecture
+from stagewire.model.llama.kernels import compiler
 from stagewire.model.llama.kernels.intrinsics import TARGET
 from stagewire.model.llama.stage import LlamaStage
 from tests.support.models import CONFIG_JSON
@@ -145,3 +146,15 @@ def test_kernels_compile_without_a_writable_cache(tmp_path):
     (tmp_path / "file").touch()
     with start_self_test(NUMBA_CACHE_DIR=str(tmp_path / "file")) as process:
         assert process.wait() == 0
+
+
+def test_locked_cache_delays_only_the_first_kernel(tmp_path, monkeypatch):
+    def write_one(target: compiler.Int64Pointer) -> None:
+        target[0] = 1
+
+    monkeypatch.setenv("NUMBA_CACHE_DIR", str(tmp_path))
+    with compiler._lock_cache_directory():
+        for timeout_s in (0.1, 3600):
+            monkeypatch.setattr(compiler, "LOCK_TIMEOUT_S", timeout_s)
+            assert compiler._compile_function.__wrapped__(write_one).address
+    assert not list(tmp_path.rglob("*.nbc"))

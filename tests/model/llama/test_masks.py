@@ -1,6 +1,9 @@
 """Masks are computed outside the forward pass, and do not depend on when or where."""
 
+import functools
 import json
+import subprocess
+import sys
 import threading
 from concurrent.futures import Future
 from types import SimpleNamespace
@@ -75,3 +78,33 @@ def test_grammar_that_release_0_3_stored_keeps_its_meaning(model):
     sampling = SamplingParams(20, grammar='start: %json {"const": "é", "x-guidance": {"whitespace_flexible": false}}')
     request = SimpleNamespace(sampling=sampling, prompt_ids=[5])
     assert model.generate(request, r'"\u00e9"').text == '"é"'
+
+
+def test_replay_that_runs_out_of_fuel_is_repeated_with_every_mask(model, monkeypatch):
+    schema = {"type": "string", "pattern": r"^(\S+\s*){1,40}$"}
+    request = model.parse_request(prompt="Hi", response_format={"type": "json_schema", "schema": schema})
+    text, create_matcher = json.dumps("a" * 30), masks.create_matcher
+    for fuel in (int(10_000 * 1.2**power) for power in range(50)):
+        monkeypatch.setattr(masks, "create_matcher", functools.partial(create_matcher, fuel=fuel))
+        matcher = masks.create_matcher(model.sampler._tokenizer, request.sampling.grammar)
+        for token_id in model.encoder.encode(text, add_special_tokens=False).ids:
+            matcher.compute_bitmask()
+            matcher.consume_token(token_id)
+        if not matcher.is_error():  # This fuel just suffices for an uninterrupted run.
+            break
+    assert model.generate(request, text, is_recovering=True).text == text
+
+
+DEEP_GRAMMAR_SCRIPT = """
+import sys, threading
+from stagewire.model.llama.files import open_model_files
+from stagewire.model.llama.sampling import load_sampler
+threading.stack_size(2**18)
+grammar = "start: r0\\nr1000: /a/\\n" + "".join(f'r{i}: "b" r{i + 1} | "c"\\n' for i in range(1000))
+load_sampler(open_model_files(sys.argv[1], None))._mask_scheduler.open_sequence(grammar, []).next_mask.result()
+"""
+
+
+@pytest.mark.extended
+def test_deep_grammar_does_not_depend_on_the_default_stack_size(model):
+    assert subprocess.run([sys.executable, "-c", DEEP_GRAMMAR_SCRIPT, model.directory]).returncode == 0

@@ -4,6 +4,7 @@ import json
 import random
 from decimal import Decimal
 from fractions import Fraction
+from types import SimpleNamespace
 
 import jsonschema
 import pytest
@@ -11,6 +12,7 @@ from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
 from stagewire.api.errors import ApiError
+from stagewire.model.interface import SamplingParams
 
 tiny_models = pytest.importorskip("tests.support.tiny_models")
 
@@ -59,7 +61,30 @@ def create_wide_schema(count, is_required):
             ['"😁"'],
         ),
         ({"format": "uri"}, [r'"https:\/\/u@[::1]:80\/a?b=%20\u0026c#d"', '"mailto:a@b"'], ['"a b:"', '"/a"']),
-        ({"format": "date-time"}, ['"2024-02-29T23:59:60.5+01:00"'], ['"2100-02-29T00:00:00Z"', '"2024-01-01"']),
+        (
+            {"format": "date-time"},
+            ['"2024-02-29T23:59:59.5+01:00"'],
+            ['"2100-02-29T00:00:00Z"', '"2024-01-01"', '"2024-02-29T23:59:60.5+01:00"'],
+        ),
+        ({"format": "date"}, ['"0001-01-01"', '"2000-02-29"'], ['"0000-01-01"', '"0000-02-29"', '"2023-02-29"']),
+        ({"format": "hostname"}, [json.dumps("a." * 126 + "a")], [json.dumps("a." * 126 + "ab")]),
+        (
+            {"pattern": r"^[^[\]a&&~~].\s$"},
+            [r'"b.\ufeff"'],
+            ['"[. "', '"&. "', '"~. "', '"a. "', r'"b\r "', r'"b.\u0085"'],
+        ),
+        ({"pattern": r'^[^\\"]+$'}, ['"a"'], [r'"\\"', r'"\""', r'"\u0022"']),
+        ({"enum": [2**53 + 1, 2**64 + 1]}, [str(2**53 + 1), str(2**64 + 1)], [str(2**53), str(2**64)]),
+        (
+            {"items": {"$id": "urn:item", "$ref": "#/$defs/a", "$defs": {"a": INTEGER}}, "$defs": {"a": STRING}},
+            ["[1]"],
+            ['["a"]'],
+        ),
+        (
+            {**create_wide_schema(3, False), "minProperties": 2, "additionalProperties": False},
+            ['{"p2": 1, "p0": 1}'],
+            ['{"p0": 1, "p0": 1}'],
+        ),
         ({"format": "duration"}, ['"P1Y2DT3S"', '"P2W"'], ['"P"', '"PT"']),
         ({"format": "email"}, ['"a.b+c@d-e.org"'], ['"a..b@c"']),
         ({"format": "ipv6"}, ['"::"', '"1::2:3"', '"::ffff:1.2.3.4"'], ['"1::2::3"', '"1:2:3:4:5:6:7"']),
@@ -80,8 +105,13 @@ def create_wide_schema(count, is_required):
         (OPEN_WEATHER, ['{"a":1,"b":1,"c":1,"d":1,"city":"","e":1}'], ['{"a":1,"b":1,"c":1,"d":1,"e":1,"city":""}']),
         (
             WEATHER,
-            ['{"city": "Rome", "unit": "C"}', '{"unit":"","city":""}', '{"city":"","note":1,"unit":""}'],
-            ['{"City": "Rome", "city": ""}', '{"unit": "C"}', '{"city": "a", "\\u0075nit": 1}'],
+            [
+                '{"city": "Rome", "unit": "C"}',
+                '{"unit":"","city":""}',
+                '{"city":"","note":1,"unit":""}',
+                '{"City": "Rome", "city": ""}',
+            ],
+            ['{"unit": "C"}', '{"city": "a", "\\u0075nit": 1}'],
         ),
         ({**WEATHER, "patternProperties": {"^x": INTEGER}}, ['{"x1": 1, "city": ""}'], ['{"x1": "", "city": ""}']),
         ({"type": "array", "items": {"$ref": "#"}}, ["[[], [[]]]"], ["[[1]]"]),
@@ -120,6 +150,16 @@ def test_tool_that_is_not_strict_loses_only_the_unsupported_keyword(model, unsup
         ({"allOf": [{"anyOf": [{"minimum": index}, {"maximum": index}]} for index in range(40)]}, "too complex"),
         ({"oneOf": [INTEGER, {"minimum": 0}]}, "overlap"),
         ({"$ref": "#"}, "cycle"),
+        (
+            {"$ref": "#/$defs/0", "$defs": {i: {"items": {"$ref": f"#/$defs/{(i + 1) % 300}"}} for i in range(300)}},
+            "deeper than 256 levels",
+        ),
+        ({"minProperties": 2}, "`minProperties`"),
+        pytest.param(
+            {"allOf": [{"multipleOf": factor} for factor in range(1, 101)]},
+            "compilation exceeds",
+            marks=pytest.mark.extended,
+        ),
         ({"prefixItems": [{}] * 15_000}, "too complex"),  # Overflowed llguidance's stack.
         ({**INTEGER, "minimum": 0.1, "maximum": 0.9}, "no output satisfies"),
     ],
@@ -152,6 +192,12 @@ VALUES = st.recursive(
 COUNTS = st.integers(0, 3)
 TYPE_NAMES = st.sampled_from(["null", "boolean", "integer", "number", "string", "array", "object"])
 PATTERNS = st.sampled_from(["a", "^[^a]", r"^(\d|é|/)*\Z", "^.{2}", r'["\\😀]\Z', r"^\s?[b-波]+"])
+# A schema's patterns are in ECMAScript's dialect, and the validator's in Python's.
+PYTHON_CLASSES = {
+    r"(\d": "([0-9]",
+    "^.{2}": r"^[^\n\r\u2028\u2029]{2}",
+    r"^\s": r"^[\t-\r \xa0\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000\ufeff]",
+}
 
 
 def list_keywords(schemas):
@@ -159,6 +205,8 @@ def list_keywords(schemas):
         "type": TYPE_NAMES | st.lists(TYPE_NAMES, min_size=1, max_size=4, unique=True),
         "enum": st.lists(VALUES, min_size=1, max_size=4),
         **dict.fromkeys(["minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"], NUMBERS),
+        "const": VALUES,
+        "$ref": st.just("#/$defs/tree"),
         "multipleOf": st.sampled_from([1, 2, 10, 0.5, 0.25]),
         **dict.fromkeys(["minLength", "maxLength", "minItems", "maxItems", "minProperties", "maxProperties"], COUNTS),
         "pattern": PATTERNS,
@@ -166,21 +214,17 @@ def list_keywords(schemas):
         "properties": st.dictionaries(KEYS, schemas, max_size=3),
         "patternProperties": st.dictionaries(PATTERNS, schemas, max_size=2),
         **dict.fromkeys(["items", "additionalProperties"], schemas),
-        **dict.fromkeys(["prefixItems", "anyOf", "allOf"], st.lists(schemas, min_size=1, max_size=2)),
+        **dict.fromkeys(["prefixItems", "anyOf", "allOf", "oneOf"], st.lists(schemas, min_size=1, max_size=2)),
     }
 
 
 def draw_schemas(schemas):
     items = st.one_of(st.tuples(st.just(name), values) for name, values in list_keywords(schemas).items())
-    return st.lists(items, min_size=1, max_size=5).map(dict).map(allow_any_key_order)
+    return st.lists(items, min_size=1, max_size=5).map(dict)
 
 
-def allow_any_key_order(schema):
-    """The result allows the same values. Without the keyword, required keys precede undeclared ones."""
-    return {"additionalProperties": True} | schema if "required" in schema else schema
-
-
-SCHEMAS = draw_schemas(st.booleans() | draw_schemas(st.booleans()))
+DEFINITIONS = {"$defs": {"tree": {"type": ["array", "integer"], "items": {"$ref": "#/$defs/tree"}}}}
+SCHEMAS = draw_schemas(st.booleans() | draw_schemas(st.booleans())).map(lambda schema: schema | DEFINITIONS)
 
 
 def spell_value(value, generator):
@@ -215,27 +259,39 @@ def list_number_spellings(number):
     return [plain, plain + ("0" if "." in plain else ".0"), f"{mantissa}e{int(exponent):+03}", f"{mantissa}E{exponent}"]
 
 
+def load_exactly(text):
+    return json.loads(text, parse_float=lambda digits: value if (value := Fraction(digits)) % 1 else int(value))
+
+
+def create_validator(schema):
+    text = json.dumps(schema)
+    for classes in PYTHON_CLASSES.items():
+        text = text.replace(*(json.dumps(item)[1:-1] for item in classes))
+    return jsonschema.Draft202012Validator(load_exactly(text))
+
+
 def parse_satisfiable_schema(model, schema, **fields):
     try:
         return parse_schema(model, schema, **fields)
     except ApiError as error:
+        assume("`minProperties`" not in str(error) and "`oneOf` overlap" not in str(error))
         assert "no output satisfies" in str(error)
         return None
 
 
-@settings(max_examples=150, deadline=None)
+@settings(max_examples=150, derandomize=True)
 @given(SCHEMAS, st.lists(VALUES, min_size=6, max_size=6), st.integers())
 def test_value_is_copied_if_and_only_if_the_schema_allows_it(model, schema, values, seed):
-    request, validator = parse_satisfiable_schema(model, schema), jsonschema.Draft202012Validator(schema)
+    request, validator = parse_satisfiable_schema(model, schema), create_validator(schema)
     for value in values + schema.get("enum", []):
         text = spell_value(value, random.Random(seed))
-        assert (request is not None and is_copied(model, request, text)) == validator.is_valid(value), text
+        assert (request is not None and is_copied(model, request, text)) == validator.is_valid(load_exactly(text)), text
 
 
 DECIMALS = st.builds(lambda digits, power: Decimal(digits).scaleb(power), st.integers(-130, 130), st.integers(-4, 3))
 
 
-@settings(max_examples=100, deadline=None)
+@settings(max_examples=100, derandomize=True)
 @given(DECIMALS, DECIMALS, st.booleans(), st.sampled_from([None, "1", "0.01", "100", "3", "0.25", "1.5"]), DECIMALS)
 def test_numbers_are_compared_exactly(model, first, second, is_exclusive, factor, other):
     low, high = sorted([first, second])
@@ -249,11 +305,33 @@ def test_numbers_are_compared_exactly(model, first, second, is_exclusive, factor
             assert (request is not None and is_copied(model, request, text)) == is_allowed, text
 
 
-@settings(max_examples=60, deadline=None)
+@settings(max_examples=60, derandomize=True)
 @given(SCHEMAS, TYPE_NAMES, st.integers(0, 2**32))
-def test_any_logits_reach_no_dead_end_and_keep_the_type(model, schema, type_name, seed):
+def test_any_logits_reach_no_dead_end_and_give_a_valid_value(model, schema, type_name, seed):
     request = parse_satisfiable_schema(model, schema | {"type": type_name}, seed=seed, max_tokens=150)
     assume(request is not None)
     output = model.generate(request)
     if output.finish_reason == "stop":
-        jsonschema.validate(json.loads(output.text), {"type": type_name})
+        create_validator(schema | {"type": type_name}).validate(load_exactly(output.text))
+
+
+@settings(max_examples=60, derandomize=True)
+@given(SCHEMAS, st.lists(VALUES, min_size=4, max_size=4), st.integers(0, 2**32))
+def test_answer_is_valid_whichever_value_the_model_prefers(model, schema, values, seed):
+    """The keys of the preferred objects may repeat."""
+    request = parse_satisfiable_schema(model, schema, seed=seed, max_tokens=100)
+    assume(request is not None)
+    for value in values:
+        output = model.generate(request, spell_value(value, random.Random(seed)).replace('"ab":', '"a":'))
+        if output.finish_reason == "stop":
+            create_validator(schema).validate(load_exactly(output.text))
+
+
+@pytest.mark.parametrize("family", ["qwen", "mistral"])
+def test_literal_that_the_tokenizer_would_change_is_exact(tmp_path, family):
+    model = tiny_models.TinyModel(tmp_path, family)
+    for text in [*map(model.encoder.id_to_token, sorted(model.control_ids)), "Cafe\u0301 \u2126 \u2581"]:
+        output = model.generate(parse_schema(model, {"const": f"a {text} b"}), json.dumps(f"a {text} b"))
+        assert json.loads(output.text) == f"a {text} b"
+        sampling = SamplingParams(99, grammar=f"start: {json.dumps(f'a {text} b')}")
+        assert model.generate(SimpleNamespace(sampling=sampling, prompt_ids=[5])).text == f"a {text} b"

@@ -265,3 +265,13 @@ def test_parser_and_grammar_agree_on_any_output(models, family, fragments, field
         if item.kind == "call" or fields:
             assert list(json.loads(item.get_text())) == ([] if item.name == "get_time" else ["city"])
         assert item.kind == "call" or "tool_choice" not in fields
+
+
+@pytest.mark.parametrize(("family", "key"), [("plain", "arguments"), ("llama", "parameters")])
+@pytest.mark.parametrize("arguments", ['{"town": 5}', "{}", '["Paris"]'])
+def test_call_beside_json_mode_obeys_its_schema(models, family, key, arguments):
+    fields = {"tools": TOOLS, "response_format": {"type": "json_object"}, "parallel_tool_calls": False}
+    [(kind, _, text)] = generate_items(models[family], f'{{"name": "get_weather", "{key}": {arguments}}}', **fields)
+    assert (kind, list(json.loads(text))) == ("call", ["city"])
+    for content in (f'{{"name": "other", "{key}": {arguments}}}', f'{{"name": "get_weather", "{key}2": {arguments}}}'):
+        assert generate_items(models[family], content, **fields) == [("content", "", content)]

@@ -232,3 +232,10 @@ def test_demo_survives_the_loss_of_a_stage():
     result = run_command("demo", "--config", EXAMPLE_PATH)
     assert result.returncode == 0, result.stdout + result.stderr
     assert "byte-identical" in result.stdout
+
+
+def test_layer_with_a_tensor_of_another_architecture_is_refused(save_random_model, tmp_path):
+    save_random_model("qwen3", head_dim=16)
+    edit_json_file(tmp_path / "config.json", model_type="llama", architectures=...)
+    with pytest.raises(UsageError, match="k_norm"):
+        create_backend(ModelConfig(backend="transformers", name=str(tmp_path), stage_count=3)).load_stage(1)

@@ -25,6 +25,7 @@ _DEFAULTS = {
     "qwen2": _QWEN_DEFAULTS,
     "qwen3": _QWEN_DEFAULTS | {"head_dim": 128},
 }
+_MODEL_AUTO_CLASSES = {"AutoConfig", "AutoModel", "AutoModelForCausalLM"}
 _Size = Annotated[int, msgspec.Meta(ge=1)]
 
 
@@ -72,6 +73,9 @@ class Architecture(msgspec.Struct, frozen=True):
     transformers_weights: str | None = None  # The name of the weights' file or index.
     tie_word_embeddings: bool = False
     quantization_config: dict[str, object] | None = None
+    architectures: list[str] | None = None
+    auto_map: dict[str, object] | None = None
+    is_causal: bool | None = None
 
     @property
     def head_size(self) -> int:
@@ -177,6 +181,7 @@ def parse_architecture(document: dict[str, object]) -> Architecture:
         architecture = msgspec.convert({**_DEFAULTS[model_type], **document}, Architecture)
     except msgspec.DecodeError as error:
         raise UsageError(f"the model's config.json is invalid: {error}") from error
+    _check_causal_model(architecture)
     rope = architecture.rope
     _check_supported("hidden_act", architecture.hidden_act, ("silu", "swish"))
     _check_supported("rope_type", rope.rope_type or rope.type, ROPE_TYPES)
@@ -192,6 +197,20 @@ def parse_architecture(document: dict[str, object]) -> Architecture:
     if architecture.quantization_config:
         raise UsageError("the model's config.json has quantization_config: quantized checkpoints are not supported")
     return architecture
+
+
+def _check_causal_model(architecture: Architecture) -> None:
+    """Classifiers, encoders and models with their own code can have a supported `model_type`."""
+    class_names = {model_type + suffix for model_type in _DEFAULTS for suffix in ("forcausallm", "model")}
+    if architecture.architectures and class_names.isdisjoint(map(str.lower, architecture.architectures)):
+        raise UsageError(
+            f"the model's config.json has architectures {architecture.architectures}: "
+            f"expected the ForCausalLM class of {architecture.model_type}"
+        )
+    if names := _MODEL_AUTO_CLASSES.intersection(architecture.auto_map or ()):
+        raise UsageError(f"the model's config.json has {min(names)} in auto_map: custom code is not supported")
+    if architecture.is_causal is False:
+        raise UsageError("the model's config.json has is_causal false: bidirectional attention is not supported")
 
 
 def _check_supported(key: str, value: str, supported_values: tuple[str, ...]) -> None:

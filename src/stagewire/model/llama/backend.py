@@ -58,12 +58,14 @@ class TransformersBackend:
         from stagewire.model.llama.stage import LlamaStage
 
         check_arithmetic(self._weight_format)
+        self._files.digests.clear_cache()  # Damage on a disk changes no metadata.
         checkpoint = Checkpoint(
             self._files, self._architecture.transformers_weights, lambda: self._latest_load is not load
         )
         sampler = load_sampler(self._files) if stage_index == len(self._stage_layers) - 1 else None
         layers = self._stage_layers[stage_index]
         stage = LlamaStage(self._architecture, checkpoint, layers, sampler, self._weight_format)
+        checkpoint.check_unused_tensors(layers)
         release_free_memory()  # Compiling and loading leave tens of MiB.
         return stage
 

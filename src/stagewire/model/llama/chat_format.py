@@ -1,5 +1,6 @@
 """Turns a conversation into the prompt, the grammar and the output syntax of one chat template."""
 
+import functools
 import hashlib
 
 import msgspec
@@ -54,12 +55,11 @@ class ChatFormat:
             messages, tools = inline_tools(messages, tools, self._has_system_role), ()
         if self._drops_system_message:
             messages = _merge_system_messages(messages)
-        escape_value = self._chat_encoder.escape_value
-        text = self._template.render_chat(
-            escape_value(list(map(self._describe_message, messages))),
-            escape_value(list(map(describe_tool, tools))) or None,
-            escape_value(self._select_variables(conversation)),
-            conversation.created_at,
+        text = self._chat_encoder.render_escaped(
+            functools.partial(self._template.render_chat, created_at=conversation.created_at),
+            list(map(self._describe_message, messages)),
+            list(map(describe_tool, tools)) or None,
+            self._select_variables(conversation),
         )
         token_ids = self._chat_encoder.encode_text(text)
         syntax = self._select_syntax(conversation, text.rstrip())

@@ -12,8 +12,8 @@ from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from stagewire.errors import UsageError
 from stagewire.model.chat import InputError, JsonObject
-from stagewire.model.llama.files import ModelFiles
-from stagewire.model.llama.vocabulary import get_special_tokens, read_tokenizer_config
+from stagewire.model.llama.files import TEMPLATE_FILES, ModelFiles
+from stagewire.model.llama.tokenizer_config import get_special_tokens, read_tokenizer_config
 
 _DAY_S = 86_400
 _RESERVED_VARIABLES = {"messages", "tools", "add_generation_prompt", "strftime_now", "raise_exception"}
@@ -81,13 +81,14 @@ def load_chat_templates(files: ModelFiles) -> dict[str, ChatTemplate]:
     """Return the templates named `default` and `tool_use` that the model has."""
     config = read_tokenizer_config(files)
     try:
-        path = files.find_file("chat_template.jinja")
-        sources = path.read_text(encoding="utf-8-sig") if path else config.get("chat_template", [])
-        entries = [{"name": "default", "template": sources}] if isinstance(sources, str) else sources
-        return {
-            entry["name"]: ChatTemplate(entry["template"], get_special_tokens(config))
-            for entry in entries
-            if entry["name"] in ("default", "tool_use")
-        }
+        paths = {name: path for name, file_name in TEMPLATE_FILES.items() if (path := files.find_file(file_name))}
+        sources: Any = {name: path.read_text(encoding="utf-8-sig") for name, path in paths.items()}
+        sources = sources or config.get("chat_template") or {}
+        if isinstance(sources, str):
+            sources = {"default": sources}
+        elif isinstance(sources, list):
+            sources = {entry["name"]: entry["template"] for entry in sources}
+        special_tokens = get_special_tokens(config)
+        return {name: ChatTemplate(sources[name], special_tokens) for name in TEMPLATE_FILES if name in sources}
     except (OSError, UnicodeError, TemplateError, KeyError, TypeError) as error:
         raise UsageError(f"cannot load the chat template of the model {files.name!r}: {error}") from error

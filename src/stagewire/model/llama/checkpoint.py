@@ -1,5 +1,6 @@
 """Reads single tensors from a model's safetensors files."""
 
+import re
 from collections.abc import Callable
 
 import ml_dtypes  # Importing it registers bfloat16 with numpy.  # noqa: F401
@@ -11,6 +12,9 @@ from stagewire.model.llama.architecture import Array
 from stagewire.model.llama.files import WEIGHT_INDEX_FILE, WEIGHTS_FILE, ModelFiles, read_json_file, require_file
 
 _WEIGHT_TYPES = ("F32", "F16", "BF16")
+_LAYER_PREFIX = re.compile(r"(?:model\.)?layers\.(\d+)\.")
+# The transformers library also ignores a bias that config.json disables, and the buffers that old versions saved.
+_IGNORED_TENSOR = re.compile(r"_proj\.bias$|\.rotary_emb\.")
 
 
 class LoadSupersededError(Exception):
@@ -28,6 +32,7 @@ class Checkpoint:
         """As in the transformers library, a single file has precedence over an index."""
         self._files = files
         self._is_superseded = is_superseded
+        self._loaded_names: set[str] = set()
         if file_name is None:
             is_sharded = files.has_file(WEIGHT_INDEX_FILE) and not files.has_file(WEIGHTS_FILE)
             file_name = WEIGHT_INDEX_FILE if is_sharded else WEIGHTS_FILE
@@ -45,12 +50,20 @@ class Checkpoint:
         if not self.has_tensor(name):
             raise UsageError(f"the model {self._files.name!r} has no tensor {name}")
         name = self._get_stored_name(name)
+        self._loaded_names.add(name)
         stored = self._open_file(self._file_names[name]).get_slice(name)
         dtype, stored_shape = stored.get_dtype(), tuple(stored.get_shape())
         if stored_shape != shape or dtype not in _WEIGHT_TYPES:
             raise UsageError(f"tensor {name} is {dtype} {stored_shape}, expected 16- or 32-bit floats {shape}")
         tensor: Array = stored[rows]
         return tensor
+
+    def check_unused_tensors(self, layer_indexes: range) -> None:
+        """Call this after loading the layers. A further tensor in one of them belongs to another architecture."""
+        for name in sorted(self._file_names.keys() - self._loaded_names):
+            match = _LAYER_PREFIX.match(name)
+            if match and int(match[1]) in layer_indexes and not _IGNORED_TENSOR.search(name):
+                raise UsageError(f"the model {self._files.name!r} has the tensor {name}, which its model_type lacks")
 
     def _get_stored_name(self, name: str) -> str:
         """A checkpoint that was saved without its output head omits the prefix."""

@@ -1,18 +1,27 @@
 """The files of one version of a model, in a directory or on the Hugging Face Hub."""
 
 import contextlib
+import functools
 import hashlib
 import logging
 import secrets
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Protocol, TypeVar
 
 import msgspec
-from huggingface_hub import constants, hf_hub_download, model_info, try_to_load_from_cache
+from huggingface_hub import (
+    constants,
+    get_hf_file_metadata,
+    hf_hub_download,
+    hf_hub_url,
+    model_info,
+    try_to_load_from_cache,
+)
 from huggingface_hub.utils.tqdm import disable_progress_bars
 
 from stagewire.errors import UsageError
+from stagewire.model.llama.file_digests import DIGEST_PATTERN, FileDigests
 
 CONFIG_FILE = "config.json"
 GENERATION_CONFIG_FILE = "generation_config.json"
@@ -25,6 +34,7 @@ OPTIONAL_TOKENIZER_FILES = (
     "added_tokens.json",
     "chat_template.jinja",
 )
+TEMPLATE_FILES = {"default": "chat_template.jinja", "tool_use": "additional_chat_templates/tool_use.jinja"}
 _HUB_TIMEOUT_S = 10.0
 _MAX_POLL_TIMEOUT_S = (2**31 - 1) // 1000  # epoll takes 32 bits of milliseconds.
 _Content = TypeVar("_Content")
@@ -33,11 +43,13 @@ _Content = TypeVar("_Content")
 class ModelFiles(Protocol):
     name: str
     identity: str  # Differs whenever the content of a file differs.
+    digests: FileDigests
 
     def has_file(self, file_name: str) -> bool:
         """Downloads nothing."""
 
-    def find_file(self, file_name: str) -> Path | None: ...
+    def find_file(self, file_name: str) -> Path | None:
+        """Return a path whose content belongs to `identity`, or None if the model has no such file."""
 
 
 class _Commit(msgspec.Struct):
@@ -58,6 +70,8 @@ class HubFiles:
         with _translate_hub_errors(f"model.name {repository!r} is not a directory, and its lookup on the Hub failed"):
             self._commit = _resolve_revision(repository, revision or "main")
         self.identity = self._commit.sha
+        self.digests = FileDigests()
+        self._expected_digests: dict[str, str | None] = {}
 
     def has_file(self, file_name: str) -> bool:
         return file_name in self._commit.file_names
@@ -65,44 +79,77 @@ class HubFiles:
     def find_file(self, file_name: str) -> Path | None:
         if not self.has_file(file_name):
             return None
+        download_file = functools.partial(hf_hub_download, self.name, file_name, revision=self._commit.sha)
         with _translate_hub_errors(f"cannot download {file_name} of the model {self.name!r}"):
-            return Path(hf_hub_download(self.name, file_name, revision=self._commit.sha))
+            if self._is_intact(file_name, path := Path(download_file())):
+                return path
+        with _translate_hub_errors(f"{path} differs from the Hub's checksum, and a new download failed"):
+            if not self._is_intact(file_name, path := Path(download_file(force_download=True))):
+                raise ValueError("its checksum differs too")
+        return path
+
+    def _is_intact(self, file_name: str, path: Path) -> bool:
+        if file_name not in self._expected_digests:
+            self._expected_digests[file_name] = self._find_expected_digest(file_name, path)
+        return (digest := self._expected_digests[file_name]) is None or self.digests.has_digest(path, digest)
+
+    def _find_expected_digest(self, file_name: str, path: Path) -> str | None:
+        """The Hub's ETag is the file's digest, and the cache links `path` to a blob of that name.
+
+        A copy of the cache may lack the links, so the digest is also recorded. None means that no source has it.
+        """
+        record_path = _list_commit_paths(self.name, self._commit.sha)[0].with_name("digests") / file_name
+        url = hf_hub_url(self.name, file_name, revision=self._commit.sha)
+        sources: list[Callable[[], str]] = [
+            lambda: path.readlink().name,
+            record_path.read_text,
+            lambda: get_hf_file_metadata(url, timeout=_HUB_TIMEOUT_S).etag,
+        ]
+        for read_digest in sources:
+            with contextlib.suppress(Exception):  # As in `_translate_hub_errors`.
+                if DIGEST_PATTERN.fullmatch(digest := read_digest()):
+                    with contextlib.suppress(OSError):  # The cache may be read-only.
+                        _replace_file(record_path, digest.encode())
+                    return digest
+        return None
 
 
 class DirectoryFiles:
-    """Hashes the files once, and refuses a file that has changed since."""
+    """Hashes the files at first, and refuses a file whose content has changed since."""
 
     def __init__(self, directory: Path) -> None:
         self.name = str(directory)
+        self.digests = FileDigests()
         self._directory = directory
-        self._versions: dict[str, tuple[int, int, int] | None] = {}
         file_names = [CONFIG_FILE, GENERATION_CONFIG_FILE, WEIGHT_INDEX_FILE, TOKENIZER_FILE, *OPTIONAL_TOKENIZER_FILES]
-        digest = hashlib.sha256()
-        try:
-            for file_name in [*file_names, *sorted(path.name for path in directory.glob("*.safetensors"))]:
-                if version := self._read_version(file_name):
-                    self._versions[file_name] = version
-                    with (directory / file_name).open("rb") as file:
-                        digest.update(file_name.encode() + hashlib.file_digest(file, "sha256").digest())
-        except OSError as error:
-            raise UsageError(f"cannot read {error.filename}: {error.strerror}") from error
-        self.identity = digest.hexdigest()
+        file_names += sorted(path.name for path in directory.glob("*.safetensors"))
+        self._expected_digests = digests = {
+            file_name: digest
+            for file_name in [*file_names, *TEMPLATE_FILES.values()]
+            if (digest := self._compute_digest(file_name))
+        }
+        # A request stores its prompt as token ids, so the identity does not need the `tool_use` template.
+        parts = (name.encode() + bytes.fromhex(digests[name]) for name in file_names if name in digests)
+        self.identity = hashlib.sha256(b"".join(parts)).hexdigest()
 
     def has_file(self, file_name: str) -> bool:
-        return file_name in self._versions
+        return file_name in self._expected_digests
 
     def find_file(self, file_name: str) -> Path | None:
+        if not self.has_file(file_name):
+            return None
         path = self._directory / file_name
-        if self._read_version(file_name) != self._versions.get(file_name):
+        if self._compute_digest(file_name) != self._expected_digests[file_name]:
             raise UsageError(f"{path} changed after this process computed the model fingerprint: restart the process")
-        return path if file_name in self._versions else None
+        return path
 
-    def _read_version(self, file_name: str) -> tuple[int, int, int] | None:
+    def _compute_digest(self, file_name: str) -> str | None:
         try:
-            status = (self._directory / file_name).stat()
+            return self.digests.compute_digest(self._directory / file_name)
         except FileNotFoundError:
             return None
-        return status.st_ino, status.st_size, status.st_ctime_ns
+        except OSError as error:
+            raise UsageError(f"cannot read {self._directory / file_name}: {error.strerror}") from error
 
 
 def open_model_files(name: str, revision: str | None) -> ModelFiles:

@@ -54,23 +54,23 @@ class MaskScheduler:
         executor = self._slow_executor if masks.is_slow or masks.matcher is None else self._quick_executor
         masks.next_mask = executor.submit(self._compute_mask, masks)
 
-    def _compute_mask(self, masks: SequenceMasks) -> bytes:
+    def _compute_mask(self, masks: SequenceMasks, is_replay_exact: bool = False) -> bytes:
         matcher, token_ids = masks.matcher, masks.token_ids
         is_new = matcher is None
         if matcher is None:
             matcher = masks.matcher = create_matcher(self._tokenizer, masks.grammar)
             masks.cached_work_s = 0.0
-            replay_tokens(matcher, token_ids[:-1])
+            replay_tokens(matcher, token_ids[:-1], is_replay_exact)
         started_at = time.thread_time()
         matcher.consume_tokens(token_ids[-1:])
         mask: bytes = matcher.compute_bitmask()
         self._record_work(masks, time.thread_time() - started_at)
         if not matcher.is_error():
             return mask
-        if is_new:
+        if is_replay_exact or not token_ids:
             raise ValueError(f"the grammar's matcher failed with {matcher.stop_reason()}")
         masks.matcher = None  # The limit on lexer states counts those of earlier masks too.
-        return self._compute_mask(masks)
+        return self._compute_mask(masks, is_replay_exact=is_new)
 
     def _record_work(self, masks: SequenceMasks, work_s: float) -> None:
         masks.is_slow = work_s > SLOW_MASK_S

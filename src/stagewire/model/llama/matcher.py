@@ -30,12 +30,15 @@ def create_matcher(tokenizer: LLTokenizer, grammar: str, fuel: int = _STAGE_FUEL
     return LLMatcher(tokenizer, grammar, log_level=0, limits=limits)
 
 
-def replay_tokens(matcher: LLMatcher, token_ids: list[int]) -> None:
+def replay_tokens(matcher: LLMatcher, token_ids: list[int], is_exact: bool) -> None:
+    """If `is_exact`, repeat each mask of the original run, so that no step needs more fuel than it did then."""
     for index, token_id in enumerate(token_ids):
-        if index % _TOKENS_PER_MASK == 0:
+        if is_exact or index % _TOKENS_PER_MASK == 0:
             matcher.compute_bitmask()
         matcher.consume_token(token_id)
         time.sleep(0)  # Unlike a mask, a token is consumed with the GIL held.
+    if is_exact:
+        matcher.compute_bitmask()
 
 
 def unpack_mask(bitmask: bytes, token_count: int) -> np.ndarray:

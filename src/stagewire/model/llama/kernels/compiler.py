@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import fcntl
 import functools
 import hashlib
 import os
@@ -12,6 +11,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Annotated, Any, TypeVar, cast
 
+import filelock
 import llvmlite
 import numba
 from numba import types
@@ -26,6 +26,8 @@ BytePointer = Annotated[Pointer, types.int8]
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _OPTIONS = {"error_model": "numpy", "_nrt": False}  # No exceptions and no allocation, so nothing needs the GIL.
+LOCK_TIMEOUT_S = 10.0  # About the time in which a process compiles all kernels itself.
+_blocked_directories: set[Path] = set()  # A paused process may hold their locks, so later kernels do not wait again.
 
 
 def inline(function: _Function) -> _Function:
@@ -64,7 +66,7 @@ def _convert_annotations(owner: Any) -> list[Any]:
 @functools.cache
 def _compile_function(function: Callable[..., None]) -> Any:
     signature = types.void(*_convert_annotations(function))
-    # An unusable cache costs only time: the directory may be read-only or full, or a power loss truncated a file.
+    # An unusable cache costs only time: the directory may be read-only, full or locked, or a file truncated.
     with contextlib.suppress(Exception), _lock_cache_directory() as directory:
         try:
             return numba.cfunc(signature, cache=True, **_OPTIONS)(function)
@@ -87,8 +89,12 @@ def _lock_cache_directory() -> Iterator[Path]:
     root = os.environ.get("NUMBA_CACHE_DIR") or os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache"
     directory = Path(root, "stagewire", "kernels", digest.hexdigest()[:16])
     directory.mkdir(parents=True, exist_ok=True)
-    with (directory / "lock").open("w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
+    try:
+        lock = filelock.FileLock(directory / "lock").acquire(0 if directory in _blocked_directories else LOCK_TIMEOUT_S)
+    except filelock.Timeout:
+        _blocked_directories.add(directory)
+        raise
+    with lock:
         previous_directory, numba.config.CACHE_DIR = numba.config.CACHE_DIR, str(directory)
         try:
             yield directory

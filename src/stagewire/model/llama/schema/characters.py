@@ -15,8 +15,13 @@ _UNESCAPED: Ranges = ((0x20, 0x21), (0x23, 0x5B), (0x5D, 0xD7FF), (0xE000, sys.m
 _BASIC_PLANE: Ranges = ((0, 0xD7FF), (0xE000, 0xFFFF))
 _SHORT_ESCAPES = {'"': '"', "\\": r"\\", "/": r"\/", "\b": "b", "\f": "f", "\n": "n", "\r": "r", "\t": "t"}
 _ASCII_COUNT = 128
-_ASCII_CLASSES = {r"\d": "[0-9]", r"\D": "[^0-9]", r"\w": "[0-9A-Za-z_]", r"\W": "[^0-9A-Za-z_]", "|": r"\|"}
-_CLASS_ITEM = re.compile(r"\\[ux]\{(\w+)\}|\\.|\|", re.DOTALL)
+_SPACES = r"\t-\r\p{Zs}\u2028\u2029\ufeff"
+_ECMASCRIPT_ITEMS = {
+    **{r"\d": "[0-9]", r"\w": "[0-9A-Za-z_]", r"\s": f"[{_SPACES}]"},
+    **{r"\D": "[^0-9]", r"\W": "[^0-9A-Za-z_]", r"\S": f"[^{_SPACES}]"},
+    **{character: "\\" + character for character in "|&~["},  # The regex library reads these as set operations.
+}
+_CLASS_ITEM = re.compile(r"\\[ux]\{(\w+)\}|\\.|\[:\w+:\]|[|&~]|(?<=.)\[", re.DOTALL)
 
 
 def format_characters(ranges: Ranges) -> str:
@@ -43,7 +48,7 @@ def find_class_ranges(expression: str, flags: str) -> Ranges:
     r"""Return the characters of a class. As in ECMAScript, `\d` and `\w` are ASCII. Raises `regex.error`."""
     is_ascii = is_ascii_class(expression)
     expression = _CLASS_ITEM.sub(
-        lambda match: rf"\U{match[1]:0>8}" if match[1] else _ASCII_CLASSES.get(match[0], match[0]), expression
+        lambda match: rf"\U{match[1]:0>8}" if match[1] else _ECMASCRIPT_ITEMS.get(match[0], match[0]), expression
     )
     pattern = regex.compile(f"(?{flags}-f:{expression})+", regex.V1, cache_pattern=False)
     text = _join_code_points(_ASCII_COUNT + 1 if is_ascii else sys.maxunicode + 1)

@@ -10,9 +10,9 @@ from typing import Any, TypeVar
 from msgspec import UNSET
 
 from stagewire.model.chat import JsonObject
-from stagewire.model.llama.schema.containers import MAX_EARLY_KEYS, ContainerRules, ObjectMembers
+from stagewire.model.llama.schema.containers import MAX_TRACKED_KEYS, ContainerRules, ObjectMembers
 from stagewire.model.llama.schema.document import Node, Schema, SchemaDocument
-from stagewire.model.llama.schema.formats import FORMAT_PATTERNS
+from stagewire.model.llama.schema.formats import FORMAT_PATTERNS, MAX_HOSTNAME_LENGTH
 from stagewire.model.llama.schema.numbers import NumberTerminals
 from stagewire.model.llama.schema.rules import RuleSet, SchemaError, UnsupportedKeywordError
 from stagewire.model.llama.schema.strings import StringTerminals
@@ -197,7 +197,8 @@ class SchemaCompiler:
     def _define_format(self, name: str) -> str:
         if name not in FORMAT_PATTERNS:
             raise UnsupportedKeywordError(f"the `format` {name!r} is not supported")
-        return self._strings.define_pattern(FORMAT_PATTERNS[name])
+        terminal = self._strings.define_pattern(FORMAT_PATTERNS[name])
+        return f"{terminal} & {self._strings.define_length(0, MAX_HOSTNAME_LENGTH)}" if name == "hostname" else terminal
 
     def _intersect_parts(self, parts: list[str], plain_parts: list[str], has_pattern: bool) -> str | None:
         """If the intersection is too expensive and the schema is not strict, only `plain_parts` apply."""
@@ -218,8 +219,7 @@ class SchemaCompiler:
         return self._containers.format_array(items, min_count, _find_minimum(node.max_items for node in branch))
 
     def _compile_object(self, branch: Branch) -> str | None:
-        expects_other_keys = any(node.additional_properties is not UNSET or node.pattern_properties for node in branch)
-        strings, members = self._strings, ObjectMembers(max_early_count=MAX_EARLY_KEYS if expects_other_keys else 0)
+        strings, members = self._strings, ObjectMembers()
         required = dict.fromkeys(name for node in branch for name in node.required)
         names = dict.fromkeys([*(name for node in branch for name in node.properties), *required])
         patterns = {
@@ -245,7 +245,15 @@ class SchemaCompiler:
                 members.undeclared.append((key, value))
         min_count = max((node.min_properties for node in branch), default=0)
         max_count = _find_minimum(node.max_properties for node in branch)
-        return self._containers.format_object(members, min_count, max_count)
+        expression = self._containers.format_object(members, min_count, max_count)
+        if expression and min_count > len(members.required) + 1 and members.can_repeat_keys:
+            self._document.report_unsupported(
+                UnsupportedKeywordError(
+                    "`minProperties` above one more than `required` needs `additionalProperties: false` and at most "
+                    f"{MAX_TRACKED_KEYS} `properties`, because other keys may repeat"
+                )
+            )
+        return expression
 
     def _split_keys(self, parts: list[str], patterns: list[tuple[str, str]]) -> list[tuple[str, dict[str, bool]]]:
         """Partition the keys that match `parts` by the patterns that they match."""

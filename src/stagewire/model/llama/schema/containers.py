@@ -21,8 +21,10 @@ class ObjectMembers(msgspec.Struct):
     required: list[Member] = []
     optional: list[Member] = []
     undeclared: list[Member] = []  # Each key stands for many names.
-    # Of the undeclared keys before the last required key. A model that may begin with its own keys answers in those.
-    max_early_count: int = 0
+
+    @property
+    def can_repeat_keys(self) -> bool:
+        return bool(self.undeclared) or len(self.required) + len(self.optional) > MAX_TRACKED_KEYS
 
 
 class ContainerRules:
@@ -93,7 +95,7 @@ class ContainerRules:
                 ([member], f"{rest_rule if index < len(required) else count_rule}::set_bit({index})", condition)
             )
         choices.append((untracked, f"{count_rule}::_", has_room))
-        is_allowed = f"and({has_room}, or({is_complete}, lt({_EARLY_COUNT}, {members.max_early_count})))"
+        is_allowed = f"and({has_room}, or({is_complete}, lt({_EARLY_COUNT}, {MAX_EARLY_KEYS})))"
         choices.append((members.undeclared, f"{count_rule}::incr({_EARLY_COUNT})", is_allowed))
         alternatives = [
             f"{key} {self._colon} {value} {rest} %if {condition}"

@@ -1,7 +1,7 @@
 """Reads one JSON schema into typed nodes, and resolves its references."""
 
 from typing import Annotated, Any, Literal
-from urllib.parse import unquote
+from urllib.parse import unquote, urljoin
 
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
@@ -18,6 +18,8 @@ _UNSUPPORTED_KEYWORDS = (
     *("uniqueItems", "contains", "propertyNames", "not", "if", "dependencies", "dependentRequired"),
     *("dependentSchemas", "unevaluatedItems", "unevaluatedProperties", "$dynamicRef", "$recursiveRef"),
 )
+_SCHEMA_MAP_KEYWORDS = ("properties", "patternProperties", "$defs", "definitions")
+_VALUE_KEYWORDS = ("const", "enum", "default", "examples")
 
 
 class Node(msgspec.Struct, rename="camel", eq=False):
@@ -63,9 +65,8 @@ class SchemaDocument:
 
     def __init__(self, root: JsonObject, is_strict: bool) -> None:
         self.is_strict = is_strict
-        self._targets: dict[str, Any] = {}
-        self._index_targets(root)
-        self._targets[""] = root
+        self._targets: dict[str, Any] = {"": root}  # By URI.
+        self._index_targets(root, "")
 
     def report_unsupported(self, error: UnsupportedKeywordError) -> None:
         if self.is_strict:
@@ -91,7 +92,7 @@ class SchemaDocument:
         base, _, fragment = reference.partition("#")
         try:
             is_anchor = fragment[:1] not in ("", "/")
-            target = self._targets[f"#{fragment}" if is_anchor else base]
+            target = self._targets[reference if is_anchor else base]
             for part in unquote(fragment).split("/")[1:]:
                 target = target[int(part) if isinstance(target, list) else part.replace("~1", "/").replace("~0", "~")]
         except (LookupError, TypeError, ValueError):
@@ -101,11 +102,27 @@ class SchemaDocument:
         self.report_unsupported(UnsupportedKeywordError(f"the `$ref` {reference!r} is not in the schema"))
         return True
 
-    def _index_targets(self, value: object) -> None:
+    def _index_targets(self, value: object, base_uri: str) -> None:
+        """Also makes each `$ref` independent of the `$id` that encloses it, in place."""
         if isinstance(value, dict):
             for keyword, prefix in (("$id", ""), ("$anchor", "#")):
                 if isinstance(name := value.get(keyword), str):
-                    self._targets.setdefault(prefix + name.removesuffix("#"), value)
-            value = list(value.values())
+                    uri = _join_uris(base_uri, prefix + name.removesuffix("#"))
+                    self._targets.setdefault(uri, value)
+                    base_uri = uri.partition("#")[0]
+            if isinstance(reference := value.get("$ref"), str):
+                value["$ref"] = _join_uris(base_uri, reference)
+            value = [
+                list(item.values()) if keyword in _SCHEMA_MAP_KEYWORDS and isinstance(item, dict) else item
+                for keyword, item in value.items()
+                if keyword not in _VALUE_KEYWORDS
+            ]
         for item in value if isinstance(value, list) else ():
-            self._index_targets(item)
+            self._index_targets(item, base_uri)
+
+
+def _join_uris(base_uri: str, reference: str) -> str:
+    try:
+        return base_uri + reference if reference.startswith("#") else urljoin(base_uri, reference)
+    except ValueError:
+        return reference

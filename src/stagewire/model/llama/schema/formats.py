@@ -1,10 +1,14 @@
 """The `pattern` that enforces each supported `format`."""
 
-_LEAP_YEAR = r"(\d\d(0[48]|[2468][048]|[13579][26])|([02468][048]|[13579][26])00)"
+MAX_HOSTNAME_LENGTH = 253
+# Most validators and date libraries reject the year 0000 and leap seconds.
+_YEAR = r"([1-9]\d{3}|0[1-9]\d\d|00[1-9]\d|000[1-9])"
+_MULTIPLE_OF_4 = "(0[48]|[2468][048]|[13579][26])"
+_LEAP_YEAR = rf"(\d\d{_MULTIPLE_OF_4}|{_MULTIPLE_OF_4}00)"
 _DAY = r"(0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31"
-_DATE = rf"(\d{{4}}-({_DAY})|{_LEAP_YEAR}-02-29)"
+_DATE = rf"({_YEAR}-({_DAY})|{_LEAP_YEAR}-02-29)"
 _HOUR_AND_MINUTE = r"([01]\d|2[0-3]):[0-5]\d"
-_TIME = rf"{_HOUR_AND_MINUTE}:([0-5]\d|60)(\.\d{{1,40}})?([Zz]|[+-]{_HOUR_AND_MINUTE})"
+_TIME = rf"{_HOUR_AND_MINUTE}:[0-5]\d(\.\d{{1,40}})?([Zz]|[+-]{_HOUR_AND_MINUTE})"
 _DURATION_TIME = r"T(\d+H(\d+M)?(\d+S)?|\d+M(\d+S)?|\d+S)"
 _LABEL = r"[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?"
 _HOSTNAME = rf"{_LABEL}(\.{_LABEL})*"

@@ -20,7 +20,8 @@ MAX_PATTERN_CHARACTERS = 4096
 _MAX_GROUP_DEPTH = 32
 _ASCII_CLASS_WORK = 200
 _UNICODE_CLASS_WORK = 20_000
-_WORD = re.compile(r"\w+", re.ASCII)
+_LINE_CHARACTERS: Ranges = ((0, 9), (11, 12), (14, 0x2027), (0x202A, 0x10FFFF))  # `.` in ECMAScript.
+_NEVER_ESCAPED = re.compile(r"[\w !#$%()*,.:;?@\[\]^{|}~-]", re.ASCII)  # Some encoders escape the characters of HTML.
 _LITERAL_PIECE = re.compile(r"\w+|\W", re.ASCII)
 _FLAGS = re.compile(r"\(\?([isu]+)\)")
 _GROUP_START = re.compile(r"\((?:\?P?<\w+>|\?([is]*):)?")
@@ -63,10 +64,12 @@ class StringTerminals:
         return self._define_string(format_repetition(self._any_character, min_length, max_length))
 
     def define_literals(self, texts: Iterable[str], *, has_word_escapes: bool = False) -> str:
-        """No encoder escapes an ASCII letter, digit or `_`. A model that prefers another word would, if it could."""
+        """No encoder escapes most of printable ASCII. A model that prefers another word would, if it could."""
 
         def format_piece(piece: str) -> str:
-            return f'"{piece}"' if _WORD.match(piece) and not has_word_escapes else self._define_class(piece, "")
+            return (
+                f'"{piece}"' if _NEVER_ESCAPED.match(piece) and not has_word_escapes else self._define_class(piece, "")
+            )
 
         pieces = (text if has_word_escapes else _LITERAL_PIECE.findall(text) for text in texts)
         return self._define_string(join_alternatives(" ".join(map(format_piece, items)) or '""' for items in pieces))
@@ -125,8 +128,10 @@ class StringTerminals:
                 if not items or _QUANTIFIER.fullmatch(tokens[0]):
                     raise UnsupportedKeywordError("a `pattern` has a quantifier with nothing to repeat")
                 items[-1] = self._repeat_item(items[-1], match)
-            elif _CLASS.fullmatch(token):
-                items.append(self._define_class("(?:.)" if token == "." else token, flags))
+            elif token == ".":
+                items.append(self._any_character if "s" in flags else self._define_characters(_LINE_CHARACTERS))
+            elif _CLASS.fullmatch(token) and "--" not in _ESCAPE.sub("_", token):  # Dialects differ on `--`.
+                items.append(self._define_class(token, flags))
             else:
                 raise UnsupportedKeywordError(f"`{token}` in a `pattern` is not supported")
         raise UnsupportedKeywordError("a `pattern` has an unmatched `(`")

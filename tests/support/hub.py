@@ -1,0 +1,44 @@
+"""A local stand-in for the Hugging Face Hub, with one repository."""
+
+import contextlib
+import hashlib
+import http.server
+import json
+import threading
+
+
+class HubHandler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.wfile.write(self.do_HEAD())
+
+    def do_HEAD(self):
+        commits, path = self.server.commits, self.path.partition("?")[0]
+        commit = next((commit for commit in commits if commit in path), [*commits][-1])
+        if path.startswith("/api/"):
+            siblings = [{"rfilename": name} for name in commits[commit]]
+            body = json.dumps({"id": "owner/model", "sha": commit, "siblings": siblings}).encode()
+        else:
+            body = commits[commit][path.rpartition("/")[2]]
+        is_large = path.endswith(".safetensors")
+        digest = hashlib.sha256(body) if is_large else hashlib.sha1(b"blob %d\0%b" % (len(body), body))
+        self.send_response(200)
+        self.send_header("X-Repo-Commit", commit)
+        self.send_header("ETag", f'"{digest.hexdigest()}"')
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        return body
+
+    def log_message(self, *arguments):
+        pass
+
+
+@contextlib.contextmanager
+def serve_hub(commits):
+    """`commits` has the files of each commit, and `main` is its last. Yields the variables that select this Hub."""
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), HubHandler) as server:
+        server.commits = commits
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield {"HF_ENDPOINT": f"http://127.0.0.1:{server.server_port}", "NO_PROXY": "127.0.0.1"}
+        finally:
+            server.shutdown()
