@@ -6,6 +6,8 @@ from stagewire.config import ModelConfig
 from stagewire.errors import UsageError
 from stagewire.model.interface import ModelBackend
 
+# `NAME@COMMIT`, for a model without `revision`. A node sets it when it restarts with the commit of its cluster.
+COMMIT_VARIABLE = "STAGEWIRE_MODEL_COMMIT"
 BUILTIN_BACKENDS = {
     "synthetic": "stagewire.model.synthetic:SyntheticBackend",
     "transformers": "stagewire.model.llama.backend:TransformersBackend",

@@ -8,7 +8,7 @@ from stagewire.errors import UsageError
 from stagewire.model.block_pool import create_block, release_free_memory
 from stagewire.model.interface import KvBlock, StageModel
 from stagewire.model.llama.architecture import ACTIVATION_TYPE, parse_architecture
-from stagewire.model.llama.files import CONFIG_FILE, open_model_files, read_json_file, require_file
+from stagewire.model.llama.files import CONFIG_FILE, HubFiles, open_model_files, read_json_file, require_file
 from stagewire.model.llama.fingerprint import Fingerprints
 from stagewire.model.llama.kv_cache import KvLayout
 from stagewire.model.llama.tokenizer import TransformersTokenizer
@@ -26,6 +26,7 @@ class TransformersBackend:
         )
         self._stage_layers = architecture.split_layers(config.stage_count)
         self.model_id = config.name
+        self.hub_commit = self._files.identity if isinstance(self._files, HubFiles) else None
         self._weight_format = config.weight_format
         self.activation_bytes = architecture.hidden_size * ACTIVATION_TYPE.itemsize
         self.kv_bytes_per_token = KvLayout(architecture, max(map(len, self._stage_layers))).row_bytes

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import hashlib
 import logging
+import os
 import secrets
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -21,6 +22,7 @@ from huggingface_hub import (
 from huggingface_hub.utils.tqdm import disable_progress_bars
 
 from stagewire.errors import UsageError
+from stagewire.model.backends import COMMIT_VARIABLE
 from stagewire.model.llama.file_digests import DIGEST_PATTERN, FileDigests
 
 CONFIG_FILE = "config.json"
@@ -35,6 +37,7 @@ OPTIONAL_TOKENIZER_FILES = (
     "chat_template.jinja",
 )
 TEMPLATE_FILES = {"default": "chat_template.jinja", "tool_use": "additional_chat_templates/tool_use.jinja"}
+_DEFAULT_RECORD_NAME = ".default"  # No Git revision begins with a dot.
 _HUB_TIMEOUT_S = 10.0
 _MAX_POLL_TIMEOUT_S = (2**31 - 1) // 1000  # epoll takes 32 bits of milliseconds.
 _Content = TypeVar("_Content")
@@ -68,7 +71,7 @@ class HubFiles:
         constants.HF_HUB_DOWNLOAD_TIMEOUT = min(constants.HF_HUB_DOWNLOAD_TIMEOUT, _MAX_POLL_TIMEOUT_S)
         self.name = repository
         with _translate_hub_errors(f"model.name {repository!r} is not a directory, and its lookup on the Hub failed"):
-            self._commit = _resolve_revision(repository, revision or "main")
+            self._commit = _resolve_revision(repository, revision) if revision else _select_default_commit(repository)
         self.identity = self._commit.sha
         self.digests = FileDigests()
         self._expected_digests: dict[str, str | None] = {}
@@ -179,18 +182,40 @@ def _resolve_revision(repository: str, revision: str) -> _Commit:
     try:
         model = model_info(repository, revision=revision, timeout=_HUB_TIMEOUT_S)
     except Exception:
-        for path in _list_commit_paths(repository, revision):
-            with contextlib.suppress(UsageError):
-                return read_json_file(path, _Commit)
+        if commit := _read_commit(repository, revision):
+            return commit
         config_path = try_to_load_from_cache(repository, CONFIG_FILE, revision=revision)
         if not isinstance(config_path, str):
             raise
         snapshot = Path(config_path).parent
         return _Commit(snapshot.name, [str(path.relative_to(snapshot)) for path in snapshot.rglob("*")])
     commit = _Commit(model.sha, [file.rfilename for file in model.siblings])
+    _record_commit(repository, revision, commit)
+    return commit
+
+
+def _select_default_commit(repository: str) -> _Commit:
+    """Return the cluster's commit, or else the one last used here, so that a restart keeps the fingerprint."""
+    name, _, sha = os.environ.get(COMMIT_VARIABLE, "").rpartition("@")
+    if name != repository and (commit := _read_commit(repository, _DEFAULT_RECORD_NAME)):
+        return commit
+    revision = sha if name == repository else "main"
+    commit = _read_commit(repository, revision) or _resolve_revision(repository, revision)
+    if _read_commit(repository, revision):  # Otherwise `commit` lists only the files of a cache, which may lack some.
+        _record_commit(repository, _DEFAULT_RECORD_NAME, commit)
+    return commit
+
+
+def _read_commit(repository: str, revision: str) -> _Commit | None:
+    for path in _list_commit_paths(repository, revision):
+        with contextlib.suppress(UsageError):
+            return read_json_file(path, _Commit)
+    return None
+
+
+def _record_commit(repository: str, revision: str, commit: _Commit) -> None:
     with contextlib.suppress(OSError):  # The cache may be read-only.
         _replace_file(_list_commit_paths(repository, revision)[0], msgspec.json.encode(commit))
-    return commit
 
 
 def _list_commit_paths(repository: str, revision: str) -> list[Path]:
