@@ -22,3 +22,7 @@ class UnavailableError(EntryError):
 
 class RequestNotFoundError(EntryError):
     """The request is unknown, has expired or belongs to another API key (HTTP 404)."""
+
+
+class RequestErasedError(RequestNotFoundError):
+    """The request has a tombstone."""

@@ -11,7 +11,7 @@ from stagewire import VERSION_TAG
 from stagewire.actor import ActorSystem
 from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from stagewire.entry.errors import RequestErasedError, RequestNotFoundError, UnavailableError
 from stagewire.entry.models import ServedModel, is_model_changing
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.request_log.copies import (
@@ -349,7 +349,7 @@ class EntryService:
 
 def _check_not_erased(copy: RequestCopy) -> None:
     if copy.is_tombstone:
-        raise _create_not_found_error(copy.request_id)
+        raise RequestErasedError("request_not_found", f"the request {copy.request_id!r} has been erased")
 
 
 def _check_owner(record: RequestRecord, owner: str) -> None:
