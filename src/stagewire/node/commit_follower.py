@@ -55,7 +55,7 @@ def select_commit(records: Iterable[MemberRecord], model_name: str) -> ServedCom
 
 
 async def follow_cluster_commit(node: Node) -> str | None:
-    """If `node` must restart with another commit, request its drain and return that commit.
+    """If `node` must restart with another commit, set `drain_requested` and return that commit.
 
     Returns None once the node's own commit is the cluster's and has a pipeline's nodes, so no serving node restarts.
     """

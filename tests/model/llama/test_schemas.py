@@ -85,6 +85,8 @@ def create_wide_schema(count, is_required):
             ['{"p2": 1, "p0": 1}'],
             ['{"p0": 1, "p0": 1}'],
         ),
+        (dict.fromkeys(["maxLength", "maxItems", "maxProperties"], 2**53), ['"a"', "[1]", '{"a": 1}'], []),
+        ({"maxProperties": 3000}, ['{"a": 1}'], []),
         ({"format": "duration"}, ['"P1Y2DT3S"', '"P2W"'], ['"P"', '"PT"']),
         ({"format": "email"}, ['"a.b+c@d-e.org"'], ['"a..b@c"']),
         ({"format": "ipv6"}, ['"::"', '"1::2:3"', '"::ffff:1.2.3.4"'], ['"1::2::3"', '"1:2:3:4:5:6:7"']),
@@ -132,7 +134,15 @@ def test_model_can_write_exactly_the_allowed_values(model, schema, allowed_texts
 
 @pytest.mark.parametrize(
     "unsupported",
-    [{"uniqueItems": True}, {"format": "phone"}, {"pattern": "(?=a)"}, {"$ref": "#/absent"}, {"maxItems": "many"}],
+    [
+        {"uniqueItems": True},
+        {"format": "phone"},
+        {"pattern": "(?=a)"},
+        {"$ref": "#/absent"},
+        {"maxItems": "many"},
+        {"minLength": 2**53},
+        {"minProperties": 3000},
+    ],
 )
 def test_tool_that_is_not_strict_loses_only_the_unsupported_keyword(model, unsupported):
     tags = {"type": ["array", "string"], "items": STRING, **unsupported}

@@ -11,7 +11,7 @@ from msgspec import UNSET
 
 from stagewire.model.chat import JsonObject
 from stagewire.model.llama.schema.containers import MAX_TRACKED_KEYS, ContainerRules, ObjectMembers
-from stagewire.model.llama.schema.document import Node, Schema, SchemaDocument
+from stagewire.model.llama.schema.document import MAX_REPETITIONS, Node, Schema, SchemaDocument
 from stagewire.model.llama.schema.formats import FORMAT_PATTERNS, MAX_HOSTNAME_LENGTH
 from stagewire.model.llama.schema.numbers import NumberTerminals
 from stagewire.model.llama.schema.rules import RuleSet, SchemaError, UnsupportedKeywordError
@@ -295,7 +295,7 @@ def _list_member_schemas(branch: Branch, name: str | None, matches: dict[str, bo
 
 
 def _find_minimum(limits: Iterable[int | None]) -> int | None:
-    return min((limit for limit in limits if limit is not None), default=None)
+    return min((limit for limit in limits if limit is not None and limit < MAX_REPETITIONS), default=None)
 
 
 def _convert_number(value: int | float) -> Decimal:

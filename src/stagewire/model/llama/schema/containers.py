@@ -2,7 +2,7 @@
 
 import msgspec
 
-from stagewire.model.llama.schema.rules import RuleSet, SchemaError, format_repetition
+from stagewire.model.llama.schema.rules import RuleSet, format_repetition
 
 # With unlimited whitespace, a model can fill `max_tokens` with it.
 _SPACE = r"[ \t]?(\r?\n){0,2}( {0,64}|\t{0,16})"
@@ -59,8 +59,7 @@ class ContainerRules:
             return None
         if min_count > len(members.optional) and not members.undeclared:
             return None
-        if max(min_count, max_count or 0) > MAX_COUNTED_KEYS:
-            raise SchemaError(f"`minProperties` and `maxProperties` are supported up to {MAX_COUNTED_KEYS}")
+        max_count = max_count and min(max_count, MAX_COUNTED_KEYS)
         if max_count == 0:
             members = ObjectMembers(required)
         alternatives = [self._close_object] * is_empty_allowed

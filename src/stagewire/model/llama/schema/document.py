@@ -7,11 +7,14 @@ import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
 from stagewire.model.chat import JsonObject
+from stagewire.model.llama.schema.containers import MAX_COUNTED_KEYS
 from stagewire.model.llama.schema.rules import SchemaError, UnsupportedKeywordError
 
 Schema = JsonObject | bool
 TypeName = Literal["null", "boolean", "integer", "number", "string", "array", "object"]
+MAX_REPETITIONS = 2**31 - 1  # llguidance's limit. No answer has that many characters.
 _Count = Annotated[int, Meta(ge=0)]
+_MinCount = Annotated[int, Meta(ge=0, le=MAX_REPETITIONS)]
 
 # The other keywords of the standard that constrain a value. Any further keyword is an annotation.
 _UNSUPPORTED_KEYWORDS = (
@@ -38,20 +41,20 @@ class Node(msgspec.Struct, rename="camel", eq=False):
     exclusive_minimum: bool | int | float = False  # Draft 4 has a flag.
     exclusive_maximum: bool | int | float = False
     multiple_of: int | float | None = None
-    min_length: _Count = 0
+    min_length: _MinCount = 0
     max_length: _Count | None = None
     pattern: str | None = None
     format: str | None = None
     prefix_items: list[Schema] = []
     items: Schema | list[Schema] = True
     additional_items: Schema = True
-    min_items: _Count = 0
+    min_items: _MinCount = 0
     max_items: _Count | None = None
     properties: dict[str, Schema] = {}
     pattern_properties: dict[str, Schema] = {}
     additional_properties: Schema | UnsetType = UNSET
     required: list[str] = []
-    min_properties: _Count = 0
+    min_properties: Annotated[int, Meta(ge=0, le=MAX_COUNTED_KEYS)] = 0
     max_properties: _Count | None = None
 
     def list_item_schemas(self) -> list[Schema]:
