@@ -1,11 +1,11 @@
-"""Measures a stage node's link to a peer with short trains of frames."""
+"""Measures a node's link to a peer with short trains of frames."""
 
 import asyncio
 import math
 
 from stagewire.actor import Actor, ActorAddress, ActorSystem, CallError, Message
 from stagewire.placement.messages import PROBER_ACTOR_ID, LinkRate, ProbeFrame, ProbeLink
-from stagewire.transport.interface import NodeId
+from stagewire.transport.interface import FULL_PACKET_PADDING, NodeId
 
 PROBE_LANE = 31
 PROBE_TIMEOUT_S = 3.0  # For one train. Covers a connection handshake over a 400 ms link.
@@ -34,7 +34,7 @@ class LinkProber(Actor):
         self.system.membership.merge_records([message.peer])
         peer = ActorAddress(message.peer.node_id, PROBER_ACTOR_ID)
         try:
-            await self._time_train(peer, frame_count=1)  # Includes the handshake.
+            await self._time_train(peer, frame_count=1, padding=FULL_PACKET_PADDING)  # Includes the handshake.
             return LinkRate(True, await self._measure_rate(peer) if message.is_rate_needed else None)
         except CallError:
             return LinkRate(False)
@@ -60,13 +60,13 @@ class LinkProber(Actor):
             await asyncio.sleep(elapsed_s)
         return max(rates) * len(self._payload) if rates else None
 
-    async def _time_train(self, peer: ActorAddress, frame_count: int) -> float:
+    async def _time_train(self, peer: ActorAddress, frame_count: int, padding: bytes = b"") -> float:
         """Return the seconds until `peer` has acknowledged `frame_count` frames."""
         clock = self.system.environment.clock
         started_at = clock.now()
         for _ in range(frame_count):
             self.send(peer, ProbeFrame(), self._payload, PROBE_LANE)
-        await self.call(peer, ProbeFrame(), ProbeFrame, PROBE_TIMEOUT_S, PROBE_LANE)
+        await self.call(peer, ProbeFrame(padding), ProbeFrame, PROBE_TIMEOUT_S, PROBE_LANE)
         return clock.now() - started_at
 
 

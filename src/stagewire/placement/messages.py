@@ -49,6 +49,8 @@ class LinkRate(Message, tag="link_rate"):
 class ProbeFrame(Message, tag="probe_frame"):
     """Carries the payload of a probe. Sent as a call it has none, and its reply acknowledges the earlier frames."""
 
+    padding: bytes = b""  # The reply repeats it.
+
 
 class SiteLinkGroups(Message, tag="site_link_groups"):
     """The result of the leader's survey, from which the other planners continue."""

@@ -33,6 +33,7 @@ class Prepared(EpochMessage, tag="prepared"):
     endorsements: list[Endorsement]
     releases: dict[NodeId, int]
     records: list[MemberRecord]
+    padding: bytes = b""
 
 
 class Refused(EpochMessage, tag="refused"):
@@ -42,8 +43,11 @@ class Refused(EpochMessage, tag="refused"):
 
 
 class Commit(EpochMessage, tag="commit"):
+    """Travels down the chain. The first stage also sends a padded copy to each member, which verifies that link."""
+
     members: list[ActorAddress]
     handshake_s: float = 0.0  # How long `Prepare` took, as a first estimate of the ring's round trip.
+    padding: bytes = b""
 
 
 class Stamp(msgspec.Struct, array_like=True, frozen=True):
@@ -63,7 +67,8 @@ class Heartbeat(EpochMessage, tag="heartbeat"):
     stamps: list[Stamp | None]
     interval_s: float  # Until the first stage sends the next heartbeat.
     report: RingReport
-    lease_count: int = 0  # The stages that have had a lease in this epoch. Returning heartbeats end a lapse.
+    # The stages that have had a lease and the first stage's own `Commit`. Returning heartbeats end a lapse.
+    lease_count: int = 0
     is_draining: bool = False
     # The fields of later releases, which every stage relays unchanged.
     extensions: dict[str, Any] = msgspec.field(default_factory=dict)

@@ -2,7 +2,9 @@
 
 from collections.abc import Callable
 
-from stagewire.actor import CONTROL_LANE, ActorAddress
+from msgspec.structs import replace
+
+from stagewire.actor import ActorAddress
 from stagewire.membership import MemberRecord
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.messages import BULK_LANES, DECODE_LANE
@@ -11,7 +13,7 @@ from stagewire.pipeline.wiring.endorsements import EndorsementLog
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.pipeline.wiring.leases import LeasePolicy
 from stagewire.pipeline.wiring.messages import Commit, EpochLeft, Heartbeat, Prepare, Prepared, Refused, Stamp
-from stagewire.transport.interface import NodeId, Timer
+from stagewire.transport.interface import FULL_PACKET_PADDING, NodeId, Timer
 
 OVERDUE_INTERVAL_COUNT = 2  # After this many intervals without a heartbeat, a stage probes its predecessor.
 
@@ -33,6 +35,7 @@ class WiringParticipant:
         self._peers: list[ActorAddress] = []  # The first stage, then the others that this stage sends to.
         self._lease_stamp: Stamp | None = None  # The last one that returned in the committed epoch.
         self._overdue_timer: Timer | None = None
+        self._verified_epoch = 0  # The latest in which the link from the first stage has carried full packets.
 
     def handle_prepare(self, sender: ActorAddress, prepare: Prepare) -> None:
         context = self._context
@@ -57,7 +60,10 @@ class WiringParticipant:
     def _send_prepared(self, prepare: Prepare, records: list[MemberRecord]) -> None:
         endorsements = self.endorsements.collect_endorsements(prepare.pipeline, self._clock.now())
         releases = dict(self.endorsements.releases)
-        prepared = Prepared(prepare.pipeline, prepare.epoch, len(prepare.path), endorsements, releases, records)
+        stage = len(prepare.path)
+        prepared = Prepared(
+            prepare.pipeline, prepare.epoch, stage, endorsements, releases, records, FULL_PACKET_PADDING
+        )
         self._actor.send(self._peers[0], prepared)
 
     def _forward_releases(self) -> None:
@@ -85,22 +91,26 @@ class WiringParticipant:
         if prepared is None or (commit.pipeline, commit.epoch) != (prepared.pipeline, prepared.epoch):
             return
         stage = len(prepared.path)
+        if sender == members[0]:
+            self._verified_epoch = commit.epoch
+            if stage > 1:
+                return
         self._fence.commit_wiring(commit.pipeline, stage, commit.epoch, members)
         self._unreleased_commit = commit
         self.lease_policy.record_round_trip(commit.handshake_s, self._clock.now())
-        if stage + 1 < len(members):
-            self._actor.send(members[stage + 1], commit)
         if stage == 0:
             for member in members[1:]:
                 self._add_peer(member)
-                self._actor.open_lane(member.node_id, CONTROL_LANE)
+                self._actor.send(member, replace(commit, padding=FULL_PACKET_PADDING))
+        elif stage + 1 < len(members):
+            self._actor.send(members[stage + 1], replace(commit, padding=b""))
         self._context.registry.record_commit(str(self.name), commit.epoch)
 
     def accept_heartbeat(self, wiring: Wiring, heartbeat: Heartbeat) -> None:
         """Renew the lease from this stage's returned stamp, and add this stage's state to `heartbeat`."""
         if (stamp := heartbeat.stamps[wiring.stage]) is not None:
             self._renew_lease(wiring, stamp)
-        heartbeat.lease_count += wiring.has_started
+        heartbeat.lease_count += wiring.has_started and self._verified_epoch == wiring.epoch
         heartbeat.is_draining |= self.is_draining
         self._cancel_overdue_timer()
         self._overdue_timer = self._actor.call_later(
