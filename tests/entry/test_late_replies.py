@@ -59,3 +59,20 @@ def test_tombstone_on_one_store_causes_no_404():
         cluster.world.run_for(10)
         with pytest.raises(RequestNotFoundError):
             cluster.find_request(entry, request_id)
+
+
+def test_two_stores_that_are_gone_since_before_a_restart_do_not_block_a_later_request():
+    with EntryCluster().start() as cluster:
+        cluster.complete_requests(3)
+        cluster.world.run_for(2)
+        survivor, *others = cluster.entries
+        for entry in others:
+            entry.lose_power()
+        survivor = cluster.restart_entry(survivor)
+        for _ in others:
+            cluster.start_entry()
+        cluster.world.run_for(15)
+        cluster.accept_request(survivor, "request", max_tokens=200)
+        survivor.process.kill()
+        cluster.world.run_for(15)
+        cluster.verify_request(cluster.entries[0], "request")

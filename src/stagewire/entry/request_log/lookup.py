@@ -182,7 +182,8 @@ class Lookup:
     def _is_unsynced(self, reply: LookupReply, copy_count: int) -> bool:
         if reply.copy is None or reply.copy.is_tombstone or reply.driver is not None:
             return False
-        if len(set(reply.unsynced_stores) - self._replies.keys()) >= QUORUM_SIZE:
+        silent_stores = set(reply.unsynced_stores) - self._replies.keys()
+        if len(silent_stores) >= QUORUM_SIZE and not silent_stores.isdisjoint(reply.copy.holders):
             return True
         other_holders = set(reply.copy.holders).intersection(reply.roster) - {reply.store_id}
         return copy_count == 1 and bool(other_holders) and other_holders.issubset(reply.unsynced_stores)
