@@ -1,4 +1,4 @@
-"""Measures how long a request has had no usable pipeline since its last new token (I9)."""
+"""Measures how long a request has made no progress since its last new token (I9)."""
 
 from msgspec.structs import replace
 
@@ -17,7 +17,11 @@ def advance_checkpoint(checkpoint: Checkpoint, age_s: float) -> Checkpoint:
 
 
 class StallTimer:
-    """Its owner calls `record_interval` periodically. A reading includes the time since the last call."""
+    """Its owner calls `record_interval` periodically. A reading includes the time since the last call.
+
+    `recorded_s` is the time without a usable pipeline, which another entry node might avoid. `wasted_s` is the time in
+    which a pipeline had the request and did not advance it. Both count towards the timeout.
+    """
 
     def __init__(self, clock: Clock, timeout_s: float, checkpoint: Checkpoint) -> None:
         self.timeout_s = timeout_s
@@ -27,16 +31,16 @@ class StallTimer:
     @property
     def stalled_s(self) -> float:
         if not self.is_running:
-            return self.recorded_s
-        return self.recorded_s + min(self._clock.now() - self._recorded_at, MAX_OPEN_INTERVAL_S)
+            return self.recorded_s + self.wasted_s
+        return self.recorded_s + self.wasted_s + min(self._clock.now() - self._recorded_at, MAX_OPEN_INTERVAL_S)
 
     @property
     def has_expired(self) -> bool:
-        return self.recorded_s >= self.timeout_s + STALL_MARGIN_S
+        return self.recorded_s + self.wasted_s >= self.timeout_s + STALL_MARGIN_S
 
     def restore(self, checkpoint: Checkpoint) -> None:
         self.recorded_s, self.is_running = checkpoint.stalled_s, checkpoint.is_stalled
-        self._recorded_at = self._clock.now()
+        self.wasted_s, self._recorded_at = 0.0, self._clock.now()
 
     def record_interval(self, elapsed_s: float, is_stalled: bool) -> None:
         """Count the last `elapsed_s` if the request had no usable pipeline at both ends of that interval."""
@@ -46,4 +50,4 @@ class StallTimer:
         self.is_running, self._recorded_at = is_stalled, now
 
     def reset(self) -> None:
-        self.recorded_s, self.is_running = 0.0, False
+        self.recorded_s, self.wasted_s, self.is_running = 0.0, 0.0, False

@@ -15,6 +15,7 @@ from stagewire.transport.interface import NodeId
 DECODE_LANE = 1
 BULK_LANES = range(16, 24)  # Prompt chunks and KV blocks are striped over these.
 TOKEN_ID_BYTES = 4
+MAX_SEQUENCE_POSITIONS = 7 * 2**20  # Their ids leave 4 MiB of `MAX_FRAME_BYTES` for the rest of a `SequenceSpec`.
 MAX_RUNNING_ATTEMPTS = 512  # On one pipeline.
 MAX_TOKEN_WAIT_S = 20.0  # As planned. The rest of the promised 30 s is for wrong estimates and for a failover.
 MAX_QUEUE_TIME_S = MAX_TOKEN_WAIT_S / 2  # A longer queue would add no throughput, and leave no time for a failover.
@@ -24,6 +25,13 @@ PROMPT_LENGTH_FACTOR = 2
 MAX_STALL_FACTOR = 3 / 2  # Of a prompt's own time: its longest planned wait, if that exceeds `MAX_TOKEN_WAIT_S`.
 
 Location = tuple[NodeId, ...]  # For each stage index, a node that stores a request's KV blocks of that stage.
+NO_NODE_ID = NodeId("")  # In a `Location`, for a stage index whose node is unknown.
+PositionRange = tuple[int, int]  # The first position, and the one after the last.
+
+
+def intersect_ranges(first: PositionRange, second: PositionRange) -> PositionRange | None:
+    start, stop = max(first[0], second[0]), min(first[1], second[1])
+    return (start, stop) if start < stop else None
 
 
 def pack_token_ids(token_ids: Sequence[int]) -> bytes:
@@ -114,6 +122,8 @@ class OpenAttempt(EpochMessage, tag="open_attempt"):
     is_preemptible: bool = False  # It has no client. `Credits` report later changes.
     # Set while the request is not yet accepted. Stage 0 declines it if more positions wait, or if KV blocks lack (S3).
     max_backlog_count: int | None = None
+    # The request may crash a stage before this position. A pipeline runs one such attempt at a time, until it is past.
+    crash_position: int = 0
 
 
 class Credits(Message, tag="credits"):
@@ -134,6 +144,8 @@ class CloseAttempt(Message, tag="close_attempt"):
 
 
 class PrefixReused(Message, tag="prefix_reused"):
+    """Every stage has opened the attempt, which starts at `position_count`. It precedes the first pass."""
+
     attempt_id: str
     position_count: int
 
@@ -150,7 +162,7 @@ class Tokens(Message, tag="tokens", gc=False):
 class AttemptEnded(Message, tag="attempt_ended"):
     attempt_id: str
     reason: EndReason
-    position_count: int = 0  # That had passed the last stage.
+    positions: PositionRange = (0, 1)  # Of the pass that failed, or else the first that had not passed the last stage.
 
 
 class Prefill(msgspec.Struct, array_like=True, gc=False):
@@ -181,6 +193,7 @@ class PipelineStatus(EpochMessage, tag="pipeline_status"):
     uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # As in `RingReport`.
     prefix_hashes: list[int] = msgspec.field(default_factory=list)  # Stored since the previous status.
     stage_speeds: list[StageSpeed] = msgspec.field(default_factory=list)  # Empty unless every stage reported one.
+    idle_attempt_ids: list[str] = msgspec.field(default_factory=list)  # No stage works on these, or ahead of them.
 
     @property
     def ring_time_s(self) -> float:

@@ -35,6 +35,7 @@ Handlers = dict[type[Message], Callable[[ActorAddress, Any], None]]
 _TABLE_HANDLERS: dict[type[Message], Callable[[HeadAttemptTable, ActorAddress, Any], None]] = {
     stage_messages.BatchFinished: HeadAttemptTable.handle_batch,
     stage_messages.SequenceOpened: HeadAttemptTable.handle_opened,
+    stage_messages.FetchProgress: HeadAttemptTable.handle_fetch_progress,
     stage_messages.SequenceFailed: HeadAttemptTable.handle_failed,
     messages.Credits: HeadAttemptTable.grant_credits,
     messages.CloseAttempt: HeadAttemptTable.close_attempt,
@@ -153,7 +154,10 @@ class StageActor(Actor):
             self._receive_bulk_frame(sender, message, payload)
         elif table_handler := _TABLE_HANDLERS.get(message_type):
             if self.head and self.head.table:
+                was_busy = bool(self.head.table.attempts)
                 table_handler(self.head.table, sender, message)
+                if was_busy and not self.head.table.attempts:  # Its client may send the next prompt at once.
+                    self.head.schedule_status()
         elif handler := self._handlers.get(message_type):
             handler(sender, message)
 

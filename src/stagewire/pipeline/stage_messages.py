@@ -3,7 +3,7 @@
 import msgspec
 
 from stagewire.actor import Message
-from stagewire.pipeline.messages import EndReason, EpochMessage, Location, SequenceSpec, Token
+from stagewire.pipeline.messages import EndReason, EpochMessage, Location, PositionRange, SequenceSpec, Token
 
 # Attempt id, first position, number of positions, and the token id of a decoded position (else 0).
 Segment = tuple[str, int, int, int]
@@ -21,6 +21,12 @@ class SequenceOpened(EpochMessage, tag="sequence_opened"):
     row_count: int  # After those blocks.
 
 
+class FetchProgress(EpochMessage, tag="fetch_progress"):
+    """The sender has not opened the attempt yet, because the source of its blocks is still sending."""
+
+    attempt_id: str
+
+
 class SetCopyTargets(EpochMessage, tag="set_copy_targets"):
     attempt_id: str
     copy_targets: list[Location]
@@ -34,6 +40,7 @@ class CloseSequence(EpochMessage, tag="close_sequence"):
 class SequenceFailed(EpochMessage, tag="sequence_failed"):
     attempt_id: str
     reason: EndReason
+    positions: PositionRange | None = None  # Of the pass that failed.
 
 
 class StageFailed(EpochMessage, tag="stage_failed"):

@@ -12,6 +12,8 @@ from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.router import Candidate
 from stagewire.entry.routing.stream import Stream
 from stagewire.entry.routing.stream_shares import StreamShares
+from stagewire.pipeline.cost import REPLAY_SHARE
+from stagewire.pipeline.kv_cache.budget import can_admit_blocks
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S
 
 RESERVE_FRACTION = 0.1  # Of the streams. Only callers below their fair share may use it.
@@ -19,6 +21,7 @@ MAX_PROMPT_TOKENS = 2**23  # In all the requests that one entry node drives: at 
 READING_TOKEN_TIME_S = 1 / 6  # People read about six tokens each second.
 MAX_SLOWDOWN = 3  # For a pipeline that is slower than that: the most streams for each of its stages.
 MAX_FIRST_TOKEN_TARGET_S = 15.0
+MAX_PAUSED_TOKEN_TIME_S = MAX_TOKEN_WAIT_S * (1 - REPLAY_SHARE)  # Replays leave tokens only that share of a stage.
 MIN_QUEUE_SHARE = 0.1  # Of the first-token target. Behind a shorter queue, a prompt of any length is admitted.
 
 
@@ -41,7 +44,7 @@ def compute_stream_limit(config: EntryConfig, view: PipelineView) -> int:
 
 
 def _has_blocks(view: PipelineView, stream: Stream) -> bool:
-    return min(stream.block_count, view.status.cost.kv_capacity) <= view.status.free_block_count
+    return can_admit_blocks(view.status.cost, view.status.free_block_count, stream.block_count)
 
 
 class AdmissionController:
@@ -92,22 +95,25 @@ class AdmissionController:
         ]
         if not candidates:
             raise create_refusal(f"no pipeline has {stream.block_count} free KV blocks for the prompt and max_tokens")
-        headrooms = [(item, self._compute_headroom(stream, item)) for item in candidates]
+        headrooms = [(item, self.compute_headroom(stream, item)) for item in candidates]
         feasible = [item for item in headrooms if item[1] >= 0]
         if len(feasible) < 2:
             return max(headrooms, key=itemgetter(1))
         (best, headroom_s), (second, _), *_ = feasible
         return best, min(headroom_s, max(0.0, second.cost_s - best.cost_s) + best.view.token_time_s)
 
-    def check_paused_request(self, record: RequestRecord, paused_s: float, paused_count: int) -> None:
-        """With no pipeline ready: `paused_s` is what one pipeline will need for the waiting requests and this one."""
+    def check_paused_request(self, record: RequestRecord, paused_s: float, token_s: float, paused_count: int) -> None:
+        """With no pipeline ready: `paused_s` is what one pipeline will need for the waiting requests and this one.
+
+        `token_s` is their token time afterwards.
+        """
         self._check_memory(record)
         limit = self._config.max_streams_per_pipeline or MAX_RUNNING_ATTEMPTS
-        if paused_count and (paused_s > MAX_TOKEN_WAIT_S or paused_count >= limit):
-            reason = f"no pipeline is ready, and {paused_count} requests wait that need {paused_s:.0f} s once one is"
+        if paused_count and (paused_s > MAX_TOKEN_WAIT_S or token_s > MAX_PAUSED_TOKEN_TIME_S or paused_count >= limit):
+            reason = f"no pipeline is ready, and {paused_count} waiting requests will need {paused_s + token_s:.0f} s"
             raise create_refusal(reason, MAX_QUEUE_TIME_S)
 
-    def _compute_headroom(self, stream: Stream, candidate: Candidate) -> float:
+    def compute_headroom(self, stream: Stream, candidate: Candidate) -> float:
         """A postponed prompt leaves room for those that will overtake it, unless its user is alone."""
         usage, estimate = self._usage, candidate.estimate
         is_alone = usage.get_user_usage(stream.record).stream_count == usage.total.stream_count

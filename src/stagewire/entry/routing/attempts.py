@@ -5,7 +5,7 @@ from collections import Counter, deque
 
 from stagewire.actor import Actor
 from stagewire.config import EntryConfig
-from stagewire.entry.routing.locations import hash_prefixes, select_announced_hashes
+from stagewire.entry.routing.locations import hash_prefixes, list_successors, select_announced_hashes
 from stagewire.entry.routing.pipeline_view import PipelineView, UnreportedAttempt
 from stagewire.entry.routing.reasons import AttemptReason
 from stagewire.entry.routing.router import Router
@@ -23,6 +23,7 @@ from stagewire.pipeline.messages import (
     compute_queue_offset,
     pack_token_ids,
 )
+from stagewire.transport.event_log import list_error_locations
 
 CREDIT_TOKENS = 512
 MAX_STANDBY_SILENCE = 4  # In silence timeouts. A standby that is briefly silent keeps its copies.
@@ -94,6 +95,14 @@ class AttemptTable:
             if attempt is not None:
                 self.close_attempt(attempt)
 
+    def fail_stream(self, stream: Stream, error: Exception) -> None:
+        """End a request whose own data raised `error`, so that the actor and the other requests continue."""
+        request_id, error_type = stream.record.request_id, type(error).__name__
+        self._environment.log.write_event(
+            "request_raised", request_id=request_id, error_type=error_type, traceback=list_error_locations(error)
+        )
+        stream.fail("generation_failed", f"processing the request raised {error_type}")
+
     def update_standbys(self, attempt: Attempt, first: PipelineView | None = None) -> None:
         """Replace lost standbys. After a failover, the stream keeps whichever of its former ones survive."""
         stream, view, now = attempt.stream, attempt.view, self._environment.clock.now()
@@ -130,6 +139,7 @@ class AttemptTable:
         max_backlog_count: int | None,
     ) -> Attempt:
         """With `standbys` None, the stages make no copies yet."""
+        stream.check_encoding()
         environment, record, status = self._environment, stream.record, view.status
         number, now = next(self._attempt_numbers), environment.clock.now()
         attempt_id, token_limit = f"{environment.node_id}:{number}", len(stream.token_ids) + CREDIT_TOKENS
@@ -151,6 +161,8 @@ class AttemptTable:
             block_sources=list(stream.locations),
             is_isolated=stream.is_isolated,
         )
+        if stream.is_taken_over and stream.pipeline in (None, status.pipeline):  # Its last copy targets are unknown.
+            spec.block_sources.append(list_successors(view.location))
         if standbys is not None:
             spec.copy_targets = self._record_standbys(attempt, standbys)
         times = stream.due_at - now, stream.due_at - stream.waiting_since, self._config.token_interval_target_s
@@ -159,6 +171,8 @@ class AttemptTable:
             status.pipeline, status.epoch, record.fingerprint, spec, token_limit, number, Deadline(*times), hashes
         )
         request.is_preemptible, request.max_backlog_count = stream.is_preemptible, max_backlog_count
+        if stream.history.may_crash_stage:
+            request.crash_position = stream.history.crashes.positions[1]
         self._actor.send(view.head, request)
         if not stream.is_reserving:
             self.record_start(attempt)
@@ -168,7 +182,7 @@ class AttemptTable:
         """The only place that sets a request's standbys. With none, each stage copies to its successor."""
         attempt.standbys, own = {view: view.location for view in standbys}, attempt.view.location
         attempt.standbys_since = self._environment.clock.now()
-        attempt.copy_targets = list(attempt.standbys.values()) or [(*own[1:], *own[:1])]
+        attempt.copy_targets = list(attempt.standbys.values()) or [list_successors(own)]
         for location in attempt.copy_targets:
             attempt.stream.add_location(location)
         return attempt.copy_targets

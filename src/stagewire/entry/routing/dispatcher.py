@@ -17,6 +17,7 @@ from stagewire.entry.routing.failover import FailoverPolicy
 from stagewire.entry.routing.fair_share import UsageTable
 from stagewire.entry.routing.locations import LocationIndex
 from stagewire.entry.routing.migration import MigrationPolicy
+from stagewire.entry.routing.outage_cost import OutageCostTable
 from stagewire.entry.routing.pipeline_report import summarize_pipelines
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.reasons import AttemptReason
@@ -25,7 +26,7 @@ from stagewire.entry.routing.router import Router
 from stagewire.entry.routing.stream import Stream, StreamListener
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.model.interface import ModelBackend
-from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, PipelineCost
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.messages import (
     AttemptEnded,
     EndReason,
@@ -71,10 +72,9 @@ class Dispatcher(Actor):
         self._usage = UsageTable()
         self._admission = AdmissionController(config.entry, self._usage)
         self.stream_shares = self._admission.stream_shares
-        self._locations = LocationIndex()
+        self._locations = LocationIndex(registry, self._stage_count)
         self._reserved_streams: dict[str, Stream] = {}  # By request id, until `start_stream`.
-        self._position_times: dict[int, float] = {}  # By pipeline: beside a full ring of streams, as it was last ready.
-        self._assumed_position_time_s = 1 / PipelineCost(activation_bytes=backend.activation_bytes).get_assumed_rate()
+        self._outage_costs = OutageCostTable(backend, config.compute)
         self._failover = FailoverPolicy(self.router, self._table, self._clock)
         self._migration = MigrationPolicy(self.router, self._table, self._failover)
         self._unchecked_s = 0.0
@@ -163,8 +163,8 @@ class Dispatcher(Actor):
                 view.record_wiring(message)
                 self._locations.record_wiring(message.pipeline, view.location)
             case PrefixReused():
-                if (attempt := self.attempts.get(message.attempt_id)) and attempt.reason is AttemptReason.NEW:
-                    attempt.stream.cached_token_count = message.position_count
+                if attempt := self.attempts.get(message.attempt_id):
+                    attempt.stream.record_start(attempt, message.position_count)
             case AttemptEnded():
                 self._handle_attempt_end(message)
 
@@ -189,8 +189,9 @@ class Dispatcher(Actor):
         """The pipeline that returns may be the slowest, and may have lost every block."""
         paused = [stream for stream in self.streams if stream.detached_since is None]
         position_count = entry_count * sum(stream.position_count for stream in paused) + len(record.prompt_ids)
-        paused_s = position_count * max(self._position_times.values(), default=self._assumed_position_time_s)
-        self._admission.check_paused_request(record, paused_s, len(paused))
+        cost, stream_count = self._outage_costs.get_worst_cost(), entry_count * len(paused) + 1
+        paused_s, token_s = position_count * cost.position_s, stream_count * cost.token_s
+        self._admission.check_paused_request(record, paused_s, token_s, len(paused))
 
     def _get_view(self, head: ActorAddress, pipeline: int) -> PipelineView:
         view = self.router.views.get(head)
@@ -222,7 +223,10 @@ class Dispatcher(Actor):
                 else:
                     self._table.close_attempt(stream.hedge)
             attempt.has_token = True
-            stream.accept_token(index, token_id, logprobs, now)
+            try:
+                stream.accept_token(index, token_id, logprobs, now)
+            except Exception as error:
+                self._table.fail_stream(stream, error)
             if attempt is stream.attempt:
                 if not index:
                     self._admission.update_usage(stream)
@@ -236,7 +240,7 @@ class Dispatcher(Actor):
         view.record_status(status, self._clock.now())
         self._locations.record_prefixes(status.prefix_hashes, view.location)
         if view.is_ready:
-            self._position_times[status.pipeline] = status.cost.estimate_position_time(status.cost.stage_count)
+            self._outage_costs.record_cost(status.pipeline, status.cost)
         if view.is_ready and not was_ready:
             self._failover.route_streams(self.streams)
 
@@ -247,7 +251,7 @@ class Dispatcher(Actor):
             self._abandon_pipeline(attempt.view, AttemptReason.PIPELINE_BROKEN)
             return
         if (reason := _ATTEMPT_REASONS.get(message.reason)) is None and not attempt.stream.is_reserving:
-            attempt.stream.record_failure(attempt.view, message.reason, message.position_count)
+            attempt.stream.record_failure(attempt.view, message.reason, message.positions)
         self._failover.replace_attempts([attempt], reason or AttemptReason.ATTEMPT_FAILED)
 
     def _handle_tick(self) -> None:
@@ -290,6 +294,8 @@ class Dispatcher(Actor):
     def _check_streams(self, now: float, elapsed_s: float) -> None:
         detached: defaultdict[str, list[Stream]] = defaultdict(list)
         for stream in list(self.streams):
+            if stream.history.losses:
+                stream.check_crashes(self.system.membership, now)
             if stream.needs_priority != (stream.detached_since is None):
                 stream.detached_since, stream.is_parked = None if stream.needs_priority else now, False
                 stream.is_preemptible = not stream.needs_priority
@@ -314,7 +320,7 @@ class Dispatcher(Actor):
 
     def _is_stalled(self, stream: Stream) -> bool:
         """Return whether no pipeline advances the stream or the work ahead of it (I9)."""
-        if stream.is_parked:
+        if stream.attempt is None and stream.is_withheld:
             return not self.router.list_alternatives(stream)
         return not any(attempt and attempt.is_advancing for attempt in (stream.attempt, stream.hedge))
 
@@ -330,7 +336,10 @@ class Dispatcher(Actor):
 
     def _abandon_pipeline(self, view: PipelineView, reason: AttemptReason) -> None:
         view.status.is_ready = False
-        self._failover.replace_attempts(self._table.list_attempts(view), reason)
+        attempts = self._table.list_attempts(view)
+        for attempt in attempts:
+            attempt.stream.record_loss(attempt, self._clock.now())
+        self._failover.replace_attempts(attempts, reason)
 
     def _remove_stream(self, stream: Stream) -> None:
         self.streams.pop(stream, None)

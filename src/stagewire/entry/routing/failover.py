@@ -30,10 +30,13 @@ class FailoverPolicy:
         if stream.hedge is not None:
             self._table.promote_attempt(stream.hedge)
             return
-        views = self._router.list_alternatives(stream)
+        views = [] if stream.history.is_suspended else self._router.list_alternatives(stream)
         view = target if target in views else self._router.choose_pipeline(stream, views, self._clock.now())
         if view is not None:
-            self._table.start_attempt(stream, view)
+            try:
+                self._table.start_attempt(stream, view)
+            except Exception as error:
+                self._table.fail_stream(stream, error)
 
     def route_streams(self, streams: Iterable[Stream]) -> None:
         waiting = (stream for stream in streams if stream.attempt is None)
@@ -61,6 +64,7 @@ class FailoverPolicy:
         for attempt in self._table.list_attempts(view):
             stream = attempt.stream
             if attempt is stream.hedge:
+                stream.record_loss(attempt, now)
                 self._table.close_attempt(attempt)
                 continue
             is_overdue = not attempt.has_token or now - stream.waiting_since > OVERDUE_TOKEN_FACTOR * view.token_time_s
@@ -69,7 +73,8 @@ class FailoverPolicy:
                 evidence_s = 0.0 if has_streams else MIN_EVIDENCE_S * 2**stream.hedge_count
                 is_overdue = now - view.progress_at > evidence_s and not self._router.is_starved
             hedge_credit = HEDGE_BURST + HEDGES_PER_TOKEN * len(stream.token_ids) - stream.hedge_count
-            if is_overdue and hedge_credit >= 1 and not (stream.hedge or stream.failed_views or stream.is_reserving):
+            may_fail = stream.failed_views or stream.history.may_crash_stage
+            if is_overdue and hedge_credit >= 1 and not (stream.hedge or may_fail or stream.is_reserving):
                 stream.update_stored_count()
                 views = [item for item in self._router.list_alternatives(stream) if item.progress_at > min_progress_at]
                 if target := self._router.choose_pipeline(stream, views, now):

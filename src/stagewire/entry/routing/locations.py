@@ -7,7 +7,9 @@ from xxhash import xxh3_64_intdigest
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.routing.stream import Stream
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.messages import TOKEN_ID_BYTES, Location
+from stagewire.pipeline.messages import NO_NODE_ID, TOKEN_ID_BYTES, Location
+from stagewire.pipeline.names import StageName
+from stagewire.registry import Registry
 
 MAX_PREFIX_COUNT = 50_000
 _BLOCK_BYTES = BLOCK_POSITIONS * TOKEN_ID_BYTES
@@ -26,8 +28,14 @@ def select_announced_hashes(hashes: list[int]) -> list[int]:
     return [hashes[2**exponent - 1] for exponent in range(len(hashes).bit_length())] + hashes[-1:]
 
 
+def list_successors(location: Location) -> Location:
+    return *location[1:], *location[:1]
+
+
 class LocationIndex:
-    def __init__(self) -> None:
+    def __init__(self, registry: Registry, stage_count: int) -> None:
+        self._registry = registry
+        self._stage_count = stage_count
         self._prefixes: OrderedDict[int, Location] = OrderedDict()
         self._pipelines: dict[int, list[Location]] = {}  # The last two sets of members of each.
 
@@ -51,9 +59,16 @@ class LocationIndex:
                 if (location := self._prefixes.get(prefix_hash)) is not None:
                     stream.locations, stream.stored_count = {location: True}, block_count * BLOCK_POSITIONS
         for pipeline in (*checkpoint.former_pipelines, checkpoint.standby, checkpoint.pipeline):
-            locations = [] if pipeline is None else self._pipelines.get(pipeline, [])
+            locations = [] if pipeline is None else self._list_locations(pipeline)
             for location in locations:
                 stream.add_location(location, is_complete=location is locations[-1])
         if checkpoint.pipeline is not None and checkpoint.standby is None:  # Each stage copied to its successor.
-            for location in self._pipelines.get(checkpoint.pipeline, ()):
-                stream.add_location((*location[1:], *location[:1]), is_complete=True)
+            for location in self._list_locations(checkpoint.pipeline):
+                stream.add_location(list_successors(location), is_complete=True)
+
+    def _list_locations(self, pipeline: int) -> list[Location]:
+        """The registry names the surviving members of a pipeline that broke before this node started."""
+        if pipeline in self._pipelines:
+            return self._pipelines[pipeline]
+        holders = (self._registry.resolve_name(str(StageName(pipeline, stage))) for stage in range(self._stage_count))
+        return [tuple(holder.node_id if holder else NO_NODE_ID for holder in holders)]

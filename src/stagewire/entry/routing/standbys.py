@@ -17,7 +17,9 @@ def choose_standbys(
     vary with the load, so they only filter the set: each new member would cost every stage a handshake (S8).
     """
     cost = primary.status.cost
-    copy_count = 2 if cost.row_copy_s < MAX_COPY_COST_SHARE * cost.predict_position_time() else 1
+    # Second copies must not evict first ones. The lower threshold for a new copy keeps the count from oscillating.
+    has_room = primary.status.free_block_count >= cost.kv_capacity * (2 / 3 if len(kept) > 1 else 3 / 4)
+    copy_count = 2 if has_room and cost.row_copy_s < MAX_COPY_COST_SHARE * cost.predict_position_time() else 1
     if len(kept) >= copy_count:
         return kept[:copy_count]
     fingerprint, fields = primary.wiring.fingerprint, stream.sampling_fields

@@ -11,15 +11,27 @@ import msgspec
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.copies import STAGE_UNAVAILABLE
+from stagewire.entry.routing.attempt_history import MAX_CRASH_COUNT, AttemptHistory, PipelineLoss
 from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.reasons import AttemptReason
 from stagewire.entry.stall_timer import StallTimer
+from stagewire.membership import Membership
 from stagewire.model.interface import BLOCK_POSITIONS, FinishReason, SamplingParams
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
-from stagewire.pipeline.messages import EndReason, Location, Token, count_blocks, pack_token_ids
+from stagewire.pipeline.messages import (
+    MAX_SEQUENCE_POSITIONS,
+    EndReason,
+    Location,
+    PositionRange,
+    Token,
+    count_blocks,
+    pack_token_ids,
+)
 
-CACHE_BYPASS_FAILURE_COUNT = 2
-MAX_FAILURE_COUNT = 5  # Consecutive failed attempts without progress on ready pipelines.
+CACHE_BYPASS_FAILURE_COUNT = 3
+MAX_FAILURE_COUNT = 5  # Consecutive attempts that failed at one position.
+MAX_SCATTERED_FAILURE_COUNT = 20  # At any positions, while no attempt starts later than the previous one.
+MAX_LOST_ATTEMPT_SHARE = 1 / 4  # Of the stall timeout, so that only repeated losses end a long input.
 MAX_LOCATION_COUNT = 5  # A pipeline, two standbys, and the most recent of those before them.
 
 
@@ -49,7 +61,14 @@ class Attempt:
     standbys_since: float = -math.inf
     checked_standbys_since: float = -math.inf  # Of the standbys that were last seen to have complete copies.
     move_target: PipelineView | None = None  # If set, the stream moves once its copies are complete.
+    start_position: int | None = None  # None until every stage has opened it.
     has_token: bool = False
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether its pipeline works neither on it nor on what precedes it."""
+        is_unknown = self.start_position is None and self.view.find_prefill(self.attempt_id) is None
+        return is_unknown or self.attempt_id in self.view.status.idle_attempt_ids
 
     @property
     def is_advancing(self) -> bool:
@@ -68,6 +87,17 @@ class Attempt:
     def is_fetching(self) -> bool:
         prefill = self.view.find_prefill(self.attempt_id) if self.stream.stored_count else None
         return prefill is not None and not (prefill.is_opened or prefill.is_waiting_for_kv)
+
+    def estimate_running_positions(self) -> PositionRange:
+        """Return the positions that a stage may be computing, given the age of the latest status."""
+        view, stop = self.view, self.stream.position_count
+        if self.has_token or (prefill := view.find_prefill(self.attempt_id)) is None:
+            return stop - 1, stop
+        start = stop - max(1, prefill.position_count) if prefill.is_opened else self.start_position or 0
+        cost = view.status.cost
+        window_count = 2 * cost.stage_count * cost.choose_chunk_size(stop)
+        unreported_count = (2 * view.heartbeat_time_s + NOTICEABLE_DELAY_S) / cost.predict_position_time()
+        return start, min(stop, start + window_count + int(unreported_count))
 
 
 def get_cache_namespace(record: RequestRecord) -> str:
@@ -111,7 +141,9 @@ class Stream:
         self.cached_token_count = checkpoint.cached_token_count
         is_new = not token_ids and checkpoint.pipeline is None
         self.reason = AttemptReason.NEW if is_new else AttemptReason.TAKEOVER  # For the next attempt.
-        self.failed_views: list[PipelineView] = []  # One for each failed attempt since the latest token.
+        self.failed_views: list[PipelineView] = []  # One for each failed attempt since the latest progress.
+        self.history = AttemptHistory.from_summary(checkpoint.attempts, len(token_ids))
+        self.is_taken_over = not is_new
         self.is_isolated = False
         self.hedge_count = 0
         self.move_count = 0
@@ -121,7 +153,7 @@ class Stream:
         self.is_parked = False  # It has no client, and waits for its turn.
         self.is_stopped = False
         self.is_finished = False  # The request needs no further attempt on any entry node.
-        self._failed_position = 0  # The furthest at which an attempt failed in this cache namespace.
+        self._bypass_count = 0
         self._checkpoint = checkpoint
         self._checked_at = now
         self._listener: StreamListener | None = None
@@ -130,8 +162,13 @@ class Stream:
     @property
     def status(self) -> Literal["queued", "running", "paused"]:
         if self.attempt is None:
-            return "queued" if self.is_parked else "paused"
+            return "queued" if self.is_withheld else "paused"
         return "running" if self.token_ids else "queued"
+
+    @property
+    def is_withheld(self) -> bool:
+        """Whether it gets no attempt at present, even if a pipeline is usable."""
+        return self.is_parked or self.history.is_suspended
 
     @property
     def position_count(self) -> int:
@@ -156,6 +193,12 @@ class Stream:
 
     def attach_listener(self, listener: StreamListener, stall_timer: StallTimer) -> None:
         self._listener, self.stall_timer, self.is_reserving = listener, stall_timer, False
+
+    def check_encoding(self) -> None:
+        """Raise an error if stage 0 could not receive the request, which would end the link's other attempts."""
+        if self.position_count > MAX_SEQUENCE_POSITIONS:
+            raise OverflowError(f"position_count = {self.position_count} exceeds {MAX_SEQUENCE_POSITIONS}")
+        msgspec.msgpack.decode(msgspec.msgpack.encode(self.record.sampling), type=SamplingParams)
 
     def add_location(self, location: Location, *, is_complete: bool | None = None) -> None:
         """By default a new location is complete only if it receives the blocks from the request's start."""
@@ -185,6 +228,7 @@ class Stream:
             cached_token_count=self.cached_token_count,
             waited_s=max(0.0, self._checked_at - self.waiting_since),
             former_pipelines=former_pipelines,
+            attempts=self.history.create_summary(len(self.token_ids)),
         )
         return self._checkpoint
 
@@ -204,7 +248,7 @@ class Stream:
             self._finish("stop")
         elif self._listener is not None:
             self.token_ids.append(token_id)
-            self.waiting_since = now
+            self.waiting_since, self.history = now, AttemptHistory()
             if self.is_isolated:
                 self.failed_views, self.is_isolated = [], False
             self.stall_timer.reset()
@@ -215,31 +259,56 @@ class Stream:
         if len(self.token_ids) >= self.record.sampling.max_tokens:
             self._finish("length")
 
-    def record_failure(self, view: PipelineView, reason: EndReason, position_count: int) -> None:
-        """The next attempt shares no pass, so that its result shows whether this request was the cause.
+    def record_start(self, attempt: Attempt, position: int) -> None:
+        """An attempt that starts no later than the previous one shows that the work in between was lost."""
+        history, attempt.start_position = self.history, position
+        if attempt.reason is AttemptReason.NEW:
+            self.cached_token_count = position
+        elif attempt is self.attempt:
+            if position > history.start_position >= 0:
+                self.stall_timer.wasted_s, self.failed_views = 0.0, self.failed_views[-1:]
+            elif position <= history.start_position and attempt.reason is not AttemptReason.PREEMPTED:
+                self.stall_timer.wasted_s += min(history.attempt_s, MAX_LOST_ATTEMPT_SHARE * self.stall_timer.timeout_s)
+            history.start_position, history.attempt_s = position, 0.0
 
-        An attempt that passed the position of the previous failure shows that it was not.
-        """
-        has_advanced = bool(self.failed_views) and position_count > self._failed_position
+    def record_failure(self, view: PipelineView, reason: EndReason, positions: PositionRange) -> None:
+        """The next attempt shares no pass, so that its result shows whether this request was the cause."""
         self.is_isolated = True
         if reason is EndReason.BATCH_ERROR:
             return
-        self._failed_position = max(self._failed_position, position_count)
-        if has_advanced:
-            return
         self.failed_views.append(view)
-        if len(self.failed_views) == CACHE_BYPASS_FAILURE_COUNT:
-            self.cache_namespace = json.dumps([self.cache_namespace, self.record.request_id, len(self.token_ids)])
+        failures = self.history.failures = self.history.failures.add_fault(positions)
+        if failures.fault_count == CACHE_BYPASS_FAILURE_COUNT:
+            self._bypass_count += 1
+            names = get_cache_namespace(self.record), self.record.request_id
+            self.cache_namespace = json.dumps([*names, len(self.token_ids), self._bypass_count])
             self.locations.clear()
-            self._failed_position = 0
-        if len(self.failed_views) >= MAX_FAILURE_COUNT:
+        if failures.fault_count >= MAX_FAILURE_COUNT:
             self.fail("generation_failed", f"{MAX_FAILURE_COUNT} attempts failed, the last with reason {reason}")
+        elif len(self.failed_views) >= MAX_SCATTERED_FAILURE_COUNT:
+            self.fail("generation_failed", f"{len(self.failed_views)} attempts failed, the last with reason {reason}")
+
+    def record_loss(self, attempt: Attempt, now: float) -> None:
+        """Call it before `attempt` is closed because its pipeline broke."""
+        if attempt.start_position is not None:
+            self.history.losses.append(PipelineLoss(attempt.view.location, attempt.estimate_running_positions(), now))
+
+    def check_crashes(self, membership: Membership, now: float) -> None:
+        self.history.confirm_crashes(membership, now)
+        if self.history.crashes.fault_count >= MAX_CRASH_COUNT:
+            self.fail("generation_failed", f"{MAX_CRASH_COUNT} stage processes ended at one position of this request")
 
     def advance_timers(self, now: float, elapsed_s: float, is_stalled: bool) -> None:
         timer, self._checked_at = self.stall_timer, now
         timer.record_interval(elapsed_s, is_stalled)
+        if not is_stalled and self.attempt is not None:
+            if self.attempt.is_idle and (self.hedge is None or self.hedge.is_idle):
+                timer.wasted_s += min(elapsed_s, now - self.waiting_since)
+            else:
+                self.history.attempt_s += min(elapsed_s, now - self.waiting_since)
         if timer.has_expired:
-            self.fail(STAGE_UNAVAILABLE, f"no pipeline had all of its stages available for {timer.timeout_s:g} s")
+            cause = "advanced the request" if timer.wasted_s > timer.recorded_s else "had all of its stages available"
+            self.fail(STAGE_UNAVAILABLE, f"no pipeline {cause} for {timer.timeout_s:g} s")
 
     def _finish(self, finish_reason: FinishReason) -> None:
         if (listener := self._listener) is not None:

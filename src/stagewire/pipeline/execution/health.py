@@ -11,7 +11,7 @@ from stagewire.pipeline.execution.cost_model import correct_pass_cost, expire_pa
 from stagewire.pipeline.execution.forward_pass import ForwardPass, WorkItem
 from stagewire.pipeline.execution.probes import load_model, measure_cost, measure_prefill, run_probe
 from stagewire.pipeline.execution.worker import Worker
-from stagewire.pipeline.messages import EndReason
+from stagewire.pipeline.messages import EndReason, PositionRange
 from stagewire.transport.event_log import RateLimitedLog
 
 OVERDUE_FACTOR = 4  # A pass that takes this multiple of its predicted time is no longer progress, so streams move.
@@ -69,10 +69,12 @@ class StageHealth:
             self._start_check()
 
     def _add_suspects(self, items: list[WorkItem]) -> None:
-        attempt_ids = dict.fromkeys(sequence.spec.attempt_id for work in items for sequence in work.sequences)
-        reason = EndReason.MODEL_ERROR if len(attempt_ids) == 1 else EndReason.BATCH_ERROR
-        for attempt_id in attempt_ids:
-            self._worker.suspects.setdefault(attempt_id, reason)
+        ranges: dict[str, PositionRange] = {}
+        for attempt_id, position, count, _ in (segment for work in items for segment in work.batch.segments):
+            ranges[attempt_id] = ranges.get(attempt_id, (position,))[0], position + count
+        reason = EndReason.MODEL_ERROR if len(ranges) == 1 else EndReason.BATCH_ERROR
+        for attempt_id, positions in ranges.items():
+            self._worker.suspects.setdefault(attempt_id, (reason, positions))
 
     def _check_progress(self) -> None:
         worker = self._worker
@@ -155,5 +157,5 @@ class StageHealth:
 
     def _end_suspects(self, reason: EndReason | None) -> None:
         suspects, self._worker.suspects = self._worker.suspects, {}
-        for attempt_id, own_reason in suspects.items():
-            self._worker.fail_sequence(attempt_id, reason or own_reason)
+        for attempt_id, (own_reason, positions) in suspects.items():
+            self._worker.fail_sequence(attempt_id, reason or own_reason, positions)

@@ -17,9 +17,9 @@ from stagewire.pipeline.kv_cache.block_sender import BlockSender
 from stagewire.pipeline.kv_cache.budget import compute_capacities
 from stagewire.pipeline.kv_cache.standby_copies import StandbyCopies
 from stagewire.pipeline.links.bulk import BulkLinks
-from stagewire.pipeline.messages import Location
+from stagewire.pipeline.messages import NO_NODE_ID, Location
 from stagewire.pipeline.names import STAGE_ACTOR_ID
-from stagewire.pipeline.stage_messages import OpenSequence, SequenceOpened, SetCopyTargets, StoreBlocks
+from stagewire.pipeline.stage_messages import FetchProgress, OpenSequence, SequenceOpened, SetCopyTargets, StoreBlocks
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.transport.event_log import RateLimitedLog
 from stagewire.transport.interface import NodeId
@@ -55,7 +55,9 @@ class SequenceTable:
         for source in sources:
             self._context.actor.monitor(source)
         times, handle_end = (message.position_time_s, message.ring_time_s), partial(self._report_open, wiring, sequence)
-        self._fetcher.start_fetch(chain, keys[len(chain.blocks) :], sources, *times, handle_end)
+        progress = FetchProgress(wiring.pipeline, wiring.epoch, spec.attempt_id)
+        handle_progress = partial(self._context.actor.send, wiring.members[0], progress)
+        self._fetcher.start_fetch(chain, keys[len(chain.blocks) :], sources, *times, handle_progress, handle_end)
 
     def start_sequence(self, sequence: Sequence, position: int) -> None:
         """Continue at `position`, or at the last position before it for which this stage has the state."""
@@ -122,7 +124,7 @@ class SequenceTable:
 
     def _select_peers(self, wiring: Wiring, locations: list[Location]) -> list[NodeId]:
         peer_ids = dict.fromkeys(location[wiring.stage] for location in locations)
-        return [node_id for node_id in peer_ids if node_id != self._context.environment.node_id]
+        return [node_id for node_id in peer_ids if node_id not in (NO_NODE_ID, self._context.environment.node_id)]
 
     def _is_dead(self, node_id: NodeId) -> bool:
         record = self._context.membership.get_member(node_id)

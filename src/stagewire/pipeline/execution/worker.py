@@ -15,7 +15,7 @@ from stagewire.pipeline.execution.sequence import NOT_STARTED, Sequence
 from stagewire.pipeline.execution.sequence_table import SequenceTable
 from stagewire.pipeline.execution.work_queue import WorkQueue
 from stagewire.pipeline.links.ring_links import RingLinks
-from stagewire.pipeline.messages import EndReason
+from stagewire.pipeline.messages import EndReason, PositionRange
 from stagewire.pipeline.speed import SpeedMeter
 from stagewire.pipeline.stage_messages import Batch, BatchFinished, CloseSequence, OpenSequence, SequenceFailed
 from stagewire.pipeline.wiring.fence import Wiring
@@ -36,7 +36,7 @@ class Worker:
         self.overhead_s = 0.0  # Of a micro-batch of tokens, outside the device.
         self.reads_rows = False
         # The attempts of failed passes. They are reported once it is known whether the stage is at fault.
-        self.suspects: dict[str, EndReason] = {}
+        self.suspects: dict[str, tuple[EndReason, PositionRange]] = {}
         self.running: ForwardPass | None = None
         self.is_probing = False  # The running pass belongs to no request and no epoch.
         self.longest_abandoned_pass_s = 0.0  # Of those that returned after all.
@@ -96,10 +96,11 @@ class Worker:
     def close_sequence(self, sender: ActorAddress, message: CloseSequence) -> None:
         self._remove_sequence(message.attempt_id, is_finished=message.is_finished)
 
-    def fail_sequence(self, attempt_id: str, reason: EndReason) -> None:
+    def fail_sequence(self, attempt_id: str, reason: EndReason, positions: PositionRange | None = None) -> None:
         self._remove_sequence(attempt_id)
         if wiring := self._fence.wiring:
-            self._actor.send(wiring.members[0], SequenceFailed(wiring.pipeline, wiring.epoch, attempt_id, reason))
+            message = SequenceFailed(wiring.pipeline, wiring.epoch, attempt_id, reason, positions)
+            self._actor.send(wiring.members[0], message)
 
     def discard_sequences(self) -> None:
         """Reject all unfinished work at the end of the epoch."""

@@ -1,5 +1,6 @@
 """An attempt, as the first stage sees it."""
 
+import math
 from dataclasses import dataclass
 
 from stagewire.actor import ActorAddress
@@ -25,6 +26,14 @@ class HeadAttempt:
     processed_position: int = 0
     next_token_id: int = 0  # Sampled, and not yet sent.
     is_held: bool = False  # That token waits for credit.
+    started_at: float = 0.0  # When it got its KV capacity.
+    fetched_at: float = -math.inf  # When a stage last reported that its fetch advances.
+    setup_s: float = 0.0  # For its own fetch and input.
+    protected_until: float = math.inf  # Until then, it yields its KV capacity only if it has no client.
+
+    @property
+    def may_crash_stage(self) -> bool:
+        return not self.has_token and self.processed_position < self.request.crash_position
 
     @property
     def waiting_since(self) -> float:

@@ -6,6 +6,8 @@ from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.head.attempt import HeadAttempt
 from stagewire.pipeline.head.batcher import DECODE_WINDOW_BYTES, MicroBatcher
 from stagewire.pipeline.head.token_outbox import TokenOutbox
+from stagewire.pipeline.kv_cache.block_fetcher import MAX_FETCH_SILENCE_S
+from stagewire.pipeline.kv_cache.budget import can_admit_blocks
 from stagewire.pipeline.messages import (
     MAX_QUEUE_TIME_S,
     MAX_RUNNING_ATTEMPTS,
@@ -16,6 +18,7 @@ from stagewire.pipeline.messages import (
     EndReason,
     EpochMessage,
     OpenAttempt,
+    PositionRange,
     Prefill,
     PrefixReused,
     SetStandbys,
@@ -23,6 +26,7 @@ from stagewire.pipeline.messages import (
 from stagewire.pipeline.stage_messages import (
     BatchFinished,
     CloseSequence,
+    FetchProgress,
     OpenSequence,
     SequenceFailed,
     SequenceOpened,
@@ -32,6 +36,7 @@ from stagewire.pipeline.wiring.fence import Wiring
 
 CREDIT_TIMEOUT_S = 5.0  # An attempt without credits then pauses. It ends later, as its entry node may only be slow.
 LOST_BATCH_FACTOR = 20  # Multiples of the time that all work in flight needs, after which a micro-batch is lost.
+MIN_DECODE_FACTOR = 2  # An attempt decodes for this multiple of its `setup_s` before another may preempt it.
 
 
 class HeadAttemptTable:
@@ -51,7 +56,7 @@ class HeadAttemptTable:
         spec, now = request.spec, self._clock.now()
         if request.max_backlog_count is not None and (
             sum(prefill.position_count for prefill in self.list_prefills()) > request.max_backlog_count
-            or min(spec.max_block_count, self.batcher.cost.kv_capacity) > self.count_free_blocks()
+            or not can_admit_blocks(self.batcher.cost, self.count_free_blocks(), spec.max_block_count)
         ):
             self.report_end(entry, spec.attempt_id, EndReason.DECLINED)
             return
@@ -81,6 +86,15 @@ class HeadAttemptTable:
             for attempt_id, attempt in self.attempts.items()
             if not attempt.has_token
         ]
+
+    def list_idle_attempts(self) -> list[str]:
+        """Return the ids of the attempts that neither advance nor wait for work that does (I9)."""
+        now, active = self._clock.now(), self.batcher.collect_active_attempts()
+        opening = (attempt for attempt in self.attempts.values() if attempt.unopened_count)
+        active.update(attempt for attempt in opening if now - attempt.fetched_at < MAX_FETCH_SILENCE_S)
+        if active:
+            active.update(self._waiting)
+        return [attempt_id for attempt_id, attempt in self.attempts.items() if attempt not in active]
 
     def grant_credits(self, entry: ActorAddress, credits: Credits) -> None:
         now, preemptible_ids = self._clock.now(), set(credits.preemptible_ids)
@@ -119,14 +133,19 @@ class HeadAttemptTable:
         if not attempt.unopened_count:
             position = attempt.stored_prefix[0] * BLOCK_POSITIONS + row_count
             attempt.start_position = attempt.sent_position = attempt.processed_position = position
-            if position:
-                self._actor.send(attempt.entry, PrefixReused(message.attempt_id, position))
+            input_s = attempt.remaining_count * self.batcher.position_time_s
+            attempt.setup_s = self._clock.now() - attempt.started_at + input_s
+            self._actor.send(attempt.entry, PrefixReused(message.attempt_id, position))
             self.batcher.add_input(attempt)
             self.batcher.send_batches()
 
+    def handle_fetch_progress(self, sender: ActorAddress, message: FetchProgress) -> None:
+        if attempt := self.attempts.get(message.attempt_id):
+            attempt.fetched_at = self._clock.now()
+
     def handle_failed(self, sender: ActorAddress, message: SequenceFailed) -> None:
         if attempt := self.attempts.get(message.attempt_id):
-            self._end_attempt(attempt, message.reason)
+            self._end_attempt(attempt, message.reason, message.positions)
             self._start_waiting_attempts()
 
     def handle_batch(self, sender: ActorAddress, message: BatchFinished) -> None:
@@ -140,7 +159,7 @@ class HeadAttemptTable:
                 continue
             self.outbox.add_token(attempt.entry, token)
             if not attempt.has_token:
-                attempt.has_token = True
+                attempt.has_token, attempt.protected_until = True, now + MIN_DECODE_FACTOR * attempt.setup_s
                 self.prefix_hashes += attempt.request.prefix_hashes
             if token_id is None or index + 1 >= attempt.spec.sampling.max_tokens:
                 self._remove_attempt(attempt, is_finished=True)
@@ -175,13 +194,16 @@ class HeadAttemptTable:
             self._remove_attempt(attempt)
         self._start_waiting_attempts()
 
-    def report_end(self, entry: ActorAddress, attempt_id: str, reason: EndReason, position_count: int = 0) -> None:
+    def report_end(
+        self, entry: ActorAddress, attempt_id: str, reason: EndReason, positions: PositionRange = (0, 1)
+    ) -> None:
         self.outbox.flush_tokens()
-        self._actor.send(entry, AttemptEnded(attempt_id, reason, position_count))
+        self._actor.send(entry, AttemptEnded(attempt_id, reason, positions))
 
     def _start_waiting_attempts(self) -> None:
         while self._waiting:
-            attempt = min(self._waiting, key=lambda item: (item.is_preemptible, item.waiting_since))
+            if (attempt := self._choose_waiting_attempt()) is None:
+                return
             if not self._has_room(attempt):
                 if (victim := self._choose_victim(attempt)) is None:
                     return
@@ -190,12 +212,21 @@ class HeadAttemptTable:
             self._waiting.remove(attempt)
             self._running_block_count += attempt.spec.max_block_count
             wiring, cost = self._wiring, self.batcher.cost
-            attempt.unopened_count = len(wiring.members)
+            attempt.unopened_count, attempt.started_at = len(wiring.members), self._clock.now()
             position_time_s = self.batcher.position_time_s
             spec = attempt.spec
             if cost.row_copy_s > position_time_s:  # A replay is faster than a fetch.
                 position_time_s = 0.0
             self._broadcast(OpenSequence(wiring.pipeline, wiring.epoch, spec, position_time_s, cost.ring_time_s))
+
+    def _choose_waiting_attempt(self) -> HeadAttempt | None:
+        """Attempts that may crash a stage run one at a time, so that a crash identifies its cause."""
+        candidates = self._waiting
+        if any(item.may_crash_stage for item in candidates) and any(
+            item.may_crash_stage and item.unopened_count is not None for item in self.attempts.values()
+        ):
+            candidates = [item for item in candidates if not item.may_crash_stage]
+        return min(candidates, key=lambda item: (item.is_preemptible, item.waiting_since), default=None)
 
     def _has_room(self, attempt: HeadAttempt) -> bool:
         used_count = self._running_block_count
@@ -212,13 +243,14 @@ class HeadAttemptTable:
         running = [attempt for attempt in self.attempts.values() if attempt.unopened_count is not None]
         victims = [attempt for attempt in running if attempt.is_preemptible]
         if not victims and self._clock.now() - waiting.waiting_since > MAX_QUEUE_TIME_S:
-            victims = [attempt for attempt in running if attempt.has_token]
+            victims = [attempt for attempt in running if attempt.protected_until <= self._clock.now()]
         return victims[0] if victims else None
 
-    def _end_attempt(self, attempt: HeadAttempt, reason: EndReason) -> None:
+    def _end_attempt(self, attempt: HeadAttempt, reason: EndReason, positions: PositionRange | None = None) -> None:
         if not attempt.is_closed:
             self._remove_attempt(attempt)
-            self.report_end(attempt.entry, attempt.spec.attempt_id, reason, attempt.processed_position)
+            positions = positions or (attempt.processed_position, attempt.processed_position + 1)
+            self.report_end(attempt.entry, attempt.spec.attempt_id, reason, positions)
 
     def _remove_attempt(self, attempt: HeadAttempt, *, is_finished: bool = False) -> None:
         spec, wiring, attempt.is_closed = attempt.spec, self._wiring, True

@@ -99,6 +99,12 @@ class MicroBatcher:
         self._streams.discard(attempt)
         self.update_plan()
 
+    def collect_active_attempts(self) -> set[HeadAttempt]:
+        """Return the attempts that have a micro-batch in flight, or that wait behind one."""
+        if not self.in_flight:
+            return set()
+        return {*self._ready, *self._prompts}.union(*(sent.attempts for sent in self.in_flight.values()))
+
     def finish_batch(self, number: int, now: float) -> None:
         if (sent := self.in_flight.pop(number, None)) is None:
             return

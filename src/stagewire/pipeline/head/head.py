@@ -70,7 +70,7 @@ class PipelineHead:
             return
         was_idle = not self.table.attempts
         self.table.open_attempt(entry, request)
-        self._schedule_status()
+        self.schedule_status()
         if was_idle and self._interval_s > BUSY_INTERVAL_S:
             self._handle_timer()
 
@@ -185,7 +185,7 @@ class PipelineHead:
             PipelineCost(ring_time_s=cost.ring_time_s),
         )
 
-    def _schedule_status(self) -> None:
+    def schedule_status(self) -> None:
         if not self._is_status_scheduled:
             self._is_status_scheduled = True
             self._context.actor.call_later(0, self._publish_scheduled_status)
@@ -204,6 +204,7 @@ class PipelineHead:
         )
         if table is not None:
             status.prefills, status.free_block_count = table.list_prefills(), table.count_free_blocks()
+            status.idle_attempt_ids = table.list_idle_attempts()
             status.prefix_hashes, table.prefix_hashes = table.prefix_hashes, []
         for node_id, dispatcher in self._dispatchers.items():
             if node_id not in self._announced and self._announcement is not None:

@@ -19,6 +19,8 @@ from stagewire.transport.interface import Timer
 
 MAX_ANSWER_TIME_S = 2.0  # Of a source that runs. It covers those round trips on a relay link.
 MIN_TRANSFER_TIMEOUT_S = 1.0  # For a source that has answered. It covers a TCP retransmission and a slower link.
+MAX_FETCH_SILENCE_S = 10.0  # However long the replay is, a silent source must not use up the stall timeout.
+PROGRESS_INTERVAL_S = 0.5
 
 
 @dataclass(slots=True, eq=False)
@@ -28,9 +30,11 @@ class _Fetch:
     missing_keys: deque[bytes]
     block_replay_s: float
     ring_time_s: float
+    handle_progress: Callable[[], None]
     handle_end: Callable[[], None]
     unanswered_count: int
     progress_at: float
+    reported_at: float
     found_counts: dict[ActorAddress, int] = field(default_factory=dict)
     source: ActorAddress | None = None
     timer: Timer | None = None
@@ -40,7 +44,8 @@ class _Fetch:
         """Silence may last twice as long as a short replay that an answer could save, or a part of a long one."""
         found_count = max(self.found_counts.values(), default=0) if self.source is None else 0
         saved_s = (len(self.missing_keys) - found_count) * self.block_replay_s
-        timeout_s = min(2 * saved_s, max(saved_s / 4, MAX_ANSWER_TIME_S)) + SETUP_ROUND_TRIPS * self.ring_time_s
+        timeout_s = min(2 * saved_s, max(saved_s / 4, MAX_ANSWER_TIME_S), MAX_FETCH_SILENCE_S)
+        timeout_s += SETUP_ROUND_TRIPS * self.ring_time_s
         return self.progress_at + (timeout_s if self.source is None else max(timeout_s, MIN_TRANSFER_TIMEOUT_S))
 
 
@@ -61,6 +66,7 @@ class BlockFetcher:
         sources: list[ActorAddress],
         position_time_s: float,
         ring_time_s: float,
+        handle_progress: Callable[[], None],
         handle_end: Callable[[], None],
     ) -> None:
         """Pin and append to `chain` as many of `keys` as arrive, then call `handle_end`, unless cancelled.
@@ -74,7 +80,18 @@ class BlockFetcher:
             handle_end()
             return
         fetch_id, now = next(self._fetch_ids), self._clock.now()
-        fetch = _Fetch(fetch_id, chain, deque(keys), block_replay_s, ring_time_s, handle_end, len(sources), now)
+        fetch = _Fetch(
+            fetch_id,
+            chain,
+            deque(keys),
+            block_replay_s,
+            ring_time_s,
+            handle_progress,
+            handle_end,
+            len(sources),
+            now,
+            now,
+        )
         self._fetches[chain] = fetch
         for source in sources:
             self._finder.find_blocks(source, chain.request_id, keys, partial(self._handle_count, fetch, source))
@@ -96,6 +113,9 @@ class BlockFetcher:
                 fetch.missing_keys.popleft()
             if not fetch.missing_keys:
                 self._end_fetch(fetch)
+            elif fetch.progress_at - fetch.reported_at >= PROGRESS_INTERVAL_S:
+                fetch.reported_at = fetch.progress_at
+                fetch.handle_progress()
 
     def end_fetches(self, fetch_ids: list[int]) -> None:
         """The source has sent what it had of these fetches. The rest is replayed."""

@@ -1,0 +1,75 @@
+"""What became of a request's attempts since its last token, and whether the request itself is the cause (S6).
+
+Output is a function of the request, so a fault that the request causes recurs at the same position. Others do not.
+"""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple, Self
+
+from stagewire.entry.checkpoint import AttemptSummary
+from stagewire.membership import Membership
+from stagewire.membership.records import MemberStatus
+from stagewire.pipeline.messages import Location, PositionRange, intersect_ranges
+
+ISOLATION_CRASH_COUNT = 2  # From then on, the request never runs beside another that has as many.
+MAX_CRASH_COUNT = 4
+CRASH_DETECTION_TIME_S = 4.0  # By then, membership suspects a process that has ended.
+
+
+class RecurringFault(NamedTuple):
+    """Consecutive faults, each of which may have occurred at one of `positions`."""
+
+    fault_count: int = 0
+    positions: PositionRange = (0, 0)
+
+    def add_fault(self, positions: PositionRange) -> "RecurringFault":
+        common = intersect_ranges(self.positions, positions)
+        return RecurringFault(self.fault_count + 1, common) if common else RecurringFault(1, positions)
+
+
+class PipelineLoss(NamedTuple):
+    location: Location
+    positions: PositionRange
+    lost_at: float
+
+
+@dataclass(slots=True)
+class AttemptHistory:
+    start_position: int = -1  # Of the latest attempt.
+    attempt_s: float = 0.0  # For which attempts have queued or run since then. The next start shows what remains of it.
+    failures: RecurringFault = field(default_factory=RecurringFault)  # Of forward passes.
+    crashes: RecurringFault = field(default_factory=RecurringFault)
+    losses: list[PipelineLoss] = field(default_factory=list)  # These may yet prove to be crashes.
+
+    @classmethod
+    def from_summary(cls, summary: AttemptSummary | None, token_count: int) -> Self:
+        if summary is None or summary.token_count != token_count:
+            return cls()
+        return cls(summary.start_position, crashes=RecurringFault(summary.crash_count, summary.crash_range))
+
+    def create_summary(self, token_count: int) -> AttemptSummary | None:
+        if self.start_position < 0 and not self.crashes.fault_count:
+            return None
+        return AttemptSummary(token_count, self.start_position, *self.crashes)
+
+    @property
+    def may_crash_stage(self) -> bool:
+        crashes = self.crashes
+        for loss in self.losses:
+            crashes = crashes.add_fault(loss.positions)
+        return crashes.fault_count >= ISOLATION_CRASH_COUNT
+
+    @property
+    def is_suspended(self) -> bool:
+        """Whether the next attempt must wait for `confirm_crashes`, because a retry is faster than a detection."""
+        return bool(self.losses) and self.may_crash_stage
+
+    def confirm_crashes(self, membership: Membership, now: float) -> None:
+        """A request ends one process. If no member or several have gone, the cause was a link, a site or a host."""
+        while self.losses and now - self.losses[0].lost_at >= CRASH_DETECTION_TIME_S:
+            loss = self.losses.pop(0)
+            statuses = [
+                item.status if item else MemberStatus.DEAD for item in map(membership.get_member, loss.location)
+            ]
+            if statuses.count(MemberStatus.SUSPECT) + statuses.count(MemberStatus.DEAD) == 1:
+                self.crashes = self.crashes.add_fault(loss.positions)

@@ -1,0 +1,36 @@
+"""The costs that admission assumes while no pipeline is ready: those of the slowest that may return (S3)."""
+
+from typing import NamedTuple
+
+from stagewire.config import ComputeConfig
+from stagewire.model.interface import ModelBackend
+from stagewire.pipeline.cost import PipelineCost
+
+
+class OutageCost(NamedTuple):
+    position_s: float  # Beside a full ring of streams.
+    token_s: float  # That each stream adds to the token time of a saturated pipeline.
+
+
+# For a model that no pipeline has measured. A blocking one has real weights, which a CPU multiplies.
+MIN_UNMEASURED_COST = OutageCost(0.004, 0.02)
+MIN_UNMEASURED_BLOCKING_COST = OutageCost(0.02, 0.1)
+
+
+class OutageCostTable:
+    def __init__(self, backend: ModelBackend, compute: ComputeConfig) -> None:
+        link_s = 1 / PipelineCost(activation_bytes=backend.activation_bytes).get_assumed_rate()
+        minimum = MIN_UNMEASURED_BLOCKING_COST if backend.is_blocking else MIN_UNMEASURED_COST
+        self._unmeasured = OutageCost(
+            max(minimum.position_s, link_s, compute.prefill_delay_ms / 1000),
+            max(minimum.token_s, link_s, compute.delay_ms / 1000),
+        )
+        self._measured: dict[int, OutageCost] = {}  # By pipeline, as it was last ready.
+
+    def record_cost(self, pipeline: int, cost: PipelineCost) -> None:
+        token_s = max(cost.slowest.token_s, cost.slowest_link_s)
+        self._measured[pipeline] = OutageCost(cost.estimate_position_time(cost.stage_count), token_s)
+
+    def get_worst_cost(self) -> OutageCost:
+        costs = self._measured.values() or [self._unmeasured]
+        return OutageCost(max(cost.position_s for cost in costs), max(cost.token_s for cost in costs))
