@@ -139,7 +139,6 @@ class AttemptTable:
         max_backlog_count: int | None,
     ) -> Attempt:
         """With `standbys` None, the stages make no copies yet."""
-        stream.check_encoding()
         environment, record, status = self._environment, stream.record, view.status
         number, now = next(self._attempt_numbers), environment.clock.now()
         attempt_id, token_limit = f"{environment.node_id}:{number}", len(stream.token_ids) + CREDIT_TOKENS

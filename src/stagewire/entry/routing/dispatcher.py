@@ -86,10 +86,10 @@ class Dispatcher(Actor):
         """Raise `OverloadedError` unless the new request may start. `start_stream` must follow without a wait."""
         stream = self._create_stream(record, (), Checkpoint())
         try:
-            if views := self.router.list_alternatives(stream):
+            if stream.is_encodable and (views := self.router.list_alternatives(stream)):
                 self._admission.check_request(record, views)
                 await reserve_pipeline(stream, self.router, self._admission, self._table, self._clock)
-            if stream.attempt is None:
+            if stream.attempt is None and not stream.is_isolated:
                 self._check_outage(record, entry_count)
             self._reserved_streams[record.request_id] = stream
         except OverloadedError:
@@ -250,7 +250,7 @@ class Dispatcher(Actor):
         if message.reason is EndReason.NOT_READY:
             self._abandon_pipeline(attempt.view, AttemptReason.PIPELINE_BROKEN)
             return
-        if (reason := _ATTEMPT_REASONS.get(message.reason)) is None and not attempt.stream.is_reserving:
+        if (reason := _ATTEMPT_REASONS.get(message.reason)) is None:
             attempt.stream.record_failure(attempt.view, message.reason, message.positions)
         self._failover.replace_attempts([attempt], reason or AttemptReason.ATTEMPT_FAILED)
 

@@ -9,6 +9,7 @@ from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.reasons import AttemptReason
 from stagewire.entry.routing.router import Router, is_much_slower
 from stagewire.entry.routing.stream import Attempt, Stream
+from stagewire.pipeline.messages import MAX_SEQUENCE_POSITIONS
 from stagewire.transport.interface import Clock
 
 HEDGE_BURST = 3  # For each stream: its pipeline and both standbys can fail together.
@@ -32,11 +33,14 @@ class FailoverPolicy:
             return
         views = [] if stream.history.is_suspended else self._router.list_alternatives(stream)
         view = target if target in views else self._router.choose_pipeline(stream, views, self._clock.now())
-        if view is not None:
-            try:
-                self._table.start_attempt(stream, view)
-            except Exception as error:
-                self._table.fail_stream(stream, error)
+        if view is None:
+            return
+        if stream.is_encodable:
+            self._table.start_attempt(stream, view)
+        else:
+            reason = f"it has over {MAX_SEQUENCE_POSITIONS} tokens, or invalid sampling parameters"
+            # Its driver may still be starting.
+            self._clock.call_soon(stream.fail, "generation_failed", f"the request cannot be sent to a stage: {reason}")
 
     def route_streams(self, streams: Iterable[Stream]) -> None:
         waiting = (stream for stream in streams if stream.attempt is None)
@@ -77,7 +81,7 @@ class FailoverPolicy:
             if is_overdue and hedge_credit >= 1 and not (stream.hedge or may_fail or stream.is_reserving):
                 stream.update_stored_count()
                 views = [item for item in self._router.list_alternatives(stream) if item.progress_at > min_progress_at]
-                if target := self._router.choose_pipeline(stream, views, now):
+                if (target := self._router.choose_pipeline(stream, views, now)) and stream.is_encodable:
                     self._table.start_hedge(stream, target)
 
     def resolve_hedge(self, attempt: Attempt, hedge: Attempt, now: float) -> None:

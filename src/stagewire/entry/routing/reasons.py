@@ -14,3 +14,6 @@ class AttemptReason(enum.StrEnum):
     ATTEMPT_FAILED = "attempt_failed"
     EXPIRED = "expired"
     PREEMPTED = "preempted"  # The request had yielded its KV capacity or its turn.
+
+
+PLANNED_REASONS = frozenset({AttemptReason.DRAIN, AttemptReason.REBALANCE, AttemptReason.PREEMPTED})

@@ -63,6 +63,8 @@ async def reserve_pipeline(
             if stream.attempt is not attempt or clock.now() >= deadline:
                 break
             await _wait_for_status(view)
+        if stream.is_isolated:  # Stage 0 took the attempt, which has already failed. The failover continues from there.
+            return
         if stream.attempt is attempt and view.status.attempt_number >= attempt.number:
             if not is_prefix_required:
                 return

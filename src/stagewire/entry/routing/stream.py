@@ -13,7 +13,7 @@ from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.copies import STAGE_UNAVAILABLE
 from stagewire.entry.routing.attempt_history import MAX_CRASH_COUNT, AttemptHistory, PipelineLoss
 from stagewire.entry.routing.pipeline_view import PipelineView
-from stagewire.entry.routing.reasons import AttemptReason
+from stagewire.entry.routing.reasons import PLANNED_REASONS, AttemptReason
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.membership import Membership
 from stagewire.model.interface import BLOCK_POSITIONS, FinishReason, SamplingParams
@@ -171,6 +171,15 @@ class Stream:
         return self.is_parked or self.history.is_suspended
 
     @property
+    def is_encodable(self) -> bool:
+        """Whether stage 0 can receive the request. A frame that it rejects would end the link's other attempts."""
+        try:
+            msgspec.msgpack.decode(msgspec.msgpack.encode(self.record.sampling), type=SamplingParams)
+        except (msgspec.MsgspecError, ValueError, OverflowError):
+            return False
+        return self.position_count <= MAX_SEQUENCE_POSITIONS
+
+    @property
     def position_count(self) -> int:
         return len(self.record.prompt_ids) + len(self.token_ids)
 
@@ -193,12 +202,6 @@ class Stream:
 
     def attach_listener(self, listener: StreamListener, stall_timer: StallTimer) -> None:
         self._listener, self.stall_timer, self.is_reserving = listener, stall_timer, False
-
-    def check_encoding(self) -> None:
-        """Raise an error if stage 0 could not receive the request, which would end the link's other attempts."""
-        if self.position_count > MAX_SEQUENCE_POSITIONS:
-            raise OverflowError(f"position_count = {self.position_count} exceeds {MAX_SEQUENCE_POSITIONS}")
-        msgspec.msgpack.decode(msgspec.msgpack.encode(self.record.sampling), type=SamplingParams)
 
     def add_location(self, location: Location, *, is_complete: bool | None = None) -> None:
         """By default a new location is complete only if it receives the blocks from the request's start."""
@@ -260,14 +263,19 @@ class Stream:
             self._finish("length")
 
     def record_start(self, attempt: Attempt, position: int) -> None:
-        """An attempt that starts no later than the previous one shows that the work in between was lost."""
+        """An attempt that starts no later than the previous one shows that the work in between was lost.
+
+        The first fault only sets the position to compare with, and a planned move is no fault.
+        """
         history, attempt.start_position = self.history, position
         if attempt.reason is AttemptReason.NEW:
             self.cached_token_count = position
+        elif attempt.reason in PLANNED_REASONS:
+            history.attempt_s = 0.0
         elif attempt is self.attempt:
             if position > history.start_position >= 0:
                 self.stall_timer.wasted_s, self.failed_views = 0.0, self.failed_views[-1:]
-            elif position <= history.start_position and attempt.reason is not AttemptReason.PREEMPTED:
+            elif position <= history.start_position:
                 self.stall_timer.wasted_s += min(history.attempt_s, MAX_LOST_ATTEMPT_SHARE * self.stall_timer.timeout_s)
             history.start_position, history.attempt_s = position, 0.0
 
