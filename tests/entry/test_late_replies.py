@@ -26,8 +26,9 @@ def test_retry_waits_for_holders_whose_links_have_become_slow(delay_s):
 def test_retry_is_refused_while_its_holders_are_late_but_not_yet_silent():
     with EntryCluster().start(entry_count=5) as cluster:
         cluster.accept_request(cluster.entries[0], "request", is_idempotent=True, max_tokens=400)
-        cluster.delete_request(cluster.entries[0], "request")
+        cluster.world.run_for(0.1)
         holders = cluster.list_holders("request")
+        cluster.delete_request(cluster.entries[0], "request")
         for holder in holders:
             holder.process.pause()
         with pytest.raises(UnavailableError):
