@@ -137,11 +137,6 @@ def _parse_section(section: str, table: object) -> Any:
     if not isinstance(table, dict):
         raise UsageError(f"{section} must be a table, written as [{section}]")
     values = {key: _parse_value(f"{section}.{key}", value) for key, value in table.items()}
-    if "name" in values and "backend" not in values:
-        raise UsageError(
-            f'{section}.name is set without {section}.backend: add backend = "transformers" to load that model, '
-            'or backend = "synthetic" to serve random words under that name'
-        )
     return _SECTION_TYPES[section](**values)
 
 

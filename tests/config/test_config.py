@@ -24,8 +24,6 @@ def test_formatted_config_parses_to_itself(name):
         ("[model]\nstage_cuont = 2", "unknown key 'model.stage_cuont'; did you mean 'model.stage_count'?"),
         ("[previous_model]\nnmae = 2", "did you mean 'previous_model.name'?"),
         ("[previous_model]\nstage_count = 2", "previous_model.stage_count = 2 differs from model.stage_count = 8"),
-        ('[model]\nname = "owner/model"', 'model.name is set without model.backend: add backend = "transformers"'),
-        ('[previous_model]\nname = "model"', "previous_model.name is set without previous_model.backend"),
         ("[modle]", "unknown key 'modle'; did you mean 'model'?"),
         ("delay_ms = 1", "did you mean 'compute.delay_ms'?"),
         ("model = 3", "model must be a table"),

@@ -2,7 +2,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from stagewire.config import ModelConfig
+from stagewire.config import ModelConfig, parse_config
 from stagewire.errors import UsageError
 from stagewire.model.backends import create_backend
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
@@ -98,3 +98,11 @@ def test_unknown_backend_is_named(name):
 def test_settings_of_a_real_model_are_refused(change):
     with pytest.raises(UsageError, match=f'model.{next(iter(change))} .* backend = "transformers"'):
         create_backend(ModelConfig(**change))
+
+
+def test_name_without_a_backend_is_refused_only_if_it_names_a_real_model(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path.parent)
+    assert create_backend(parse_config('[model]\nname = "label"').model).model_id == "label"
+    for name in ("owner/model", tmp_path.name):
+        with pytest.raises(UsageError, match='set backend = "transformers"'):
+            create_backend(parse_config(f'[model]\nname = "{name}"').model)

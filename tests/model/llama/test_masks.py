@@ -108,3 +108,18 @@ load_sampler(open_model_files(sys.argv[1], None))._mask_scheduler.open_sequence(
 @pytest.mark.extended
 def test_deep_grammar_does_not_depend_on_the_default_stack_size(model):
     assert subprocess.run([sys.executable, "-c", DEEP_GRAMMAR_SCRIPT, model.directory]).returncode == 0
+
+
+def test_ordinary_grammar_waits_for_neither_a_replay_nor_a_very_slow_mask(model, monkeypatch):
+    scheduler, may_finish = masks.MaskScheduler(None), threading.Event()
+    monkeypatch.setattr(scheduler, "_compute_mask", lambda sequence: sequence.grammar or may_finish.wait())
+    try:
+        expensive = scheduler.open_sequence("", [1])
+        ordinary = scheduler.open_sequence("ordinary", [])
+        assert ordinary.next_mask.result(60) == "ordinary"
+        expensive.last_work_s, ordinary.last_work_s = 1.0, 0.01
+        scheduler.append_token(expensive, 1)
+        scheduler.append_token(ordinary, 1)
+        assert ordinary.next_mask.result(60) == "ordinary"
+    finally:
+        may_finish.set()

@@ -164,6 +164,7 @@ def test_tool_that_is_not_strict_loses_only_the_unsupported_keyword(model, unsup
             {"$ref": "#/$defs/0", "$defs": {i: {"items": {"$ref": f"#/$defs/{(i + 1) % 300}"}} for i in range(300)}},
             "deeper than 256 levels",
         ),
+        ({"pattern": "^(ok|the full text is: (((((.{1,8}){1,8}){1,8}){1,8}){1,8}){1,8})$"}, "too expensive"),
         ({"minProperties": 2}, "`minProperties`"),
         pytest.param(
             {"allOf": [{"multipleOf": factor} for factor in range(1, 101)]},
@@ -189,6 +190,17 @@ def test_ambiguous_pattern_is_answered_or_refused(model, pattern):
         assert "`pattern` or `format` is too expensive" in str(error)
     else:
         assert is_copied(model, request, json.dumps("some more words " * 12))
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(raises=ValueError, strict=True, reason="the schema is accepted, and ends with generation_failed")
+def test_pattern_that_is_expensive_only_after_a_prefix_is_answered_or_refused(model):
+    try:
+        request = parse_schema(model, {"pattern": f"^(ok|the full text is: {WORDS[1:-1]})$", "maxLength": 100_000})
+    except ApiError as error:
+        assert "too expensive" in str(error)
+    else:
+        assert is_copied(model, request, '"the full text is: some words"')
 
 
 KEYS = st.sampled_from(["a", "ab", "é/", ""])

@@ -14,6 +14,7 @@ from stagewire.model.fork_server import STACK_BYTES
 from stagewire.model.llama.matcher import create_matcher, replay_tokens
 
 SLOW_MASK_S = 0.003  # Above the cost of visiting a vocabulary, a mask's time goes into building lexer states.
+SLOWEST_MASK_S = 0.1  # Only ambiguous patterns take longer.
 MAX_CACHED_WORK_S = 1.0  # Of all sequences together. A second of slow masks leaves up to about 100 MiB of states.
 _THREAD_STACK_BYTES = 4 * STACK_BYTES  # The entry node compiled the grammar within `STACK_BYTES`.
 
@@ -28,31 +29,33 @@ class SequenceMasks:
         self.token_ids = token_ids
         self.matcher: LLMatcher | None = None  # It has consumed all tokens before the latest one.
         self.cached_work_s = 0.0
-        self.is_slow = False
+        self.last_work_s = 0.0
 
 
 class MaskScheduler:
-    """Compilations, slow masks and quick masks have one thread each, so that none waits for a slower kind."""
+    """Compilations, replays and masks of three speeds have one thread each, so that none waits for a slower kind."""
 
     def __init__(self, tokenizer: LLTokenizer) -> None:
         self._tokenizer = tokenizer
         threading.stack_size(_THREAD_STACK_BYTES)  # It applies to all later threads. Only used pages cost memory.
-        self._compile_executor, self._slow_executor, self._quick_executor = (
-            ThreadPoolExecutor(1, f"grammar-{name}") for name in ("compile", "slow", "quick")
-        )
+        kinds = ("compile", "replay", "quick", "slow", "slowest")
+        self._executors = {kind: ThreadPoolExecutor(1, f"grammar-{kind}") for kind in kinds}
         self._slow_sequences: weakref.WeakSet[SequenceMasks] = weakref.WeakSet()
         self._lock = threading.Lock()
 
     def open_sequence(self, grammar: str, token_ids: list[int]) -> SequenceMasks:
         masks = SequenceMasks(grammar, token_ids)
-        masks.next_mask = self._compile_executor.submit(self._compute_mask, masks)
+        masks.next_mask = self._executors["replay" if token_ids else "compile"].submit(self._compute_mask, masks)
         return masks
 
     def append_token(self, masks: SequenceMasks, token_id: int) -> None:
         """Start the next mask, which is usually ready before the token has crossed the stages."""
         masks.token_ids.append(token_id)
-        executor = self._slow_executor if masks.is_slow or masks.matcher is None else self._quick_executor
-        masks.next_mask = executor.submit(self._compute_mask, masks)
+        if masks.last_work_s > SLOWEST_MASK_S:
+            kind = "slowest"
+        else:
+            kind = "slow" if masks.last_work_s > SLOW_MASK_S or masks.matcher is None else "quick"
+        masks.next_mask = self._executors[kind].submit(self._compute_mask, masks)
 
     def _compute_mask(self, masks: SequenceMasks, is_replay_exact: bool = False) -> bytes:
         matcher, token_ids = masks.matcher, masks.token_ids
@@ -73,8 +76,8 @@ class MaskScheduler:
         return self._compute_mask(masks, is_replay_exact=is_new)
 
     def _record_work(self, masks: SequenceMasks, work_s: float) -> None:
-        masks.is_slow = work_s > SLOW_MASK_S
-        if masks.is_slow:
+        masks.last_work_s = work_s
+        if work_s > SLOW_MASK_S:
             with self._lock:
                 masks.cached_work_s += work_s
                 self._slow_sequences.add(masks)

@@ -188,11 +188,19 @@ class SchemaCompiler:
             if node.format is not None:
                 parts += self._try_keyword(self._define_format, node.format)
             if node.pattern is not None:
-                parts += self._try_keyword(self._strings.define_pattern, node.pattern)
+                parts += self._try_keyword(functools.partial(self._define_pattern, max_length=max_length), node.pattern)
         plain_parts = parts[:plain_count] or [self._strings.define_length()]
         if len(parts) == plain_count <= 1:
             return plain_parts[0]
         return self._intersect_parts(parts, plain_parts, len(parts) > plain_count)
+
+    def _define_pattern(self, pattern: str, max_length: int | None = None) -> str:
+        """The check of a whole pattern follows one short text, which may not reach its expensive groups."""
+        terminal = self._strings.define_pattern(pattern)
+        for group in self._strings.define_repeated_groups(pattern):
+            lengths = [] if max_length is None else [self._strings.define_length(0, max_length)]
+            self._rules.intersect_terminals([*lengths, group], has_pattern=True)
+        return terminal
 
     def _define_format(self, name: str) -> str:
         if name not in FORMAT_PATTERNS:
@@ -206,7 +214,7 @@ class SchemaCompiler:
         return result[0] if result else self._rules.intersect_terminals(plain_parts)
 
     def _define_key_pattern(self, pattern: str) -> str:
-        self._rules.intersect_terminals([terminal := self._strings.define_pattern(pattern)], has_pattern=True)
+        self._rules.intersect_terminals([terminal := self._define_pattern(pattern)], has_pattern=True)
         return terminal
 
     def _compile_array(self, branch: Branch) -> str | None:

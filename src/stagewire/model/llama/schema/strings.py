@@ -58,6 +58,8 @@ class StringTerminals:
         self._rules = rules
         self._classes: dict[tuple[str, str], str] = {}
         self._patterns: dict[str, str] = {}
+        self._pattern_repetitions: dict[str, list[str]] = {}
+        self._repetitions: list[str] = []  # Of the pattern that is being parsed.
         self._any_character = self._define_characters(ALL_CHARACTERS)
 
     def define_length(self, min_length: int = 0, max_length: int | None = None) -> str:
@@ -79,6 +81,7 @@ class StringTerminals:
             if len(pattern) > MAX_PATTERN_CHARACTERS:
                 raise UnsupportedKeywordError(f"a `pattern` is longer than {MAX_PATTERN_CHARACTERS} characters")
             self._rules.charge_work(4 * len(pattern))
+            self._repetitions = self._pattern_repetitions[pattern] = []
             flags = _FLAGS.match(pattern)
             body = _ESCAPE.sub(_join_surrogate_pair, pattern[flags.end() if flags else 0 :])
             tokens = deque(match[0] for match in _TOKEN.finditer(body))
@@ -88,6 +91,10 @@ class StringTerminals:
                 raise UnsupportedKeywordError("a `pattern` has an unmatched `)`")
             self._patterns[pattern] = self._define_string(self._format_group(group, True, True))
         return self._patterns[pattern]
+
+    def define_repeated_groups(self, pattern: str) -> list[str]:
+        """Return a string terminal for each group with a repetition count. Call `define_pattern` first."""
+        return list(map(self._define_string, self._pattern_repetitions[pattern]))
 
     def _define_string(self, expression: str) -> str:
         return self._rules.define_terminal(rf'"\"" {expression} "\""')
@@ -145,7 +152,10 @@ class StringTerminals:
         min_count, max_text = int(quantifier[1]), (quantifier[2] or quantifier[1]).lstrip(",")
         if max_text and int(max_text) < min_count:
             raise UnsupportedKeywordError(f"a `pattern` has the invalid quantifier `{quantifier[0]}`")
-        return format_repetition(expression, min_count, int(max_text) if max_text else None)
+        repetition = format_repetition(expression, min_count, int(max_text) if max_text else None)
+        if isinstance(item, _Group):
+            self._repetitions.append(repetition)
+        return repetition
 
     def _format_group(self, group: _Group, is_start: bool, is_end: bool) -> str:
         sequences = (self._format_sequence(items, is_start, is_end) for items in group.alternatives)
