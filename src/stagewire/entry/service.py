@@ -159,11 +159,14 @@ class EntryService:
         copy = (await self.actor.look_up_request(request_id, LookupMode.SUBMIT)).copy
         return copy is not None and not copy.is_tombstone
 
-    async def find_request(self, request_id: str, owner: str) -> RequestState:
-        """Ask the other stores even if this node drives the request, because they may have acknowledged a cancel."""
+    async def find_request(self, request_id: str, owner: str, *, is_resume: bool = False) -> RequestState:
+        """Ask the other stores even if this node drives the request, because they may have acknowledged a cancel.
+
+        `is_resume` means that a resume follows, whose cursor may show that the request has advanced elsewhere.
+        """
         result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
         record, copy = await self._confirm_request(request_id, owner, result)
-        copy = await self.actor.decide_outcome(record, copy, self._find_deferred_refusal(result))
+        copy = await self.actor.decide_outcome(record, copy, None if is_resume else self._find_deferred_refusal(result))
         if copy.outcome is None and (driver := self._drivers.get(request_id)) and driver.outcome is None:
             self._state_factory.check_model(driver.state.record)
             driver.update_state()

@@ -1,0 +1,10 @@
+# A cut-off entry node served a deleted request
+
+- **Found by:** The project's own records.
+- **Symptom:** After `deleted: true`, a node that reached no peer still returned the text.
+- **Cause:** A lookup answered from whichever replies it had.
+- **Fix:** A lookup that only one store answers, while two others are missing, gives 503. The resume of an unfinished
+  request is exempt for 2 s after the node last answered a peer's sync, because a DELETE waits that long for it.
+- **Test:** `test_cut_off_node_does_not_serve_a_deleted_request`
+- **Cost:** The last of three entry nodes finishes its attached streams, but answers no reads or later resumes until a
+  second one runs. It cannot tell two dead peers from two that acknowledged a DELETE.

@@ -1,0 +1,9 @@
+# A request was counted twice
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** Over relay links, 25 of 40 requests whose cancel raced with their end logged `request_finished` twice.
+- **Cause:** A node reported its outcome when it won on two stores, and a higher one could win there later.
+- **Fix:** Each outcome has a random `outcome_id`, which its tombstone keeps. The node that created it reports the
+  request when it sees that id become final.
+- **Test:** `test_racing_cancels_reads_and_drivers_reach_one_outcome`
+- **Cost:** If that node dies between its proposal and the decision, the request is not counted.
