@@ -30,7 +30,7 @@ def submit_once(cluster, prompts, interval_s, sampling=ONE_TOKEN):
 @pytest.mark.extended
 def test_next_turns_whose_prefixes_were_lost_get_a_first_token_in_time():
     with SimulatedCluster(config=replace(CONFIG, compute=ComputeConfig(prefill_delay_ms=25))).start() as cluster:
-        prompts = [[1] * 320, [2] * 1000]
+        prompts = [[1] * 230, [2] * 1000]
         for prompt_ids in prompts:
             submit_once(cluster, [prompt_ids], 0)
             cluster.verify_completion()

@@ -16,16 +16,27 @@ from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from tests.support.pipelines import find_longest_gap, start_streams
 
 
-def test_long_prompt_advances_and_less_than_doubles_the_gaps_of_other_streams(cluster):
-    clients = start_streams(cluster.start(pipeline_count=1), 15)
-    median_gap_s = statistics.median(clients[0].stream.get_token_gaps()[-10:])
+def run_long_prompt(cluster):
+    """Return its time to the first token, as a multiple of its device time."""
     started_at = cluster.world.now
     long_prompt = cluster.submit_request(range(5000, 13_000), SamplingParams(max_tokens=1, ignore_eos=True))
     cluster.wait_until(lambda: long_prompt.stream.texts)
-    device_time_s = 8000 * cluster.config.compute.prefill_delay_ms / 1000
-    assert device_time_s < cluster.world.now - started_at < 5 * device_time_s
+    return (cluster.world.now - started_at) / (8000 * cluster.config.compute.prefill_delay_ms / 1000)
+
+
+def test_long_prompt_advances_and_less_than_doubles_the_gaps_of_other_streams(cluster):
+    clients = start_streams(cluster.start(pipeline_count=1), 15)
+    median_gap_s = statistics.median(clients[0].stream.get_token_gaps()[-10:])
+    assert 1 < run_long_prompt(cluster) < 5
     cluster.verify_completion()
     assert find_longest_gap(clients) < 2 * median_gap_s
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(strict=True, reason="beside 15 streams, a long prompt takes 3.1 times its device time")
+def test_long_prompt_takes_under_three_times_its_device_time(cluster):
+    start_streams(cluster.start(pipeline_count=1), 15)
+    assert run_long_prompt(cluster) < 3
 
 
 def test_each_pass_occupies_its_stage_for_the_configured_delays(cluster, monkeypatch):

@@ -1,6 +1,7 @@
 """The messages between entry nodes and the first stage of a pipeline, and the values that other messages share."""
 
 import enum
+import hashlib
 import struct
 from collections.abc import Sequence
 
@@ -36,6 +37,11 @@ def intersect_ranges(first: PositionRange, second: PositionRange) -> PositionRan
 
 def pack_token_ids(token_ids: Sequence[int]) -> bytes:
     return struct.pack(f"<{len(token_ids)}I", *token_ids)
+
+
+def compute_input_digest(packed_prompt: bytes, sampling: SamplingParams) -> bytes:
+    """Two requests to one model have the same output if this value is equal."""
+    return hashlib.sha256(msgspec.msgpack.encode((packed_prompt, sampling))).digest()
 
 
 def count_blocks(position_count: int) -> int:
@@ -157,6 +163,22 @@ class Tokens(Message, tag="tokens", gc=False):
     """Proves that the pipeline has just finished a micro-batch, even if it holds no token."""
 
     tokens: list[Token]
+
+
+class FindTokens(Message, tag="find_tokens"):
+    """Asks for the tokens from `start_index` on that another entry node's attempt of the request has produced."""
+
+    request_id: str
+    attempt_id: str  # The sender's own.
+    input_digest: bytes
+    start_index: int
+
+
+class TokensFound(Message, tag="tokens_found"):
+    attempt_id: str
+    start_index: int
+    token_ids: list[int]
+    logprobs: list[bytes]
 
 
 class AttemptEnded(Message, tag="attempt_ended"):

@@ -38,7 +38,6 @@ _TABLE_HANDLERS: dict[type[Message], Callable[[HeadAttemptTable, ActorAddress, A
     stage_messages.FetchProgress: HeadAttemptTable.handle_fetch_progress,
     stage_messages.SequenceFailed: HeadAttemptTable.handle_failed,
     messages.Credits: HeadAttemptTable.grant_credits,
-    messages.CloseAttempt: HeadAttemptTable.close_attempt,
     messages.SetStandbys: HeadAttemptTable.set_standbys,
 }
 
@@ -56,6 +55,8 @@ class StageActor(Actor):
         wiring_messages.Heartbeat,
         wiring_messages.EpochLeft,
         messages.OpenAttempt,
+        messages.CloseAttempt,
+        messages.FindTokens,
         stage_messages.OpenSequence,
         stage_messages.CloseSequence,
         stage_messages.SetCopyTargets,
@@ -193,6 +194,8 @@ class StageActor(Actor):
                 wiring_messages.Prepared: self.head.coordinator.handle_prepared,
                 wiring_messages.Refused: self.head.coordinator.handle_refused,
                 messages.OpenAttempt: self.head.open_attempt,
+                messages.CloseAttempt: self.head.close_attempt,
+                messages.FindTokens: self.head.find_tokens,
                 stage_messages.StageFailed: self.head.handle_stage_failure,
             }
         return handlers

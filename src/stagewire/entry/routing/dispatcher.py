@@ -24,6 +24,7 @@ from stagewire.entry.routing.reasons import AttemptReason
 from stagewire.entry.routing.reservation import reserve_pipeline
 from stagewire.entry.routing.router import Router
 from stagewire.entry.routing.stream import Stream, StreamListener
+from stagewire.entry.routing.token_recovery import list_found_tokens, query_missing_tokens
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.model.interface import ModelBackend
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
@@ -34,6 +35,7 @@ from stagewire.pipeline.messages import (
     PrefixReused,
     Token,
     Tokens,
+    TokensFound,
     WiringAnnouncement,
 )
 from stagewire.pipeline.names import DISPATCHER_ACTOR_ID
@@ -55,7 +57,7 @@ _ATTEMPT_REASONS = {
 
 
 class Dispatcher(Actor):
-    message_types = (Tokens, PipelineStatus, WiringAnnouncement, PrefixReused, AttemptEnded)
+    message_types = (Tokens, TokensFound, PipelineStatus, WiringAnnouncement, PrefixReused, AttemptEnded)
 
     def __init__(self, system: ActorSystem, registry: Registry, backend: ModelBackend, config: Config) -> None:
         super().__init__(system, DISPATCHER_ACTOR_ID)
@@ -156,6 +158,8 @@ class Dispatcher(Actor):
                 if view := self.router.views.get(sender):
                     view.record_progress(self._clock.now())
                 self._handle_tokens(message.tokens)
+            case TokensFound():
+                self._handle_found_tokens(sender, message)
             case PipelineStatus():
                 self._handle_status(self._get_view(sender, message.pipeline), message)
             case WiringAnnouncement():
@@ -233,6 +237,15 @@ class Dispatcher(Actor):
                 if attempt.move_target is not None:
                     self._migration.handle_token(attempt)
 
+    def _handle_found_tokens(self, head: ActorAddress, answer: TokensFound) -> None:
+        """The stream continues after them in a new attempt, preferably where their KV blocks are."""
+        attempt = self.attempts.get(answer.attempt_id)
+        if attempt is None or answer.start_index + len(answer.token_ids) <= len(attempt.stream.token_ids):
+            return
+        self._handle_tokens(list_found_tokens(answer))
+        if answer.attempt_id in self.attempts:
+            self._failover.replace_attempts([attempt], AttemptReason.TAKEOVER, self.router.views.get(head))
+
     def _handle_status(self, view: PipelineView, status: PipelineStatus) -> None:
         was_ready = view.is_ready
         if status.epoch != view.status.epoch or not status.is_ready:
@@ -307,6 +320,8 @@ class Dispatcher(Actor):
             if (attempt := stream.attempt) and not attempt.view.is_late:
                 if attempt.has_token or not stream.token_ids:
                     self._table.update_standbys(attempt)
+                if stream.missing_token_count:
+                    query_missing_tokens(self, self.router, attempt)
                 if stream.hedge is not None:
                     self._failover.resolve_hedge(attempt, stream.hedge, now)
             if stream.detached_since is not None:

@@ -39,6 +39,9 @@ class StreamListener(Protocol):
     @property
     def has_client(self) -> bool: ...
 
+    @property
+    def client_token_count(self) -> int: ...
+
     def handle_token(self, token_id: int, logprobs: bytes) -> None: ...
 
     def handle_finish(self, finish_reason: FinishReason) -> None: ...
@@ -63,6 +66,7 @@ class Attempt:
     move_target: PipelineView | None = None  # If set, the stream moves once its copies are complete.
     start_position: int | None = None  # None until every stage has opened it.
     has_token: bool = False
+    has_queried_tokens: bool = False
 
     @property
     def is_idle(self) -> bool:
@@ -182,6 +186,11 @@ class Stream:
     @property
     def position_count(self) -> int:
         return len(self.record.prompt_ids) + len(self.token_ids)
+
+    @property
+    def missing_token_count(self) -> int:
+        """The tokens that its client has received from another entry node, and that this one lacks."""
+        return 0 if self._listener is None else max(0, self._listener.client_token_count - len(self.token_ids))
 
     @property
     def uncached_count(self) -> int:

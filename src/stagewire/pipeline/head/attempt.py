@@ -1,7 +1,8 @@
 """An attempt, as the first stage sees it."""
 
 import math
-from dataclasses import dataclass
+from array import array
+from dataclasses import dataclass, field
 
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
@@ -30,6 +31,8 @@ class HeadAttempt:
     fetched_at: float = -math.inf  # When a stage last reported that its fetch advances.
     setup_s: float = 0.0  # For its own fetch and input.
     protected_until: float = math.inf  # Until then, it yields its KV capacity only if it has no client.
+    token_ids: "array[int]" = field(default_factory=lambda: array("I"))  # That it has produced.
+    logprobs: list[bytes] = field(default_factory=list)  # Of those tokens, if the request asks for them.
 
     @property
     def may_crash_stage(self) -> bool:

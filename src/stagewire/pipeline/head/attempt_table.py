@@ -5,6 +5,7 @@ from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.head.attempt import HeadAttempt
 from stagewire.pipeline.head.batcher import DECODE_WINDOW_BYTES, MicroBatcher
+from stagewire.pipeline.head.token_archive import TokenArchive
 from stagewire.pipeline.head.token_outbox import TokenOutbox
 from stagewire.pipeline.kv_cache.block_fetcher import MAX_FETCH_SILENCE_S
 from stagewire.pipeline.kv_cache.budget import can_admit_blocks
@@ -40,7 +41,7 @@ MIN_DECODE_FACTOR = 2  # An attempt decodes for this multiple of its `setup_s` b
 
 
 class HeadAttemptTable:
-    def __init__(self, context: StageContext, wiring: Wiring, batcher: MicroBatcher) -> None:
+    def __init__(self, context: StageContext, wiring: Wiring, batcher: MicroBatcher, archive: TokenArchive) -> None:
         self.attempts: dict[str, HeadAttempt] = {}
         self.batcher = batcher
         self.outbox = TokenOutbox(context.actor)
@@ -48,6 +49,7 @@ class HeadAttemptTable:
         self._actor = context.actor
         self._clock = context.environment.clock
         self._wiring = wiring
+        self._archive = archive
         self._max_running_count = min(DECODE_WINDOW_BYTES // context.backend.activation_bytes, MAX_RUNNING_ATTEMPTS)
         self._waiting: list[HeadAttempt] = []  # For KV capacity.
         self._running_block_count = 0
@@ -154,10 +156,14 @@ class HeadAttemptTable:
         batcher, now = self.batcher, self._clock.now()
         batcher.finish_batch(message.number, now)
         for token in message.tokens:
-            attempt_id, index, token_id, _ = token
+            attempt_id, index, token_id, logprobs = token
             if (attempt := self.attempts.get(attempt_id)) is None:
                 continue
             self.outbox.add_token(attempt.entry, token)
+            if token_id is not None:
+                attempt.token_ids.append(token_id)
+                if attempt.spec.sampling.top_logprobs is not None:
+                    attempt.logprobs.append(logprobs)
             if not attempt.has_token:
                 attempt.has_token, attempt.protected_until = True, now + MIN_DECODE_FACTOR * attempt.setup_s
                 self.prefix_hashes += attempt.request.prefix_hashes
@@ -255,6 +261,7 @@ class HeadAttemptTable:
     def _remove_attempt(self, attempt: HeadAttempt, *, is_finished: bool = False) -> None:
         spec, wiring, attempt.is_closed = attempt.spec, self._wiring, True
         del self.attempts[spec.attempt_id]
+        self._archive.add_attempt(attempt)
         self.outbox.remove_attempt(attempt.entry)
         self.batcher.remove_attempt(attempt)
         if attempt.unopened_count is None:

@@ -12,9 +12,12 @@ from stagewire.pipeline.execution.stage_report import StageReporter
 from stagewire.pipeline.head.attempt_table import HeadAttemptTable
 from stagewire.pipeline.head.batcher import MicroBatcher
 from stagewire.pipeline.head.cost_tracker import CostTracker
+from stagewire.pipeline.head.token_archive import TokenArchive
 from stagewire.pipeline.messages import (
     AttemptEnded,
+    CloseAttempt,
     EndReason,
+    FindTokens,
     OpenAttempt,
     PipelineStatus,
     RingReport,
@@ -43,6 +46,7 @@ class PipelineHead:
     ) -> None:
         self.coordinator = WiringCoordinator(context, participant, pipeline, self._start_epoch)
         self.table: HeadAttemptTable | None = None  # From the first heartbeat of an epoch that returns.
+        self.archive = TokenArchive(context.environment.clock)
         self._context = context
         self._clock = context.environment.clock
         self._reporter = reporter
@@ -73,6 +77,18 @@ class PipelineHead:
         self.schedule_status()
         if was_idle and self._interval_s > BUSY_INTERVAL_S:
             self._handle_timer()
+
+    def close_attempt(self, entry: ActorAddress, message: CloseAttempt) -> None:
+        if self.table is not None:
+            was_open = message.attempt_id in self.table.attempts
+            self.table.close_attempt(entry, message)
+            if was_open and not self.table.attempts:
+                self.schedule_status()
+        self.archive.remove_attempt(message.attempt_id)
+
+    def find_tokens(self, entry: ActorAddress, query: FindTokens) -> None:
+        if answer := self.archive.find_tokens(query, self.table.attempts.values() if self.table else ()):
+            self._context.actor.send(entry, answer)
 
     def handle_epoch_end(self) -> None:
         self._set_unready()
@@ -133,7 +149,7 @@ class PipelineHead:
         )
         self._announced.clear()
         batcher = MicroBatcher(self._clock, wiring, report.cost, self._reporter.worker.accept_batch)
-        return HeadAttemptTable(context, wiring, batcher)
+        return HeadAttemptTable(context, wiring, batcher, self.archive)
 
     def _set_unready(self) -> None:
         self._status.is_ready = False
@@ -156,6 +172,7 @@ class PipelineHead:
         self._timer.cancel()
         self._timer = self._context.actor.call_later(self._interval_s, self._handle_timer)
         self.coordinator.check_progress()
+        self.archive.evict_outputs()
         if self.table is not None:
             self.table.check_deadlines()
         if wiring := self._context.fence.wiring:
