@@ -23,4 +23,5 @@ class PipelineSummary(msgspec.Struct):
     failures: dict[int, str] = {}  # Why each of these stages cannot work.
     state: PipelineState = "wiring"
     fingerprint: str | None = None  # Of the model in its latest wiring.
+    is_head_reachable: bool = False  # This entry node has a status of stage 0, and a usable link to it.
     stage_speeds: list[StageSpeed] = []  # By stage index, or empty.

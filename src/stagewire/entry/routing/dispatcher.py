@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any
 
-from stagewire.actor import CONTROL_LANE, Actor, ActorAddress, ActorSystem
+from stagewire.actor import Actor, ActorAddress, ActorSystem
 from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import OverloadedError
@@ -38,7 +38,7 @@ from stagewire.pipeline.messages import (
     TokensFound,
     WiringAnnouncement,
 )
-from stagewire.pipeline.names import DISPATCHER_ACTOR_ID
+from stagewire.pipeline.names import DISPATCHER_ACTOR_ID, StageName
 from stagewire.pipeline.summary import PipelineSummary
 from stagewire.registry import Registry
 
@@ -174,6 +174,7 @@ class Dispatcher(Actor):
 
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         if view := self.router.views.get(address):
+            view.link.record_loss()
             self._abandon_pipeline(view, AttemptReason.LINK_LOST)
 
     def _create_stream(self, record: RequestRecord, token_ids: Sequence[int], checkpoint: Checkpoint) -> Stream:
@@ -203,7 +204,6 @@ class Dispatcher(Actor):
             wiring, now = WiringAnnouncement(pipeline, -1, "", "", []), self._clock.now()
             view = self.router.views[head] = PipelineView(head, PipelineStatus(pipeline, 0), wiring, now, now)
             self.monitor(head)
-            self.open_lane(head.node_id, CONTROL_LANE)
         return view
 
     def _handle_tokens(self, tokens: list[Token]) -> None:
@@ -247,6 +247,8 @@ class Dispatcher(Actor):
             self._failover.replace_attempts([attempt], AttemptReason.TAKEOVER, self.router.views.get(head))
 
     def _handle_status(self, view: PipelineView, status: PipelineStatus) -> None:
+        view.link.start_check(self, view.head.node_id)
+        status.is_ready &= view.link.is_usable
         was_ready = view.is_ready
         if status.epoch != view.status.epoch or not status.is_ready:
             self._abandon_pipeline(view, AttemptReason.PIPELINE_BROKEN)
@@ -344,6 +346,8 @@ class Dispatcher(Actor):
         now = self._clock.now()
         for view in list(self.router.views.values()):
             self._table.send_credits(view)
+            if self._registry.resolve_name(str(StageName(view.status.pipeline, 0))) == view.head:
+                view.link.start_check(self, view.head.node_id)
             is_unused = not view.attempt_ids and now - view.received_at > STATUS_TIMEOUT_S
             if is_unused and not self.system.membership.get_member(view.head.node_id):
                 del self.router.views[view.head]

@@ -28,6 +28,7 @@ def summarize_pipelines(
             summary.epoch = max(summary.epoch, view.status.epoch)
             summary.fingerprint = view.wiring.fingerprint or None
             summary.sequence_count, summary.failures = view.sequence_count, view.status.failures
+            summary.is_head_reachable = view.link.is_usable
             summary.stage_speeds = view.status.stage_speeds
             summary.token_time_s, summary.ring_time_s = view.token_time_s, view.status.ring_time_s
         summary.state, summary.reason = _find_state(registry, summary, view, fingerprints)
@@ -56,6 +57,8 @@ def _find_state(
         return "unresponsive", f"no answer from {_format_stages(suspect_stages)}"
     if view is None:
         return "wiring", "stage 0 sends no status to this entry node"
+    if view.link.is_blocked:
+        return "blocked", "the link between this entry node and stage 0 is blocked"
     if failures := sorted(summary.failures.items()):
         return "failed", "; ".join(f"stage {stage} cannot work: {reason}" for stage, reason in failures)
     if (link := view.status.blocked_link) and all(node_id in stages for node_id in link):

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from stagewire.actor import ActorAddress
+from stagewire.entry.routing.head_link import HeadLink
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.messages import Location, PipelineStatus, Prefill, WiringAnnouncement
 
@@ -30,6 +31,7 @@ class PipelineView:
     received_at: float  # Of `status`.
     progress_at: float  # Of the last token, finished micro-batch or heartbeat with nothing overdue.
     location: Location = ()
+    link: HeadLink = field(default_factory=HeadLink)
     is_late: bool = False  # It has been silent for longer than `get_silence_timeout` allows.
     attempt_ids: dict[str, None] = field(default_factory=dict)  # Of this entry node.
     unreported: list[UnreportedAttempt] = field(default_factory=list)
