@@ -3,7 +3,6 @@ from random import Random
 
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec.structs import replace
 
 from stagewire.placement.assembly import Limits
 from stagewire.placement.plan import plan_placement
@@ -50,7 +49,8 @@ def rebalance_until_stable(nodes, stage_count, limits):
             return nodes
         whole_count = len(get_whole_pipelines(nodes, stage_count))
         nodes = apply_plan(nodes, plan)
-        assert len(get_whole_pipelines(nodes, stage_count)) >= whole_count
+        max_count = max(whole_count, limits.pipeline_count or len(nodes))
+        assert whole_count <= len(get_whole_pipelines(nodes, stage_count)) <= max_count
     raise AssertionError("the plan did not converge in 20 steps")
 
 
@@ -83,8 +83,6 @@ def test_plan_respects_constraints_and_is_stable(seed, stage_count, pipeline_cou
 @given(seeds, stage_counts, st.sampled_from([["free"], ["stage"], ["free", "stage", "stage"]]))
 def test_unpinned_nodes_form_as_many_pipelines_as_possible(seed, stage_count, modes):
     nodes = generate_nodes(Random(seed), stage_count, modes)
-    if len(modes) > 1:  # A free member of a whole pipeline yields its name only within its latency group.
-        nodes = [replace(node, site="", is_distant=False) for node in nodes]
     planned_nodes = apply_plan(nodes, plan_placement(nodes, stage_count, Limits()))
     assert len(get_whole_pipelines(planned_nodes, stage_count)) == count_possible_pipelines(nodes, stage_count)
 

@@ -30,6 +30,7 @@ class Advertisement(msgspec.Struct, frozen=True, omit_defaults=True):
     # Of an entry node.
     previous_model_digest: str | None = msgspec.field(name="previous_model", default=None)
     stage_count: int | None = None
+    is_isolated: bool = msgspec.field(name="isolated", default=False)  # It reaches no pipeline, so it plans last.
 
     @property
     def pinned_name(self) -> StageName | None:

@@ -89,13 +89,20 @@ class Assembly:
         self._unfixed_count = self.pipeline_count - len(self._fixed_pipelines)
 
     def assign_names(self) -> None:
-        self._assemble_groups((node for node in self._pool.values() if node.link_group is not None), _get_locality)
-        for get_key in _GROUP_KEYS:
-            self._assemble_groups(self._pool.values(), get_key)
+        """A reliable spare of any group comes before an unreliable one."""
+        trusted = [node for node in self._pool.values() if not node.is_unreliable or node.node_id in self._layout.names]
+        for nodes in (trusted, list(self._pool.values())):
+            self._assemble_groups((node for node in nodes if node.link_group is not None), _get_locality)
+            for get_key in _GROUP_KEYS:
+                self._assemble_groups(nodes, get_key)
+
+    def is_unused(self, node: Candidate) -> bool:
+        """Return whether `node` was free to move, and no pipeline has taken it. It keeps any name that it had."""
+        return node.node_id in self._pool
 
     def _assemble_groups(self, nodes: Iterable[Candidate], get_key: GroupKey) -> None:
         if self._fixed_pipelines or self._unfixed_count:
-            for _, group in itertools.groupby(sorted(nodes, key=get_key), get_key):
+            for _, group in itertools.groupby(sorted(filter(self.is_unused, nodes), key=get_key), get_key):
                 self._assemble_group(list(group), get_key)
 
     def _list_open_stages(self, pipeline: int) -> Sequence[int]:

@@ -13,9 +13,11 @@ from stagewire.pipeline.summary import PipelineSummary
 from stagewire.placement.advertisement import Advertisement, compute_model_digest, publish_advertisement
 from stagewire.placement.blocked_links import BlockedLinkMonitor
 from stagewire.placement.latency import DISTANT_ROUND_TRIP_S
+from stagewire.placement.link_prober import LinkProber
 from stagewire.placement.messages import CLAIMANT_ACTOR_ID, PLANNER_ACTOR_ID, SpeedVerdict
 from stagewire.placement.outliers import OutlierDetector
 from stagewire.placement.plan import Plan, plan_models, plan_preloads
+from stagewire.placement.quiet_period import QuietPeriod
 from stagewire.placement.suggestions import SuggestionTracker
 from stagewire.placement.view import ClusterView
 from stagewire.registry import Registry
@@ -28,6 +30,8 @@ INTERRUPTED_FRACTION = 0.1  # Of the pipelines, while any has streams: how many 
 # The deaths of a mass loss are declared one at a time. Until they stop, no survivor changes its stage index.
 DEATH_QUIET_PERIOD_S = 0.5
 REVIVAL_QUIET_PERIOD_S = 2.0  # When a partition heals, members revive one at a time and whole pipelines look broken.
+MAX_QUIET_PERIOD_S = 6.0  # Members that keep dying or reviving defer a plan for no longer.
+MAX_SUBSTITUTION_DELAY_S = 10.0  # For which other moves defer a substitution, which completes a pipeline.
 BACKUP_DELAY_S = 5.0  # Times the rank. A backup acts on a plan that the leader, perhaps cut off, has left undone.
 
 
@@ -49,22 +53,27 @@ class Planner(Actor):
         self._view = ClusterView(self, registry, config, self._schedule_update)
         self._suggestions = SuggestionTracker(self, self._view, self._stage_count)
         self._blocked_links = BlockedLinkMonitor(self, self._view, self._replace_member)
+        self._prober = LinkProber(system, config.model.activation_bytes)
         self._outliers = OutlierDetector(self._view.latency.get_round_trip_s, self._view.link_faults)
         self._limits = self._view.get_limits()
         self._model_digests: list[str] = []
         self._plan: Plan = {}  # Computed and not yet submitted.
         self._plan_count = 0
-        self._suspended_until = float("inf")  # Until the view is complete.
+        self._is_view_complete = False
+        self._revivals = QuietPeriod(self._clock, REVIVAL_QUIET_PERIOD_S, MAX_QUIET_PERIOD_S)
+        self._deaths = QuietPeriod(self._clock, DEATH_QUIET_PERIOD_S, MAX_QUIET_PERIOD_S)
         self._is_update_scheduled = self._is_plan_stale = False
         self._death_timer: Timer | None = None
-        self._updated_at = self._plan_changed_at = self._clock.now()
+        self._updated_at = self._plan_changed_at = self._connected_at = self._clock.now()
+        self._substitution_due_since: float | None = None
+        self._searched_plan_count = 0  # `_plan_count` at the last search that found no substitution.
         self._balanced_slow_pipelines: list[int] | None = None  # None if the view changed since the last rebalancing.
         self._was_changing = False  # At the last review.
         digest, *other_digests = map(compute_model_digest, fingerprints)
-        advertisement = Advertisement(
+        self._advertisement = Advertisement(
             digest, previous_model_digest=next(iter(other_digests), None), stage_count=self._stage_count
         )
-        publish_advertisement(system.membership, advertisement)
+        publish_advertisement(system.membership, self._advertisement)
 
     def start(self) -> None:
         self.spawn_task(self._start_after_sync())
@@ -84,7 +93,7 @@ class Planner(Actor):
         membership = self.system.membership
         await membership.wait_until_synced()
         await asyncio.sleep(STARTUP_DELAY_S)
-        self._suspended_until = float("-inf")
+        self._is_view_complete = True
         for record in membership.get_members():
             self._handle_member_change(None, record)
         for name in self._registry.get_names():
@@ -95,11 +104,12 @@ class Planner(Actor):
 
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
         if old and new and new.is_live and not old.is_live:
-            self._suspended_until = self._clock.now() + REVIVAL_QUIET_PERIOD_S
+            self._revivals.record_event(may_prolong=bool(new.claims))
         if old and new and old.is_live and old.claims and new.status is MemberStatus.DEAD:
             if self._death_timer is not None:
                 self._death_timer.cancel()
-            self._death_timer = self.call_later(DEATH_QUIET_PERIOD_S, self._allow_index_changes)
+            self._deaths.record_event()
+            self._death_timer = self.call_later(self._deaths.remaining_s, self._allow_index_changes)
         self._view.handle_member_change(old, new)
         if record := new or old:
             self._suggestions.handle_member_change(record.node_id)
@@ -115,7 +125,7 @@ class Planner(Actor):
 
     def _run_update(self) -> None:
         self._is_update_scheduled = False
-        if self._clock.now() >= self._suspended_until:
+        if self._is_view_complete and not self._revivals.is_active:
             self._update_plan()
 
     def _update_plan(self) -> None:
@@ -126,7 +136,7 @@ class Planner(Actor):
             self._limits, self._updated_at, self._balanced_slow_pipelines = limits, now, None
             self._plan_count += 1
             plan = self._compute_plan(max_interrupted_count=0)
-            if not plan.items() & self._plan.items():
+            if set(filter(None, plan.values())).isdisjoint(self._plan.values()):  # A flapping spare changes no name.
                 self._plan_changed_at = now
             self._plan = plan
         # A backup never submits releases alone: it does not see the leader's suggestions until nodes accept them.
@@ -152,16 +162,31 @@ class Planner(Actor):
             self._view.refresh_candidates()
 
     def _review_pipelines(self) -> None:
-        if self._clock.now() < self._suspended_until:
+        if self._revivals.is_active:
             return
+        self._revivals.rearm()
+        self._deaths.rearm()
         self._view.expire_hold_downs()
         self._update_plan()
-        if self._view.rank > 0:
-            self._blocked_links.review_pipelines([], 0)
-            self._view.links.pause()
-            return
         summaries = self._describe_pipelines()
-        self._blocked_links.review_pipelines(summaries, _get_budget(summaries))
+        self._publish_isolation(summaries)
+        self._blocked_links.review_pipelines(summaries, _get_budget(summaries), self._view.rank * BACKUP_DELAY_S)
+        if self._view.rank == 0:
+            self._review_speeds(summaries)
+        else:
+            self._view.links.pause()
+        self._submit_overdue_substitution(_get_budget(summaries))
+
+    def _publish_isolation(self, summaries: Sequence[PipelineSummary]) -> None:
+        """A planner that answers pings but exchanges no data with any pipeline lets the next one lead."""
+        now, whole_pipelines = self._clock.now(), [summary for summary in summaries if all(summary.stages)]
+        is_starved = self.system.membership.local_record.stall_s > 0
+        if is_starved or not whole_pipelines or any(summary.is_head_reachable for summary in whole_pipelines):
+            self._connected_at = now
+        is_isolated = now - self._connected_at >= BACKUP_DELAY_S
+        publish_advertisement(self.system.membership, replace(self._advertisement, is_isolated=is_isolated))
+
+    def _review_speeds(self, summaries: Sequence[PipelineSummary]) -> None:
         self._survey_links(is_idle=not any(summary.sequence_count for summary in summaries))
         self._view.latency.review_nodes()
         self._send_verdicts(summaries)
@@ -170,6 +195,19 @@ class Planner(Actor):
         if not is_changing and not self._was_changing and self._death_timer is None:
             self._improve_pipelines(summaries)
         self._was_changing = is_changing
+
+    def _submit_overdue_substitution(self, max_interrupted_count: int) -> None:
+        """Complete the pipeline that the leader has not, or that unending other moves have deferred."""
+        if self._searched_plan_count == self._plan_count or any(self._plan.values()):
+            return
+        now, plan = self._clock.now(), self._compute_plan(max_interrupted_count)
+        if not any(plan.values()):
+            self._searched_plan_count, self._substitution_due_since = self._plan_count, None
+        elif self._substitution_due_since is None:
+            self._substitution_due_since = now
+        elif now - self._substitution_due_since >= MAX_SUBSTITUTION_DELAY_S + self._view.rank * BACKUP_DELAY_S:
+            self._substitution_due_since = None
+            self._submit_plan(plan, "substitution")
 
     def _send_verdicts(self, summaries: Sequence[PipelineSummary]) -> None:
         nodes, log = self._view.candidates, self.system.environment.log

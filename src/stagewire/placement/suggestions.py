@@ -6,6 +6,7 @@ from stagewire.actor import Actor, ActorAddress
 from stagewire.placement.layout import Candidate
 from stagewire.placement.messages import CLAIMANT_ACTOR_ID, Suggestion, list_dependent_names
 from stagewire.placement.plan import Plan
+from stagewire.placement.reachability import SpareChecker
 from stagewire.placement.view import ClusterView
 from stagewire.transport.interface import NodeId, Timer
 
@@ -21,11 +22,13 @@ class SuggestionTracker:
         self._membership = actor.system.membership
         self._view = view
         self._stage_count = stage_count
-        self._pending: dict[NodeId, tuple[int, Timer]] = {}  # The incarnation that each suggestion applies to.
+        self._pending: dict[NodeId, tuple[Suggestion, Timer]] = {}
+        self._spare_checker = SpareChecker(actor, view)
 
     @property
     def pending_count(self) -> int:
-        return len(self._pending)
+        """Of the suggestions that change a name."""
+        return sum(suggestion.preloaded_stage is None for suggestion, _ in self._pending.values())
 
     def submit_plan(self, plan: Plan, candidates: Mapping[NodeId, Candidate]) -> None:
         nodes = sorted(candidates.values(), key=lambda node: node.precedence)
@@ -56,12 +59,13 @@ class SuggestionTracker:
     def handle_member_change(self, node_id: NodeId) -> None:
         if node_id in self._pending:
             record = self._membership.get_member(node_id)
-            if record is None or not record.is_live or record.incarnation > self._pending[node_id][0]:
+            if record is None or not record.is_live or record.incarnation > self._pending[node_id][0].incarnation:
                 self._finish_move(node_id)
 
     def fail_move(self, node_id: NodeId) -> None:
         if node_id in self._pending:
             self._view.mark_unresponsive(node_id)
+            self._spare_checker.handle_failed_suggestion(node_id)
             self._finish_move(node_id)
 
     def _send_suggestion(self, node_id: NodeId, suggestion: Suggestion) -> None:
@@ -72,7 +76,7 @@ class SuggestionTracker:
         suggestion.records = [other for other_id in shareable_ids if (other := self._membership.get_member(other_id))]
         suggestion.incarnation = record.incarnation
         timer = self._actor.call_later(SUGGESTION_TIMEOUT_S, self.fail_move, node_id)
-        self._pending[node_id] = record.incarnation, timer
+        self._pending[node_id] = suggestion, timer
         self._view.set_pending_suggestion(node_id, suggestion)
         self.sent_count += 1
         self._actor.monitor(address)

@@ -24,7 +24,8 @@ from stagewire.transport.interface import NodeId
 UNRELIABLE_DEATH_COUNT = 2  # Recent deaths or failures at one address after which other spares are preferred.
 FLAPPING_DEATH_COUNT = 3  # Recent deaths after which a node must also stay up for FLAP_HOLD_DOWN_S.
 FLAP_HOLD_DOWN_S = 10.0
-UNRESPONSIVE_HOLD_DOWN_S = 3.0
+UNRESPONSIVE_HOLD_DOWN_S = 3.0  # It doubles with each further failure, until the node updates its record.
+MAX_UNRESPONSIVE_HOLD_DOWN_S = 24.0
 # While pinned and `--stage` nodes are starting, a new free node waits, so that it does not take the name of one.
 STARTUP_QUIET_PERIOD_S = 2.0
 MAX_STARTUP_WAIT_S = 15.0
@@ -42,7 +43,7 @@ class ClusterView:
         self._config = config
         self._handle_change = handle_change
         self.candidates: dict[NodeId, Candidate] = {}
-        self.rank = 0  # The number of live planners for this stage count with a lower node id.
+        self.rank = 0  # The number of live planners for this stage count that precede this one.
         self.model_digests: list[str] = []  # Of the models that any of those planners' entry nodes serves.
         self.latency = LatencyMonitor(self._membership, self._invalidate_node)
         self.links = LinkSurvey(actor.system, config.model.stage_count, self._invalidate_node)
@@ -54,6 +55,7 @@ class ClusterView:
         self._time_dependent_ids: dict[NodeId, None] = {}
         self._joined_at: dict[NodeId, float] = {}
         self._unresponsive_until: dict[NodeId, float] = {}
+        self._hold_downs_s: dict[NodeId, float] = {}  # The next one of each unresponsive node.
         self._startup_until = float("-inf")
         self._pending_suggestions: dict[NodeId, Suggestion] = {}
         self._replaced_ids: dict[NodeId, NodeId] = {}  # The holder that each successor replaces.
@@ -88,7 +90,9 @@ class ClusterView:
         self._invalidate_node(node_id)
 
     def mark_unresponsive(self, node_id: NodeId) -> None:
-        self._unresponsive_until[node_id] = self._clock.now() + UNRESPONSIVE_HOLD_DOWN_S
+        hold_down_s = self._hold_downs_s.get(node_id, UNRESPONSIVE_HOLD_DOWN_S)
+        self._hold_downs_s[node_id] = min(2 * hold_down_s, MAX_UNRESPONSIVE_HOLD_DOWN_S)
+        self._unresponsive_until[node_id] = self._clock.now() + hold_down_s
         self._invalidate_node(node_id)
 
     def record_link_fault(self, node_id: NodeId) -> None:
@@ -138,7 +142,7 @@ class ClusterView:
                 self._load_times.remove_node(node_id)
                 self._set_replaced_id(node_id, None)
                 self._foreign_ids.discard(node_id)
-                for table in (self.candidates, self._joined_at, self._unresponsive_until):
+                for table in (self.candidates, self._joined_at, self._unresponsive_until, self._hold_downs_s):
                     table.pop(node_id, None)
         return has_changed
 
@@ -161,7 +165,9 @@ class ClusterView:
             self._planners[node_id] = advertisement
         digests = ((planner.model_digest, planner.previous_model_digest) for planner in self._planners.values())
         self.model_digests = sorted({digest for pair in digests for digest in pair if digest})
-        was_leader, self.rank = self.rank == 0, sum(other < self._environment.node_id for other in self._planners)
+        keys = {other_id: (planner.is_isolated, other_id) for other_id, planner in self._planners.items()}
+        own_key = keys.get(self._environment.node_id, (False, self._environment.node_id))
+        was_leader, self.rank = self.rank == 0, sum(key < own_key for key in keys.values())
         self._handle_change()
         if was_leader != (self.rank == 0):
             # Spares come first, because they wait for their first round trip sample.
@@ -171,6 +177,7 @@ class ClusterView:
     def _track_reachability(self, old: MemberRecord | None, new: MemberRecord) -> None:
         if old is not None and new.incarnation > old.incarnation:
             self._unresponsive_until.pop(new.node_id, None)
+            self._hold_downs_s.pop(new.node_id, None)
         is_dead = new.status is MemberStatus.DEAD
         if old is not None and old.is_live and (is_dead or _has_failure(new) > _has_failure(old)):
             self._deaths.record_fault(new.address)
