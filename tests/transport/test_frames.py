@@ -17,7 +17,7 @@ def encode_frames(frames):
 
 def create_decoder():
     decoded = []
-    return FrameDecoder(KEY, lambda *frame: decoded.append(frame)), decoded
+    return FrameDecoder(KEY, lambda *frame: decoded.append(frame), decoded.append), decoded
 
 
 @given(st.lists(st.tuples(st.binary(), st.none() | st.binary())), st.randoms(use_true_random=False))

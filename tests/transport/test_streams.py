@@ -16,7 +16,8 @@ from stagewire.transport.certificates import create_tls_context
 from stagewire.transport.environment import log_unhandled_exceptions, open_environment
 from stagewire.transport.frames import FRAME_KEY_BYTES, FrameEncoder
 from stagewire.transport.interface import MAX_FRAME_BYTES, CloseReason
-from stagewire.transport.keys import ClusterKeys
+from stagewire.transport.key_proofs import KeyProofs, derive_proof_keys
+from stagewire.transport.keys import MAX_CLUSTER_KEYS, ClusterKeys
 from stagewire.transport.protocol import PROTOCOL_VERSION, VERSION_RANGE
 from tests.support.transport import RecordingNode, open_proxy, wait_until
 
@@ -264,7 +265,9 @@ async def test_hello_of_a_later_release_is_accepted(start_node, cluster_keys):
     _, writer = await asyncio.open_connection(*parse_address(server.address), ssl=context)
     hello = {"sender_id": "a", "sender_address": "a:1", "recipient_id": None, "service": "test", "new_field": 1}
     version_range = bytes((PROTOCOL_VERSION + 1, PROTOCOL_VERSION))
-    writer.write(version_range + bytes(FRAME_KEY_BYTES) + msgspec.msgpack.encode(hello))
+    proofs = KeyProofs(writer.get_extra_info("ssl_object").get_channel_binding(), is_server=False)
+    proof_field = proofs.create_proofs(derive_proof_keys(cluster_keys)) * MAX_CLUSTER_KEYS
+    writer.write(version_range + bytes(FRAME_KEY_BYTES) + proof_field + msgspec.msgpack.encode(hello))
     await wait_until(lambda: server.accepted_connections)
     assert server.accepted_connections[0].peer_id == "a"
     writer.transport.abort()

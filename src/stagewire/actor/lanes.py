@@ -102,7 +102,7 @@ class OutboundLane:
 
     def handle_close(self, reason: CloseReason) -> None:
         self._reset_state()
-        if reason in (CloseReason.WRONG_RECIPIENT, CloseReason.PROTOCOL_ERROR):
+        if reason in (CloseReason.WRONG_RECIPIENT, CloseReason.MISDIRECTED, CloseReason.PROTOCOL_ERROR):
             self._next_dial_at = self._clock.now() + REJECTED_REDIAL_INTERVAL_S
         self._owner.handle_connection_failure(self._node_id, reason)
 

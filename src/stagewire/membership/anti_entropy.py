@@ -5,7 +5,7 @@ the responder returns its records in the buckets that differ, and the initiator 
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
 from typing import Annotated
 
@@ -21,6 +21,7 @@ from stagewire.transport.interface import Address, Buffer, CloseReason, Connecti
 SYNC_SERVICE = "membership"
 SYNC_TIMEOUT_S = 10.0
 MAX_OUTBOUND_SYNC_COUNT = 3
+MAX_FAILED_PEER_COUNT = 64
 # One mismatch is normal while an update spreads.
 MISMATCH_THRESHOLD = 2
 # Mismatches start one exchange in this time, after a burst of 2. On busy CPUs some update is always spreading, and a
@@ -59,7 +60,7 @@ class _Exchange:
 
     def handle_close(self, reason: CloseReason) -> None:
         self.connection.abort()
-        self._owner.remove_exchange(self)
+        self._owner.remove_exchange(self, has_failed=True)
 
 
 class AntiEntropy:
@@ -82,6 +83,7 @@ class AntiEntropy:
         self._on_first_sync = on_first_sync
         self._inbound: dict[_Exchange, None] = {}
         self._outbound: dict[_Exchange, None] = {}
+        self._failed_ids: deque[NodeId | None] = deque(maxlen=MAX_FAILED_PEER_COUNT)  # Their last exchange failed.
         self._mismatch_count = 0
         self._next_sync_time = -math.inf
         self._follow_up_timer: Timer | None = None
@@ -108,9 +110,15 @@ class AntiEntropy:
             self.start_sync(peer.address, peer.node_id)
 
     def start_sync(self, address: Address, node_id: NodeId) -> None:
-        """Start an exchange, unless one is in progress. One that has stalled for a second does not prevent it."""
+        """Start an exchange, unless one is in progress. One that has stalled for a second does not prevent it.
+
+        Nor does a retry after a failure, or else a near peer that answers only pings would take every turn.
+        """
         now = self._environment.clock.now()
-        if len(self._outbound) >= MAX_OUTBOUND_SYNC_COUNT or any(now - e.start_time < 1 for e in self._outbound):
+        if any(exchange.connection.peer_id == node_id for exchange in self._outbound):
+            return
+        ages = [now - each.start_time for each in self._outbound if each.connection.peer_id not in self._failed_ids]
+        if len(ages) >= MAX_OUTBOUND_SYNC_COUNT or any(age_s < 1 for age_s in ages):
             return
         self._counters["syncs"] += 1
         exchange = _Exchange(self, self._environment)
@@ -133,8 +141,13 @@ class AntiEntropy:
         else:
             self._handle_state(exchange, message)
 
-    def remove_exchange(self, exchange: _Exchange) -> None:
+    def remove_exchange(self, exchange: _Exchange, *, has_failed: bool = False) -> None:
         exchange.timer.cancel()
+        if exchange in self._outbound:
+            if exchange.connection.peer_id in self._failed_ids:
+                self._failed_ids.remove(exchange.connection.peer_id)
+            if has_failed:
+                self._failed_ids.append(exchange.connection.peer_id)
         self._inbound.pop(exchange, None)
         self._outbound.pop(exchange, None)
 

@@ -20,6 +20,7 @@ DISTANCE_SAMPLE_COUNT = 3
 NEAR_ROUND_TRIP_S = 0.01  # Queueing only lengthens a sample, so a shorter one needs no repetition.
 
 AckCallback = Callable[[NodeId, Ack], None]
+SeedAckCallback = Callable[[NodeId, Address, Ack], None]  # With the sender's advertised address.
 
 T = TypeVar("T")
 
@@ -32,6 +33,7 @@ class _PendingPing(NamedTuple):
     period_index: int
     callback: AckCallback | None
     is_periodic: bool
+    seed_callback: SeedAckCallback | None = None
 
 
 class Channel:
@@ -93,15 +95,22 @@ class Channel:
         self.send_message(address, recipient_id, Ping(self._sequence, self._get_view(recipient_id), is_periodic))
         return self._sequence
 
+    def ping_seed(self, address: Address, callback: SeedAckCallback) -> None:
+        """`callback` runs for every ack, because one DNS name may stand for several nodes."""
+        sequence = self.send_ping(address, None)
+        self._pending_pings[sequence] = self._pending_pings[sequence]._replace(seed_callback=callback)
+
     def send_ack(self, address: Address, recipient_id: NodeId, ping: Ping) -> None:
         wait_s = self._environment.network.get_datagram_wait_s()
         ack = Ack(ping.sequence, self._get_view(recipient_id), self._table.digest, wait_s)
         self.send_message(address, recipient_id, ack)
 
-    def handle_ack(self, sender_id: NodeId, ack: Ack) -> None:
-        ping = self._pending_pings.pop(ack.sequence, None)
+    def handle_ack(self, sender_id: NodeId, sender_address: Address, ack: Ack) -> None:
+        ping = self._pending_pings.get(ack.sequence)
         if ping is None:
             return
+        if ping.seed_callback is None:
+            del self._pending_pings[ack.sequence]
         sample_s = self._environment.clock.now() - ping.send_time
         if self._table.get_live_peer(sender_id):
             distance_s = max(0.0, sample_s - ack.wait_s - self._environment.network.get_datagram_wait_s())
@@ -113,6 +122,8 @@ class Channel:
                 self._cluster_round_trip = update_round_trip(self._cluster_round_trip, sample_s)
         if ping.callback:
             ping.callback(sender_id, ack)
+        if ping.seed_callback:
+            ping.seed_callback(sender_id, sender_address, ack)
 
     def start_period(self) -> None:
         self._period_index += 1

@@ -14,8 +14,10 @@ from stagewire.transport.interface import Address, Environment, NodeId
 
 MAX_DEAD_PEER_COUNT = 256
 MAX_SEED_PING_COUNT = 8
+MAX_LEARNED_SEED_COUNT = 32
 CONFIRMATION_PING_COUNT = 4
 CONFIRMATION_INTERVAL_S = 0.3
+SHARED_NAME_TIMEOUT_S = 0.5  # After this node's own ack to a seed name, the other nodes of that name answer within it.
 
 
 class Discovery:
@@ -23,6 +25,7 @@ class Discovery:
         self,
         environment: Environment,
         seeds: Sequence[Address],
+        seed_role: str,
         table: MemberTable,
         channel: Channel,
         anti_entropy: AntiEntropy,
@@ -32,7 +35,12 @@ class Discovery:
         self._channel = channel
         self._anti_entropy = anti_entropy
         self._seeds = [address for address in dict.fromkeys(seeds) if address != environment.network.address]
-        self._seed_ids: dict[Address, NodeId] = {}  # The node that last answered at each seed address.
+        self._seed_ids: dict[
+            Address, NodeId
+        ] = {}  # The node that last answered at each seed address, if possible a peer.
+        self._own_ack_times: dict[Address, float] = {}  # When this node first answered its own ping to each.
+        self._seed_role = seed_role
+        self._learned_seeds: dict[Address, NodeId] = {}  # The last member with `seed_role` at each. Oldest first.
         self._seed_alive_times = dict.fromkeys(self._seeds, environment.clock.now())
         self._dead_peers: dict[NodeId, Address] = {}  # Oldest first. Entries outlive the tombstones.
         table.subscribe(self._handle_change)
@@ -43,8 +51,9 @@ class Discovery:
         self._seed_alive_times |= dict.fromkeys(filter(self._is_seed_alive, self._seeds), now)
         should_ping_all = not self._anti_entropy.has_synced or random.random() * len(self._table.live_ids) < 1
         addresses = [address for address in self._seeds if should_ping_all or not self._is_seed_alive(address)]
-        for address in random.sample(addresses, min(len(addresses), MAX_SEED_PING_COUNT)):
-            self._ping_seed(address)
+        for group in (addresses, self._list_fallback_seeds()):
+            for address in random.sample(group, min(len(group), MAX_SEED_PING_COUNT)):
+                self._ping_seed(address)
 
     async def confirm_view(self, max_silence_s: float) -> bool:
         oldest_time = self._environment.clock.now() - max_silence_s
@@ -55,12 +64,15 @@ class Discovery:
         }
         confirmed = asyncio.Event()
 
-        def handle_ack(address: Address, sender_id: NodeId, ack: Ack) -> None:
-            self._seed_ids[address] = sender_id
-            if ack.digest == self._table.digest or sender_id == self._environment.node_id:
+        def handle_ack(address: Address, sender_id: NodeId, sender_address: Address, ack: Ack) -> None:
+            self._record_seed_ack(address, sender_id)
+            if sender_id == self._environment.node_id:
+                if self._is_own_alias(address):
+                    pending.pop(address, None)
+            elif ack.digest == self._table.digest:
                 pending.pop(address, None)
             else:
-                self._anti_entropy.start_sync(address, sender_id)
+                self._anti_entropy.start_sync(sender_address, sender_id)
             if not pending:
                 confirmed.set()
 
@@ -68,7 +80,7 @@ class Discovery:
             if not pending:
                 break
             for address in list(pending):
-                self._channel.send_ping(address, None, partial(handle_ack, address))
+                self._channel.ping_seed(address, partial(handle_ack, address))
             with suppress(TimeoutError):
                 async with asyncio.timeout(CONFIRMATION_INTERVAL_S):
                     await confirmed.wait()
@@ -83,21 +95,40 @@ class Discovery:
 
     def handle_wrong_recipient(self, expected_id: NodeId, address: Address) -> None:
         self._dead_peers.pop(expected_id, None)
-        if address in self._seeds:
+        if address in self._seeds or address in self._list_fallback_seeds():
             self._ping_seed(address)
+
+    def _list_fallback_seeds(self) -> list[Address]:
+        """Return where members with `seed_role` have stopped, unless a seed and such a member are both alive."""
+        addresses = [address for address, node_id in self._learned_seeds.items() if node_id not in self._table.live_ids]
+        if len(addresses) < len(self._learned_seeds) and any(map(self._is_seed_alive, self._seeds)):
+            return []
+        return [address for address in addresses if address not in self._seeds]
+
+    def _record_seed_ack(self, address: Address, sender_id: NodeId) -> None:
+        if sender_id == self._environment.node_id:
+            self._own_ack_times.setdefault(address, self._environment.clock.now())
+            self._seed_ids.setdefault(address, sender_id)
+        else:
+            self._seed_ids[address] = sender_id
+
+    def _is_own_alias(self, address: Address) -> bool:
+        age_s = self._environment.clock.now() - self._own_ack_times[address]
+        return self._seed_ids[address] == self._environment.node_id and age_s >= SHARED_NAME_TIMEOUT_S
 
     def _is_seed_alive(self, address: Address) -> bool:
         record = self._table.records.get(self._seed_ids.get(address, ""))
         return record is not None and record.status is MemberStatus.ALIVE
 
     def _ping_seed(self, address: Address) -> None:
-        self._channel.send_ping(address, None, partial(self._handle_seed_ack, address))
+        self._channel.ping_seed(address, partial(self._handle_seed_ack, address))
 
-    def _handle_seed_ack(self, address: Address, sender_id: NodeId, ack: Ack) -> None:
-        self._seed_ids[address] = sender_id
+    def _handle_seed_ack(self, address: Address, sender_id: NodeId, sender_address: Address, ack: Ack) -> None:
+        if address in self._seeds:
+            self._record_seed_ack(address, sender_id)
         is_joined = self._anti_entropy.has_synced and self._table.get_live_peer(sender_id)
         if sender_id != self._environment.node_id and not is_joined:
-            self._sync_with_sender(address, sender_id, ack)
+            self._sync_with_sender(sender_address, sender_id, ack)
 
     def _sync_with_sender(self, address: Address, sender_id: NodeId, _ack: Ack) -> None:
         self._anti_entropy.start_sync(address, sender_id)
@@ -106,6 +137,12 @@ class Discovery:
         if new is None:
             return
         self._dead_peers.pop(new.node_id, None)
+        if new.role == self._seed_role and (new.is_live or self._learned_seeds.get(new.address) == new.node_id):
+            self._learned_seeds.pop(new.address, None)
+            self._learned_seeds[new.address] = new.node_id
+            if len(self._learned_seeds) > MAX_LEARNED_SEED_COUNT:  # The oldest that has stopped.
+                seeds = self._learned_seeds
+                del seeds[min(seeds, key=lambda address: seeds[address] in self._table.live_ids)]
         for address in self._seeds:
             if address == new.address or self._seed_ids.get(address) == new.node_id:
                 has_exited = new.status is MemberStatus.LEFT  # It admits no node, so `confirm_view` ignores it.

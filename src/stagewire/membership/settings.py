@@ -42,6 +42,7 @@ class MembershipSettings(msgspec.Struct, frozen=True, kw_only=True):
 
     join_timeout_s: float = 2.0
     reconnect_interval_s: float = 2.0
+    seed_role: str = "entry"  # The addresses of members with this role replace configured seeds that have gone.
     tombstone_retention_s: float = 1200.0
     max_tombstone_count: int = 4096
 

@@ -33,6 +33,10 @@ def parse_ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address
         return None
 
 
+def has_dns_name(address: Address) -> bool:
+    return parse_ip_address(parse_address(address)[0]) is None
+
+
 def get_address_family(ip_address: str) -> socket.AddressFamily:
     return socket.AF_INET6 if ":" in ip_address else socket.AF_INET
 

@@ -17,6 +17,7 @@ from stagewire.transport.interface import (
     ConnectionHandler,
     NodeId,
 )
+from stagewire.transport.key_proofs import KeyProofs
 from stagewire.transport.protocol import ProtocolError, RejectionReason
 from stagewire.transport.sockets import configure_stream_socket
 from stagewire.transport.tls import TlsSession
@@ -39,6 +40,7 @@ class StreamEndpoint:
     node_id: NodeId
     address: Address
     count_event: Callable[..., None]
+    proof_keys: list[bytes] = field(default_factory=list, repr=False)
     acceptors: dict[str, ConnectionAcceptor] = field(default_factory=dict)
     connections: dict["StreamConnection", None] = field(default_factory=dict)
     unauthenticated_connections: dict["StreamConnection", None] = field(default_factory=dict)  # Inbound, oldest first.
@@ -56,6 +58,7 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
         self._handler: ConnectionHandler | None = None
         self._transport: asyncio.Transport | None = None
         self._tls: TlsSession | None = TlsSession(tls_context, self._write_ciphertext)  # Until both hellos have passed.
+        self._proofs: KeyProofs | None = None  # Once TLS is established.
         self._frame_key = os.urandom(FRAME_KEY_BYTES)
         self._encoder = FrameEncoder(self._frame_key)
         self._decoder: FrameDecoder | None = None  # From the peer's hello until the connection closes.
@@ -99,6 +102,20 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
         if self._transport is not None:
             self._transport.abort()
             self._transport = None
+
+    def reauthenticate(self) -> None:
+        """After a change of the cluster keys, prove the new ones, and close if the peer has proved none of them."""
+        if self._proofs is None:
+            return
+        try:
+            if self._proofs.peer_proofs:
+                self._proofs.check_peer(self._endpoint.proof_keys)
+        except ProtocolError as error:
+            self._log_rejection(error.reason, error.detail)
+            self._fail(CloseReason.PROTOCOL_ERROR)  # It discards the unsent frames.
+        if self._is_hello_sent and not self._is_closed:
+            proofs = self._proofs.create_proofs(self._endpoint.proof_keys)
+            self._write_ciphertext(self._encoder.encode_key_proofs(proofs))
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -160,19 +177,21 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
             tls.advance_handshake()
             if not tls.is_established:
                 return
+            self._proofs = tls.create_key_proofs()
             self._handle_tls_established()
         if self._tls is None or (hello := tls.read_hello()) is None:
             return
-        frame_key, encoded_hello = hello
+        frame_key, proofs, encoded_hello = hello
+        self._handle_key_proofs(proofs)
         self._timer.cancel()
-        decoder = self._decoder = FrameDecoder(frame_key, self._handle_frame)
+        decoder = self._decoder = FrameDecoder(frame_key, self._handle_frame, self._handle_key_proofs)
         self._handle_hello(encoded_hello)
         self._tls = None
         decoder.feed_bytes(memoryview(tls.take_unread_bytes()))
 
     def _send_hello(self, encoded_hello: bytes) -> None:
-        assert self._tls is not None
-        self._tls.write_hello(self._frame_key, encoded_hello)
+        assert self._tls is not None and self._proofs is not None
+        self._tls.write_hello(self._frame_key, self._proofs.create_proofs(self._endpoint.proof_keys), encoded_hello)
         self._is_hello_sent = True
         for frame in self._queued_frames:
             self._write_ciphertext(frame)
@@ -180,6 +199,11 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
         self._queued_bytes = 0
         if self._is_closed:
             self._shut_down()
+
+    def _handle_key_proofs(self, proofs: bytes) -> None:
+        assert self._proofs is not None
+        self._proofs.peer_proofs = proofs
+        self._proofs.check_peer(self._endpoint.proof_keys)
 
     def _handle_frame(self, header: Buffer, payload: memoryview | None) -> None:
         if self._handler is not None:

@@ -22,6 +22,7 @@ REKEY_BYTES = 2**36  # TLS 1.3 permits 2**38.5 bytes under one AES-GCM key (RFC 
 # the tag is checked only after that many bytes have arrived.
 FRAME_PREFIX = struct.Struct("<Iii")
 NO_PAYLOAD = -1
+KEY_PROOFS = -2  # As the payload size, it marks a frame that the connection itself consumes.
 
 _PREFIX_BYTES = FRAME_PREFIX.size
 _NONCE_BYTES = 12
@@ -51,6 +52,11 @@ class _FrameCipher:
 
 
 class FrameEncoder(_FrameCipher):
+    def encode_key_proofs(self, proofs: bytes) -> bytes:
+        prefix = FRAME_PREFIX.pack(len(proofs), KEY_PROOFS, ~len(proofs))
+        nonce = self._take_nonce(len(proofs) + _OVERHEAD_BYTES)
+        return prefix + self._cipher.encrypt(nonce, proofs, prefix)
+
     def encode_frame(self, header: bytes, payload: Buffer | None) -> Buffer:
         plaintext = header if payload is None else join_buffers(payload, header)
         size = len(plaintext)
@@ -73,11 +79,12 @@ class FrameDecoder(_FrameCipher):
     `unfilled`, the rest of an incomplete frame, and calls `commit_bytes`.
     """
 
-    def __init__(self, key: bytes, callback: FrameCallback) -> None:
+    def __init__(self, key: bytes, callback: FrameCallback, handle_key_proofs: Callable[[bytes], None]) -> None:
         super().__init__(key)
         self.unfilled: memoryview | None = None
         self._incomplete_frame: memoryview | None = None
         self._callback = callback
+        self._handle_key_proofs = handle_key_proofs
 
     def feed_bytes(self, data: memoryview) -> None:
         while data:
@@ -104,7 +111,7 @@ class FrameDecoder(_FrameCipher):
         if len(data) < _PREFIX_BYTES:
             return self._store_fragment(data, _PREFIX_BYTES)
         size, payload_size, complement = FRAME_PREFIX.unpack_from(data)
-        if complement != ~size or not NO_PAYLOAD <= payload_size <= size:
+        if complement != ~size or not KEY_PROOFS <= payload_size <= size:
             raise ProtocolError(RejectionReason.CORRUPT_FRAME, "the sizes in a frame's prefix are inconsistent")
         if size > MAX_FRAME_BYTES:
             raise ProtocolError(RejectionReason.FRAME_TOO_LARGE, f"a frame exceeds {MAX_FRAME_BYTES} bytes")
@@ -114,7 +121,7 @@ class FrameDecoder(_FrameCipher):
         nonce = self._take_nonce(frame_size)
         prefix, ciphertext = data[:_PREFIX_BYTES], data[_PREFIX_BYTES:frame_size]
         try:
-            if payload_size == NO_PAYLOAD:
+            if payload_size < 0:
                 payload, header = None, self._cipher.decrypt(nonce, ciphertext, prefix)
             else:
                 payload = allocate_buffer(size)
@@ -122,7 +129,10 @@ class FrameDecoder(_FrameCipher):
                 payload, header = split_buffer(payload, payload_size)
         except InvalidTag:
             raise ProtocolError(RejectionReason.CORRUPT_FRAME, "a frame was changed, replayed or reordered") from None
-        self._callback(header, payload)
+        if payload_size == KEY_PROOFS:
+            self._handle_key_proofs(bytes(header))
+        else:
+            self._callback(header, payload)
         return frame_size
 
     def _store_fragment(self, fragment: memoryview, total_size: int) -> int:

@@ -10,7 +10,7 @@ from typing import TypeVar
 import msgspec
 
 from stagewire.errors import UsageError
-from stagewire.transport.address import parse_address
+from stagewire.transport.address import has_dns_name, parse_address
 from stagewire.transport.connection import HANDSHAKE_TIMEOUT_S, StreamConnection, StreamEndpoint
 from stagewire.transport.interface import Address, CloseReason, ConnectionHandler, NodeId
 from stagewire.transport.protocol import ProtocolError, RejectionReason
@@ -29,6 +29,7 @@ class Hello(msgspec.Struct):
 class HelloReply(msgspec.Struct):
     sender_id: NodeId
     rejection: tuple[RejectionReason, str] | None = None
+    sender_address: Address = ""  # With a rejection.
 
 
 _HelloType = TypeVar("_HelloType", Hello, HelloReply)
@@ -99,9 +100,14 @@ class OutboundConnection(StreamConnection):
 
     def _handle_hello(self, encoded_hello: bytes) -> None:
         reply = _decode_hello(encoded_hello, HelloReply)
-        if reply.rejection is not None:
+        if reply.rejection is None:
+            self.peer_id = reply.sender_id
+            return
+        has_other_name = has_dns_name(self.peer_address) and reply.sender_address != self.peer_address
+        if reply.rejection[0] is not RejectionReason.WRONG_RECIPIENT or not has_other_name:
             raise ProtocolError(*reply.rejection)
-        self.peer_id = reply.sender_id
+        self._log_rejection(*reply.rejection)
+        self._fail(CloseReason.MISDIRECTED)
 
 
 class InboundConnection(StreamConnection):
@@ -140,5 +146,6 @@ class InboundConnection(StreamConnection):
 
     def _reject_peer(self, error: ProtocolError) -> None:
         if not self._is_hello_sent and self._tls is not None and self._tls.is_established:
-            self._send_hello(msgspec.msgpack.encode(HelloReply(self._endpoint.node_id, (error.reason, error.detail))))
+            reply = HelloReply(self._endpoint.node_id, (error.reason, error.detail), self._endpoint.address)
+            self._send_hello(msgspec.msgpack.encode(reply))
         super()._reject_peer(error)

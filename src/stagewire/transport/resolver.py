@@ -4,9 +4,11 @@ import asyncio
 import math
 import random
 import socket
+import threading
 import time
 from collections import OrderedDict, deque
 from collections.abc import Callable
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 
 from stagewire.transport.address import get_address_family, parse_ip_address
@@ -28,12 +30,27 @@ class _CacheEntry:
 
 
 async def look_up_host(host: str, family: socket.AddressFamily = socket.AF_UNSPEC) -> list[str]:
-    """Return the IP addresses of `host`. Raises `OSError`."""
+    """Return the IP addresses of `host`. Raises `OSError`.
+
+    Each lookup has its own daemon thread. In a pool, names that time out would delay all others, and the node's exit.
+    """
+    result: Future[list[str]] = Future()
+
+    def run_lookup() -> None:
+        if result.set_running_or_notify_cancel():
+            try:
+                rows = socket.getaddrinfo(host, 0, family, socket.SOCK_STREAM)
+                result.set_result(list(dict.fromkeys(str(row[4][0]) for row in rows)))
+            except ValueError:
+                result.set_exception(socket.gaierror(socket.EAI_NONAME, "invalid DNS name"))
+            except OSError as error:
+                result.set_exception(error)
+
     try:
-        results = await asyncio.get_running_loop().getaddrinfo(host, 0, family=family, type=socket.SOCK_STREAM)
-    except UnicodeError:
-        raise socket.gaierror(socket.EAI_NONAME, "invalid DNS name") from None
-    return list(dict.fromkeys(str(result[4][0]) for result in results))
+        threading.Thread(target=run_lookup, name="dns-lookup", daemon=True).start()
+    except RuntimeError as error:
+        raise socket.gaierror(socket.EAI_AGAIN, str(error)) from None
+    return await asyncio.wrap_future(result)
 
 
 class Resolver:
@@ -57,14 +74,17 @@ class Resolver:
         return self._sort_by_family(random.sample(entry.ip_addresses, len(entry.ip_addresses)))
 
     def call_when_resolved(self, host: str, callback: ResolutionCallback) -> None:
-        """Pass the last known IP addresses of `host` to `callback`, which may be dropped while there are none."""
+        """Pass the last known IP addresses of `host` to `callback`, which may be dropped while there are none.
+
+        If those have expired, `callback` is called again with any that their refresh adds.
+        """
         if parse_ip_address(host) is not None:
             callback([host])
             return
         entry = self._refresh_entry(host)
         if entry.ip_addresses:
             callback(entry.ip_addresses)
-        elif entry.lookup is not None:
+        if entry.lookup is not None:
             entry.callbacks.append(callback)
 
     def close(self) -> None:
@@ -91,11 +111,14 @@ class Resolver:
         return entry
 
     async def _run_lookup(self, host: str, entry: _CacheEntry) -> None:
+        old_addresses = entry.ip_addresses
         try:
             entry.ip_addresses = self._sort_by_family(await look_up_host(host))
         except OSError as error:
             self._count_event("dns_lookup_failed", host=host, reason=error.strerror)
         entry.lookup = None
         entry.expires_at = time.monotonic() + CACHE_LIFETIME_S
-        while entry.callbacks:
-            entry.callbacks.popleft()(entry.ip_addresses)
+        if added_addresses := [address for address in entry.ip_addresses if address not in old_addresses]:
+            while entry.callbacks:
+                entry.callbacks.popleft()(added_addresses)
+        entry.callbacks.clear()

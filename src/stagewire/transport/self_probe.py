@@ -13,6 +13,7 @@ _FAILURE_DESCRIPTIONS = {
     CloseReason.RESET: "the connection was reset",
     CloseReason.TIMEOUT: "it does not resolve or does not answer",
     CloseReason.WRONG_RECIPIENT: "another node listens there",
+    CloseReason.MISDIRECTED: "another node listens there",
     CloseReason.PROTOCOL_ERROR: "another program or cluster listens there",
 }
 

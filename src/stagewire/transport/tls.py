@@ -1,17 +1,20 @@
 """The mutual TLS session that opens a connection, without I/O.
 
-Each side sends one record: its version range, the key of its frames and its hello. All later bytes are frames.
+Each side sends one record: its version range, its frame key, its key proofs and its hello. Later bytes are frames.
 """
 
 import ssl
 from collections.abc import Callable
 
 from stagewire.transport.frames import FRAME_KEY_BYTES
+from stagewire.transport.key_proofs import PROOF_BYTES, KeyProofs
+from stagewire.transport.keys import MAX_CLUSTER_KEYS
 from stagewire.transport.protocol import VERSION_RANGE, ProtocolError, RejectionReason, check_version_range
 
 _MAX_RECORD_BYTES = 16 * 2**10
 _KEY_OFFSET = len(VERSION_RANGE)
-_HELLO_OFFSET = _KEY_OFFSET + FRAME_KEY_BYTES
+_PROOFS_OFFSET = _KEY_OFFSET + FRAME_KEY_BYTES
+_HELLO_OFFSET = _PROOFS_OFFSET + MAX_CLUSTER_KEYS * PROOF_BYTES
 
 
 class TlsSession:
@@ -37,12 +40,17 @@ class TlsSession:
         finally:
             self._write_ciphertext(self._outgoing.read())  # After a failure, the alert that tells the peer the cause.
 
-    def write_hello(self, frame_key: bytes, encoded_hello: bytes) -> None:
-        self._session.write(VERSION_RANGE + frame_key + encoded_hello)
+    def create_key_proofs(self) -> KeyProofs:
+        channel_binding = self._session.get_channel_binding()  # A Finished message, which covers the key exchange.
+        assert channel_binding
+        return KeyProofs(channel_binding, is_server=self._session.server_side)
+
+    def write_hello(self, frame_key: bytes, proofs: bytes, encoded_hello: bytes) -> None:
+        self._session.write((VERSION_RANGE + frame_key + proofs).ljust(_HELLO_OFFSET, b"\0") + encoded_hello)
         self._write_ciphertext(self._outgoing.read())
 
-    def read_hello(self) -> tuple[bytes, bytes] | None:
-        """Return the peer's frame key and encoded hello, or None while its record is incomplete."""
+    def read_hello(self) -> tuple[bytes, bytes, bytes] | None:
+        """Return the peer's frame key, key proofs and encoded hello, or None while its record is incomplete."""
         try:
             record = self._session.read(_MAX_RECORD_BYTES)
         except ssl.SSLWantReadError:
@@ -53,7 +61,7 @@ class TlsSession:
         check_version_range(record[:_KEY_OFFSET])
         if len(record) < _HELLO_OFFSET:
             raise ProtocolError(RejectionReason.MALFORMED, "the hello has no frame key")
-        return record[_KEY_OFFSET:_HELLO_OFFSET], record[_HELLO_OFFSET:]
+        return record[_KEY_OFFSET:_PROOFS_OFFSET], record[_PROOFS_OFFSET:_HELLO_OFFSET], record[_HELLO_OFFSET:]
 
     def take_unread_bytes(self) -> bytes:
         """Return the bytes that followed the peer's hello. OpenSSL reads no further than the record that it needs."""
