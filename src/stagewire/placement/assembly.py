@@ -23,6 +23,7 @@ class Limits(NamedTuple):
     reserved_pipelines: Collection[int] = ()  # A new pipeline never takes these numbers.
     closed_pipelines: Collection[int] = ()  # These are never filled. Their members regroup under other numbers.
     max_interrupted_count: int | None = None  # Whole pipelines that one plan should rewire. None is no limit.
+    number_sequence: tuple[int, int] = (0, 1)  # The start and the step of the numbers for new pipelines.
 
 
 class _Supply:
@@ -76,7 +77,7 @@ class Assembly:
             if pipeline not in limits.closed_pipelines
         }
         used_numbers = {*layout.pipelines, *layout.leaving_counts, *limits.reserved_pipelines, *limits.closed_pipelines}
-        self._unused_numbers = (number for number in itertools.count() if number not in used_numbers)
+        self._unused_numbers = (each for each in itertools.count(*limits.number_sequence) if each not in used_numbers)
         other_count = len(set(layout.list_whole_pipelines()).difference(pipelines))
         max_count = (limits.pipeline_count or len(layout.candidates)) - other_count
         sizes = Counter({pipeline: len(layout.pipelines[pipeline]) for pipeline in pipelines}) + layout.leaving_counts

@@ -19,7 +19,7 @@ from stagewire.placement.advertisement import (
     shorten_failure,
 )
 from stagewire.placement.drain import DrainGate
-from stagewire.placement.messages import CLAIMANT_ACTOR_ID, SpeedVerdict, Suggestion
+from stagewire.placement.messages import CLAIMANT_ACTOR_ID, CurrentRecord, SpeedVerdict, Suggestion
 from stagewire.placement.peers import PeerDirectory
 from stagewire.registry import Registry
 from stagewire.transport.interface import NodeId, Timer
@@ -41,8 +41,6 @@ class Stage(Protocol):
 
     def subscribe_failure(self, callback: Callable[[], None]) -> None: ...
 
-    def get_statistics(self) -> dict[str, float]: ...
-
 
 class Claimant(Actor):
     """Holds at most one stage name, and claims it only once the weights of that stage are loaded.
@@ -50,7 +48,7 @@ class Claimant(Actor):
     A holder learns that its successor has loaded from member records, so a handover needs no connection to it.
     """
 
-    message_types = (Suggestion, SpeedVerdict)
+    message_types = (Suggestion, SpeedVerdict, CurrentRecord)
 
     def __init__(
         self,
@@ -72,9 +70,7 @@ class Claimant(Actor):
         self._stage_count = config.model.stage_count
         self._advertisement = Advertisement(compute_model_digest(fingerprint), stage_index, pipeline)
         self._peers = PeerDirectory(self._membership, registry, self._advertisement.model_digest, self._stage_count)
-        self._drain_gate = DrainGate(
-            self, self._peers, fingerprint, lambda: stage.get_statistics()["num_requests_running"] > 0
-        )
+        self._drain_gate = DrainGate(self, self._peers, fingerprint)
         self._claimed_name: StageName | None = None
         self._suggestion = Suggestion(None, 0, [], [])  # The last one accepted.
         self._stage_to_load = stage_index
@@ -141,6 +137,10 @@ class Claimant(Actor):
         self._membership.merge_records(message.records)
         # Deferred, so that the record already has the claim if no weights need loading.
         self.call_later(0, self._membership.push_local_record, [sender.node_id])
+
+    async def handle_call(self, sender: ActorAddress, message: CurrentRecord) -> CurrentRecord:
+        self._membership.merge_records([message.record])
+        return CurrentRecord(self._membership.local_record)
 
     def _can_accept(self, suggestion: Suggestion) -> bool:
         advertisement, name = self._advertisement, suggestion.name
@@ -256,7 +256,7 @@ class Claimant(Actor):
     def _should_release(self, name: StageName) -> bool:
         if self._advertisement.unavailable_reason == "releasing":
             return not self._suggestion.awaits_successor or bool(self._peers.list_loaded_successors(name))
-        successors = self._peers.list_loaded_successors(name) if self._replacement_ids else ()
+        successors = self._peers.list_loaded_successors(name).values() if self._replacement_ids else ()
         return any(successor.replaced_id == self.address.node_id for successor in successors)
 
     async def _release_streams_and_name(self) -> None:

@@ -1,11 +1,21 @@
 """Decides how long a draining stage node keeps serving, when its streams have no other pipeline to move to."""
 
 import asyncio
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Collection
 
 from stagewire.actor import Actor, ActorAddress, CallError
 from stagewire.pipeline.names import StageName
-from stagewire.placement.messages import MODEL_SELECTOR_ACTOR_ID, RequestCount, RetireModel
+from stagewire.placement.messages import (
+    CLAIMANT_ACTOR_ID,
+    MODEL_SELECTOR_ACTOR_ID,
+    PLANNER_ACTOR_ID,
+    CurrentRecord,
+    ListReadyPipelines,
+    ReadyPipelines,
+    RequestCount,
+    RetireModel,
+)
 from stagewire.placement.peers import PeerDirectory
 from stagewire.transport.interface import NodeId
 
@@ -17,45 +27,94 @@ QUIET_PERIOD_S = 1.0
 
 
 class DrainGate:
-    def __init__(self, actor: Actor, peers: PeerDirectory, fingerprint: str, has_streams: Callable[[], bool]) -> None:
+    """The node advertises its drain before it reads the records of the nodes that will serve in its place.
+
+    So of two nodes that drain together, at least one sees that the other is leaving.
+    """
+
+    def __init__(self, actor: Actor, peers: PeerDirectory, fingerprint: str) -> None:
         self._actor = actor
         self._peers = peers
         self._fingerprint = fingerprint
-        self._has_streams = has_streams
+        self._is_dispensable = False
         self._started_at: float | None = None
         self._request_seen_at: float | None = None
 
     async def wait_until_dispensable(
         self, get_served_name: Callable[[], StageName | None], report_delay: Callable[[str], None]
     ) -> None:
-        while (name := get_served_name()) and (reason := await self._find_reason(name)):
+        while not self._is_dispensable and (name := get_served_name()) and (reason := await self._find_reason(name)):
             report_delay(f"{name} belongs to the last pipeline of its model, and {reason}")
             await asyncio.sleep(POLL_INTERVAL_S)
+        self._is_dispensable = True
 
     async def _find_reason(self, name: StageName) -> str | None:
         peers, clock = self._peers, self._actor.system.environment.clock
-        if peers.has_other_pipeline(name) or peers.list_loaded_successors(name):
+        if await self._confirm_successor(name) or await self._confirm_other_pipeline(name):
             return None
         if self._started_at is None:
             self._started_at = clock.now()
-        entry_ids = peers.list_entries_with_two_models()
+        entries = peers.list_entries()
         is_planning = clock.now() - self._started_at < PLANNING_TIMEOUT_S and peers.has_spare(name)
-        if (is_planning or peers.list_successors(name)) and (entry_ids or self._has_streams()):
+        if entries and (is_planning or peers.list_successors(name)):
             return "its successor has not loaded yet"
-        if not entry_ids:
-            return None
-        request_count = sum(await asyncio.gather(*map(self._retire_model, entry_ids)))
-        now = clock.now()
-        if request_count or self._request_seen_at is None:
+        # A pipeline that is whole, but not ready yet, keeps the model open.
+        request = RetireModel(
+            self._fingerprint, duration_s=0 if peers.list_other_pipelines(name) else 2 * CALL_TIMEOUT_S
+        )
+        request_count = sum(await asyncio.gather(*(self._count_requests(entry_id, request) for entry_id in entries)))
+        now, has_two_models = clock.now(), any(entry.previous_model_digest for entry in entries.values())
+        if request_count or (has_two_models and self._request_seen_at is None):
             self._request_seen_at = now
-        if now - self._request_seen_at >= QUIET_PERIOD_S:
+        if self._request_seen_at is None or now - self._request_seen_at >= QUIET_PERIOD_S:
             return None
         return f"waits for {request_count} of that model's requests"
 
-    async def _retire_model(self, entry_id: NodeId) -> int:
+    async def _confirm_successor(self, name: StageName) -> bool:
+        for node_id in self._peers.list_loaded_successors(name):
+            if await self._refresh_record(node_id) and node_id in self._peers.list_loaded_successors(name):
+                return True
+        return False
+
+    async def _confirm_other_pipeline(self, name: StageName) -> bool:
+        pipelines = self._peers.list_other_pipelines(name)
+        if not pipelines or (pipeline := await self._choose_ready_pipeline(pipelines)) is None:
+            return False
+        answers = await asyncio.gather(*map(self._refresh_record, pipelines[pipeline]))
+        return all(answers) and self._peers.list_other_pipelines(name).get(pipeline) == pipelines[pipeline]
+
+    async def _choose_ready_pipeline(self, pipelines: Collection[int]) -> int | None:
+        """Return one of `pipelines` that some entry node can use."""
+
+        async def list_ready(entry_id: NodeId) -> list[int]:
+            with contextlib.suppress(CallError):
+                address = ActorAddress(entry_id, PLANNER_ACTOR_ID)
+                reply = await self._actor.call(address, ListReadyPipelines(), ReadyPipelines, CALL_TIMEOUT_S)
+                return [pipeline for pipeline in reply.pipelines if pipeline in pipelines]
+            return []
+
+        tasks = [self._actor.spawn_task(list_ready(entry_id)) for entry_id in self._peers.list_entries()]
+        while pending := [task for task in tasks if not task.done()]:
+            await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            if ready := [pipeline for task in tasks if task.done() for pipeline in task.result()]:
+                return self._actor.system.environment.random.choice(ready)
+        return None
+
+    async def _refresh_record(self, node_id: NodeId) -> bool:
+        """Exchange records with the stage node, and return whether it answered."""
+        membership, address = self._actor.system.membership, ActorAddress(node_id, CLAIMANT_ACTOR_ID)
+        try:
+            reply = await self._actor.call(
+                address, CurrentRecord(membership.local_record), CurrentRecord, CALL_TIMEOUT_S
+            )
+        except CallError:
+            return False
+        membership.merge_records([reply.record])
+        return True
+
+    async def _count_requests(self, entry_id: NodeId, request: RetireModel) -> int:
         """Return the entry node's requests for this model. A live node that does not answer is assumed to have one."""
         address = ActorAddress(entry_id, MODEL_SELECTOR_ACTOR_ID)
-        request = RetireModel(self._fingerprint, duration_s=2 * CALL_TIMEOUT_S)
         try:
             return (await self._actor.call(address, request, RequestCount, CALL_TIMEOUT_S)).count
         except CallError:

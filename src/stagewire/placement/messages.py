@@ -71,6 +71,20 @@ class RequestCount(Message, tag="request_count"):
     count: int  # The model's unfinished requests that the entry node drives.
 
 
+class CurrentRecord(Message, tag="current_record"):
+    """A draining node's call to a claimant, and the reply. Each has its sender's own record."""
+
+    record: MemberRecord
+
+
+class ListReadyPipelines(Message, tag="list_ready_pipelines"):
+    """A call to a planner. The reply is a `ReadyPipelines`."""
+
+
+class ReadyPipelines(Message, tag="ready_pipelines"):
+    pipelines: list[int]
+
+
 def list_dependent_names(name: StageName, stage_count: int) -> list[StageName]:
     """Return the names whose holders resolve `name` during wiring: the first stage and both neighbours."""
     stages = {0, (name.stage - 1) % stage_count, (name.stage + 1) % stage_count} - {name.stage}

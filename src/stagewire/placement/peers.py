@@ -36,13 +36,13 @@ class PeerDirectory:
         """Return the nodes that claim `name` when it is vacant, and those that will once they have moved and loaded."""
         return [peer for peer, _ in self._iterate_stages() if peer.intended_name == name]
 
-    def list_loaded_successors(self, name: StageName) -> list[Advertisement]:
+    def list_loaded_successors(self, name: StageName) -> dict[NodeId, Advertisement]:
         """Return the nodes that would claim `name` at once if it were vacant."""
-        return [
-            peer
-            for peer, held_name in self._iterate_stages()
+        return {
+            node_id: peer
+            for node_id, (peer, held_name) in _list_stages(self._membership, self._model_digest).items()
             if held_name is None and peer.intended_name == name and peer.loaded_stage == name.stage
-        ]
+        }
 
     def has_spare(self, name: StageName) -> bool:
         """Return whether a node outside `name`'s pipeline could serve `name`."""
@@ -53,21 +53,22 @@ class PeerDirectory:
             for peer, held_name in self._iterate_stages()
         )
 
-    def has_other_pipeline(self, name: StageName) -> bool:
-        """Return whether another pipeline of this model is whole, with no member that is about to leave."""
-        names = (held_name for peer, held_name in self._iterate_stages() if not peer.is_leaving)
-        return has_whole_pipeline(
-            (other for other in names if other and other.pipeline != name.pipeline), self._stage_count
-        )
+    def list_other_pipelines(self, name: StageName) -> dict[int, list[NodeId]]:
+        """Return the members of each other whole pipeline of this model, unless one of them is about to leave."""
+        pipelines: dict[int, dict[int, NodeId]] = {}
+        for node_id, (peer, other) in _list_stages(self._membership, self._model_digest).items():
+            if other and other.pipeline != name.pipeline and not peer.is_leaving:
+                pipelines.setdefault(other.pipeline, {})[other.stage] = node_id
+        return {number: sorted(ids.values()) for number, ids in pipelines.items() if len(ids) == self._stage_count}
 
-    def list_entries_with_two_models(self) -> list[NodeId]:
-        """Return the live entry nodes that serve this node's model and another."""
-        return [
-            record.node_id
+    def list_entries(self) -> dict[NodeId, Advertisement]:
+        """Return the live entry nodes that serve this node's model."""
+        return {
+            record.node_id: entry
             for record in self._membership.get_members()
             if record.role == ENTRY_ROLE and record.is_live and (entry := parse_advertisement(record.tags))
-            if entry.previous_model_digest and self._model_digest in (entry.model_digest, entry.previous_model_digest)
-        ]
+            if self._model_digest in (entry.model_digest, entry.previous_model_digest)
+        }
 
     def announce_record(self, name: StageName | None, notify_ids: Iterable[NodeId]) -> None:
         """Push the local record to the entry nodes, and to those that hold or await a name in `name`'s pipeline."""
@@ -100,12 +101,17 @@ class PeerDirectory:
 
 def iterate_stages(membership: Membership, model_digest: str) -> Iterator[tuple[Advertisement, StageName | None]]:
     """Yield the advertisement and the claimed name of each other working stage node with `model_digest`."""
-    local_id = membership.environment.node_id
+    yield from _list_stages(membership, model_digest).values()
+
+
+def _list_stages(membership: Membership, model_digest: str) -> dict[NodeId, tuple[Advertisement, StageName | None]]:
+    stages, local_id = {}, membership.environment.node_id
     for record in membership.get_members():
         if record.role == STAGE_ROLE and record.status is MemberStatus.ALIVE and record.node_id != local_id:
             peer = parse_advertisement(record.tags)
             if peer and peer.model_digest == model_digest and peer.is_working:
-                yield peer, parse_stage_name(record.claims[0].name) if record.claims else None
+                stages[record.node_id] = peer, parse_stage_name(record.claims[0].name) if record.claims else None
+    return stages
 
 
 def has_whole_pipeline(names: Iterable[StageName | None], stage_count: int) -> bool:

@@ -14,7 +14,13 @@ from stagewire.placement.advertisement import Advertisement, compute_model_diges
 from stagewire.placement.blocked_links import BlockedLinkMonitor
 from stagewire.placement.latency import DISTANT_ROUND_TRIP_S
 from stagewire.placement.link_prober import LinkProber
-from stagewire.placement.messages import CLAIMANT_ACTOR_ID, PLANNER_ACTOR_ID, SpeedVerdict
+from stagewire.placement.messages import (
+    CLAIMANT_ACTOR_ID,
+    PLANNER_ACTOR_ID,
+    ListReadyPipelines,
+    ReadyPipelines,
+    SpeedVerdict,
+)
 from stagewire.placement.outliers import OutlierDetector
 from stagewire.placement.plan import Plan, plan_models, plan_preloads
 from stagewire.placement.quiet_period import QuietPeriod
@@ -36,6 +42,8 @@ BACKUP_DELAY_S = 5.0  # Times the rank. A backup acts on a plan that the leader,
 
 
 class Planner(Actor):
+    message_types = (ListReadyPipelines,)
+
     def __init__(
         self,
         system: ActorSystem,
@@ -85,6 +93,9 @@ class Planner(Actor):
             "planner_suggestions_total": self._suggestions.sent_count,
             "planner_link_probes_total": self._view.links.probe_count,
         }
+
+    async def handle_call(self, sender: ActorAddress, message: ListReadyPipelines) -> ReadyPipelines:
+        return ReadyPipelines([summary.pipeline for summary in self._describe_pipelines() if summary.ready])
 
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         self._suggestions.fail_move(address.node_id)
@@ -166,6 +177,7 @@ class Planner(Actor):
             return
         self._revivals.rearm()
         self._deaths.rearm()
+        self._view.partitions.repeat_pings()
         self._view.expire_hold_downs()
         self._update_plan()
         summaries = self._describe_pipelines()

@@ -17,6 +17,7 @@ from stagewire.placement.layout import Candidate, Precedence
 from stagewire.placement.link_survey import LinkSurvey
 from stagewire.placement.load_times import LoadTimes
 from stagewire.placement.messages import Suggestion
+from stagewire.placement.partitions import PartitionDetector
 from stagewire.registry import Registry
 from stagewire.registry.registry import MAX_REMEMBERED_NAMES
 from stagewire.transport.interface import NodeId
@@ -47,6 +48,7 @@ class ClusterView:
         self.model_digests: list[str] = []  # Of the models that any of those planners' entry nodes serves.
         self.latency = LatencyMonitor(self._membership, self._invalidate_node)
         self.links = LinkSurvey(actor.system, config.model.stage_count, self._invalidate_node)
+        self.partitions = PartitionDetector(self._membership)
         self.link_faults = FaultHistory(self._clock)  # By node id.
         self._deaths = FaultHistory(self._clock)  # By address, which a restart keeps.
         self._planners: dict[NodeId, Advertisement] = {}
@@ -65,14 +67,22 @@ class ClusterView:
         self._unreachable_names: dict[StageName, tuple[NodeId, int]] = {}
 
     def get_limits(self) -> Limits:
+        """Of the sides of a partition, only that with most of a pipeline's members fills it. Stage 0 breaks a tie."""
         unreachable_counts = Counter(name.pipeline for name in self._unreachable_names)
+        stage_count, is_partition_possible = self._config.model.stage_count, self.partitions.is_partition_possible
+
+        def is_lost(pipeline: int, count: int) -> bool:
+            has_lost_majority = 2 * count + (StageName(pipeline, 0) in self._unreachable_names) > stage_count
+            return count >= stage_count or (is_partition_possible and has_lost_majority)
+
         # Deaths are declared one at a time, so spares may already hold all but one name of a cut-off pipeline.
         closed_pipelines = {
             pipeline
             for pipeline, count in unreachable_counts.items()
-            if count >= self._config.model.stage_count and not self._has_pinned_member(pipeline)
+            if is_lost(pipeline, count) and not self._has_pinned_member(pipeline)
         }
-        return Limits(self._config.cluster.pipeline_count, set(unreachable_counts), closed_pipelines)
+        limits = Limits(self._config.cluster.pipeline_count, set(unreachable_counts), closed_pipelines)
+        return limits._replace(number_sequence=self.partitions.get_number_sequence())
 
     def list_recent_holders(self, name: StageName) -> list[NodeId]:
         """Return the nodes that a lagging view may still resolve `name` to."""
@@ -103,6 +113,7 @@ class ClusterView:
         record = new or old
         if record is None:
             return
+        self.partitions.handle_member_change(old, new)
         if record.role == ENTRY_ROLE:
             self._update_planners(record.node_id, new)
         elif record.role == STAGE_ROLE:

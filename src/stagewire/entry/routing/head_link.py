@@ -7,7 +7,7 @@ from stagewire.actor import Actor, ActorAddress, CallError
 from stagewire.placement.messages import PROBER_ACTOR_ID, ProbeFrame
 from stagewire.transport.interface import FULL_PACKET_PADDING, NodeId
 
-CHECK_TIMEOUT_S = 60.0  # A broken connection fails the call much sooner. A node that is starved of CPU gets this long.
+CHECK_TIMEOUT_S = 5.0  # A timeout only repeats the check, so a node that is starved of CPU keeps a usable link.
 RETRY_INTERVAL_S = 0.25
 
 

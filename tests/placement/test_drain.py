@@ -1,0 +1,43 @@
+"""A drain fails no request that waiting would have completed."""
+
+import pytest
+
+from stagewire.testing.simulation.links import LinkConditions
+from tests.placement.clusters import delay_model_loads, get_name, open_cluster, start_streams
+
+
+def verify_drains(cluster, stages):
+    for stage in stages:
+        stage.drain()
+    cluster.verify_completion(timeout_s=20)
+    cluster.wait_until(lambda: set(stages).isdisjoint(cluster.stages), 3)
+
+
+@pytest.mark.parametrize("pipeline_count", [1, 2, 3])
+def test_drain_of_a_stage_of_every_pipeline_waits_for_the_requests(pipeline_count):
+    with open_cluster() as cluster:
+        start_streams(cluster.start(pipeline_count), 3, max_tokens=100)
+        stages = [cluster.find_holder(pipeline, 1) for pipeline in range(pipeline_count)]
+        cluster.network.add_conditions(LinkConditions(delay_s=0.01))
+        verify_drains(cluster, stages)
+
+
+def test_drain_does_not_rely_on_a_pipeline_that_is_whole_but_blocked():
+    with open_cluster() as cluster:
+        cluster.start(2)
+        cluster.network.cut_links(cluster.find_holder(1, 1).host, udp=False)
+        cluster.world.run_for(10)
+        start_streams(cluster, 3, max_tokens=100)
+        verify_drains(cluster, [cluster.find_holder(0, 1)])
+
+
+def test_idle_stage_of_the_last_pipeline_serves_until_its_successor_has_loaded():
+    with open_cluster() as cluster:
+        cluster.start(spare_count=1).world.run_for(3)
+        holder, spare = cluster.find_holder(0, 1), cluster.stages[-1]
+        delay_model_loads(spare, 10)
+        holder.drain()
+        cluster.world.run_for(2)
+        cluster.submit_request()
+        cluster.verify_completion(timeout_s=5)
+        cluster.wait_until(lambda: get_name(spare) == (0, 1), 10)
