@@ -48,7 +48,7 @@ class ObservedCluster(SimulatedCluster):
     def _create_reporter(self, machine):
         if isinstance(node := machine.node, EntryNode):
             context = SimpleNamespace(**vars(node), get_statistics=node.get_statistics, config_path=None)
-            context.authenticator = Authenticator([])
+            context.authenticator, context.check_health = Authenticator([]), node.check_health
             self.latencies[node] = LatencyMetrics()
             self.reporters[node] = ClusterReporter(context, self.latencies[node], self.create_size_file(machine))
 
@@ -330,3 +330,10 @@ def test_the_expected_count_expires():
     assert expected.count == 3
     expected.record_count(2, 16, now=PEAK_RETENTION_S + 1)
     assert expected.count == 2
+
+
+def test_refusing_every_prompt_for_a_retiring_model_is_an_outage(cluster):
+    start_cluster(cluster, 1)
+    cluster.entries[0].node.model_selector.rank_models = lambda position_count: []
+    assert cluster.wait_for_problem("The last pipeline is draining").remedy.startswith("Start a stage node")
+    assert cluster.get_view().health == "down"

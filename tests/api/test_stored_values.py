@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from stagewire.api import fields, parsing
 from stagewire.api.json_depth import MAX_JSON_DEPTH, exceeds_depth
-from stagewire.entry.records import RequestRecord
+from stagewire.entry.records import Outcome, RequestRecord
+from stagewire.entry.request_log.copies import load_record
 from stagewire.model.interface import SamplingParams
 
 
@@ -55,4 +56,17 @@ async def test_invalid_presentation_of_an_earlier_release_gets_an_explicit_error
         response = await api.session.get(f"/v1/responses/{request_id}{query}")
         assert (response.status, (await response.json())["error"]["code"]) == (422, "invalid_stored_request")
     assert (await api.session.get(f"/v1/requests/{request_id}")).status == 200
+    assert (await api.session.delete(f"/v1/responses/{request_id}")).status == 200
+
+
+async def test_undecodable_record_of_an_earlier_release_reports_its_failure_on_every_route(api):
+    api.service.is_automatic = False
+    await api.session.post("/v1/responses", json={"input": "Hi", "background": True})
+    [(request_id, state)] = api.service.states.items()
+    invalid_record = replace(state.record, sampling=SamplingParams(1, temperature=None))
+    state.record = load_record(msgspec.msgpack.encode(invalid_record))
+    state.set_outcome(Outcome("failed", error_code="generation_failed"))
+    for path in ("responses/{}", "responses/{}?stream=true&starting_after=4", "requests/{}", "requests/{}/stream"):
+        response = await api.session.get("/v1/" + path.format(request_id))
+        assert response.status == 200 and "generation_failed" in await response.text()
     assert (await api.session.delete(f"/v1/responses/{request_id}")).status == 200

@@ -12,6 +12,7 @@ import subprocess
 
 import pytest
 
+from stagewire.api.api_keys import generate_api_key
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.launcher.processes import PortAllocator
 from stagewire.transport.keys import generate_cluster_key
@@ -155,6 +156,19 @@ def test_status_reports_refused_key_files_of_every_role_and_the_url_of_a_wildcar
             for process in (entry, stage):
                 process.send_signal(signal.SIGHUP)
             wait_for_refused_files(expected_counts)
+
+
+@pytest.mark.extended
+def test_wildcard_of_another_address_family_publishes_no_url(arguments):
+    try:
+        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
+    except OSError:
+        pytest.skip("this machine has no IPv6 loopback address")
+    api_key = generate_api_key()
+    with run_node(*arguments["entry"], "--http", "[::]:0", STAGEWIRE_API_KEYS=api_key, **KEY) as (_, started):
+        url = started["url"].replace("127.0.0.1", "[::1]")
+        view = json.loads(run_command("status", "--json", "--entries", url, STAGEWIRE_API_KEY=api_key).stdout)
+    assert [member["url"] for member in view["members"]] == [None]
 
 
 def test_repeated_actor_failure_exits_with_code_1(arguments):

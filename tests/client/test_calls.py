@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from stagewire.client import AsyncClient, StatusError, UnreachableError, entry_monitor, http_call
+from tests.support.http_api import OTHER_API_KEY, serve_scripted_api
 from tests.support.scripted_entry import serve_scripts
 from tests.support.transport import wait_until
 
@@ -58,3 +59,14 @@ async def test_generation_has_no_timeout_while_its_node_answers_probes(monkeypat
         await wait_until(lambda: entries.probe_count >= 18, timeout_s=20)
         entries.is_released.set()
         assert await generation == b"answer"
+
+
+@pytest.mark.parametrize("first_script", [["reset"], 503])
+async def test_delete_that_fails_over_keeps_the_404_of_a_request_that_is_not_erased(first_script):
+    async with serve_scripted_api() as api, serve_scripts(first_script, first_script, entry_count=1) as entries:
+        request_id = (await api.session.post("/v1/responses", json={"input": "Hi"})).headers["X-Request-Id"]
+        async with AsyncClient([*entries.urls, api.url], OTHER_API_KEY) as client:
+            client._get_pool().entries[1].health = entry_monitor.Health.UNHEALTHY  # So it is tried second.
+            with pytest.raises(StatusError, match="404"):
+                await client.delete_request(request_id)
+    assert entries.requests and request_id in api.service.states

@@ -7,6 +7,7 @@ import weakref
 import pytest
 
 from stagewire.client import AsyncClient, Client, ClientClosedError
+from tests.support.http_api import API_KEY, serve_scripted_api
 from tests.support.scripted_entry import ALL_FRAMES, DONE_FRAME, TEXTS, TOKEN_FRAMES, render_frame, serve_scripts
 from tests.support.transport import wait_until
 
@@ -64,3 +65,14 @@ async def test_stream_that_left_a_silent_node_is_freed():
             return reference() is None
 
         await wait_until(is_freed)
+
+
+async def test_resume_of_an_erased_request_does_not_wait_for_an_unavailable_node():
+    async with serve_scripted_api() as api, serve_scripts(entry_count=1) as entries:
+        api.service.is_automatic, entries.storing_hosts = False, []
+        async with AsyncClient([api.url, *entries.urls], API_KEY) as client, client.stream_completion("Hi") as stream:
+            state = await api.service.submissions.get()
+            api.service.erased_ids.add(stream.request_id)
+            state.detach_clients()
+            with pytest.raises(StatusError, match="404"):
+                await asyncio.wait_for(stream.read_text(), 20)

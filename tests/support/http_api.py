@@ -15,7 +15,7 @@ from stagewire.api.context import ApiContext
 from stagewire.api.parsing import parse_generation_request
 from stagewire.api.server import serve_api
 from stagewire.config import Config, ModelConfig
-from stagewire.entry.errors import RequestNotFoundError
+from stagewire.entry.errors import RequestErasedError, RequestNotFoundError
 from stagewire.entry.models import ServedModel
 from stagewire.entry.records import Outcome
 from stagewire.entry.requests.request_state import RequestState
@@ -49,6 +49,7 @@ class ScriptedService:
 
     def __init__(self):
         self.states = {}
+        self.erased_ids = set()
         self.submissions = asyncio.Queue()
         self.is_automatic = True
         self.error = None
@@ -72,6 +73,8 @@ class ScriptedService:
         return request_id in self.states
 
     async def find_request(self, request_id, principal):
+        if request_id in self.erased_ids:
+            raise RequestErasedError("request_not_found", "Erased.")
         state = self.states.get(request_id)
         if state is None or not state.record.belongs_to(principal):
             raise RequestNotFoundError("request_not_found", "No such request.")
@@ -89,6 +92,7 @@ class ScriptedService:
     async def delete_request(self, request_id, principal, prepare_erasure):
         await prepare_erasure((await self.cancel_request(request_id, principal)).record)
         del self.states[request_id]
+        self.erased_ids.add(request_id)
 
     def subscribe_finished(self, callback):
         self._finish_callbacks.append(callback)
@@ -122,6 +126,7 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
         models=models,
         rank_models=lambda position_count: service.ranked_models,
         wait_for_stage_nodes=lambda: asyncio.sleep(0),
+        check_health=service.check_health,
         config=CONFIG,
         authenticator=Authenticator([ApiKey(key) if isinstance(key, str) else key for key in api_keys]),
         exchange=SimpleNamespace(register_topic=lambda *arguments: topic),

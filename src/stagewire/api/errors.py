@@ -5,6 +5,7 @@ from collections.abc import Mapping
 import msgspec
 
 RETRY_HEADERS = {"Retry-After": "1"}
+ERASED_HEADER = "X-Request-Erased"  # Tells the 404 of an erased request from that of an unknown or foreign one.
 _ERROR_TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
 
 

@@ -16,6 +16,7 @@ _EXPLANATIONS = {
     "draining": "This node is handing over its work and will stop.",
     "insufficient_entry_nodes": "Fewer than 2 entry nodes can record a request, so new prompts are refused.",
     "entry_node_syncing": "This entry node is copying requests from the other entry nodes.",
+    "model_retiring": "The last pipeline is draining, so new prompts are refused.",
     "no_pipeline_ready": "No pipeline is ready.",
 }
 

@@ -72,7 +72,7 @@ class NodeRoutes:
         return web.Response(body=body, headers={"Content-Type": METRICS_CONTENT_TYPE})
 
     async def _check_health(self, request: web.Request) -> web.Response:
-        reason = self._context.service.check_health()
+        reason = self._context.check_health()
         body = build_health_body(reason, self._context.dispatcher.describe_pipelines)
         return web.json_response(body, status=503, headers=RETRY_HEADERS) if reason else _create_response(body)
 

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from stagewire.api.authentication import REQUEST_ID_PREFIXES
 from stagewire.api.errors import ApiError
 from stagewire.api.formats.completions import CompletionFormat
 from stagewire.api.formats.interface import OutputFormat, get_error
@@ -61,6 +62,9 @@ def describe_request(state: RequestState) -> dict[str, object]:
 
 def _read_presentation(record: RequestRecord) -> Presentation:
     """Earlier releases stored presentations that they could not decode."""
+    if not record.presentation:  # The whole record is undecodable, so the request has an error and no output.
+        endpoint = next(name for name, prefix in REQUEST_ID_PREFIXES.items() if record.request_id.startswith(prefix))
+        return Presentation(endpoint, model="")
     try:
         return decode_presentation(record.presentation)
     except (msgspec.DecodeError, ValueError) as error:

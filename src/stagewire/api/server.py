@@ -11,7 +11,7 @@ from stagewire.api.body_reader import BodyReader
 from stagewire.api.certificate import ServerCertificate
 from stagewire.api.cluster_view.activity import ActivitySampler
 from stagewire.api.context import ApiContext
-from stagewire.api.errors import RETRY_HEADERS, ApiError
+from stagewire.api.errors import ERASED_HEADER, RETRY_HEADERS, ApiError
 from stagewire.api.generation_routes import GenerationRoutes
 from stagewire.api.latency import LatencyMetrics
 from stagewire.api.listener import serve_routes
@@ -20,7 +20,7 @@ from stagewire.api.node_routes import NodeRoutes
 from stagewire.api.quotas import Quotas, exchange_stream_counts
 from stagewire.api.sockets import is_loopback_address
 from stagewire.api.usage_metrics import UsageMetrics
-from stagewire.entry.errors import EntryError, OverloadedError, RequestNotFoundError
+from stagewire.entry.errors import EntryError, OverloadedError, RequestErasedError, RequestNotFoundError
 from stagewire.errors import UsageError
 from stagewire.transport.event_log import list_error_locations
 from stagewire.transport.interface import EventLog
@@ -63,7 +63,8 @@ async def serve_api(
 
 def _translate_error(log: EventLog, sampler: ActivitySampler, error: Exception) -> ApiError:
     if isinstance(error, RequestNotFoundError):
-        return ApiError(404, error.code, error.message)
+        headers = {ERASED_HEADER: "true"} if isinstance(error, RequestErasedError) else {}
+        return ApiError(404, error.code, error.message, headers=headers)
     if isinstance(error, OverloadedError):
         sampler.record_refusal(error)
         headers = {"Retry-After": str(max(1, math.ceil(error.retry_after_s)))}

@@ -40,7 +40,7 @@ def run_entry(arguments: list[str]) -> None:
     # Fail before the node joins, because the other entry nodes would add its store to their rosters.
     check_http_address(options.http, authenticator)
     with open_listening_socket(options.http) as http_socket:
-        is_wildcard = ipaddress.ip_address(http_socket.getsockname()[0]).is_unspecified
+        http_ip = ipaddress.ip_address(http_socket.getsockname()[0])
     backend = create_backend(config.model)
 
     async def serve_entry() -> int:
@@ -53,9 +53,10 @@ def run_entry(arguments: list[str]) -> None:
             await start_node(node, options.metrics, cleanup, lambda: _reload_secrets(node, authenticator, certificate))
             context = _create_api_context(node, authenticator, options.config, options.data_dir)
             port = await cleanup.enter_async_context(serve_api(context, options.http, certificate=certificate))
-            host = parse_address(node.membership.local_record.address if is_wildcard else options.http)[0]
+            host = parse_address(node.membership.local_record.address if http_ip.is_unspecified else options.http)[0]
             url = f"{'https' if certificate else 'http'}://{format_address(host, port)}"
-            publish_tag(node.membership, URL_TAG, url)
+            if _may_have_ip_version(host, http_ip.version):  # A wildcard serves only its own address family.
+                publish_tag(node.membership, URL_TAG, url)
             if certificate is not None:
                 publish_tag(node.membership, CERTIFICATE_EXPIRY_TAG, str(certificate.expires_at))
             return await serve_until_stopped(node, url=url)
@@ -74,6 +75,7 @@ def _create_api_context(
         models=node.models,
         rank_models=node.model_selector.rank_models,
         wait_for_stage_nodes=node.model_selector.wait_for_stage_nodes,
+        check_health=node.check_health,
         config=node.config,
         authenticator=authenticator,
         exchange=node.exchange,
@@ -81,6 +83,13 @@ def _create_api_context(
         config_path=config_path.absolute() if config_path else None,
         data_directory=data_directory,
     )
+
+
+def _may_have_ip_version(host: str, ip_version: int) -> bool:
+    try:
+        return ipaddress.ip_address(host).version == ip_version
+    except ValueError:  # A DNS name.
+        return True
 
 
 def _load_certificate(certificate_path: Path | None, key_path: Path | None) -> ServerCertificate | None:

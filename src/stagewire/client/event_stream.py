@@ -10,6 +10,7 @@ from typing import Self
 import aiohttp
 import msgspec
 
+from stagewire.api.errors import ERASED_HEADER
 from stagewire.api.sse import DIGEST_HEADER
 from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, Health
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, release_frames
@@ -155,7 +156,10 @@ class EventStream:
             async with response:
                 if response.status == 404 and self.connections:
                     self.not_found_times[entry.url] = time.time()
-                    if len(self.not_found_times) < len(self._pool.entries):  # Its stores may be beyond a partition.
+                    is_certain = ERASED_HEADER in response.headers or len(self.not_found_times) == len(
+                        self._pool.entries
+                    )
+                    if not is_certain:  # Its stores may be beyond a partition.
                         raise ConnectionError(f"it does not know request {self.request_id}")
                 raise StatusError(response.status, response.headers, await response.read())
         return _Connection(entry, response, ConnectionRecord(entry.url, time.time()))

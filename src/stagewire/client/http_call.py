@@ -9,6 +9,7 @@ from time import monotonic
 import aiohttp
 import msgspec
 
+from stagewire.api.errors import ERASED_HEADER
 from stagewire.client.entry_monitor import Entry, Health
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, HttpResponse
 from stagewire.client.errors import StatusError, UnreachableError
@@ -74,7 +75,7 @@ class HttpCall:
             return HttpResponse(response.status, response.headers, content)
         error = StatusError(response.status, response.headers, content)
         may_have_effect = self._is_interrupted or self._has_server_error
-        if self._method == "DELETE" and error.code == "request_not_found" and may_have_effect:
+        if self._method == "DELETE" and ERASED_HEADER in error.headers and may_have_effect:
             return _create_deletion_response(self._route)
         self._has_server_error |= error.is_retryable
         raise error

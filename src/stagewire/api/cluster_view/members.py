@@ -81,7 +81,7 @@ def find_entry_condition(health_reason: str | None, local_health_reason: str | N
         return "draining", "draining"
     if health_reason == "entry_node_syncing":
         return "loading", "copying requests from the other entry nodes"
-    if health_reason in (None, "no_pipeline_ready") or health_reason == local_health_reason:
+    if health_reason in (None, "no_pipeline_ready", "model_retiring") or health_reason == local_health_reason:
         return None
     return "failed", explain_health_reason(str(health_reason)).removesuffix(".")
 

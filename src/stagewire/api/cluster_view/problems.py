@@ -79,6 +79,9 @@ def _find_outages(snapshot: ClusterSnapshot) -> Iterator[Problem]:
     elif snapshot.health_reason == "insufficient_entry_nodes":
         remedy = "Start entry nodes, or restore the network and the free disk space of those that run."
         yield Problem("critical", message, remedy, is_outage=True)
+    elif snapshot.health_reason == "model_retiring":
+        remedy = "Start a stage node to replace each one that is draining."
+        yield Problem("critical", message, remedy, _build_command(snapshot, "stage"), is_outage=True)
     if any(pipeline.ready for pipeline in snapshot.pipelines):
         return
     message = "No pipeline is ready."

@@ -87,7 +87,7 @@ class ClusterReporter(Collector):
 
     def describe_cluster(self) -> ClusterView:
         context, reports = self._context, self._topic.get_peer_reports()
-        health_reason, pipelines = context.service.check_health(), context.dispatcher.describe_pipelines()
+        health_reason, pipelines = context.check_health(), context.dispatcher.describe_pipelines()
         self._record_pipeline_count(pipelines)
         health_reasons = {node_id: report.health_reason for node_id, report in reports.items()}
         health_reasons[self._environment.node_id] = health_reason
@@ -159,7 +159,7 @@ class ClusterReporter(Collector):
         self._count_entry_nodes()
         self.sampler.update_activity()
         self.history.append(self._sum_activities(self._collect_activities()))
-        health_reason = self._context.service.check_health()
+        health_reason = self._context.check_health()
         peaks = {role: expected.get_peak(clock.now()) for role, expected in self._expected_counts.items()}
         if self._size_file is not None and self._has_adopted_peaks:
             self._size_file.save_size(SavedSize(clock.get_unix_time(), peaks))
