@@ -3,7 +3,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from stagewire.client import ProtocolError
-from stagewire.client.events import MAX_EVENT_BYTES, EventOrder, EventParser
+from stagewire.client.events import EventOrder, EventParser
 from tests.support.scripted_entry import ALL_FRAMES, DONE_FRAME
 
 BODY = b"".join(ALL_FRAMES)
@@ -41,6 +41,13 @@ def test_response_items_between_tokens_are_passed_once_after_a_resume(received_c
     assert passed == events
 
 
-def test_unterminated_event_is_bounded():
+def test_unterminated_event_is_bounded(monkeypatch):
+    monkeypatch.setattr("stagewire.client.events.MAX_EVENT_BYTES", max_bytes := 16 << 20)
     with pytest.raises(ProtocolError, match="longer than"):
-        EventParser().parse_chunk(bytes(MAX_EVENT_BYTES + 1))
+        EventParser().parse_chunk(bytes(max_bytes + 1))
+
+
+def test_closing_event_of_a_long_response_with_logprobs_is_parsed():
+    parser, chunks = EventParser(), [b"data: ", *[b"x" * 2**16] * 300, b"\n", b"\n"]
+    [event] = [event for chunk in chunks for event in parser.parse_chunk(chunk)]
+    assert len(event.data) == 300 * 2**16

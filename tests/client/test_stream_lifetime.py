@@ -6,7 +6,7 @@ import weakref
 
 import pytest
 
-from stagewire.client import AsyncClient, Client, ClientClosedError
+from stagewire.client import AsyncClient, Client, ClientClosedError, StatusError
 from tests.support.http_api import API_KEY, serve_scripted_api
 from tests.support.scripted_entry import ALL_FRAMES, DONE_FRAME, TEXTS, TOKEN_FRAMES, render_frame, serve_scripts
 from tests.support.transport import wait_until

@@ -4,7 +4,7 @@ import msgspec
 
 from stagewire.client.errors import ProtocolError
 
-MAX_EVENT_BYTES = 16 << 20
+MAX_EVENT_BYTES = 1 << 30  # A closing event of a response repeats all its logprobs, at up to 2 KB for each token.
 DONE_DATA = b"[DONE]"
 # These open a response or an item of the Responses API. A caller needs the id in them while a request is paused.
 _OPENING_EVENT_NAMES = (
@@ -28,11 +28,16 @@ class _SequencedData(msgspec.Struct):
 
 class EventParser:
     def __init__(self) -> None:
-        self._remainder = b""
+        self._remainder = bytearray()
 
     def parse_chunk(self, chunk: bytes) -> list[ServerEvent]:
         """Return the events that `chunk` completes."""
-        *frames, self._remainder = (self._remainder + chunk).split(b"\n\n")
+        frames: list[bytes] = []
+        if b"\n\n" in self._remainder[-1:] + chunk:
+            *frames, remainder = (bytes(self._remainder) + chunk).split(b"\n\n")
+            self._remainder = bytearray(remainder)
+        else:  # A long event is neither copied nor searched again for each chunk.
+            self._remainder += chunk
         if len(self._remainder) > MAX_EVENT_BYTES:
             raise ProtocolError(f"an event is longer than {MAX_EVENT_BYTES} bytes")
         return [event for frame in frames if (event := _parse_frame(frame)).data]
