@@ -72,7 +72,7 @@ class ScriptedService:
     async def has_request(self, request_id):
         return request_id in self.states
 
-    async def find_request(self, request_id, principal):
+    async def find_request(self, request_id, principal, *, is_resume=False):
         if request_id in self.erased_ids:
             raise RequestErasedError("request_not_found", "Erased.")
         state = self.states.get(request_id)

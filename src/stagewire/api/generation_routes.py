@@ -197,12 +197,13 @@ class GenerationRoutes:
         starting_after = -1
         if request_id.startswith(REQUEST_ID_PREFIXES["responses"]):
             starting_after = parse_index("starting_after", request.query.get("starting_after"))
+        is_resume = starting_after < FAILURE_SEQUENCE_NUMBER
         if starting_after >= 0:
-            state = await _shield_call(self._service.find_request(request_id, owner))
+            state = await _shield_call(self._service.find_request(request_id, owner, is_resume=is_resume))
             token_index = last_event_id = find_last_event_id(state.record, last_event_id, starting_after)
             if token_index is None:  # -1 stands for a client that has events, but whose token count is unknown.
                 token_index = len(state.texts) if is_event_unknown(state, starting_after) else -1
-        if starting_after < FAILURE_SEQUENCE_NUMBER:
+        if is_resume:
             state = await self._resume_request(request, request_id, owner, token_index)
         elif state.status not in ("failed", "cancelled"):
             message = (
