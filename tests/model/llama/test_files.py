@@ -162,3 +162,12 @@ def test_file_whose_metadata_changed_is_still_served(tmp_path):
     (tmp_path / "copy").write_text("weights")
     (tmp_path / "copy").replace(path)
     assert files.find_file(path.name) == path
+
+
+@pytest.mark.xfail(strict=True, reason="offline, a file with neither a link to its blob nor a record is not verified")
+def test_file_without_any_checksum_is_not_served(tmp_path):
+    fill_snapshot(tmp_path)
+    (tmp_path / f"models--owner--model/snapshots/{COMMIT}/model.safetensors").write_text("broken")
+    command = [sys.executable, "-c", READ_SCRIPT.replace("None", repr(COMMIT)), "model.safetensors"]
+    environment = os.environ | {"HF_HUB_CACHE": str(tmp_path), "HF_HUB_OFFLINE": "1"}
+    assert subprocess.run(command, env=environment, capture_output=True).stdout == b""

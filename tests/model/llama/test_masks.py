@@ -123,3 +123,16 @@ def test_ordinary_grammar_waits_for_neither_a_replay_nor_a_very_slow_mask(model,
         assert ordinary.next_mask.result(60) == "ordinary"
     finally:
         may_finish.set()
+
+
+@pytest.mark.xfail(strict=True, reason="each character under maxLength adds lexer states, outside every memory budget")
+def test_lexer_states_of_a_bounded_string_do_not_grow_with_its_length(model):
+    from llguidance import LLMatcher, LLParserLimits
+
+    schema = {"type": "string", "maxLength": 65535}
+    request = model.parse_request(prompt="Hi", response_format={"type": "json_schema", "schema": schema})
+    limits = LLParserLimits(max_lexer_states=2000)
+    matcher = LLMatcher(model.sampler._tokenizer, request.sampling.grammar, log_level=0, limits=limits)
+    for token_id in model.encoder.encode('"' + "a" * 2500, add_special_tokens=False).ids:
+        matcher.compute_bitmask()
+        assert matcher.consume_token(token_id)

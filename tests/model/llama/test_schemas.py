@@ -357,3 +357,8 @@ def test_literal_that_the_tokenizer_would_change_is_exact(tmp_path, family):
         assert json.loads(output.text) == f"a {text} b"
         sampling = SamplingParams(99, grammar=f"start: {json.dumps(f'a {text} b')}")
         assert model.generate(SimpleNamespace(sampling=sampling, prompt_ids=[5])).text == f"a {text} b"
+
+
+@pytest.mark.xfail(strict=True, reason="the fifth undeclared key before a required one is replaced")
+def test_any_number_of_undeclared_keys_may_precede_a_required_one(model):
+    assert is_copied(model, parse_schema(model, WEATHER), json.dumps(dict.fromkeys([*"abcde", "city"], "")))

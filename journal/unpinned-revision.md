@@ -1,0 +1,11 @@
+# A commit on the Hub split the cluster
+
+- **Found by:** The project's own records.
+- **Symptom:** Without `model.revision`, later nodes had another fingerprint. They could not join, or read stored
+  answers.
+- **Cause:** Each start resolved `main` anew.
+- **Fix:** A cache keeps its commit. Entry nodes publish theirs, and a new node restarts with the one that most nodes
+  run. Preferring the oldest was rejected, because one stale cache would have restarted a whole cluster. A fingerprint
+  of the contents would have changed every existing one.
+- **Test:** `tests/scenarios/test_hub_commit.py`
+- **Cost:** Such a node starts twice. Following the branch needs `revision = "main"`.
