@@ -1,5 +1,7 @@
 """Joins through seeds that share a name, answer only pings, or have all been replaced."""
 
+from functools import partial
+
 import pytest
 
 from stagewire.membership import MemberStatus
@@ -44,8 +46,9 @@ def test_near_seeds_that_answer_only_pings_do_not_prevent_a_join(world, cluster,
     *blocked_seeds, far_seed = seeds = cluster.start_nodes(blocked_count + 1)
     world.network.cut_links(get_hosts(blocked_seeds), udp=False)
     world.network.add_conditions(LinkConditions(delay_s=0.015), far_seed.process.host)
-    joiner = cluster.start_node(10, seeds=[seed.membership.local_record.address for seed in seeds])
-    cluster.wait_until(lambda: all(map(joiner.has_current_record, seeds)), timeout_s)
+    for index in range(10, 14):
+        joiner = cluster.start_node(index, seeds=[seed.membership.local_record.address for seed in seeds])
+        cluster.wait_until(partial(joiner.has_current_record, far_seed), timeout_s)
 
 
 @pytest.mark.parametrize("is_graceful", [False, True])

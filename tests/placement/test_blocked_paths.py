@@ -28,6 +28,7 @@ def drop_large_packets(monkeypatch):
 def test_pipeline_is_not_ready_while_a_link_of_its_first_stage_drops_large_packets(drop_large_packets, source, target):
     with open_cluster(stage_count=4) as cluster:
         drop_large_packets(cluster, source, target)
+        cluster.seeds = ["entry-0:7000"]
         for _ in range(2):
             cluster.start_entry()
         for stage_index in range(4):
