@@ -199,7 +199,6 @@ async def test_flipped_bit_anywhere_in_the_file_gives_right_copies_or_a_clear_er
             async with open_log(tmp_path) as log:
                 result = await log.read_copies([copy.request_id for copy in copies], 2**20)
                 assert all(copy in copies for copy in result.copies)
-                error_count += log.is_new
         except (UsageError, DiskError):
             error_count += 1
     assert error_count < 75
@@ -221,6 +220,17 @@ async def test_damaged_metadata_is_restored_or_discarded(tmp_path, value):
             assert reopened.pop_metadata("roster", dict[str, int]) == ({} if key == "roster" else {log.store_id: 0})
     for key in ("store_id", "store_id_copy"):
         damage_metadata(tmp_path, key, value)
-    async with open_log(tmp_path) as replaced:
-        assert replaced.is_new and replaced.is_writable and replaced.store_id != log.store_id
-    assert b"store_id_copy" in (tmp_path / f"{DATABASE_NAME}.damaged-1").read_bytes()
+    with pytest.raises(UsageError, match="store id is damaged"):
+        async with open_log(tmp_path):
+            pass
+
+
+@pytest.mark.xfail(reason="a node refuses to start if SQLite's structures are damaged", raises=UsageError, strict=True)
+async def test_log_with_a_damaged_page_opens(tmp_path):
+    async with open_log(tmp_path):
+        pass
+    with (tmp_path / DATABASE_NAME).open("r+b") as file:
+        file.seek(4096)
+        file.write(bytes(4096))
+    async with open_log(tmp_path) as log:
+        assert log.is_writable

@@ -57,14 +57,10 @@ async def test_newer_format_is_refused_and_left_unchanged(tmp_path):
     assert (tmp_path / DATABASE_NAME).read_bytes() == content
 
 
-async def test_file_that_is_not_a_database_is_renamed_and_a_new_store_starts(tmp_path):
-    for number in (1, 2):
-        (tmp_path / DATABASE_NAME).write_text(f"not database {number}\n" * 100)
-        async with open_log(tmp_path) as log:
-            assert log.is_new
-            await log.write_copies([create_copy("request")])
-    for number in (1, 2):
-        assert (tmp_path / f"{DATABASE_NAME}.damaged-{number}").read_text() == f"not database {number}\n" * 100
+def test_file_that_is_not_a_database_is_refused(tmp_path):
+    (tmp_path / DATABASE_NAME).write_text("not a database\n" * 100)
+    with pytest.raises(UsageError, match="not a database"):
+        open_disk(tmp_path)
 
 
 async def test_data_directory_is_private_and_exclusive(tmp_path):

@@ -51,8 +51,10 @@ class EntryDrain:
         actor.driver_table.release_requests(keep_streaming=False)
         if reason := self._describe_missing_copies():
             actor.context.environment.log.write_event("request_log_drain_incomplete", store_id=actor.log.store_id)
-        elif not self._describe_pending_work() and len(actor.repairer.get_status().replicated_on) >= QUORUM_SIZE:
-            self._stores.roster.set_state(actor.log.store_id, StoreState.RETIRED)
+        elif not self._describe_pending_work() and len(actor.repairer.find_replica_stores()) >= QUORUM_SIZE:
+            # An old disk may have lost requests that only an unsynced store still has. A lost store prevents a 404.
+            is_unsynced = self._stores.list_unsynced_stores(includes_stale=False)
+            self._stores.roster.set_state(actor.log.store_id, StoreState.LOST if is_unsynced else StoreState.RETIRED)
             actor.synchronizer.publish_store()
         with suppress(DiskError, TimeoutError):  # The last checkpoints may have the tokens of a deleted request.
             async with asyncio.timeout(CHECKPOINT_TIMEOUT_S):

@@ -60,7 +60,7 @@ class EntryNode(Node):
         await self._drain.wait_until_dispensable(report_delay)
 
     def check_health(self) -> str | None:
-        return self.service.check_health()
+        return self.service.check_health() or (None if self.model_selector.rank_models(1) else "model_retiring")
 
     def describe_health(self) -> dict[str, str]:
         return build_health_body(self.check_health(), self.dispatcher.describe_pipelines)

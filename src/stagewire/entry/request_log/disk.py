@@ -51,9 +51,6 @@ class Disk(Protocol):
     async def truncate_wal(self) -> None:
         """Move all earlier transactions into the database file, and empty the write-ahead log."""
 
-    async def replace_database(self) -> str:
-        """Rename the database, open an empty one, and return the new path. No transaction may be pending."""
-
     async def close(self) -> None: ...
 
 
@@ -67,15 +64,13 @@ class Transaction(NamedTuple):
 class SqliteDisk:
     """Transactions that arrive during one commit share the next commit and its fsync."""
 
-    def __init__(self, database_path: Path, resources: ExitStack) -> None:
-        self._database_path = database_path
-        self._database_resources = resources.enter_context(ExitStack())
-        self._open_error: CorruptionError | None = None
-        try:
-            self._open_database()
-        except CorruptionError as error:
-            self._open_error = error
-        self._resources = resources.pop_all()
+    def __init__(
+        self, connection: sqlite3.Connection, wal: WriteAheadLog, size_limiter: SizeLimiter, resources: ExitStack
+    ) -> None:
+        self._connection = connection
+        self._wal = wal
+        self._size_limiter = size_limiter
+        self._resources = resources
         self._queue: queue.SimpleQueue[Transaction | None] = queue.SimpleQueue()
         self._is_closed = False
         self._thread = threading.Thread(target=self._process_queue, name="request-log", daemon=True)
@@ -86,8 +81,6 @@ class SqliteDisk:
     ) -> T:
         if self._is_closed:
             raise DiskError("the request log is closed")
-        if self._open_error is not None:
-            raise self._open_error
         if self._queue.qsize() >= MAX_QUEUE_LENGTH:
             raise DiskError(f"{MAX_QUEUE_LENGTH} transactions already wait for the disk")
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
@@ -97,55 +90,11 @@ class SqliteDisk:
     async def truncate_wal(self) -> None:
         await self.run_transaction(mark_truncation, durable=False, is_erasure=True)
 
-    async def replace_database(self) -> str:
-        self._open_error = None
-        return str(await self.run_transaction(_mark_replacement, durable=False))
-
     async def close(self) -> None:
         if not self._is_closed:
             self._is_closed = True
             self._queue.put(None)
         await asyncio.to_thread(self._thread.join)
-
-    def _open_database(self) -> None:
-        path, resources = self._database_path, self._database_resources
-        # It is closed last, because closing any descriptor of the file releases SQLite's lock.
-        descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
-        resources.callback(os.close, descriptor)
-        for file_path in path.parent.glob(f"{path.name}*"):  # A restored file has the mode that its backup had.
-            file_path.chmod(0o600)
-        _sync_directory(path.parent)
-        connection = self._connection = sqlite3.connect(
-            path, isolation_level=None, check_same_thread=False, cached_statements=CACHED_STATEMENT_COUNT
-        )
-        resources.callback(connection.close)
-        connection.text_factory = decode_text
-        try:
-            connection.executescript(
-                "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;"
-                "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
-                "PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16384; PRAGMA secure_delete = ON"
-            )
-            self._wal = WriteAheadLog(connection, descriptor, Path(f"{path}-wal"))
-            self._size_limiter = SizeLimiter(connection, path)
-        except UnicodeDecodeError as error:  # An error message may quote a damaged schema.
-            raise CorruptionError(str(error)) from error
-        except sqlite3.Error as error:
-            raise convert_error(error) from error
-
-    def _replace_database(self) -> str | Exception:
-        paths = (f"{self._database_path}.damaged-{number}" for number in itertools.count(1))
-        damaged_path = next(itertools.filterfalse(os.path.exists, paths))
-        try:
-            self._database_resources.close()
-            with suppress(FileNotFoundError):  # First, or a crash would leave it beside the new database.
-                Path(f"{self._database_path}-wal").rename(f"{damaged_path}-wal")
-            self._database_path.rename(damaged_path)
-            self._open_database()
-        except (OSError, sqlite3.Error, DiskError) as error:
-            self._open_error = CorruptionError(str(error))
-            return self._open_error
-        return damaged_path
 
     def _process_queue(self) -> None:
         with self._resources:
@@ -160,17 +109,13 @@ class SqliteDisk:
                         group[0].future.get_loop().call_soon_threadsafe(resolve_futures, group, results)
                 is_closing = items[-1] is None
                 with suppress(sqlite3.Error, OSError):  # The log stays valid. `truncate_wal` reports the error.
-                    if not self._open_error and (
-                        is_closing or self._wal.get_size_bytes() >= self._size_limiter.checkpoint_bytes
-                    ):
+                    if is_closing or self._wal.get_size_bytes() >= self._size_limiter.checkpoint_bytes:
                         self._wal.truncate()
                 if is_closing:
                     return
 
     def _run_group(self, group: list[Transaction], *, uses_reserve: bool = False) -> list[Any]:
         """Return each transaction's result or exception. One failure does not fail the rest of the group."""
-        if group[0].function is _mark_replacement:
-            return [self._replace_database()]
         try:
             if uses_reserve:
                 self._size_limiter.release_reserve()
@@ -202,10 +147,6 @@ class SqliteDisk:
 
 def mark_truncation(connection: sqlite3.Connection) -> None:
     """Stands for `Disk.truncate_wal` in a queue of transactions."""
-
-
-def _mark_replacement(connection: sqlite3.Connection) -> Any:
-    """Stands for `Disk.replace_database` in a queue of transactions."""
 
 
 def _is_truncation(transaction: Transaction) -> bool:
@@ -248,11 +189,31 @@ def open_disk(data_directory: Path) -> Disk:
             descriptor = os.open(data_directory, os.O_RDONLY | os.O_DIRECTORY)
             resources.callback(os.close, descriptor)
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            return SqliteDisk(data_directory / DATABASE_NAME, resources)
+            database_path = data_directory / DATABASE_NAME
+            # It is closed last, because closing any descriptor of the file releases SQLite's lock.
+            database_descriptor = os.open(database_path, os.O_RDWR | os.O_CREAT, 0o600)
+            resources.callback(os.close, database_descriptor)
+            for path in (database_path, Path(f"{database_path}-wal")):  # A restored file has the mode of its backup.
+                with suppress(FileNotFoundError, PermissionError):
+                    path.chmod(0o600)
+            os.fsync(descriptor)
+            connection = sqlite3.connect(
+                database_path, isolation_level=None, check_same_thread=False, cached_statements=CACHED_STATEMENT_COUNT
+            )
+            resources.callback(connection.close)
+            connection.text_factory = decode_text
+            connection.executescript(
+                "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;"
+                "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
+                "PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16384; PRAGMA secure_delete = ON"
+            )
+            wal = WriteAheadLog(connection, database_descriptor, data_directory / f"{DATABASE_NAME}-wal")
+            size_limiter = SizeLimiter(connection, database_path)
         except BlockingIOError:
             raise UsageError(f"data directory {data_directory} is in use by another process") from None
-        except (OSError, sqlite3.Error, DiskError) as error:
+        except (OSError, sqlite3.Error, UnicodeDecodeError) as error:  # An error message may quote a damaged schema.
             raise UsageError(f"cannot open data directory {data_directory}: {error}") from error
+        return SqliteDisk(connection, wal, size_limiter, resources.pop_all())
 
 
 def _create_directory(directory: Path) -> None:
@@ -261,11 +222,7 @@ def _create_directory(directory: Path) -> None:
         return
     _create_directory(directory.parent)
     directory.mkdir(exist_ok=True)
-    _sync_directory(directory.parent)
-
-
-def _sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
+    descriptor = os.open(directory.parent, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:

@@ -59,14 +59,11 @@ class RequestLog:
         self._feed_generations: Counter[StoreId] = Counter()
 
     async def open(self) -> None:
-        """A database whose structure or store id is damaged is renamed, and a new store takes its place."""
         try:
-            try:
-                await self._load_store()
-            except CorruptionError as error:
-                path = await self._disk.replace_database()
-                self._environment.log.write_event("request_log_replaced", error=str(error), path=path)
-                await self._load_store()
+            await self._load_store()
+        except CorruptionError as error:  # SQLite also reports a failed read so, and the file may be the only copy.
+            message = f"cannot open the request log: {error}; use an empty --data-dir, which other entry nodes fill"
+            raise UsageError(message) from error
         except DiskError as error:
             raise UsageError(f"cannot open the request log: {error}") from error
         await self.probe_disk()

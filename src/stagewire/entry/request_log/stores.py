@@ -132,6 +132,10 @@ class StoreDirectory:
         )
         return () if all(map(self._is_replaced, store_ids)) else store_ids
 
+    def have_all_answered(self, answering_stores: StoreSet) -> bool:
+        """Return whether every other active store is in `answering_stores`, or was replaced."""
+        return all(map(self._is_replaced, set(self.roster.active_stores) - {self._log.store_id, *answering_stores}))
+
     def is_roster_complete(self) -> bool:
         """Return whether membership has synced, and the store id of each live entry node is known."""
         records = self.entry_records.values()

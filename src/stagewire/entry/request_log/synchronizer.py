@@ -164,7 +164,7 @@ class Synchronizer:
         self._stores.sites[store_id] = new.site
         # A disk from a backup lacks the copies of a later drain, so only a witness of the drain may report it.
         is_witness = new.node_id in self._stores.peers or store_id in self._stores.synced_stores
-        if is_witness or get_store_state(int(version)) is not StoreState.RETIRED:
+        if is_witness or get_store_state(int(version)) is StoreState.ACTIVE:
             self._merge_roster({store_id: int(version)})
         is_clone = store_id == self._log.store_id and new.node_id != self._context.environment.node_id
         if is_clone and new.is_live and new.node_id not in self._clone_ids:

@@ -102,11 +102,6 @@ class _OpenDisk:
     async def truncate_wal(self) -> None:
         await self.run_transaction(mark_truncation, durable=True)
 
-    async def replace_database(self) -> str:
-        self._disk.image = self._disk.durable_image = b""
-        self._connection = _load_image(b"")
-        return "damaged"
-
     async def close(self) -> None:
         await self.run_transaction(lambda connection: None, durable=False)
         self._is_closed = True
