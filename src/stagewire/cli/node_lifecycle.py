@@ -12,6 +12,7 @@ from typing import Any
 from stagewire.api.health import FAILED_RELOADS_TAG, publish_tag
 from stagewire.errors import UsageError
 from stagewire.node.base import Node
+from stagewire.node.commit_follower import CommitRestartError, follow_cluster_commit
 from stagewire.transport.environment import log_unhandled_exceptions, reload_cluster_keys, run_event_loop
 
 DRAIN_TIMEOUT_S = 23.5
@@ -27,7 +28,10 @@ def run_node_process(serve_node: Coroutine[Any, Any, int]) -> None:
         _schedule_forced_exit(THREAD_JOIN_TIMEOUT_S, exit_code)
         return exit_code
 
-    raise SystemExit(run_event_loop(serve_and_limit_exit()))
+    try:
+        raise SystemExit(run_event_loop(serve_and_limit_exit()))
+    except CommitRestartError as error:
+        error.restart_process()
 
 
 async def start_node(
@@ -71,8 +75,12 @@ async def serve_until_stopped(node: Node, **started_fields: object) -> int:
         "node_started", address=record.address, role=record.role, fingerprint=node.backend.fingerprint, **started_fields
     )
     failure.add_done_callback(lambda _: node.control.drain_requested.set())
+    follower = asyncio.create_task(follow_cluster_commit(node))
     await node.control.drain_requested.wait()
     _schedule_forced_exit(EXIT_TIMEOUT_S, 1)
+    if not follower.cancel() and (commit := follower.result()):
+        await node.stop()
+        raise CommitRestartError(node.backend.model_id, commit)
     if failure.done():
         log.write_event("node_failed", detail=str(failure.exception()))
         await node.stop()
