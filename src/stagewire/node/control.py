@@ -50,6 +50,7 @@ class ControlError(Exception):
             CloseReason.RESET: "the connection closed before the reply",
             CloseReason.TIMEOUT: "no reply before the timeout",
             CloseReason.WRONG_RECIPIENT: "another node now listens at this address",
+            CloseReason.MISDIRECTED: "this name resolves to another node",
             CloseReason.PROTOCOL_ERROR: "not a node's --listen address, or its cluster key or version differs",
         }[reason]
         super().__init__(f"{address}: {explanation}")
