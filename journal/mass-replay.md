@@ -7,7 +7,8 @@ to 47 s, and the last 64 s. Emptied pipelines admitted 212,000 positions of new 
 `tests/pipeline/test_mass_replay.py` reproduces this with 24 pipelines of 4 stages, 9 entry nodes and 120 streams, of which a random
 third of the nodes remains. The bound is the time at which all 8 new pipelines are ready (about 6 s), plus the lost positions over
 the links' total rate. That rate leaves out the tokens of resumed streams, which take 16 to 45% of a link. The bound rounds each
-stream down to whole blocks, so it is slightly high. The test allows the bound plus the time of the longest input (4 s).
+stream down to whole blocks, so it is slightly high. The test allows the bound plus the time of the longest input (4 s), and
+at most 40 s. A run of over 30 s is an expected failure. Where the bound itself exceeds 30 s, no schedule can meet it.
 
 ## Changes
 

@@ -30,7 +30,7 @@ def submit_once(cluster, prompts, interval_s, sampling=ONE_TOKEN):
 @pytest.mark.extended
 def test_next_turns_whose_prefixes_were_lost_get_a_first_token_in_time():
     with SimulatedCluster(config=replace(CONFIG, compute=ComputeConfig(prefill_delay_ms=25))).start() as cluster:
-        prompts = [[1] * 230, [2] * 1000]
+        prompts = [[1] * 1000, [2] * 230]
         for prompt_ids in prompts:
             submit_once(cluster, [prompt_ids], 0)
             cluster.verify_completion()
@@ -85,5 +85,5 @@ def test_kv_capacity_of_a_finished_request_is_free_for_the_next():
     with SimulatedCluster(config=config).start() as cluster:
         start_streams(cluster, 1, max_tokens=100)
         for number in range(6):
-            (client,) = submit_once(cluster, [[number] * 900], 0)
-            cluster.world.run_until(lambda client=client: client.is_finished, 5, 0.001)
+            assert submit_once(cluster, [[number] * 900], 0)
+            assert cluster.world.run_until(lambda: cluster.clients[-1].is_finished, 5, 0.001)

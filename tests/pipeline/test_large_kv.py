@@ -55,6 +55,23 @@ def test_backlogged_copies_finish_one_after_another(cluster):
     cluster.verify_completion()
 
 
+@pytest.mark.extended
+@pytest.mark.xfail(strict=True, reason="after a failover, KV copies share the links with replays")
+def test_large_copies_wait_while_an_interrupted_stream_is_replayed(cluster):
+    clients = start_streams(cluster.start(pipeline_count=2), 6, PROMPT_COUNT, 50)
+    table = get_table(cluster, 1, 2)
+    hosts = cluster.find_holder(1, 1).host, cluster.find_holder(1, 2).host
+    cluster.network.add_conditions(LinkConditions(delay_s=0.45), *hosts, one_way=True)
+    cluster.find_holder(0, 2).process.kill()
+    copied_bytes = table.sender.copied_bytes
+    cluster.world.run_for(0.4)
+    assert len(table.sequences) == len(clients)
+    assert table.copies.list_uncopied_requests()
+    assert table.sender.copied_bytes == copied_bytes
+    cluster.verify_completion()
+    assert table.sender.copied_bytes > copied_bytes
+
+
 def test_copies_after_a_failover_do_not_delay_tokens_on_a_shared_link(cluster):
     clients = start_streams(cluster.start(pipeline_count=2), 6, PROMPT_COUNT, 200)
     cluster.limit_link_rate(2000)

@@ -68,10 +68,14 @@ def test_corrupted_copies_cost_a_replay_only(cluster, monkeypatch):
 
 
 def test_streams_leave_a_pipeline_that_turned_slow(cluster):
-    start_streams(cluster.start(pipeline_count=2), 6)
-    cluster.network.add_conditions(LinkConditions(delay_s=0.08), cluster.find_holder(0, 1).host)
-    cluster.verify_completion(timeout_s=20)
-    assert "rebalance" in get_attempt_reasons(cluster)
+    clients = start_streams(cluster.start(pipeline_count=2), 6)
+    stage, deadline = cluster.find_holder(0, 1), cluster.world.now + 20
+    assert stage.node.stage.worker.sequences
+    cluster.network.add_conditions(LinkConditions(delay_s=0.08), stage.host)
+    cluster.wait_until(lambda: not stage.node.stage.worker.sequences, 20)
+    assert not any(client.is_finished for client in clients)
+    cluster.verify_completion(timeout_s=deadline - cluster.world.now)
+    assert get_attempt_reasons(cluster) & {"rebalance", "silence"}  # A hedge may win during the first slow lap.
 
 
 def submit_prompts_with_one_slow_link(cluster, pipeline_count):

@@ -18,6 +18,7 @@ BULK_LANES = range(16, 24)  # Prompt chunks and KV blocks are striped over these
 TOKEN_ID_BYTES = 4
 MAX_SEQUENCE_POSITIONS = 7 * 2**20  # Their ids leave 4 MiB of `MAX_FRAME_BYTES` for the rest of a `SequenceSpec`.
 MAX_RUNNING_ATTEMPTS = 512  # On one pipeline.
+PROMISED_WAIT_S = 30.0  # For a token, on a pipeline that works.
 MAX_TOKEN_WAIT_S = 20.0  # As planned. The rest of the promised 30 s is for wrong estimates and for a failover.
 MAX_QUEUE_TIME_S = MAX_TOKEN_WAIT_S / 2  # A longer queue would add no throughput, and leave no time for a failover.
 # A prompt's position in the queue is its arrival plus this multiple of its own time. So shorter prompts overtake it,

@@ -9,7 +9,13 @@ from stagewire.entry.routing.pipeline_view import PipelineView
 from stagewire.entry.routing.stream import Stream
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.cost import SETUP_ROUND_TRIPS
-from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_STALL_FACTOR, MAX_TOKEN_WAIT_S, compute_queue_offset
+from stagewire.pipeline.messages import (
+    MAX_QUEUE_TIME_S,
+    MAX_STALL_FACTOR,
+    MAX_TOKEN_WAIT_S,
+    PROMISED_WAIT_S,
+    compute_queue_offset,
+)
 
 # Of the queue limit, an input's own time uses at most this much, so that any length fits behind a short queue.
 MAX_SHARED_OWN_TIME_S = 0.85 * MAX_QUEUE_TIME_S
@@ -53,7 +59,7 @@ def estimate_next_token(view: PipelineView, stream: Stream, now: float, attempt_
         if prefill.due_in_s <= due_in_s:
             queue_s = finish_s
         else:
-            allowed_s = max(MAX_TOKEN_WAIT_S, MAX_STALL_FACTOR * prefill.total_count * position_time_s)
+            allowed_s = _compute_allowed_wait(prefill.total_count * position_time_s)
             imposed_s, slack_s = imposed_s + own_s, min(slack_s, allowed_s - prefill.waited_s - finish_s - own_s)
     # The last chunk of a long input, or all of a short one, passes the stages one after another.
     last_count = min(own_count, BLOCK_POSITIONS)
@@ -78,6 +84,12 @@ def measure_shared_load(views: Iterable[PipelineView], target: PipelineView, str
     pipeline_rate = rate / len(busy)
     own_s = min(max_count / pipeline_rate, MAX_SHARED_OWN_TIME_S)
     return SharedLoad(cluster_count / rate, target_count / pipeline_rate + own_s, pipeline_rate)
+
+
+def _compute_allowed_wait(own_s: float) -> float:
+    """An input that would be in time alone gives at most half of its margin to those that overtake it."""
+    limit_s = (own_s + PROMISED_WAIT_S) / 2 if own_s < PROMISED_WAIT_S else math.inf
+    return max(MAX_TOKEN_WAIT_S, min(MAX_STALL_FACTOR * own_s, limit_s))
 
 
 def _estimate_restore(view: PipelineView, stream: Stream, position_time_s: float) -> float:

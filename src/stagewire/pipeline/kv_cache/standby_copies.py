@@ -97,7 +97,7 @@ class StandbyCopies:
             transfer = Transfer(chain.request_id, chain.blocks, target, row_source=row_source, sent_count=stored_count)
             copies.transfers[target] = transfer
             if transfer.unsent_count > MAX_TRAILING_BLOCKS:  # A trickle of single blocks has not confirmed the rate.
-                self._links.get_link(target).window.restart_measurement()
+                self._links.get_link(target).window.restart_slowly()
             self._sender.schedule_transfer(transfer)
 
     def _schedule_release(self) -> None:
