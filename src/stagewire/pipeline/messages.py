@@ -49,6 +49,18 @@ def count_blocks(position_count: int) -> int:
     return -(-position_count // BLOCK_POSITIONS)
 
 
+def can_admit_blocks(cost: PipelineCost, free_count: int, block_count: int) -> bool:
+    """Return whether a pipeline with `free_count` unreserved blocks may take a new request of `block_count`.
+
+    A stage evicts copies for its own blocks. So half of its capacity stays free, unless a replay would be in time.
+    """
+    used_count = cost.kv_capacity - free_count + block_count
+    replay_count = MAX_TOKEN_WAIT_S / (BLOCK_POSITIONS * cost.predict_position_time())
+    return free_count >= cost.kv_capacity or used_count <= min(
+        max(cost.kv_capacity / 2, replay_count), cost.kv_capacity
+    )
+
+
 def compute_queue_offset(own_time_s: float, is_replay: bool) -> float:
     """Return what stage 0 adds to an input's deadline. A replay precedes every prompt that can still wait (S2)."""
     return -MAX_TOKEN_WAIT_S if is_replay else PROMPT_LENGTH_FACTOR * own_time_s

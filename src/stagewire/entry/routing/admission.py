@@ -13,8 +13,7 @@ from stagewire.entry.routing.router import Candidate
 from stagewire.entry.routing.stream import Stream
 from stagewire.entry.routing.stream_shares import StreamShares
 from stagewire.pipeline.cost import REPLAY_SHARE
-from stagewire.pipeline.kv_cache.budget import can_admit_blocks
-from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S
+from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S, can_admit_blocks
 
 RESERVE_FRACTION = 0.1  # Of the streams. Only callers below their fair share may use it.
 MAX_PROMPT_TOKENS = 2**23  # In all the requests that one entry node drives: at most 320 MiB as Python integers.

@@ -91,7 +91,8 @@ class Dispatcher(Actor):
             if stream.is_encodable and (views := self.router.list_alternatives(stream)):
                 self._admission.check_request(record, views)
                 await reserve_pipeline(stream, self.router, self._admission, self._table, self._clock)
-            if stream.attempt is None and not stream.is_isolated:
+            was_admitted = stream.is_isolated or stream.history.is_suspended  # And its attempt has already failed.
+            if stream.attempt is None and not was_admitted:
                 self._check_outage(record, entry_count)
             self._reserved_streams[record.request_id] = stream
         except OverloadedError:

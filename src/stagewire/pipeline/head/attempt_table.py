@@ -8,7 +8,6 @@ from stagewire.pipeline.head.batcher import DECODE_WINDOW_BYTES, MicroBatcher
 from stagewire.pipeline.head.token_archive import TokenArchive
 from stagewire.pipeline.head.token_outbox import TokenOutbox
 from stagewire.pipeline.kv_cache.block_fetcher import MAX_FETCH_SILENCE_S
-from stagewire.pipeline.kv_cache.budget import can_admit_blocks
 from stagewire.pipeline.messages import (
     MAX_QUEUE_TIME_S,
     MAX_RUNNING_ATTEMPTS,
@@ -23,6 +22,7 @@ from stagewire.pipeline.messages import (
     Prefill,
     PrefixReused,
     SetStandbys,
+    can_admit_blocks,
 )
 from stagewire.pipeline.stage_messages import (
     BatchFinished,

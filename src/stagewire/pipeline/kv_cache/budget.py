@@ -7,8 +7,7 @@ from stagewire.config import Config
 from stagewire.errors import UsageError
 from stagewire.model.cgroups import read_cgroup_files
 from stagewire.model.interface import BLOCK_POSITIONS, ModelBackend
-from stagewire.pipeline.cost import PipelineCost
-from stagewire.pipeline.messages import MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S, count_blocks
+from stagewire.pipeline.messages import MAX_RUNNING_ATTEMPTS, count_blocks
 
 BLOCK_OVERHEAD_BYTES = 384  # The key, the object headers and the table entries.
 DEFAULT_BUDGET_CONTEXTS = 16
@@ -27,18 +26,6 @@ def read_memory_limit(root: Path = Path("/")) -> int:
 def compute_budget_limit(memory_bytes: int) -> int:
     """Return the most bytes of a default budget: a quarter of the memory within fixed bounds, and at most half."""
     return min(max(memory_bytes // 4, MIN_BUDGET_LIMIT_BYTES), MAX_BUDGET_LIMIT_BYTES, memory_bytes // 2)
-
-
-def can_admit_blocks(cost: PipelineCost, free_count: int, block_count: int) -> bool:
-    """Return whether a pipeline with `free_count` unreserved blocks may take a new request of `block_count`.
-
-    A stage evicts copies for its own blocks. So half of its capacity stays free, unless a replay would be in time.
-    """
-    used_count = cost.kv_capacity - free_count + block_count
-    replay_count = MAX_TOKEN_WAIT_S / (BLOCK_POSITIONS * cost.predict_position_time())
-    return free_count >= cost.kv_capacity or used_count <= min(
-        max(cost.kv_capacity / 2, replay_count), cost.kv_capacity
-    )
 
 
 def compute_capacities(config: Config, backend: ModelBackend) -> tuple[int, int]:
