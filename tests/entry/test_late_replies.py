@@ -77,3 +77,20 @@ def test_two_stores_that_are_gone_since_before_a_restart_do_not_block_a_later_re
         survivor.process.kill()
         cluster.world.run_for(15)
         cluster.verify_request(cluster.entries[0], "request")
+
+
+@pytest.mark.parametrize("max_tokens", [3, 500])
+def test_two_stores_do_not_continue_without_holders_that_one_of_them_reaches(max_tokens):
+    with EntryCluster().start(entry_count=6) as cluster:
+        cluster.accept_request(cluster.entries[0], "request", max_tokens=max_tokens)
+        cluster.world.run_for(0.5)
+        entry, *others = cluster.entries
+        cluster.network.partition([entry.host], [each.host for each in others])
+        cluster.delete_request(others[0], "request")
+        cluster.world.run_for(0.6)
+        peer = next(each for each in others if not each.disk.query_durable_rows("SELECT 1 FROM requests"))
+        cluster.network.heal()
+        cluster.network.partition([entry.host], [each.host for each in others if each is not peer])
+        assert cluster.world.run_until(lambda: entry.node.service.actor.stores.responsive_peers, 20, interval_s=0)
+        with pytest.raises((UnavailableError, RequestNotFoundError)):
+            cluster.find_request(entry, "request")

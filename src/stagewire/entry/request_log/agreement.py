@@ -9,6 +9,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from stagewire.entry.errors import UnavailableError
 from stagewire.entry.records import Outcome
 from stagewire.entry.request_log.copies import (
     QUORUM_SIZE,
@@ -111,4 +112,8 @@ class Agreement:
         other_stores = [store_id for store_id in store_ids if store_id not in holders]
         if (store_count := len(available_holders) + len(other_stores)) < QUORUM_SIZE:
             raise create_quorum_error(store_count)
+        if len(self._context.find_hidden_stores().intersection(holders)) >= QUORUM_SIZE:  # They may have decided.
+            raise UnavailableError(
+                "insufficient_entry_nodes", "this entry node cannot reach two holders of the request"
+            )
         return merge_store_sets(holders, other_stores[: max(QUORUM_SIZE - len(available_holders), 0)])

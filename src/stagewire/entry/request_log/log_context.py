@@ -1,13 +1,14 @@
 """What the components of the entry service share."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from stagewire.actor import Actor
 from stagewire.entry.request_log.copies import RequestCopy, StoreId
 from stagewire.entry.request_log.request_log import RequestLog
-from stagewire.entry.request_log.stores import StoreDirectory
+from stagewire.entry.request_log.stores import CALL_TIMEOUT_S, StoreDirectory
 from stagewire.transport.interface import Clock, Environment
 
 
@@ -28,6 +29,16 @@ class LogContext:
         if store_id == self.log.store_id or store_id in stores.responsive_peers:
             return False
         return all(peer.is_synced for peer in stores.peers.values() if peer.store_id == store_id)
+
+    def find_hidden_stores(self) -> set[StoreId]:
+        """Return the silent stores that a peer still reached a call timeout later, as when this node was cut off."""
+        reached_at = {peer.store_id: peer.status_requested_at for peer in self.stores.peers.values()}
+        return {
+            store_id
+            for peer in self.stores.responsive_peers.values()
+            for store_id in filter(self.is_store_silent, peer.status.writable_stores)
+            if peer.status_requested_at > reached_at.get(store_id, -math.inf) + CALL_TIMEOUT_S
+        }
 
     def find_cut_off_stores(self) -> set[StoreId]:
         """Return the silent stores whose processes may be alive."""

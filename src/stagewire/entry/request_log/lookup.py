@@ -110,7 +110,9 @@ class Lookup:
     def _has_enough_replies(self, mode: LookupMode, is_found: bool, are_all_silent: bool) -> bool:
         if mode is LookupMode.SUBMIT and not is_found:
             return are_all_silent or is_conclusive(self._roster, self._replies.values())
-        return (is_found and are_all_silent and len(self._replies) >= QUORUM_SIZE) or self._is_complete()
+        return (
+            is_found and are_all_silent and len(self._replies) >= QUORUM_SIZE and not self._lacks_replies()
+        ) or self._is_complete()
 
     def _is_complete(self) -> bool:
         """Even one silent store may share a request with a store that joined after it fell silent.
@@ -140,12 +142,17 @@ class Lookup:
 
     def _is_alone(self) -> bool:
         missing_stores = {*self._roster, *self._context.stores.roster.lost_stores} - self._replies.keys()
-        return len(self._replies) < QUORUM_SIZE <= len(missing_stores) and not missing_stores <= self._damaged_stores
+        reply_count = sum(not self._context.is_store_silent(store_id) for store_id in self._replies)
+        return reply_count < QUORUM_SIZE <= len(missing_stores) and not missing_stores <= self._damaged_stores
 
     def _lacks_replies(self) -> bool:
-        """Two stores continue without the silent ones, but not without one that is only late."""
+        """Two stores continue without the silent ones, unless those are only late, or a peer reaches them."""
         late_stores = {*self._pending_stores, *self._timed_out_stores} - self._replies.keys()
-        return self._is_alone() or not all(map(self._context.is_store_silent, late_stores))
+        return (
+            self._is_alone()
+            or not all(map(self._context.is_store_silent, late_stores))
+            or len(self._context.find_hidden_stores() - self._replies.keys()) >= QUORUM_SIZE
+        )
 
     def _handle_reply(self, store_id: StoreId, reply: LookupReply | None) -> None:
         if reply is not None and reply.is_damaged:
