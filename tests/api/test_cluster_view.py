@@ -330,3 +330,10 @@ def test_the_expected_count_expires():
     assert expected.count == 3
     expected.record_count(2, 16, now=PEAK_RETENTION_S + 1)
     assert expected.count == 2
+
+
+def test_refusing_every_prompt_for_a_retiring_model_is_an_outage(cluster):
+    start_cluster(cluster, 1)
+    cluster.entries[0].node.model_selector.rank_models = lambda position_count: []
+    assert cluster.wait_for_problem("The last pipeline is draining").remedy.startswith("Start a stage node")
+    assert cluster.get_view().health == "down"
