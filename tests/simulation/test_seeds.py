@@ -8,12 +8,13 @@ import typer
 from stagewire.cli.simulate import parse_seed_range, run_simulate
 from stagewire.errors import UsageError
 from stagewire.testing.simulation.run import run_seed
-from stagewire.testing.simulation.shape import FIRST_DEGRADATION_SEED
+from stagewire.testing.simulation.shape import FIRST_DEGRADATION_SEED, FIRST_REQUEST_LOG_SEED
 from tests.support import mutations
 
 DEGRADATION_SEEDS = range(FIRST_DEGRADATION_SEED, FIRST_DEGRADATION_SEED + 100)
-QUICK_SEEDS = (*range(30), *DEGRADATION_SEEDS[:5])
-EXTENDED_SEEDS = (*range(500), *DEGRADATION_SEEDS)
+REQUEST_LOG_SEEDS = range(FIRST_REQUEST_LOG_SEED, FIRST_REQUEST_LOG_SEED + 100)
+QUICK_SEEDS = (*range(30), *DEGRADATION_SEEDS[:5], *REQUEST_LOG_SEEDS[:3])
+EXTENDED_SEEDS = (*range(500), *DEGRADATION_SEEDS, *REQUEST_LOG_SEEDS)
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -21,6 +22,7 @@ SILENCE_TIMEOUT_S = 7.0  # An open stream carries a keep-alive every 5 s.
 RESPONSE_TIMEOUT_S = 20.0
 
 Response = RequestState | EntryError
+ServiceMethod = Callable[[str, str], Coroutine[Any, Any, RequestState]]
 
 
 async def capture_response(call: Coroutine[Any, Any, RequestState]) -> Response:
@@ -38,9 +40,11 @@ class SimulatedClient:
         self.stream = StreamRecord(body={}, sent_at=world.now, request_id=record.request_id)
         self.entry: EntryMachine | None = None  # Of the latest connection.
         self.error_codes: list[str] = []  # Of the refused connections.
-        self.backlog_token_count = 0  # The last token below this index already existed when the client attached.
         self.is_cancel_requested = False
         self.is_cancel_acknowledged = False
+        self.is_delete_requested = False
+        self.reported_status: str | None = None  # The outcome that a lookup or a cancel returned, or "deleted".
+        self.status_changes: list[str] = []
         self.handle_acceptance: Callable[[SimulatedClient], None] = lambda client: None
         self._world = world
         self._random = world.create_random()
@@ -88,22 +92,46 @@ class SimulatedClient:
         self.is_cancel_requested = True
         entry.process.spawn(self._cancel_request(entry))
 
+    def delete(self, entry: EntryMachine) -> None:
+        """Delete the request if its stream has ended."""
+        if self.is_finished:
+            self.is_delete_requested = True
+            entry.process.spawn(self._delete_request(entry))
+
     def look_up(self, entry: EntryMachine) -> asyncio.Task[Response]:
         """Read the request's state at `entry`, without a takeover."""
-        return entry.process.spawn(self._call_service(entry, entry.node.service.find_request))
+        return entry.process.spawn(self._read_status(entry, entry.node.service.find_request))
 
     async def _cancel_request(self, entry: EntryMachine) -> None:
-        response = await self._call_service(entry, entry.node.service.cancel_request)
+        response = await self._read_status(entry, entry.node.service.cancel_request)
         if isinstance(response, RequestState) and response.status == "cancelled":
             self.is_cancel_acknowledged = True
             entry.process.write_event("client_cancelled", request_id=self.record.request_id)
 
-    async def _call_service(
-        self, entry: EntryMachine, method: Callable[[str, str], Coroutine[Any, Any, RequestState]]
-    ) -> Response:
+    async def _delete_request(self, entry: EntryMachine) -> None:
+        with suppress(EntryError):
+            await entry.node.service.delete_request(self.record.request_id, self.record.principal)
+            self.reported_status = "deleted"
+            entry.process.write_event("client_deleted", request_id=self.record.request_id)
+
+    async def _read_status(self, entry: EntryMachine, method: ServiceMethod) -> Response:
+        """Record a response that contradicts one which was received before this call began."""
+        expected = self.reported_status
+        response = await self._call_service(entry, method)
+        if isinstance(response, RequestState):
+            if expected not in (None, response.status):
+                entry.process.write_event("client_status_changed", request_id=self.record.request_id)
+                self.status_changes.append(f"was {expected}, and later {response.status} at {entry.host}")
+            elif response.outcome is not None:
+                self.reported_status = self.reported_status or response.status
+        elif isinstance(response, RequestNotFoundError) and self.is_delete_requested:
+            self.reported_status = "deleted"
+        return response
+
+    async def _call_service(self, entry: EntryMachine, method: ServiceMethod) -> Response:
         was_accepted = self.is_accepted
         response = await capture_response(method(self.record.request_id, self.record.principal))
-        if was_accepted and isinstance(response, RequestNotFoundError):
+        if was_accepted and isinstance(response, RequestNotFoundError) and not self.is_delete_requested:
             entry.process.write_event("client_not_found", request_id=self.record.request_id)
             self.stream.not_found_at = self._world.now
         return response
@@ -136,8 +164,6 @@ class SimulatedClient:
         self._heard_at = self._world.now
         if not self.is_accepted:
             self._record_acceptance(list(response.recorded_on))
-        if len(response.texts) > len(stream.texts):
-            self.backlog_token_count = len(response.texts)
         read_stream()
 
     def _read_stream(self, state: RequestState, cursor: StreamCursor, connection_number: int) -> None:

@@ -5,6 +5,7 @@ import math
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from stagewire.entry.request_log.copies import TOMBSTONE_PRECEDENCE
 from stagewire.launcher.event_logs import Event
 from stagewire.testing.degradation import FLAP_CYCLE, STUTTER_CYCLE
 from stagewire.testing.simulation.cluster import SimulatedCluster
@@ -62,6 +63,7 @@ class FaultInjector:
         self._entry_fault_numbers: list[int] = []
         self._snapshots: dict[SimulatedDisk, list[SimulatedDisk]] = {}
         self._disk_lost_at = float("-inf")
+        self._discarded_disks: list[SimulatedDisk] = []
         self._damaged_values: set[bytes] = set()
         self._displaced_stages: dict[int, StageMachine] = {}  # By pipeline.
         self._timer = self._world.call_later(shape.start_spread_s + self._random.uniform(0.1, 6), self._handle_timer)
@@ -119,7 +121,7 @@ class FaultInjector:
             self._snapshots.setdefault(entry.disk, []).append(entry.disk.create_snapshot())
         kind = random.choices(list(shape.fault_weights), list(shape.fault_weights.values()))[0]
         machines: Sequence[Machine] = self._cluster.live_machines
-        if kind.endswith("_disk") or kind == "clock_step":
+        if kind.endswith("_disk") or kind in ("clock_step", "clock_ahead", "drain_command"):
             machines = self._cluster.entries
         elif kind in _STAGE_KINDS:
             machines = self._cluster.stages
@@ -158,6 +160,23 @@ class FaultInjector:
         target.drain()
         self._world.call_later(DRAIN_TIMEOUT_S, self._check_exit, target)
         return self._plan_replacement(target)
+
+    def _inject_mass_drain(self, target: Machine) -> Undo:
+        entries = self._sample_machines(self._cluster.entries, self._random.randint(2, 8))
+        undo_functions = list(filter(None, map(self._inject_drain, entries)))
+        return lambda: [undo() for undo in undo_functions]
+
+    def _inject_drain_command(self, target: EntryMachine) -> Undo | None:
+        """The operator discards the disk once `stagewire drain` has returned."""
+        if (
+            target.process.is_paused
+            or self.find_damaged_copies()
+            or any(entry.is_draining for entry in self._cluster.entries)
+        ):
+            return None
+        target.drain(is_command=True)
+        self._discarded_disks.append(target.disk)
+        return self._plan_replacement(target, SimulatedDisk(self._world))
 
     def _check_exit(self, target: Machine) -> None:
         if target.process.is_alive:
@@ -212,6 +231,11 @@ class FaultInjector:
         clock, step_s = target.process.clock, self._random.choice((-1, 1)) * self._random.choice((90, 7200))
         clock.unix_offset_s += step_s
         return lambda: setattr(clock, "unix_offset_s", clock.unix_offset_s - step_s)
+
+    def _inject_clock_ahead(self, target: EntryMachine) -> Undo:
+        """The node restarts with a wall clock that is ahead by almost the retention period."""
+        target.process.kill()
+        return self._plan_replacement(target, clock_offset_s=self._shape.config.entry.retention_s - 10)
 
     def _inject_address_reuse(self, target: Machine) -> Undo | None:
         """A new process takes the stage's address, while the old one keeps its lease and its buffered input.
@@ -272,12 +296,13 @@ class FaultInjector:
 
     def _can_lose_copies(self, target: EntryMachine) -> bool:
         """The previous loss must have been repaired, and the last copy of an outcome is never destroyed."""
-        disks = [entry.disk for entry in self._cluster.entries]
+        disks = [entry.disk for entry in self._cluster.entries if entry.disk not in self._discarded_disks]
         copy_counts, precedences = count_durable_copies(disks), read_highest_precedences(disks)
         remaining_precedences = read_highest_precedences(other for other in disks if other is not target.disk)
         accepted_ids = [client.record.request_id for client in self._cluster.clients if client.is_accepted]
         is_repaired = all(
-            copy_counts[request_id] >= 2 and remaining_precedences[request_id] == precedences[request_id]
+            (copy_counts[request_id] >= 2 or precedences.get(request_id) == TOMBSTONE_PRECEDENCE)
+            and remaining_precedences.get(request_id) == precedences[request_id]
             for request_id in accepted_ids
         )
         is_due = self._world.now - self._disk_lost_at >= MIN_DISK_LOSS_INTERVAL_S
@@ -295,6 +320,15 @@ class FaultInjector:
         target.disk.fsync_latency_s = self._random.choice((0.1, 1.0, 4.0))
         return partial(setattr, target.disk, "fsync_latency_s", 0.002)
 
+    def _inject_hung_disk(self, target: EntryMachine) -> Undo:
+        target.disk.is_hung = True
+        return partial(setattr, target.disk, "is_hung", False)
+
+    def _inject_entry_partition(self, target: Machine) -> Undo:
+        """Each side has half of the entry nodes."""
+        stages = self._sample_machines(self._cluster.stages, self._random.randint(0, len(self._cluster.stages)))
+        return self._cut_off_with_entries(stages, divisor=2)
+
     def _inject_partition(self, target: Machine) -> Undo:
         return self._cut_links(*self._split_hosts(target))
 
@@ -309,8 +343,8 @@ class FaultInjector:
         stages = self._cluster.stages
         return self._cut_off_with_entries(self._sample_machines(stages, math.ceil(len(stages) / 3)))
 
-    def _cut_off_with_entries(self, stages: Sequence[Machine]) -> Undo:
-        entries = self._sample_machines(self._cluster.entries, math.ceil(len(self._cluster.entries) / 3))
+    def _cut_off_with_entries(self, stages: Sequence[Machine], divisor: int = 3) -> Undo:
+        entries = self._sample_machines(self._cluster.entries, math.ceil(len(self._cluster.entries) / divisor))
         side = [machine.host for machine in (*stages, *entries)]
         return self._cut_links(side, [machine.host for machine in self._cluster.machines if machine.host not in side])
 
@@ -358,7 +392,9 @@ class FaultInjector:
         self._world.write_event("links_cut", sources=sources, destinations=destinations, **options)
         return partial(self._network.remove_rule, self._network.cut_links(sources, destinations, **options))
 
-    def _plan_replacement(self, target: Machine, disk: SimulatedDisk | None = None) -> Undo:
+    def _plan_replacement(
+        self, target: Machine, disk: SimulatedDisk | None = None, clock_offset_s: float = 0.0
+    ) -> Undo:
         """Seeds keep their address. An entry node keeps its disk, unless `disk` replaces it."""
         keeps_address = target.process.address in self._cluster.seeds or self._random.random() < 0.5
 
@@ -372,6 +408,7 @@ class FaultInjector:
                 self._cluster.start_stage(target.stage_index, target.pipeline, host=host, site=target.site)
             else:
                 target.disk.is_full, target.disk.failing_fsync_count = False, 0  # Either makes a start fail.
-                self._cluster.start_entry(disk or target.disk, host=host, site=target.site)
+                entry = self._cluster.start_entry(disk or target.disk, host=host, site=target.site)
+                entry.process.clock.unix_offset_s += clock_offset_s
 
         return start_replacement

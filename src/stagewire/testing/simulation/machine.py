@@ -40,12 +40,14 @@ class _Machine(Generic[N]):
         await self.node.start()
         self.is_started = True
 
-    def drain(self) -> None:
-        """Do what SIGTERM does: hand over the node's work in the background, then exit."""
+    def drain(self, *, is_command: bool = False) -> None:
+        """Do what SIGTERM or `stagewire drain` does: hand over the node's work in the background, then exit."""
         self.is_draining = True
-        self.process.spawn(self._drain_and_exit())
+        self.process.spawn(self._drain_and_exit(is_command))
 
-    async def _drain_and_exit(self) -> None:
+    async def _drain_and_exit(self, is_command: bool) -> None:
+        if is_command:
+            await self.node.prepare_drain(lambda reason: None)
         await self.node.drain()
         self.process.write_event("node_stopped")
         self.process.kill()

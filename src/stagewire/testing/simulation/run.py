@@ -4,12 +4,9 @@ import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from stagewire.config import ComputeConfig
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.testing import checks
-from stagewire.testing.history import StreamRecord
 from stagewire.testing.simulation.client import SimulatedClient
 from stagewire.testing.simulation.clock import START_UNIX_TIME
 from stagewire.testing.simulation.cluster import SimulatedCluster
@@ -21,7 +18,12 @@ from stagewire.testing.simulation.livelock_checks import find_livelocks
 from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMachine
 from stagewire.testing.simulation.shape import SHORT_SUSPICION_SETTINGS, RunShape, choose_shape, scale_delays
 from stagewire.testing.simulation.sites import SiteTable
-from stagewire.testing.simulation.storage_checks import count_durable_copies, find_lookup_violations
+from stagewire.testing.simulation.storage_checks import (
+    count_durable_copies,
+    find_lookup_violations,
+    find_status_changes,
+    find_unrepaired_requests,
+)
 from stagewire.testing.simulation.view_checks import ViewChecker
 from stagewire.testing.simulation.workload import Workload
 
@@ -51,7 +53,6 @@ class SeededRun:
         self._random = cluster.world.create_random()
         self._violations: list[str] = []
         self._outages: list[checks.Interval] = []
-        self._generated_at: dict[tuple[str, int], float] = {}  # By request id and token count. Sampled.
         self._sites = SiteTable(cluster, shape.site_delay_s)
         self._views = ViewChecker(cluster, self._violations)
         self._injector = FaultInjector(cluster, shape, self._sites, self._violations)
@@ -119,9 +120,6 @@ class SeededRun:
             self._world.run_for(_CHECK_INTERVAL_S)
             if was_outage and self._is_stage_outage() and not self._injector.has_entry_fault_after(fault_count):
                 self._outages.append((started_at, self._world.now))
-            for entry in self.cluster.entries:
-                for stream in entry.node.dispatcher.streams:
-                    self._generated_at.setdefault((stream.record.request_id, len(stream.token_ids)), self._world.now)
 
     def _is_stage_outage(self) -> bool:
         """Return whether too few stages are alive for any pipeline, while nothing delays the entry nodes."""
@@ -142,7 +140,7 @@ class SeededRun:
         self._wait_for_no_violation(self._find_unsettled_state, _SETTLING_TIMEOUT_S)
         if not self._violations:
             self._world.run_for(max(0.0, healed_at + _RECONNECT_TIME_S - self._world.now))
-            self._violations += find_lookup_violations(self.cluster)
+            self._violations += find_lookup_violations(self.cluster) + find_status_changes(self.cluster)
 
     def _wait_for_no_violation(self, find_violations: Callable[[], list[str]], timeout_s: float) -> None:
         if not self._world.run_until(lambda: self._violations or not find_violations(), timeout_s, _CHECK_INTERVAL_S):
@@ -196,9 +194,8 @@ class SeededRun:
         if self._violations:
             return
         streams = [client.stream for client in self._get_attached_clients()]
-        backdated = [self._backdate_last_token(client) for client in self._get_attached_clients()]
         outages, stall_timeout_s = checks.merge_intervals(self._outages), self.shape.config.entry.stall_timeout_s
-        refusals = checks.find_refusal_violations(backdated, outages, stall_timeout_s, self._list_failing_ids(outages))
+        refusals = checks.find_refusal_violations(streams, outages, stall_timeout_s, self._list_failing_ids(outages))
         self._violations += [
             *self.cluster.find_stream_violations(),
             *(f"I9: {message}" for message in refusals),
@@ -224,22 +221,8 @@ class SeededRun:
             if not any(start <= event["time"] - START_UNIX_TIME <= end for start, end in outages)
         }
 
-    def _backdate_last_token(self, client: SimulatedClient) -> StreamRecord:
-        """The stall timer starts when a token is generated. A client that attaches later receives that token late."""
-        stream = client.stream
-        generated_at = self._generated_at.get((client.record.request_id, len(stream.texts)))
-        if generated_at is None or stream.outcome != "failed" or client.backlog_token_count < len(stream.texts):
-            return stream
-        return replace(stream, token_times=[min(time, generated_at) for time in stream.token_times])
-
     def _find_unsettled_state(self) -> list[str]:
-        copy_counts = count_durable_copies(entry.disk for entry in self.cluster.entries)
-        messages = [
-            f"I7: {client.record.request_id} was not repaired, and has {count} fsynced copies"
-            for client in self.cluster.clients
-            if (count := copy_counts[client.record.request_id]) < checks.REQUIRED_COPY_COUNT
-        ]
-        messages += self._injector.find_damaged_copies()
+        messages = find_unrepaired_requests(self.cluster) + self._injector.find_damaged_copies()
         return messages + self._views.find_divergence() + find_leaks(self.cluster) + self._find_missing_pipelines()
 
 

@@ -47,6 +47,8 @@ FAULT_KINDS = (
 # Lower seeds never enable these kinds: the tests pin those seeds' schedules.
 FIRST_DEGRADATION_SEED = 1000
 DEGRADATION_KINDS = ("slow_stage", "stutter", "flap")
+FIRST_REQUEST_LOG_SEED = 100_000  # From this seed on, clients also delete requests.
+REQUEST_LOG_KINDS = ("hung_disk", "clock_ahead", "drain_command", "mass_drain", "entry_partition")
 
 # Declares a member dead well within its lease. Safety must not depend on the accuracy of failure detection.
 SHORT_SUSPICION_SETTINGS = replace(
@@ -82,6 +84,7 @@ class RunShape:
     min_activations_per_s: float | None  # Of a stage's uplink. None is unlimited.
     link_rate_range: float  # Each uplink is up to this many times faster than the minimum.
     failing_request_probability: float
+    delete_probability: float = 0.0
 
 
 def scale_delays(compute: ComputeConfig, factor: float) -> ComputeConfig:
@@ -98,6 +101,8 @@ def _choose_fault_weights(random: Random, seed: int) -> dict[str, int]:
     weights = {kind: random.randint(1, 4) for kind in random.sample(FAULT_KINDS, random.randint(1, 8))}
     if seed >= FIRST_DEGRADATION_SEED:
         weights |= {kind: random.randint(1, 4) for kind in DEGRADATION_KINDS if random.random() < 1 / 3}
+    if seed >= FIRST_REQUEST_LOG_SEED:
+        weights |= {kind: random.randint(2, 6) for kind in random.sample(REQUEST_LOG_KINDS, random.randint(1, 3))}
     return weights
 
 
@@ -131,7 +136,7 @@ def choose_shape(seed: int) -> RunShape:
         config=config,
         pipeline_count=pipeline_count,
         placement=random.choice(placements),
-        entry_count=random.choice((2, 3, 3, 3, 4, 5)),
+        entry_count=random.choice((2, 3, 3, 3, 4, 5 if seed < FIRST_REQUEST_LOG_SEED else 8)),
         spare_count=random.choice((0, 0, 1, 2)),
         site_delay_s=site_delay_s,
         start_spread_s=random.choice((0.0, 1.0, 6.0)),
@@ -148,4 +153,5 @@ def choose_shape(seed: int) -> RunShape:
         min_activations_per_s=min_activations_per_s,
         link_rate_range=random.choice((1.0, 10.0, 1000.0)),
         failing_request_probability=random.choice((0.0, 0.0, 0.0, 0.15)),
+        delete_probability=0.0 if seed < FIRST_REQUEST_LOG_SEED else 0.4,
     )

@@ -75,6 +75,8 @@ class Workload:
             self.detached_clients.append(client)
         else:
             actions.append((client.connect, 0.25))
+        if self._shape.delete_probability:
+            actions += [(client.delete, self._shape.delete_probability), *[(client.look_up, 0.7)] * 3]
         for action, probability in actions:
             if random.random() < probability:
                 self._world.call_later(30 * random.random() ** 3, self._call_random_entry, action)
