@@ -84,8 +84,9 @@ def test_store_at_the_address_of_another_holder_serves_nothing_before_a_sync():
 def test_new_store_does_not_make_a_stale_copy_look_synced():
     with EntryCluster().start() as cluster:
         cluster.restart_entry(stop_entries_after_missed_delete(cluster)[2])
-        cluster.start_entry()
+        entry = cluster.start_entry()
         assert_unavailable(cluster)
+        assert sorted(entry.node.service.actor.stores.list_awaited_addresses()) == ["entry-0:7000", "entry-1:7000"]
 
 
 def test_stale_copy_does_not_replace_a_damaged_tombstone():
@@ -194,3 +195,17 @@ def test_draining_store_erases_a_request_that_was_deleted_while_it_was_cut_off()
             connection.reset()
         cluster.network.heal()
         cluster.wait_until(lambda: not cluster.count_copies([entry])[request_id], 12)
+
+
+def test_rolling_restart_keeps_the_requests_of_two_crashed_stores_readable():
+    with EntryCluster().start() as cluster:
+        (request_id,) = cluster.complete_requests(1)
+        for entry in cluster.entries[1:]:
+            entry.process.kill()
+            cluster.start_entry()
+        for entry in cluster.entries:
+            cluster.world.run_for(4)
+            cluster.restart_entry(entry)
+        cluster.world.run_for(2)
+        cluster.verify_request(cluster.entries[0], request_id)
+        assert not cluster.entries[0].node.service.actor.stores.list_awaited_addresses()

@@ -13,7 +13,7 @@ import pytest
 
 from stagewire.entry.records import Outcome
 from stagewire.entry.request_log.copies import decode_record
-from stagewire.entry.request_log.disk import DATABASE_NAME, DiskError, open_disk
+from stagewire.entry.request_log.disk import DATABASE_NAME, DiskError, SqliteDisk, open_disk
 from stagewire.entry.request_log.disk_space import MAX_CHECKPOINT_BYTES
 from stagewire.entry.request_log.log_messages import ChangeCursor
 from stagewire.entry.request_log.request_log import PAGE_ROW_COUNT
@@ -97,6 +97,38 @@ async def test_version_1_record_keeps_its_background_flag(tmp_path):
         connection.execute("UPDATE requests SET record = ? WHERE request_id = 'unfinished'", (record,))
     async with open_log(tmp_path) as log:
         assert decode_record((await log.read_copies(["unfinished"], 2**20)).copies[0].record).is_background
+
+
+async def create_version_2_log(data_directory):
+    async with open_log(data_directory) as log:
+        await log.write_copies([create_copy("finished", outcome=COMPLETED), create_copy("unfinished")])
+    with closing(sqlite3.connect(data_directory / DATABASE_NAME)) as connection:
+        connection.execute("PRAGMA user_version = 2")
+
+
+async def test_version_2_log_does_not_rely_on_the_tombstones_of_expiries(tmp_path):
+    await create_version_2_log(tmp_path)
+    async with open_log(tmp_path, unix_time=UNIX_TIME + 61) as log:
+        (copy,) = (await log.read_copies(["finished", "unfinished"], 2**20)).copies
+        assert copy.is_dormant
+
+
+async def test_version_2_log_is_readable_if_its_migration_cannot_be_written(tmp_path, monkeypatch):
+    await create_version_2_log(tmp_path)
+    run_transaction = SqliteDisk.run_transaction
+
+    async def fail_writes(self, function, *, durable, is_erasure=False):
+        if durable:
+            raise DiskError("database or disk is full")
+        return await run_transaction(self, function, durable=durable)
+
+    monkeypatch.setattr(SqliteDisk, "run_transaction", fail_writes)
+    async with open_log(tmp_path) as log:
+        assert (await log.read_copies(["finished"], 2**20)).copies
+        monkeypatch.undo()
+        await log.probe_disk()
+    with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection:
+        assert connection.execute("PRAGMA user_version").fetchone() == (3,)
 
 
 async def test_repeated_write_still_commits_a_page_so_that_it_is_fsynced(tmp_path):

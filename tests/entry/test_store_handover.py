@@ -144,3 +144,24 @@ def test_request_behind_a_partition_that_outlasts_the_retention_period_is_not_de
         cluster.accept_request(cluster.entries[2], "request")
         with pytest.raises(UnavailableError):
             cluster.find_request(cluster.entries[0], "request")
+
+
+def test_drain_command_waits_for_the_last_store_only_until_its_requests_have_expired():
+    with EntryCluster(retention_s=5).start() as cluster:
+        cluster.complete_requests(1)
+        for entry in cluster.entries:
+            entry.drain(is_command=True)
+            cluster.world.run_for(1)
+        assert len(cluster.entries) == 1
+        cluster.wait_until(lambda: not cluster.entries, 5)
+
+
+def test_unsynced_store_leaves_the_active_roster_when_it_drains():
+    with EntryCluster().start(entry_count=4) as cluster:
+        cluster.world.run_for(2)
+        cluster.entries[3].process.kill()
+        entry = cluster.restart_entry(cluster.entries[2])
+        cluster.world.run_for(1)
+        entry.drain()
+        cluster.world.run_for(1)
+        assert entry.node.service.store_id not in cluster.entries[0].node.service.actor.stores.roster.active_stores

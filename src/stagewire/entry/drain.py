@@ -22,16 +22,22 @@ class EntryDrain:
     def __init__(self, actor: LogActor) -> None:
         self._actor = actor
         self._stores, self._clock = actor.stores, actor.context.clock
+        self._is_permanent = (
+            False  # After `stagewire drain`, unlike after SIGTERM, the store is not expected to return.
+        )
+        self._is_obsolete = False
 
     async def wait_until_dispensable(self, report_delay: Callable[[str], None]) -> None:
         """Wait, with no timeout, until other stores hold every copy. The node serves until one of them is writable."""
         report_at = self._clock.now()
         while True:
+            await self._check_obsolescence()
             if set(self._stores.list_writable_stores()) - {self._actor.log.store_id}:
                 self._begin_drain()
             if self._stores.is_draining:
                 self._advance_drain()
             if not (reason := self._describe_missing_copies() or self._describe_pending_work()):
+                self._is_permanent = True
                 return
             if self._clock.now() >= report_at:
                 report_at = self._clock.now() + REPORT_INTERVAL_S
@@ -45,21 +51,38 @@ class EntryDrain:
         """
         actor, deadline = self._actor, self._clock.now() + DRAIN_TIMEOUT_S
         self._begin_drain()
+        await self._check_obsolescence()
         while self._clock.now() < deadline and (self._describe_pending_work() or self._can_hand_over_copies()):
             self._advance_drain()
             await asyncio.sleep(POLL_INTERVAL_S)
         actor.driver_table.release_requests(keep_streaming=False)
         if reason := self._describe_missing_copies():
             actor.context.environment.log.write_event("request_log_drain_incomplete", store_id=actor.log.store_id)
-        elif not self._describe_pending_work() and len(actor.repairer.find_replica_stores()) >= QUORUM_SIZE:
-            # An old disk may have lost requests that only an unsynced store still has. A lost store prevents a 404.
-            is_unsynced = self._stores.list_unsynced_stores(includes_stale=False)
-            self._stores.roster.set_state(actor.log.store_id, StoreState.LOST if is_unsynced else StoreState.RETIRED)
-            actor.synchronizer.publish_store()
+        elif not self._describe_pending_work():
+            self._leave_roster()
         with suppress(DiskError, TimeoutError):  # The last checkpoints may have the tokens of a deleted request.
             async with asyncio.timeout(CHECKPOINT_TIMEOUT_S):
                 await actor.replica_table.save_checkpoints(())
         return reason
+
+    async def _check_obsolescence(self) -> None:
+        """The last store's tombstones protect no request."""
+        log = self._actor.log
+        with suppress(DiskError):
+            self._is_obsolete = self._stores.roster.active_stores == (log.store_id,) and not await log.has_requests()
+
+    def _leave_roster(self) -> None:
+        """The store is lost and not retired if only one other store may have some request, which prevents a 404.
+
+        That store may also be an unsynced one, if this store has lost the request with an old disk.
+        """
+        has_quorum = len(self._actor.repairer.find_replica_stores()) >= QUORUM_SIZE
+        if has_quorum or self._is_permanent:
+            is_retired = has_quorum and not self._stores.list_unsynced_stores(includes_stale=False)
+            self._stores.roster.set_state(
+                self._actor.log.store_id, StoreState.RETIRED if is_retired else StoreState.LOST
+            )
+            self._actor.synchronizer.publish_store()
 
     def _begin_drain(self) -> None:
         if not self._stores.is_draining:
@@ -79,7 +102,7 @@ class EntryDrain:
         return bool(self._stores.list_writable_stores()) and not self._actor.repairer.find_replica_stores()
 
     def _describe_missing_copies(self) -> str | None:
-        if self._actor.repairer.is_log_dispensable():
+        if self._is_obsolete or self._actor.repairer.is_log_dispensable():
             return None
         if self._can_hand_over_copies():
             return "other entry nodes have not copied all of its stored requests yet"

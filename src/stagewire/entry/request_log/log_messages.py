@@ -92,6 +92,7 @@ class StoreStatus(msgspec.Struct, frozen=True, array_like=True):
     unsynced_stores: StoreSet = ()  # The sender's copies may lack the changes of these stores.
     has_moved: bool = False  # The sender's store has run at another address, so it replaces no store at this one.
     started_at: float = 0.0  # Unix seconds. Of two processes with one store id, the later one exits.
+    outlived_stores: StoreSet = ()  # See `StoreDirectory.list_outlived_stores`.
 
 
 class SyncRequest(Message, tag="sync_request"):

@@ -56,6 +56,10 @@ def migrate_schema(connection: sqlite3.Connection, version: int, metadata: dict[
     write_metadata(connection, metadata)
 
 
+def has_current_tables(version: int) -> bool:
+    return not any(_MIGRATIONS[version:])
+
+
 def check_columns(connection: sqlite3.Connection) -> None:
     """The tables' definitions are stored as text, which no checksum covers."""
     with closing(sqlite3.connect(":memory:")) as expected:

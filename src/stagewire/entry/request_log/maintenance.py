@@ -75,7 +75,7 @@ class Maintenance:
         result = await self._look_up_request(request_id)
         if (
             (copy := result.copy)
-            and (result.is_conclusive or copy.is_tombstone)
+            and (self._context.stores.have_all_answered(result.answering_stores) or copy.is_tombstone)
             and request_id in self._log.damaged_ids
         ):
             with suppress(DiskError):

@@ -38,7 +38,7 @@ def read_last_change_number(connection: sqlite3.Connection) -> int:
 def read_last_write_time(connection: sqlite3.Connection, row_limit: int, max_bytes: int) -> float:
     """Return the latest time in the last rows. Version 1 saved no clock, and a full disk cannot save it."""
     rows = _read_rows(connection, "change_number > ? ORDER BY change_number DESC", 0, row_limit, max_bytes)
-    return max((row.written_at or row.finished_at or -math.inf for row in rows if row.is_intact()), default=-math.inf)
+    return max((row.get_write_time() for row in rows if row.is_intact()), default=-math.inf)
 
 
 def list_holder_sets(connection: sqlite3.Connection) -> list[StoreSet]:
@@ -50,6 +50,11 @@ def list_holder_sets(connection: sqlite3.Connection) -> list[StoreSet]:
         if row := next(filter(Row.is_intact, rows), None):
             holder_sets.append(parse_store_set(row.holders))
     return holder_sets
+
+
+def has_requests(connection: sqlite3.Connection) -> bool:
+    query = f"SELECT 1 FROM requests WHERE kind IN ({RowKind.STORED}, {RowKind.NOT_STORED}) LIMIT 1"
+    return connection.execute(query).fetchone() is not None
 
 
 def list_unfinished_requests(connection: sqlite3.Connection) -> list[tuple[str, StoreSet]]:

@@ -55,6 +55,7 @@ class Repairer:
             self._stores.list_unsynced_stores(),
             self._stores.has_moved,
             self._stores.started_at,
+            self._stores.list_outlived_stores(),
         )
         self._status_expires_at = self._context.clock.now() + REPAIR_DELAY_S
         return self._status
@@ -164,7 +165,7 @@ class Repairer:
         store_ids = [*self._list_silent_stores(), *roster.lost_stores]
         have_all_stopped = all(map(self._stores.has_store_stopped, store_ids))
         for store_id in store_ids:
-            if have_all_stopped and store_id in roster.lost_stores:
+            if have_all_stopped and store_id in roster.lost_stores and self._is_repair_complete(store_id):
                 reason = "stopped"
             elif self._get_silence_s(store_id) > self._retirement_timeout_s:
                 reason = "retention_elapsed"

@@ -20,6 +20,7 @@ from stagewire.errors import UsageError
 from stagewire.transport.interface import Environment
 
 PAGE_ROW_COUNT = 256
+EXPIRY_TOMBSTONE_VERSION = 3
 MAX_RUN_COUNT = 64
 MAX_DELETE_BYTES = 256 * 1024  # Deleted bytes are overwritten, so they need room in the write-ahead log.
 MAX_VERIFY_BYTES = 2**20
@@ -53,6 +54,7 @@ class RequestLog:
         self._clock = StoreClock(environment.clock, ClockState())
         self._policy = RetentionPolicy(retention_s)
         self._has_corrupt_index = False
+        self._format_version = log_schema.FORMAT_VERSION
         self._initial_metadata: dict[str, bytes | None] = {}
         self._runs: list[ChangeCursor] = []
         self._unwritten_holders: dict[StoreSet, StoreSet] = {}
@@ -71,7 +73,9 @@ class RequestLog:
     async def _load_store(self) -> None:
         version = await self._read(log_schema.read_version)
         self.is_new = version == 0
-        if version < log_schema.FORMAT_VERSION:
+        if log_schema.has_current_tables(version):
+            self._format_version = version  # The first write updates it, so a full disk does not prevent the start.
+        else:
             new_id = msgspec.msgpack.encode(f"{self._environment.random.getrandbits(64):016x}")
             await self._write(log_schema.migrate_schema, version, {"store_id": new_id} if self.is_new else {})
         await self._read(log_schema.check_columns)
@@ -84,7 +88,9 @@ class RequestLog:
         if store_id is None:
             raise CorruptionError("the store id is damaged")
         clock_state = self.pop_metadata("clock", ClockState)
-        self._clock = StoreClock(self._environment.clock, clock_state, last_write_time, self._policy.max_downtime_s)
+        # Earlier versions left no tombstone at an expiry.
+        max_downtime_s = self._policy.retention_s if version < EXPIRY_TOMBSTONE_VERSION else self._policy.max_downtime_s
+        self._clock = StoreClock(self._environment.clock, clock_state, last_write_time, max_downtime_s)
         self.has_long_downtime = self._clock.has_long_downtime
         resumed_at = self._clock.now() if self.has_long_downtime else self.pop_metadata("resumed_at", float)
         self._policy = RetentionPolicy(self._policy.retention_s, resumed_at)
@@ -107,7 +113,7 @@ class RequestLog:
             await self.refresh_holder_sets()
             values: dict[str, object] = {"runs": self._runs, "probe": bytes(WRITE_PROBE_BYTES)}
             await self._write_metadata(values | dict.fromkeys(STORE_ID_KEYS, self.store_id))
-            await self._write_metadata({"probe": b""})
+            await self._write_metadata({"probe": b"", **self._get_clock_metadata()})
             self.is_writable = True
 
     async def truncate_wal(self) -> None:
@@ -118,7 +124,10 @@ class RequestLog:
 
     async def save_clock(self) -> None:
         self._check_writable()
-        await self._write_metadata({"clock": self._clock.get_state(), "resumed_at": self._policy.resumed_at})
+        await self._write_metadata(self._get_clock_metadata())
+
+    def _get_clock_metadata(self) -> dict[str, object]:
+        return {"clock": self._clock.get_state(), "resumed_at": self._policy.resumed_at}
 
     def pop_metadata(self, key: str, value_type: type[T]) -> T:
         """Return the value that `key` had at start-up, or an empty `value_type` if it was missing or damaged."""
@@ -135,6 +144,10 @@ class RequestLog:
 
     async def delete_metadata(self, key: str) -> None:
         await self._write(log_schema.delete_metadata, key, durable=False, is_erasure=True)
+
+    async def has_requests(self) -> bool:
+        """Return whether any row is not a tombstone."""
+        return await self._read(queries.has_requests)
 
     async def list_unfinished_requests(self) -> list[tuple[str, StoreSet]]:
         return await self._read(queries.list_unfinished_requests)
@@ -320,10 +333,18 @@ class RequestLog:
     async def _write(
         self, function: Callable[..., T], *arguments: Any, durable: bool = True, is_erasure: bool = False
     ) -> T:
+        version = self._format_version
+
+        def run_function(connection: sqlite3.Connection) -> T:
+            if version < log_schema.FORMAT_VERSION:
+                log_schema.migrate_schema(connection, version, {})
+            return function(connection, *arguments)
+
         with self._track_write():
-            transaction = _bind_arguments(function, arguments)
             async with self.watchdog.limit_duration():
-                return await self._disk.run_transaction(transaction, durable=durable, is_erasure=is_erasure)
+                result = await self._disk.run_transaction(run_function, durable=durable, is_erasure=is_erasure)
+        self._format_version = log_schema.FORMAT_VERSION
+        return result
 
     @contextmanager
     def _track_write(self) -> Iterator[None]:

@@ -24,6 +24,7 @@ class _RecordHeader(msgspec.Struct):
     """Release 0.3.0 stored records with None in other fields, which do not decode as a `RequestRecord`."""
 
     request_id: str
+    created_at: float
     is_stored: bool | None = True
 
 
@@ -85,6 +86,9 @@ class Row(NamedTuple):
         except (ValueError, TypeError):
             return False
 
+    def get_write_time(self) -> float:
+        return self.written_at or self.finished_at or _decode_header(self.record).created_at
+
     def decode_copy(self, policy: RetentionPolicy, now: float) -> RequestCopy | None:
         """Return None if the row has expired."""
         age_s = 0.0 if self.finished_at is None else max(now - self.finished_at, 0.0)
@@ -97,8 +101,8 @@ class Row(NamedTuple):
             return replace(copy, record=record, is_dormant=policy.is_dormant(self.written_at))
         if age_s < policy.get_lifetime_s(self.kind):
             return copy
-        # Only a wall clock can have measured a greater age, and that must erase no copy on another store.
-        if copy.is_tombstone or age_s > policy.max_downtime_s:
+        # Only a wall clock has measured these ages, and that must erase no copy on another store.
+        if copy.is_tombstone or age_s > policy.max_downtime_s or policy.is_dormant(self.written_at):
             return None
         is_complete = policy.writable_stores.issuperset(copy.holders)
         return create_tombstone(

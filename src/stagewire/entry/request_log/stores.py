@@ -50,6 +50,7 @@ class StoreDirectory:
         self.last_reply_times: dict[StoreId, float] = {}
         self.synced_stores: dict[StoreId, None] = {}  # This run has read their feeds to the end.
         self.stale_since: dict[StoreId, float] = {}  # This store may have missed their changes before that time.
+        self.outlived_stores: set[StoreId] = set()  # From the peers whose feeds this run has read to the end.
         self.sites: dict[StoreId, str] = {}
         self.has_moved = False  # This store has run at another address.
         self.started_at = membership.environment.clock.get_unix_time()
@@ -130,7 +131,28 @@ class StoreDirectory:
                 or (includes_stale and store_id in self.stale_since)
             )
         )
+        if includes_stale and len(self.outlived_stores.intersection(store_ids)) >= QUORUM_SIZE:
+            # Two silent stores make a lookup inconclusive anyway, so this cannot hide a request.
+            store_ids = tuple(store_id for store_id in store_ids if store_id not in self.outlived_stores)
         return () if all(map(self._is_replaced, store_ids)) else store_ids
+
+    def list_outlived_stores(self) -> StoreSet:
+        """Return the silent stores that a running store was synced with when they fell silent.
+
+        The peers pass these on, so that a rolling restart does not make their copies unsynced.
+        """
+        store_ids = (self.synced_stores.keys() - self.stale_since.keys()) | self.outlived_stores
+        return tuple(
+            each for each in self.roster.active_stores if each in store_ids and each not in self.responsive_peers
+        )
+
+    def list_awaited_addresses(self) -> list[str]:
+        """Return the last addresses of the dead stores without which this store serves none of their requests."""
+        live_stores = {peer.store_id for peer in self.peers.values()}
+        store_ids = [store_id for store_id in self.list_unsynced_stores() if store_id not in live_stores]
+        if len(store_ids) < QUORUM_SIZE or all(set(store_ids).isdisjoint(holders) for holders in self._log.holder_sets):
+            return []
+        return [self.addresses.get(store_id, store_id) for store_id in store_ids if not self._is_replaced(store_id)]
 
     def have_all_answered(self, answering_stores: StoreSet) -> bool:
         """Return whether every other active store is in `answering_stores`, or was replaced."""

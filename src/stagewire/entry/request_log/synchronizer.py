@@ -108,6 +108,7 @@ class Synchronizer:
         ):
             for store_id in [store_id for store_id in table if store_id not in retained_stores]:
                 del table[store_id]
+        stores.outlived_stores.intersection_update(stores.roster.active_stores)
         stores.sites = {key: site for key, site in stores.sites.items() if key in stores.roster.versions}
         values = {
             "roster": dict(stores.roster.versions),
@@ -119,6 +120,10 @@ class Synchronizer:
             if value != self._saved_metadata.get(key):
                 await self._log.write_metadata(key, value)
                 self._saved_metadata[key] = value
+
+    async def _save_roster(self) -> None:
+        with suppress(DiskError):
+            await self.save_metadata()
 
     def _count_copies(self, copy_count: int) -> None:
         self.fetched_copy_count += copy_count
@@ -162,10 +167,13 @@ class Synchronizer:
             return
         store_id, version = new.tags[STORE_TAG].split(":")
         self._stores.sites[store_id] = new.site
+        self._stores.addresses.setdefault(store_id, new.address)
         # A disk from a backup lacks the copies of a later drain, so only a witness of the drain may report it.
         is_witness = new.node_id in self._stores.peers or store_id in self._stores.synced_stores
         if is_witness or get_store_state(int(version)) is StoreState.ACTIVE:
             self._merge_roster({store_id: int(version)})
+        if is_witness and store_id not in self._stores.roster.active_stores:
+            self._actor.spawn_task(self._save_roster())
         is_clone = store_id == self._log.store_id and new.node_id != self._context.environment.node_id
         if is_clone and new.is_live and new.node_id not in self._clone_ids:
             self._clone_ids.add(new.node_id)
@@ -173,7 +181,6 @@ class Synchronizer:
         if new.is_live and store_id != self._log.store_id and new.node_id not in self._stores.peers:
             if get_store_state(int(version)) is StoreState.ACTIVE:  # Its disk may not have its latest version.
                 self._stores.roster.set_state(store_id, StoreState.ACTIVE)
-            self._stores.addresses.setdefault(store_id, new.address)
             peer = self._stores.peers[new.node_id] = Peer(ActorAddress(new.node_id, LOG_ACTOR_ID), store_id)
             self._actor.spawn_task(self._follow_peer(peer))
 
@@ -250,6 +257,7 @@ class Synchronizer:
                 stores.addresses[peer.store_id] = record.address
             self._actor.send(peer.address, SyncNotice())
         stores.last_reply_times[peer.store_id] = clock.now()
+        stores.outlived_stores.discard(peer.store_id)
         self._merge_roster(reply.roster)
         if reply.addresses:
             stores.addresses = reply.addresses | stores.addresses
@@ -277,6 +285,7 @@ class Synchronizer:
         peer.backlog_started_at = math.inf
         if takes_rows:
             stores.synced_stores[peer.store_id] = None
+        stores.outlived_stores |= set(reply.status.outlived_stores).difference(stores.responsive_peers)
         if fetcher.damaged_ids:
             stores.mark_stale([peer.store_id])
         elif stores.stale_since.get(peer.store_id, math.inf) <= peer.status_requested_at:
