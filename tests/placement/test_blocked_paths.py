@@ -2,6 +2,7 @@
 
 import pytest
 
+from stagewire.membership.merge import RecordMerger
 from stagewire.testing.simulation import connection
 from stagewire.testing.simulation.links import LinkConditions
 from tests.placement.clusters import (
@@ -103,3 +104,12 @@ def test_planner_that_reaches_no_pipeline_stops_leading_until_it_does():
         assert leader not in list_leaders()
         cluster.network.heal()
         cluster.wait_until(lambda: list_leaders() == [leader], 15)
+
+
+def test_dead_stage_that_nobody_suspects_yet_is_no_blocked_link(monkeypatch):
+    monkeypatch.setattr(RecordMerger, "suspect_member", lambda *arguments, **options: None)
+    with open_cluster() as cluster:
+        cluster.start(spare_count=1).world.run_for(3)
+        cluster.find_holder(0, 1).process.kill()
+        cluster.world.run_for(15)
+        assert cluster.world.get_events("link_blocked") == []

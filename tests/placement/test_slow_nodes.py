@@ -230,3 +230,13 @@ def test_saturated_cluster_with_link_groups_moves_nothing(seed=0):
             starve_process(cluster.world, machine.process, mean_stall_s=cluster.world.random.uniform(0.02, 0.3))
         assert_placement_is_stable(cluster, 60)
         assert cluster.world.get_events("member_dead") == []
+
+
+@pytest.mark.parametrize(("delay_s", "is_replaced"), [(0.002, True), (0.15, False)])
+def test_spare_at_another_site_replaces_a_slow_stage_only_if_its_distance_costs_less(delay_s, is_replaced, seed=0):
+    with open_cluster(seed) as cluster:
+        cluster.start(placement="free")
+        cluster.network.add_conditions(LinkConditions(delay_s=delay_s), "stage-3")
+        spare, _ = cluster.start_stage(site="other"), Load(cluster, 2)
+        set_slowdown(cluster.find_holder(0, 1), 20)
+        assert cluster.world.run_until(lambda: is_serving(cluster, spare), 15) == is_replaced

@@ -5,6 +5,7 @@ connections are broken reports nothing.
 """
 
 import asyncio
+import contextlib
 import itertools
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
@@ -13,7 +14,7 @@ from dataclasses import dataclass
 from stagewire.actor import Actor
 from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.pipeline.summary import PipelineSummary
-from stagewire.placement.link_prober import probe_link
+from stagewire.placement.link_prober import PROBE_TIMEOUT_S, probe_link
 from stagewire.placement.view import ClusterView
 from stagewire.transport.interface import NodeId
 
@@ -86,8 +87,9 @@ class BlockedLinkMonitor:
             failed_links = await head_check
             failed_ids = {members[0]} if failed_links else failed_ids
         head_check.cancel()
+        are_ends_alive = await self._ping_members(_count_ends(failed_links).keys() & members)
         self._tested_pipelines.remove(members)
-        if self._outages.get(members) is not outage or not self._are_active(members):
+        if self._outages.get(members) is not outage or not are_ends_alive or not self._are_active(members):
             return
         if not failed_links and outage.reported_link and self._is_report_overdue(outage):
             failed_links = [outage.reported_link]
@@ -116,6 +118,17 @@ class BlockedLinkMonitor:
             self._has_working_link(links), self._has_working_link([(local_id, node_id) for node_id in witness_ids])
         )
         return links if has_witness and not is_reachable and not membership.local_record.stall_s else []
+
+    async def _ping_members(self, node_ids: set[NodeId]) -> bool:
+        """Return whether each answers. The links of a node that has just died fail before anyone suspects it."""
+        answers = {node_id: asyncio.Event() for node_id in sorted(node_ids)}
+        for node_id, answer in answers.items():
+            self._actor.system.membership.probe_member(node_id, answer.set)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                for answer in answers.values():
+                    await answer.wait()
+        return all(answer.is_set() for answer in answers.values())
 
     async def _has_working_link(self, links: Iterable[Link]) -> bool:
         results = await asyncio.gather(*(probe_link(self._actor, *link, is_rate_needed=False) for link in links))

@@ -13,10 +13,10 @@ from random import Random
 
 MIN_RATE_RATIO = 2.0  # A link is fully slow only at this factor below a typical fast one.
 MAX_GROUP_COUNT = 8  # A cluster chooses among this many others, the largest that are not separated from it.
-MERGE_VOTES = 1.25  # More than one probe can give.
+MERGE_VOTES = 1.75  # Two clearly fast probes.
 CLEAR_MERGE_VOTES = 0.5  # If slow rates are rare, or stay far from the threshold, one fast probe suffices.
 SEPARATION_VOTES = -2.5  # Competing work only lowers a rate, so a slow probe proves less than a fast one.
-MAX_HOST_PROBE_COUNT = 24  # As sender or receiver.
+MAX_HOST_PROBE_COUNT = 32  # As sender or receiver.
 MAX_FAILURE_COUNT = 3  # The limit of a host whose probes all fail, since each may last seconds.
 REFERENCE_RATE_COUNT = 256
 THRESHOLD_TOLERANCE = 1.25  # A single group is classified again if the threshold has risen by this factor.
@@ -66,10 +66,13 @@ class LinkClassifier:
         clusters, votes = self._merge_clusters(hosts)
         counts = Counter(host for probe in self.probes for host in probe[:2])
         limits = {host: MAX_HOST_PROBE_COUNT for probe in self.probes if probe[2] for host in probe[:2]}
+        scale = RateScale(self.list_rates())
+        fast_senders = {host for host, _, rate in self.probes if scale.get_vote(rate) > CLEAR_MERGE_VOTES}
         idle_hosts = {}  # Of the clusters that have probes left, largest first.
         for root, members in sorted(clusters.items(), key=lambda item: -len(item[1])):
             if members := [host for host in members if counts[host] < limits.get(host, MAX_FAILURE_COUNT)]:
                 idle_hosts[root] = [host for host in random.sample(members, len(members)) if host not in busy_hosts]
+                idle_hosts[root].sort(key=fast_senders.__contains__)  # The last one is probed first.
         links = []
         for root in sorted(idle_hosts, key=lambda root: -max([0, *votes[root].values()])):
             if root in self.known_groups or not idle_hosts[root]:
@@ -84,7 +87,10 @@ class LinkClassifier:
                     link_count = int(_get_weight(idle_hosts[root], idle_hosts[other]))
                     links += [(idle_hosts[root].pop(), idle_hosts[other].pop()) for _ in range(link_count)]
                     break
-        # Some hosts send slowly to every peer, so the sender is the one that has sent faster, or has not sent yet.
+        return self.orient_links(links)
+
+    def orient_links(self, links: Iterable[Link]) -> list[Link]:
+        """Some hosts send slowly to every peer, so the sender is the one that has sent faster, or has not sent yet."""
         best_rates = {host: rate for rate, host in sorted((rate or 0, host) for host, _, rate in self.probes)}
         return [(a, b) if best_rates.get(a, math.inf) >= best_rates.get(b, math.inf) else (b, a) for a, b in links]
 

@@ -21,6 +21,7 @@ BATCH_INTERVAL_S = 0.05  # The probes that end within it are evaluated together.
 MIN_GROUP_NODE_COUNT = 4  # A cluster with fewer nodes may be noise, and is a group only if it fills a pipeline.
 # Busy CPUs also make links slow, at random. So a new group counts only if fresh probes agree with the classification.
 MAX_CONFIRMATION_PROBE_COUNT = 48
+CONFIRMATION_BATCH_SIZE = 6  # Probes that run at once, on different hosts.
 CONFIRMATION_SCORE = 12  # An agreement adds 1, and a disagreement subtracts 2. Random groups reach it in 0.3% of tests.
 RETRY_INTERVAL_S = 60.0  # After a rejection, or if load left hosts ungrouped. The retry also awaits an idle cluster.
 
@@ -126,11 +127,17 @@ class LinkSurvey(Actor):
         numbers, threshold, score = _count_hosts(groups).keys(), RateScale(classifier.list_rates()).threshold, 0
         if len(numbers) < 2 or numbers <= set(classifier.known_groups.values()):
             return True
-        for is_inside in (True, False) * (MAX_CONFIRMATION_PROBE_COUNT // 2):
-            link = choose_test_link(groups, self._environment.random, is_inside)
-            if link and abs(score) < CONFIRMATION_SCORE:
-                rate = await self._measure_rate(site, link)
-                score += 1 if rate is not None and (rate >= threshold) == is_inside else -2
+        for _ in range(MAX_CONFIRMATION_PROBE_COUNT // CONFIRMATION_BATCH_SIZE):
+            if abs(score) >= CONFIRMATION_SCORE:
+                break
+            idle_hosts, links = dict(groups), []
+            for is_inside in (True, False) * (CONFIRMATION_BATCH_SIZE // 2):
+                if link := choose_test_link(idle_hosts, self._environment.random, is_inside):
+                    links.append(link)
+                    idle_hosts |= dict.fromkeys(link)
+            rates = await asyncio.gather(*(self._measure_rate(site, link) for link in classifier.orient_links(links)))
+            for (host, other), rate in zip(links, rates, strict=True):
+                score += 1 if rate is not None and (rate >= threshold) == (groups[host] == groups[other]) else -2
         return score >= CONFIRMATION_SCORE
 
     async def _measure_rate(self, site: _Site, link: Link) -> float | None:

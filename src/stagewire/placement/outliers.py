@@ -52,6 +52,16 @@ class OutlierDetector:
                 verdicts[node_id] = None
         return verdicts
 
+    def compute_delays(self, summaries: Sequence[PipelineSummary]) -> dict[NodeId, float]:
+        """Return the seconds that each member adds to a token, beyond the median member of its pipeline."""
+        delays = {}
+        for ring in summaries:
+            if ring.ready and ring.stage_speeds:
+                times = self._compute_member_times(ring)
+                for node_id, time_s in zip(filter(None, ring.stages), times, strict=True):
+                    delays[node_id] = time_s - median_low(times)
+        return delays
+
     def _confirm_samples(self, rings: Sequence[PipelineSummary]) -> Iterator[tuple[Sample, dict[Subject, float]]]:
         if not (speeds := [speed for ring in rings for speed in ring.stage_speeds if speed.mean_token_s]):
             return

@@ -265,9 +265,32 @@ class Planner(Actor):
         if plan := self._compute_plan(max_count):
             self._submit_plan(plan, "substitution")
         else:
-            plan = self._compute_plan(max_count, slow_pipelines=slow_pipelines, may_rebalance=True)
+            spare_ids = self._find_faster_spares(summaries)
+            plan = self._compute_plan(
+                max_count, slow_pipelines=slow_pipelines, may_rebalance=True, faster_spare_ids=spare_ids
+            )
             is_ejection = any(name is None and self._view.candidates[node_id].is_slow for node_id, name in plan.items())
             self._submit_plan(plan, "slow_member" if is_ejection else "locality")
+
+    def _find_faster_spares(self, summaries: Sequence[PipelineSummary]) -> dict[NodeId, list[NodeId]]:
+        """Return, for each slow member, the spares whose detour would cost less, even if it led through this node."""
+        view, delays = self._view, self._outliers.compute_delays(summaries)
+        round_trips = {
+            node_id: round_trip_s
+            for node_id in view.candidates
+            if (round_trip_s := view.latency.get_round_trip_s(node_id)) is not None
+        }
+        nodes = [view.candidates[node_id] for node_id in round_trips]
+        spare_ids = [
+            node.node_id
+            for node in nodes
+            if not (node.held_name or node.is_slow or view.link_faults.count_faults(node.node_id))
+        ]
+        return {
+            node.node_id: [each for each in spare_ids if round_trips[each] + round_trips[node.node_id] < delay_s]
+            for node in nodes
+            if node.is_slow and (delay_s := delays.get(node.node_id))
+        }
 
 
 def _get_budget(summaries: Sequence[PipelineSummary]) -> int:
