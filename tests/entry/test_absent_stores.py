@@ -2,7 +2,7 @@
 
 import pytest
 
-from stagewire.entry.errors import UnavailableError
+from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.request_log import queries
 from stagewire.entry.request_log.disk import DiskError
 from tests.support.entry import EntryCluster
@@ -209,3 +209,32 @@ def test_rolling_restart_keeps_the_requests_of_two_crashed_stores_readable():
         cluster.world.run_for(2)
         cluster.verify_request(cluster.entries[0], request_id)
         assert not cluster.entries[0].node.service.actor.stores.list_awaited_addresses()
+
+
+@pytest.mark.xfail(reason="answers are erased early if all holders boot with clocks hours ahead", strict=True)
+def test_answer_survives_when_every_holder_boots_with_its_clock_far_ahead():
+    with EntryCluster().start() as cluster:
+        (request_id,), entries = cluster.complete_requests(1), cluster.entries
+        cluster.world.run_for(1)
+        for entry in entries:
+            entry.process.kill()
+        boot_with_clock_offset(cluster, 3 * HOUR_S)
+        entries = list(map(cluster.restart_entry, entries))
+        cluster.world.run_for(3)
+        cluster.verify_request(entries[0], request_id)
+
+
+@pytest.mark.xfail(
+    reason="a request of cut-off entry nodes that the other side never heard of is 404",
+    raises=RequestNotFoundError,
+    strict=True,
+)
+def test_request_of_cut_off_nodes_that_joined_through_another_seed_is_not_denied():
+    with EntryCluster().start() as cluster:
+        cluster.seeds = [cluster.stages[2].process.address]
+        joiners = [cluster.start_entry() for _ in range(2)]
+        cluster.isolate_machines(cluster.stages[2], *joiners)
+        cluster.world.run_for(5)
+        cluster.accept_request(joiners[0], "request")
+        with pytest.raises(UnavailableError):
+            cluster.find_request(cluster.entries[0], "request")

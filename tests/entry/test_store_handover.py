@@ -71,7 +71,8 @@ def test_stores_that_drain_together_do_not_count_each_other():
             cluster.world.run_for(2)
         old_entries = cluster.entries
         add_entries(cluster, 3)
-        cluster.world.run_for(2)
+        cluster.network.add_conditions(LinkConditions(delay_s=0.05), [entry.host for entry in old_entries])
+        cluster.world.run_for(2.3)
         for entry in old_entries:
             entry.drain()
         cluster.wait_until(lambda: len(cluster.entries) == 3, 2)
@@ -105,11 +106,11 @@ def test_repair_keeps_a_holder_at_a_second_site(fault):
             cluster.world.run_for(2)
         request_ids = cluster.complete_requests(24)
         if fault == "outage":
-            cluster.restart_entry(west[0])
+            west[1] = cluster.start_entry(west[1].disk, host=west[1].host, site="west")
         else:
             west[0].drain()
         cluster.world.run_for(4)
-        assert set(cluster.count_copies([each for each in cluster.entries if each.site == "west"])) == set(request_ids)
+        assert set(cluster.count_copies(west[1:])) == set(request_ids)
 
 
 def test_later_of_two_processes_with_one_store_id_fails():

@@ -1,0 +1,10 @@
+# Cancelled and expired requests ran again
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** Holders that returned together, from a pause or a full disk, or with format 1, ran a request that had
+  been cancelled and had expired.
+- **Cause:** An expiry left no trace, so "ended" and "never copied" looked alike.
+- **Fix:** Every expiry leaves a tombstone, for 7 days longer if a holder is not writable then.
+- **Test:** `test_cancelled_request_stays_absent_when_holders_return_after_its_expiry`
+- **Cost:** About 500 bytes for each expired request, which repairs and drains also copy. Its `Idempotency-Key` with the
+  same body stays 404 meanwhile.
