@@ -4,8 +4,10 @@
 - **Symptom:** Without `model.revision`, later nodes had another fingerprint. They could not join, or read stored
   answers.
 - **Cause:** Each start resolved `main` anew.
-- **Fix:** A cache keeps its commit. Entry nodes publish theirs, and a new node restarts with the one that most nodes
+- **Fix:** A cache keeps its commit. Nodes publish theirs, and a new node restarts with the one that most nodes
   run. Preferring the oldest was rejected, because one stale cache would have restarted a whole cluster. A fingerprint
   of the contents would have changed every existing one.
-- **Test:** `tests/scenarios/test_hub_commit.py`
+- **Wrong guess:** At first only entry nodes published a commit, that of `[model]`. An independent tester (a model) found
+  that a restarted stage of `[previous_model]` then left its pipeline, and that entry nodes never followed the stages.
+- **Test:** `tests/scenarios/test_hub_commit.py`, `tests/model/test_commit_selection.py`
 - **Cost:** Such a node starts twice. Following the branch needs `revision = "main"`.

@@ -17,7 +17,9 @@ from stagewire.node.base import Node
 from stagewire.pipeline.names import STAGE_ROLE
 from stagewire.placement.advertisement import compute_model_digest, parse_advertisement
 
-COMMIT_TAG = "commit"  # Of an entry node: the digest of `model.name`, a space and the commit.
+# The digest of `model.name`, a space and the commit. A stage node publishes it only once it can no longer restart, so
+# that it and an entry node never exchange their commits.
+COMMIT_TAG = "commit"
 _POLL_INTERVAL_S = 1.0
 _RETRY_INTERVAL_S = 10.0
 
@@ -41,17 +43,29 @@ class CommitRestartError(Exception):
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], os.environ | {COMMIT_VARIABLE: str(self)})
 
 
-def select_commit(records: Iterable[MemberRecord], model_name: str) -> ServedCommit | None:
-    """Return the commit of `model_name`, among those of the entry nodes, that the most nodes run."""
-    stage_counts, entry_counts = Counter[str](), Counter[tuple[str, str]]()
+def select_commit(records: Iterable[MemberRecord], local_record: MemberRecord, local_tag: str) -> ServedCommit | None:
+    """Return the commit that the most nodes run, among those of its model that the local node may use."""
+    name_digest, _, local_commit = local_tag.partition(" ")
+    if (local := parse_advertisement(local_record.tags)) is None:
+        return None
+    commits = {local.model_digest: local_commit}
+    stage_counts, entry_counts, previous_digests = Counter[str](), Counter[str](), set()
     for record in records:
         if record.is_live and (advertisement := parse_advertisement(record.tags)):
-            name_digest, _, commit = record.tags.get(COMMIT_TAG, "").partition(" ")
-            if record.role == STAGE_ROLE:
-                stage_counts[advertisement.model_digest] += 1
-            elif name_digest == compute_model_digest(model_name):
-                entry_counts[commit, advertisement.model_digest] += 1
-    return max((ServedCommit(stage_counts[key[1]], count, *key) for key, count in entry_counts.items()), default=None)
+            (stage_counts if record.role == STAGE_ROLE else entry_counts)[advertisement.model_digest] += 1
+            previous_digests.add(advertisement.previous_model_digest)
+            if (tag := record.tags.get(COMMIT_TAG, "")).startswith(name_digest):
+                commits[advertisement.model_digest] = tag.partition(" ")[2]
+    if local_record.role != STAGE_ROLE:
+        digests = [digest for digest in commits if digest != local.previous_model_digest]
+    elif local.model_digest in previous_digests:
+        digests = [local.model_digest]
+    elif entry_counts[local.model_digest]:
+        digests = [digest for digest in commits if entry_counts[digest]]
+    else:
+        digests = [digest for digest in commits if entry_counts[digest] or digest in previous_digests]
+    served = (ServedCommit(stage_counts[digest], entry_counts[digest], commits[digest], digest) for digest in digests)
+    return max(served, default=None)
 
 
 async def follow_cluster_commit(node: Node) -> str | None:
@@ -62,12 +76,13 @@ async def follow_cluster_commit(node: Node) -> str | None:
     config, membership, model_name = node.config.model, node.membership, node.backend.model_id
     if (own_commit := getattr(node.backend, "hub_commit", None)) is None:
         return None
+    tag = f"{compute_model_digest(model_name)} {own_commit}"
     if membership.local_record.role != STAGE_ROLE:
-        publish_tag(membership, COMMIT_TAG, f"{compute_model_digest(model_name)} {own_commit}")
+        publish_tag(membership, COMMIT_TAG, tag)
     await membership.wait_until_synced()
     while config.revision is None:
         await asyncio.sleep(_POLL_INTERVAL_S)
-        if (served := select_commit(membership.get_members(), model_name)) is None:
+        if (served := select_commit(membership.get_members(), membership.local_record, tag)) is None:
             continue
         if served.commit == own_commit:
             if served.stage_node_count >= config.stage_count:
@@ -86,4 +101,5 @@ async def follow_cluster_commit(node: Node) -> str | None:
         node.environment.log.write_event("model_commit_adopted", commit=served.commit, previous_commit=own_commit)
         node.control.drain_requested.set()
         return served.commit
+    publish_tag(membership, COMMIT_TAG, tag)
     return None
