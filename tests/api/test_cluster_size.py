@@ -103,3 +103,10 @@ def test_store_problem_of_another_entry_node_degrades_the_cluster(cluster, stati
     node.service.get_statistics = lambda: get_statistics() | statistics
     assert node.membership.local_record.address in cluster.wait_for_problem(text).message
     assert {cluster.get_view(index).health for index in (0, 2)} == {"degraded"}
+
+
+def test_dead_store_that_another_entry_node_awaits_degrades_the_cluster(cluster):
+    start_cluster(cluster, 1)
+    cluster.entries[2].node.service.actor.stores.list_awaited_addresses = lambda: ["lost:7001"]
+    assert "at those addresses" in cluster.wait_for_problem("lost:7001").remedy
+    assert {cluster.get_view(index).health for index in (0, 2)} == {"degraded"}

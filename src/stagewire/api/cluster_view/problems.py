@@ -205,6 +205,13 @@ def _find_store_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
         if addresses := [item.address for item in live_members if snapshot.store_problems.get(item.node_id) == problem]:
             message = f"{format_count(len(addresses), 'entry node')} {predicate}: {format_list(addresses)}."
             yield Problem("warning", message, remedy)
+    if addresses := sorted(snapshot.awaited_addresses):
+        timeout_s = snapshot.config.entry.retention_s + snapshot.config.entry.stall_timeout_s
+        yield Problem(
+            "warning",
+            f"Some requests get 503 and do not run until these entry nodes return: {format_list(addresses)}.",
+            f"Restart them, or start empty entry nodes at those addresses. The wait ends after {timeout_s:g} s.",
+        )
 
 
 def _find_mixed_versions(members: Sequence[MemberView]) -> Iterator[Problem]:

@@ -26,7 +26,7 @@ from stagewire.membership.records import MemberRecord, MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE, STAGE_ROLE
 from stagewire.pipeline.summary import PipelineSummary
 from stagewire.placement.advertisement import Advertisement, compute_model_digest, parse_advertisement
-from stagewire.transport.interface import NodeId
+from stagewire.transport.interface import Address, NodeId
 
 HISTORY_SAMPLE_COUNT = 120
 
@@ -39,6 +39,7 @@ class EntryReport(msgspec.Struct, array_like=True):
     peaks: dict[str, Peak]  # By role.
     history_started_at: float  # Unix seconds since which some entry node has always been running.
     store_problem: StoreProblem | None
+    awaited_addresses: list[Address]  # Of dead entry nodes whose stores it has not synced with.
 
 
 class Totals(msgspec.Struct):
@@ -115,6 +116,9 @@ class ClusterReporter(Collector):
             health_reason=health_reason,
             store_problems={node_id: report.store_problem for node_id, report in reports.items()}
             | {self._environment.node_id: self._find_store_problem()},
+            awaited_addresses=set(self._list_awaited_addresses()).union(
+                *(report.awaited_addresses for report in reports.values())
+            ),
         )
         problems = add_slow_nodes(list_problems(snapshot), self._membership.get_members())
         stage_states = Counter(member.state for member in members if member.role == STAGE_ROLE)
@@ -164,7 +168,12 @@ class ClusterReporter(Collector):
         if self._size_file is not None and self._has_adopted_peaks:
             self._size_file.save_size(SavedSize(clock.get_unix_time(), peaks))
         return EntryReport(
-            self.sampler.activity, health_reason, peaks, self._history_started_at, self._find_store_problem()
+            self.sampler.activity,
+            health_reason,
+            peaks,
+            self._history_started_at,
+            self._find_store_problem(),
+            self._list_awaited_addresses(),
         )
 
     def _adopt_peaks(self, reports: Sequence[EntryReport]) -> None:
@@ -177,6 +186,9 @@ class ClusterReporter(Collector):
             for role, peak in peaks.items():
                 self._expected_counts[role].adopt_peak(peak, clock.now())
         self._has_adopted_peaks = True
+
+    def _list_awaited_addresses(self) -> list[Address]:
+        return self._context.service.actor.stores.list_awaited_addresses()
 
     def _find_store_problem(self) -> StoreProblem | None:
         statistics = self._context.get_statistics()

@@ -12,7 +12,7 @@ from stagewire.api.cluster_view.members import MemberView
 from stagewire.config import Config
 from stagewire.pipeline.summary import PipelineSummary
 from stagewire.placement.advertisement import Advertisement
-from stagewire.transport.interface import NodeId
+from stagewire.transport.interface import Address, NodeId
 
 Severity = Literal["critical", "warning", "notice"]
 StoreProblem = Literal["unwritable", "backlog"]
@@ -50,3 +50,4 @@ class ClusterSnapshot:
     refusal_reason: str | None  # The message of a recent 429 `overloaded`.
     health_reason: str | None
     store_problems: Mapping[NodeId, StoreProblem | None]  # By entry node.
+    awaited_addresses: set[Address]  # Of dead entry nodes that a restarted one waits for.
