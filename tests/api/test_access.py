@@ -164,3 +164,20 @@ async def test_client_that_never_reads_is_disconnected(api, monkeypatch):
             while not state.subscribers:
                 await asyncio.sleep(0)
         await wait_until(lambda: not state.subscribers)
+
+
+async def test_resumes_beyond_twice_the_stream_limit_get_their_tokens_but_no_priority(monkeypatch):
+    monkeypatch.setattr("stagewire.api.streaming.POLL_INTERVAL_S", 0.01)
+    async with serve_scripted_api([ApiKey(API_KEY, "editor", KeyPolicy(max_streams=1))]) as api:
+        api.service.is_automatic, states = False, []
+        for _ in range(3):
+            async with api.session.post("/v1/completions", json={"prompt": "Hello", "stream": True}):
+                states.append(await api.service.submissions.get())
+                await wait_until(lambda: states[-1].subscribers)
+            await wait_until(lambda: not states[-1].subscribers)
+        resumes = [await api.session.get(f"/v1/requests/{state.record.request_id}/stream") for state in states]
+        states[2].append_token(1)
+        assert await resumes[2].content.readline() == b"id: 0\n"
+        assert [bool(state.subscribers) for state in states] == [True, True, False]
+        resumes[0].close()
+        await wait_until(lambda: states[2].subscribers)

@@ -30,7 +30,7 @@ from stagewire.api.parsing import Endpoint, ParsedRequest
 from stagewire.api.quotas import Quotas
 from stagewire.api.rendering import create_format, describe_request, find_last_event_id, is_event_unknown
 from stagewire.api.sse import DIGEST_HEADER, FAILURE_SEQUENCE_NUMBER, parse_index, read_last_event_id
-from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, wait_for_outcome
+from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, wait_for_outcome, wait_for_priority
 from stagewire.api.submission import create_record
 from stagewire.entry.errors import EntryError
 from stagewire.entry.records import RequestRecord
@@ -107,8 +107,9 @@ class GenerationRoutes:
             output_format = create_format(state, last_event_id)
             if is_streaming:
                 stream = SseWriter(request, state, output_format, last_event_id, timer)
-                return await stream.send_response(self._flush_queue)
+                return await stream.send_response(self._flush_queue, self._quotas.acquire_priority)
             if not is_background:
+                await wait_for_priority(state, self._quotas.acquire_priority)
                 outcome = await wait_for_outcome(state, timer)
                 if outcome.status != "completed":
                     headers = {"X-Request-Id": request_id, "x-should-retry": "false"}
@@ -215,7 +216,7 @@ class GenerationRoutes:
         output_format = create_format(state, last_event_id, starting_after)
         stream = SseWriter(request, state, output_format, last_event_id, timer)
         with self._quotas.attach_client(request_id):
-            return await stream.send_response(self._flush_queue)
+            return await stream.send_response(self._flush_queue, self._quotas.acquire_priority)
 
     async def _resume_request(
         self, request: web.Request, request_id: str, owner: str, last_event_id: int | None

@@ -21,6 +21,8 @@ from stagewire.entry.routing.stream_shares import KeyStreams, StreamShares
 from stagewire.entry.service import EntryService
 from stagewire.transport.interface import Clock, NodeId
 
+# After a fault, each of a name's streams may resume beside a new request that has replaced it.
+PRIORITY_STREAM_FACTOR = 2
 _MINUTE_S = 60.0
 
 
@@ -31,6 +33,7 @@ class UsageReport(msgspec.Struct, frozen=True):
     charged_token_counts: dict[str, int]  # Since the node started, less its refunds.
     unused_token_counts: dict[str, int] = {}  # Charged, and not yet generated.
     ended_ids: list[str] = []  # Of requests that it ended recently, which their driver may not know yet.
+    priority_ids: dict[str, set[str]] = {}  # See `Quotas.acquire_priority`.
 
 
 @dataclass
@@ -78,6 +81,7 @@ class Quotas:
         self._buckets: dict[str, _TokenBucket] = {}
         self._charges: dict[str, _Charge] = {}  # By request id, for names that have a limit.
         self._client_counts: Counter[str] = Counter()  # By request id.
+        self._priority_ids: dict[str, set[str]] = {}  # By key name.
         self._charged_token_counts: Counter[str] = Counter()
         self._peer_reports: dict[NodeId, UsageReport] = {}  # Their charges are already in the buckets.
         self._end_times: dict[str, float] = {}  # By request id, for `UsageReport.ended_ids`.
@@ -94,7 +98,26 @@ class Quotas:
             self._client_counts[request_id] -= 1
             if not self._client_counts[request_id]:
                 del self._client_counts[request_id]
+                for request_ids in self._priority_ids.values():
+                    request_ids.discard(request_id)
                 self._report_change(request_id)
+
+    def acquire_priority(self, record: RequestRecord) -> bool:
+        """Return whether the attached client of `record` may give it priority over requests without a client.
+
+        A resume is never refused, so disconnecting and resuming could otherwise lift `max_streams`.
+        """
+        name = record.key_name
+        if (limit := self._get_policy(name).max_streams) is None or record.is_background:
+            return True
+        local_ids = self._priority_ids.setdefault(name, set())
+        request_ids = local_ids.union(
+            *(item.priority_ids.get(name, ()) for item in self._topic.get_peer_reports().values())
+        )
+        if record.request_id not in request_ids and len(request_ids) >= PRIORITY_STREAM_FACTOR * limit:
+            return False
+        local_ids.add(record.request_id)
+        return True
 
     async def submit_request(self, record: RequestRecord, *, is_idempotent: bool) -> RequestState:
         """Submit `record` to the service. If it is new and its key is at a limit, raise `OverloadedError`."""
@@ -206,7 +229,9 @@ class Quotas:
         unused_counts: Counter[str] = Counter()
         for charge in self._charges.values():
             unused_counts[charge.record.key_name] += charge.output_count - charge.generated_count
-        return UsageReport(stream_ids, dict(self._charged_token_counts), dict(unused_counts), list(self._end_times))
+        return UsageReport(
+            stream_ids, dict(self._charged_token_counts), dict(unused_counts), list(self._end_times), self._priority_ids
+        )
 
     def _get_policy(self, name: str) -> KeyPolicy:
         return self._get_policies().get(name) or KeyPolicy()
