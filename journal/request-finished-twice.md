@@ -7,3 +7,7 @@
   request when it sees that id become final.
 - **Test:** `test_racing_cancels_reads_and_drivers_reach_one_outcome`
 - **Cost:** If that node dies between its proposal and the decision, the request is not counted.
+
+An independent tester (a model) found a remainder. Two nodes that accepted one idempotency key both used ballot 0 if the
+answer ended before its acceptance. A decision now waits for the acceptor's second lookup:
+`test_one_id_that_ends_on_two_nodes_before_its_acceptance_is_counted_once`.

@@ -143,6 +143,20 @@ def test_one_id_that_two_of_eight_nodes_accept_at_once_ends_on_both(method_name)
             assert len(cluster.world.get_events("request_finished", request_id=request_id)) == 1
 
 
+def test_one_id_that_ends_on_two_nodes_before_its_acceptance_is_counted_once():
+    with EntryCluster().start() as cluster:
+        for entry in cluster.entries:
+            entry.disk.fsync_latency_s = 0.05
+        for index in range(12):
+            record = cluster.create_record(str(index), max_tokens=1)
+            for entry in cluster.entries[:2]:
+                entry.process.clock.unix_offset_s = -cluster.entries.index(entry)
+                entry.process.spawn(entry.node.service.submit_request(record, is_idempotent=True))
+                cluster.world.run_for(0.0001 * index)
+            cluster.world.run_for(1)
+        assert len(cluster.world.get_events("request_finished")) == 12
+
+
 def test_cancel_that_races_with_a_completion_over_relay_links_is_counted_once():
     with EntryCluster().start() as cluster:
         hosts = [entry.host for entry in cluster.entries]

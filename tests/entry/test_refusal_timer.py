@@ -50,3 +50,17 @@ def test_streams_of_a_node_that_reaches_no_stage_keep_their_priority_at_the_next
         cluster.network.partition([entry.host], [stage.host for stage in cluster.stages])
         cluster.world.run_for(12)
         assert all(cluster.world.now - client.stream.token_times[-1] < 1 for client in clients)
+
+
+def test_holder_that_returns_from_a_partition_fails_no_request_that_waits_for_its_turn():
+    with EntryCluster(stall_timeout_s=3).start() as cluster:
+        for index in range(12):
+            cluster.accept_request(cluster.entries[0], str(index), max_tokens=4000)
+        cluster.world.run_for(5)
+        cluster.isolate_machines(cluster.entries[2])
+        cluster.world.run_for(10)
+        for driver in cluster.entries[2].node.service.actor.driver_table.drivers.values():
+            driver.handle_progress = lambda node_id, progress: True  # The first driver's heartbeats come too late.
+        cluster.network.heal()
+        cluster.world.run_for(10)
+        assert not cluster.world.get_events("request_finished", status="failed")

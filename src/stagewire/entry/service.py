@@ -246,14 +246,17 @@ class EntryService:
         copy = RequestCopy(record.request_id, encode_record(record), holders)
         self.actor.replica_table.replicas.pop(record.request_id, None)
         driver = self.actor.driver_table.start_driver(self._state_factory.create_state(record), copy, Checkpoint())
+        write_ended = asyncio.Event()
+        if is_idempotent:
+            driver.duplicate_check = self.actor.spawn_task(self.actor.check_duplicates(driver, write_ended))
         try:
             state = await self._attach_client(driver, record.principal)
         except UnavailableError as error:
             if len(driver.recorded_on) < QUORUM_SIZE:
                 self._withdraw_request(driver, error, is_idempotent)
             raise
-        if is_idempotent:
-            driver.duplicate_check = self.actor.spawn_task(self.actor.check_duplicates(driver))
+        finally:
+            write_ended.set()
         self._accepted_count += 1
         return state
 

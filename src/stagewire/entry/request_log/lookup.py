@@ -214,8 +214,6 @@ class Lookup:
 
 def _get_progress(reply: LookupReply) -> tuple[int, int, float]:
     driver_rank = 0 if reply.driver is None else 1 if reply.driver.is_stalled else 2
-    return (
-        driver_rank,
-        len(reply.copy.token_ids) if reply.copy else 0,
-        reply.checkpoint.stalled_s if reply.checkpoint else 0.0,
-    )
+    stalled_s = reply.checkpoint.stalled_s if reply.checkpoint else 0.0
+    # Of two drivers that reach a pipeline, the one with the longer stall may only just have regained it.
+    return driver_rank, len(reply.copy.token_ids) if reply.copy else 0, -stalled_s if driver_rank == 2 else stalled_s

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Protocol
 
@@ -31,6 +31,7 @@ from stagewire.entry.request_log.copies import (
 )
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import DriverStatus, Progress
+from stagewire.entry.request_log.lookup import LookupResult
 from stagewire.entry.request_log.replication import Replicator, choose_replacements
 from stagewire.entry.requests.finish_reporter import FinishReporter
 from stagewire.entry.requests.request_state import RequestState
@@ -51,6 +52,7 @@ class DriverOwner(Protocol):
     context: LogContext
     dispatcher: Dispatcher
     replicator: Replicator
+    look_up_request: Callable[[str], Awaitable[LookupResult]]
     finish_reporter: FinishReporter
     token_times: dict[str, float]
     received_token_count: int
@@ -316,32 +318,35 @@ class Driver:
         refusal = None
         if outcome.error_code == STAGE_UNAVAILABLE:
             refusal = self._context.clock.call_later(REFUSAL_TIMEOUT_S, lambda: self._publish_undecided(outcome))
-        copy = self.build_copy()
+        copy, checkpoint = self.build_copy(), None
         try:
             if self.duplicate_check is not None:
                 await self.duplicate_check
-            with suppress(UnavailableError):
-                agreement = Agreement(
-                    self._context,
-                    self._table.replicator,
-                    self.final_copy or self.build_copy(),
-                    asks_all=refusal is not None,
-                )
-                copy = await agreement.decide_outcome(self._choose_outcome, self.first_holders)
+            if refusal is None or (checkpoint := await self._find_advancing_driver()) is None:
+                latest = self.final_copy or self.build_copy()
+                agreement = Agreement(self._context, self._table.replicator, latest, asks_all=refusal is not None)
+                with suppress(UnavailableError):
+                    copy = await agreement.decide_outcome(self._choose_outcome, self.first_holders)
         finally:
             if refusal is not None:
                 refusal.cancel()
         if self.final_copy is not None:
             return
-        if self.state.outcome is None and self._choose_outcome(copy) is None:
+        if self.state.outcome is None and (checkpoint or self._choose_outcome(copy) is None):
             self.outcome, token_count = None, len(self.state.token_ids)
-            self._stall_timer.reset()
+            self._stall_timer.restore(checkpoint or Checkpoint())
             self._relay_tokens(copy.token_ids[token_count:], copy.logprobs[token_count:], self.update_state())
             return
         if outcome.status == "completed":
             self._table.announce_completion(self)
         self._table.remove_driver(self)
         self._publish_undecided(outcome)
+
+    async def _find_advancing_driver(self) -> Checkpoint | None:
+        """Return the checkpoint of another driver that reaches a pipeline, and whose stall timer has not expired."""
+        result = await self._table.look_up_request(self.request_id)
+        has_time_left = result.checkpoint.stalled_s < self._table.dispatcher.stall_timeout_s
+        return result.checkpoint if result.driver and not result.driver.is_stalled and has_time_left else None
 
     def _choose_outcome(self, copy: RequestCopy) -> Outcome | None:
         """A later token disproves `stage_unavailable`."""

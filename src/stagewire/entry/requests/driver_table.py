@@ -1,7 +1,7 @@
 """The requests that this node drives, and the token batches that it sends to their other holders."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from itertools import chain
 
 from msgspec.structs import replace
@@ -11,6 +11,7 @@ from stagewire.entry.request_log.batching import MAX_MESSAGE_BYTES, split_items
 from stagewire.entry.request_log.copies import RequestCopy, StoreId, count_output_bytes
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import Progress, ProgressBatch
+from stagewire.entry.request_log.lookup import LookupResult
 from stagewire.entry.request_log.replication import Replicator
 from stagewire.entry.requests.driver import Driver
 from stagewire.entry.requests.finish_reporter import FinishReporter
@@ -30,11 +31,13 @@ class DriverTable:
         context: LogContext,
         dispatcher: Dispatcher,
         replicator: Replicator,
+        look_up_request: Callable[[str], Awaitable[LookupResult]],
         handle_release: Callable[[Driver], None],
     ) -> None:
         self.context = context
         self.dispatcher = dispatcher
         self.replicator = replicator
+        self.look_up_request = look_up_request
         self.finish_reporter = FinishReporter(context.environment)
         self.drivers: dict[str, Driver] = {}
         self.token_times: dict[str, float] = {}  # By fingerprint: when this node last received a new token.

@@ -1,5 +1,6 @@
 """The actor through which an entry node holds, repairs and takes over requests together with its peers."""
 
+import asyncio
 import dataclasses
 import math
 from typing import Any
@@ -91,7 +92,7 @@ class LogActor(LargeCallActor):
         self.maintenance = Maintenance(self.context, self._ask_stores)
         self.replica_table = ReplicaTable(self.context, config.stall_timeout_s)
         self.driver_table = DriverTable(
-            self.context, dispatcher, self.replicator, self.replica_table.add_released_request
+            self.context, dispatcher, self.replicator, self._ask_stores, self.replica_table.add_released_request
         )
         self.takeover_count = 0
         self._drivers = self.driver_table.drivers
@@ -180,8 +181,9 @@ class LogActor(LargeCallActor):
             lambda _: reporter.report_request(self._state_factory.create_snapshot(record, finished)),
         )
 
-    async def check_duplicates(self, driver: Driver) -> None:
+    async def check_duplicates(self, driver: Driver, write_ended: asyncio.Event) -> None:
         """Of two nodes that accept one id at once, at least one finds the other's copies after writing its own."""
+        await write_ended.wait()
         result = await self._ask_stores(driver.request_id, LookupMode.SUBMIT)
         if result.has_duplicate or not result.is_conclusive:
             driver.first_holders = ()
