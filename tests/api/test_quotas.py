@@ -225,3 +225,13 @@ async def test_lower_limit_does_not_charge_earlier_usage_again(idle_s):
     await cluster.submit_request(1, max_tokens=6_000)
     with pytest.raises(OverloadedError, match="6000 tokens per minute"):
         await cluster.submit_request(1)
+
+
+@pytest.mark.xfail(strict=True, reason="requests without a client exceed the token burst, and are charged afterwards")
+async def test_requests_without_a_client_stay_within_the_token_burst():
+    cluster, states = QuotaCluster(max_tokens_per_minute=200), []
+    with pytest.raises(OverloadedError):
+        while True:
+            states.append(await cluster.submit_request(0))
+            cluster.clients[states[-1]].close()
+    assert sum(state.record.sampling.max_tokens for state in states if state.outcome is None) <= 2 * 200
