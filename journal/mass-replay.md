@@ -55,4 +55,6 @@ fell from 43.2, 47.9, 43.6, 45.1 to 30.8, 35.6, 29.7, 26.6, for bounds of 29.9, 
 - A client's hedge to a second entry node opens a second replay. The simulated client does not hedge, so this is not measured, and
   neither are takeovers without a client.
 - The planner sometimes drains regrouped pipelines in the middle of the replays.
-- None of this has been repeated on real machines.
+- None of this has been repeated on real machines. With 72 stages in network namespaces of one machine
+  (`stagewire chaos --pipelines 9 --entries 6 --placement free --faults random-partition --fault-duration 60 --seed 7702`),
+  172 interrupted streams resumed within 20.9 s.

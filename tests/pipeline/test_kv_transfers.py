@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from stagewire.config import Config, ModelConfig
+from stagewire.config import ComputeConfig, Config, ModelConfig
 from stagewire.errors import UsageError
 from stagewire.model.backends import create_backend
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
@@ -19,7 +19,7 @@ from tests.support.pipelines import count_processed_positions, intercept_bulk_fr
 @pytest.mark.extended
 def test_block_above_the_frame_limit_is_copied():
     model = ModelConfig(stage_count=2, activation_bytes=2**20, kv_bytes_per_token=2**21, max_context_tokens=64)
-    with SimulatedCluster(config=Config(model=model)).start() as cluster:
+    with SimulatedCluster(config=Config(model=model, compute=ComputeConfig(delay_ms=100))).start() as cluster:
         cluster.submit_request(range(BLOCK_POSITIONS + 1), SamplingParams(max_tokens=14, ignore_eos=True))
         managers = [stage.node.stage.worker.table.manager for stage in cluster.stages]
         cluster.wait_until(lambda: all(len(manager.blocks) == 2 for manager in managers), 5)

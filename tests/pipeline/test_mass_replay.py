@@ -72,7 +72,9 @@ def start_partition(cluster, seed, min_output_tokens, warmup_s):
 
 
 def list_stalled_clients(partition):
-    return [client for client, count in partition.token_counts.items() if len(client.stream.texts) == count]
+    """A client that had its last token at the partition waits only for the outcome."""
+    counts = partition.token_counts.items()
+    return [client for client, count in counts if len(client.stream.texts) == count and not client.is_finished]
 
 
 def count_lost_positions(cluster, client):
