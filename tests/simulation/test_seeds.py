@@ -14,7 +14,7 @@ from tests.support import mutations
 DEGRADATION_SEEDS = range(FIRST_DEGRADATION_SEED, FIRST_DEGRADATION_SEED + 100)
 REQUEST_LOG_SEEDS = range(FIRST_REQUEST_LOG_SEED, FIRST_REQUEST_LOG_SEED + 100)
 QUICK_SEEDS = (*range(30), *DEGRADATION_SEEDS[:5], *REQUEST_LOG_SEEDS[:3])
-EXTENDED_SEEDS = (*range(500), *DEGRADATION_SEEDS, *REQUEST_LOG_SEEDS)
+EXTENDED_SEEDS = (*range(500), *DEGRADATION_SEEDS, *REQUEST_LOG_SEEDS, 100116, 100167, 100177, 100443)
 
 
 @pytest.mark.parametrize(
@@ -22,6 +22,13 @@ EXTENDED_SEEDS = (*range(500), *DEGRADATION_SEEDS, *REQUEST_LOG_SEEDS)
     [pytest.param(seed, marks=[pytest.mark.extended] * (seed not in QUICK_SEEDS)) for seed in EXTENDED_SEEDS],
 )
 def test_seed_keeps_every_invariant(seed):
+    assert run_seed(seed).violations == []
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(reason="with two stores gone, their requests are 503 after all other stores have restarted together")
+@pytest.mark.parametrize("seed", [100565, 100678])
+def test_seed_with_two_lost_disks_and_a_full_restart_keeps_every_invariant(seed):
     assert run_seed(seed).violations == []
 
 

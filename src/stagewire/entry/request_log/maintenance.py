@@ -73,6 +73,8 @@ class Maintenance:
         """
         self._log.damaged_ids.pop(request_id, None)
         result = await self._look_up_request(request_id)
+        if self._log.store_id not in result.answering_stores:  # The read may have failed.
+            self._log.damaged_ids[request_id] = None
         if (
             (copy := result.copy)
             and (self._context.stores.have_all_answered(result.answering_stores) or copy.is_tombstone)
