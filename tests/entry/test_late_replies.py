@@ -4,7 +4,7 @@ import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.testing.simulation.links import LinkConditions
-from tests.support.entry import EntryCluster
+from tests.support.entry import PRINCIPAL, EntryCluster
 
 
 def retry_request(cluster, entry):
@@ -94,3 +94,17 @@ def test_two_stores_do_not_continue_without_holders_that_one_of_them_reaches(max
         assert cluster.world.run_until(lambda: entry.node.service.actor.stores.responsive_peers, 20, interval_s=0)
         with pytest.raises((UnavailableError, RequestNotFoundError)):
             cluster.find_request(entry, "request")
+
+
+def test_node_that_was_itself_stalled_repeats_its_lookup():
+    with EntryCluster().start() as cluster:
+        (request_id,) = cluster.complete_requests(1)
+        cluster.world.run_for(1)
+        entry = cluster.entries[0]
+        cluster.network.add_conditions(LinkConditions(delay_s=0.05))
+        call = entry.process.spawn(entry.node.service.find_request(request_id, PRINCIPAL))
+        entry.process.loop.call_soon(entry.process.pause)
+        cluster.world.run_for(2.2)
+        entry.process.resume()
+        cluster.wait_until(call.done)
+        assert call.result().status == "completed"

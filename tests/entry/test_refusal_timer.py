@@ -3,6 +3,7 @@
 import itertools
 
 from stagewire.model.interface import SamplingParams
+from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import EntryCluster
 
 LONG_OUTPUT = SamplingParams(max_tokens=4000, ignore_eos=True)
@@ -64,3 +65,19 @@ def test_holder_that_returns_from_a_partition_fails_no_request_that_waits_for_it
         cluster.network.heal()
         cluster.world.run_for(10)
         assert not cluster.world.get_events("request_finished", status="failed")
+
+
+def test_holder_that_reaches_the_driver_only_through_another_holder_follows_its_tokens():
+    with EntryCluster(stall_timeout_s=3).start() as cluster:
+        entry, holder, _ = cluster.entries
+        cluster.network.add_conditions(LinkConditions(delay_s=0.1), *[[stage.host for stage in cluster.stages]] * 2)
+        cluster.accept_request(entry, "request", max_tokens=4000).subscribe(lambda: None)
+        cluster.world.run_for(1)
+        cluster.network.partition([holder.host], [machine.host for machine in (entry, *cluster.stages)])
+        for _ in range(40):
+            cluster.world.run_for(0.3)
+            assert cluster.find_request(holder, "request").outcome is None
+        (state := cluster.resume_request(holder, "request")).subscribe(lambda: None)
+        token_count = len(state.token_ids)
+        cluster.world.run_for(6)
+        assert state.outcome is None and len(state.token_ids) > token_count + 10

@@ -260,14 +260,15 @@ class Driver:
         if self.outcome is not None:
             return True
         token_lag = progress.start_index + len(progress.token_ids) - token_count
-        if other := progress.driver:
+        other, checkpoint = progress.driver, progress.checkpoint
+        is_current = token_lag >= 0 and checkpoint.delivered_count >= self._delivered_count
+        if is_current and not (other and other.is_stalled) and checkpoint.stalled_s < self._stall_timer.stalled_s:
+            self._stall_timer.restore(checkpoint)  # The request advances there.
+        if other:
+            self._delivered_count = max(self._delivered_count, checkpoint.delivered_count)
             self._merge_stores(other.holders, other.recorded_on)
             if other.has_client:
                 self._remote_client_until = self._context.clock.now() + 2 * SUBSCRIBE_TIMEOUT_S
-            is_current = token_lag >= 0 and progress.checkpoint.delivered_count >= self._delivered_count
-            if is_current and not other.is_stalled and progress.checkpoint.stalled_s < self._stall_timer.stalled_s:
-                self._stall_timer.restore(progress.checkpoint)  # The request advances there.
-            self._delivered_count = max(self._delivered_count, progress.checkpoint.delivered_count)
             status, local_id = self.get_status(), self._context.environment.node_id
             is_outranked = (not status.is_stalled, False, local_id) < (not other.is_stalled, other.has_client, node_id)
             if is_outranked and not status.has_client and token_lag >= -MAX_TOKEN_LAG:

@@ -97,7 +97,7 @@ class DriverTable:
         progress = driver.pop_progress()
         progress.proposal = driver.get_completion()
         for store_id in driver.holders:
-            self._send_batch(store_id, [progress], is_release=True)
+            self.send_batch(store_id, [progress], is_release=True)
 
     def _flush_acceptances(self) -> None:
         drivers, self._accepted_drivers = self._accepted_drivers, []
@@ -124,9 +124,9 @@ class DriverTable:
                 for store_id in driver.holders:
                     batches[store_id].append(progress)
         for store_id, items in batches.items():
-            self._send_batch(store_id, items, is_release)
+            self.send_batch(store_id, items, is_release)
 
-    def _send_batch(self, store_id: StoreId, items: list[Progress], is_release: bool) -> None:
+    def send_batch(self, store_id: StoreId, items: list[Progress], is_release: bool) -> None:
         if peer := self.context.stores.responsive_peers.get(store_id):
             for part in split_items(chain.from_iterable(map(_split_progress, items)), _count_progress_bytes):
                 self.context.actor.send(peer.address, ProgressBatch(part, is_release))

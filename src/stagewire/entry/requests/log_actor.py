@@ -44,7 +44,7 @@ from stagewire.entry.request_log.maintenance import Maintenance
 from stagewire.entry.request_log.repair import Repairer
 from stagewire.entry.request_log.replication import Replicator
 from stagewire.entry.request_log.request_log import RequestLog
-from stagewire.entry.request_log.stores import CALL_TIMEOUT_S, Peer, StoreDirectory
+from stagewire.entry.request_log.stores import CALL_TIMEOUT_S, MAX_STALL_ALLOWANCE_S, Peer, StoreDirectory
 from stagewire.entry.request_log.synchronizer import Synchronizer
 from stagewire.entry.requests.driver import Driver
 from stagewire.entry.requests.driver_table import DriverTable
@@ -101,7 +101,7 @@ class LogActor(LargeCallActor):
         self._retention_s = config.retention_s
         self._clock = environment.clock
         self._lease_expires_at = -math.inf  # Until then a peer counts this node as responsive.
-        self._started_at = self._ticked_at = self._clock.now()
+        self._started_at = self._ticked_at = self._stalled_at = self._clock.now()
 
     async def start(self) -> None:
         await self.log.open()
@@ -143,11 +143,21 @@ class LogActor(LargeCallActor):
 
     async def look_up_request(self, request_id: str, mode: LookupMode) -> LookupResult:
         """Raise `UnavailableError` if the result may lack the request, its outcome or its tombstone."""
+        started_at = self._clock.now()
+        deadline = started_at + MAX_STALL_ALLOWANCE_S
         result = await self._ask_synced_stores(request_id, mode)
+        while (
+            result.may_be_stale and self._has_stalled_since(started_at) and (started_at := self._clock.now()) < deadline
+        ):
+            result = await self._ask_synced_stores(request_id, mode)
         if result.may_be_stale:
             message = f"too few entry nodes answered to tell the state of request {request_id!r}"
             raise UnavailableError("insufficient_entry_nodes", message)
         return result
+
+    def _has_stalled_since(self, time: float) -> bool:
+        """Return whether this node's own event loop was late, so that replies may have been unread."""
+        return self._stalled_at > time or self._clock.now() - max(self._ticked_at, time) > 2 * TICK_INTERVAL_S
 
     async def _ask_synced_stores(self, request_id: str, mode: LookupMode) -> LookupResult:
         result = await self._ask_stores(request_id, mode)
@@ -259,11 +269,16 @@ class LogActor(LargeCallActor):
             latency_s = self.stores.get_latency_s(peer.store_id)
             for progress in batch.items:
                 progress.checkpoint = advance_checkpoint(progress.checkpoint, latency_s)
-        incomplete_ids = [
-            progress.request_id
-            for progress in batch.items
-            if not self._drivers.get(progress.request_id, self.replica_table).handle_progress(sender.node_id, progress)
-        ]
+        incomplete_ids, newer_items = [], []
+        for progress in batch.items:
+            if newer := self.replica_table.find_newer_progress(sender.node_id, progress):
+                newer_items.append(newer)
+            elif not self._drivers.get(progress.request_id, self.replica_table).handle_progress(
+                sender.node_id, progress
+            ):
+                incomplete_ids.append(progress.request_id)
+        if peer and newer_items and not batch.is_release:
+            self.driver_table.send_batch(peer.store_id, newer_items, is_release=False)
         if batch.is_release:
             self.replica_table.handle_driver_loss(sender.node_id, [progress.request_id for progress in batch.items])
         elif incomplete_ids:
@@ -311,6 +326,8 @@ class LogActor(LargeCallActor):
     def _handle_tick(self) -> None:
         now = self._clock.now()
         elapsed_s = min(now - self._ticked_at, 2 * TICK_INTERVAL_S)  # Time spent suspended does not count.
+        if self._has_stalled_since(self._ticked_at):
+            self._stalled_at = now
         self._ticked_at = now
         self.repairer.check_stores()
         if not self.stores.is_draining and self.replica_table.replicas:

@@ -62,6 +62,7 @@ class Replica:
     has_client: bool = False
     has_mismatch: bool = False
     is_takeover_pending: bool = False
+    progress_at: float = -math.inf
     silence_s: float = 0.0
     avoidable_stall_s: float = 0.0
 
@@ -119,6 +120,24 @@ class ReplicaTable:
         else:
             self._merge_stores(copy.request_id, copy.holders, copy.recorded_on)
 
+    def find_newer_progress(self, node_id: NodeId, progress: Progress) -> Progress | None:
+        """Return what a stalled driver lacks of the progress of another one, which it may be unable to reach."""
+        replica, index = self.replicas.get(progress.request_id), progress.start_index + len(progress.token_ids)
+        if (
+            replica is None
+            or replica.driver_id in (None, node_id)
+            or not (progress.driver and progress.driver.is_stalled)
+        ):
+            return None
+        is_recent = self._context.clock.now() - replica.progress_at < SILENT_DRIVER_TIMEOUT_S
+        is_advancing = is_recent and not (replica.is_stalled or replica.is_driver_lost)
+        if not is_advancing or progress.content_hash != replica.content_hash or index > len(replica.token_ids):
+            return None
+        token_ids, logprobs = replica.token_ids[index:], compact_logprobs(replica.logprobs[index:])
+        return Progress(
+            replica.request_id, index, token_ids, replica.get_checkpoint(), None, logprobs, replica.content_hash
+        )
+
     def handle_progress(self, node_id: NodeId, progress: Progress) -> bool:
         """Append a driver's tokens. Return False if earlier tokens are missing."""
         replica = self.replicas.get(progress.request_id)
@@ -132,6 +151,7 @@ class ReplicaTable:
         if not replica.is_stalled:
             replica.avoidable_stall_s = 0.0
         replica.driver_id, replica.is_driver_lost, replica.silence_s = node_id, False, 0.0
+        replica.progress_at = self._context.clock.now()
         replica.set_checkpoint(progress.checkpoint)
         replica.content_hash = replica.content_hash or progress.content_hash
         overlap_count = len(replica.token_ids) - progress.start_index
