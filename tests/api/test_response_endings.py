@@ -33,7 +33,7 @@ async def test_resume_after_a_failure_event_skips_no_token(api, event_name):
 
 
 def test_client_with_later_events_of_a_structured_response_is_recognized():
-    stored = create_state("responses", 6, FAILURE)
+    stored = create_format(create_state("responses", 6, FAILURE))
     for event in render_events(create_state("responses")):
         if event.event_id is not None:
             assert is_event_unknown(stored, json.loads(event.data)["sequence_number"]) == (event.event_id >= 6)

@@ -23,11 +23,12 @@ from stagewire.api.compilation_queue import CompilationQueue
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import ApiError, InvalidRequestError
 from stagewire.api.fields import RequestFields, may_have_schema
-from stagewire.api.formats.interface import get_error
+from stagewire.api.formats.interface import OutputFormat, get_error
 from stagewire.api.item_references import resolve_references
 from stagewire.api.latency import LatencyMetrics, RequestTimer
 from stagewire.api.parsing import Endpoint, ParsedRequest
 from stagewire.api.quotas import Quotas
+from stagewire.api.render_queue import RenderQueue
 from stagewire.api.rendering import create_format, describe_request, find_last_event_id, is_event_unknown
 from stagewire.api.sse import DIGEST_HEADER, FAILURE_SEQUENCE_NUMBER, parse_index, read_last_event_id
 from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, wait_for_outcome, wait_for_priority
@@ -68,6 +69,7 @@ class GenerationRoutes:
         self._compilation_queue = CompilationQueue()
         self._body_reader = body_reader
         self._flush_queue = FlushQueue()
+        self._render_queue = RenderQueue()
         self._cache_generations = CacheGenerations(context.exchange, context.membership)
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -104,8 +106,8 @@ class GenerationRoutes:
                 record = self._cache_generations.assign_namespace(record)
                 state = await _shield_call(self._quotas.submit_request(record, is_idempotent=is_idempotent))
             timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
-            output_format = create_format(state, last_event_id)
             if is_streaming:
+                output_format = await self._create_stream_format(state, last_event_id)
                 stream = SseWriter(request, state, output_format, last_event_id, timer)
                 return await stream.send_response(self._flush_queue, self._quotas.acquire_priority)
             if not is_background:
@@ -114,7 +116,7 @@ class GenerationRoutes:
                 if outcome.status != "completed":
                     headers = {"X-Request-Id": request_id, "x-should-retry": "false"}
                     raise ApiError(503, *get_error(outcome), headers=headers)
-            return _create_response(state, output_format.build_result())
+            return _create_response(state, await self._build_result(state))
 
     async def _read_submission(
         self, request: web.Request, endpoint: Endpoint, caller: Caller, is_resume: bool
@@ -185,11 +187,11 @@ class GenerationRoutes:
         if request.query.get("stream", "").lower() in ("true", "1"):
             return await self._resume_stream(request)
         state = await _shield_call(self._service.find_request(*self._identify_request(request)))
-        return _create_response(state, create_format(state).build_result())
+        return _create_response(state, await self._build_result(state))
 
     async def _cancel_response(self, request: web.Request) -> web.Response:
         state = await _shield_call(self._service.cancel_request(*self._identify_request(request)))
-        return _create_response(state, create_format(state).build_result())
+        return _create_response(state, await self._build_result(state))
 
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
         request_id, owner = self._identify_request(request)
@@ -203,7 +205,8 @@ class GenerationRoutes:
             state = await _shield_call(self._service.find_request(request_id, owner, is_resume=is_resume))
             token_index = last_event_id = find_last_event_id(state.record, last_event_id, starting_after)
             if token_index is None:  # -1 stands for a client that has events, but whose token count is unknown.
-                token_index = len(state.texts) if is_event_unknown(state, starting_after) else -1
+                is_ahead = is_event_unknown(await self._parse_output(state), starting_after)
+                token_index = len(state.texts) if is_ahead else -1
         if is_resume:
             state = await self._resume_request(request, request_id, owner, token_index)
         elif state.status not in ("failed", "cancelled"):
@@ -213,7 +216,7 @@ class GenerationRoutes:
             )
             raise InvalidRequestError("starting_after", message, "invalid_cursor")
         timer = RequestTimer(self._latency, state, None)
-        output_format = create_format(state, last_event_id, starting_after)
+        output_format = await self._create_stream_format(state, last_event_id, starting_after)
         stream = SseWriter(request, state, output_format, last_event_id, timer)
         with self._quotas.attach_client(request_id):
             return await stream.send_response(self._flush_queue, self._quotas.acquire_priority)
@@ -223,6 +226,22 @@ class GenerationRoutes:
     ) -> RequestState:
         digest = request.headers.get(DIGEST_HEADER)
         return await _shield_call(self._service.resume_request(request_id, owner, last_event_id, digest))
+
+    async def _create_stream_format(
+        self, state: RequestState, last_event_id: int | None, starting_after: int = -1
+    ) -> OutputFormat:
+        output_format = create_format(state, last_event_id, starting_after)
+        if last_event_id is not None:
+            await self._render_queue.prepare_tokens(output_format, min(last_event_id + 1, len(state.texts)))
+        return output_format
+
+    async def _parse_output(self, state: RequestState) -> OutputFormat:
+        output_format = create_format(state)
+        await self._render_queue.prepare_tokens(output_format, len(state.texts))
+        return output_format
+
+    async def _build_result(self, state: RequestState) -> dict[str, object]:
+        return (await self._parse_output(state) if state.outcome else create_format(state)).build_result()
 
     def _identify_request(self, request: web.Request) -> tuple[str, str]:
         """Return the request id in the path, and the caller as an owner of requests."""

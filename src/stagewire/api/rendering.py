@@ -21,9 +21,8 @@ def find_last_event_id(record: RequestRecord, last_event_id: int | None, startin
     return max(last_event_id or 0, starting_after - FIRST_TOKEN_SEQUENCE_NUMBER)
 
 
-def is_event_unknown(state: RequestState, sequence_number: int) -> bool:
-    """Return whether the Responses event `sequence_number` follows the events of all the tokens of `state`."""
-    output_format = create_format(state)
+def is_event_unknown(output_format: OutputFormat, sequence_number: int) -> bool:
+    """Return whether the Responses event `sequence_number` follows the events of all the tokens so far."""
     return isinstance(output_format, ResponseFormat) and sequence_number >= output_format.count_events()
 
 

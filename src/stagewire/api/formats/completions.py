@@ -31,6 +31,9 @@ class CompletionFormat:
         self._token_suffix = b"}}]" if self._is_chat else b"}]"
         self._first_token_suffix = b',"role":"assistant"}}]' if self._is_chat else b"}]"
 
+    def prepare_tokens(self, token_count: int) -> None:
+        """Plain text needs no parsing."""
+
     def render_opening(self) -> bytes:
         return b""  # The role is sent with token 0, so that load generators measure the true time to first token.
 

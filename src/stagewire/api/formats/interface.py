@@ -8,6 +8,9 @@ from stagewire.entry.records import Outcome
 class OutputFormat(Protocol):
     """Renders one request. The bytes depend only on the request's state, and not on the entry node."""
 
+    def prepare_tokens(self, token_count: int) -> None:
+        """Process the first `token_count` tokens ahead of time. `render_token` cannot be called for them afterwards."""
+
     def render_opening(self) -> bytes:
         """Return the frames before the first token."""
 

@@ -38,6 +38,9 @@ class ResponseFormat:
         self._location: dict[str, object] = {"item_id": self._item_id, "output_index": 0, "content_index": 0}
         self._token_suffix = encode(self._location)[1:]
 
+    def prepare_tokens(self, token_count: int) -> None:
+        """Plain text needs no parsing."""
+
     def render_opening(self) -> bytes:
         return self._render_events(self._list_opening_events(), 0)
 

@@ -21,6 +21,13 @@ class StructuredCompletionFormat(CompletionFormat):
         self._answer = Answer(state, syntax)
         self._call_indexes: dict[int, int] = {}  # By item index, of the calls that have begun.
         self._text_offsets = [0]  # Of each parsed token, and of the next.
+        self._prepared_logprobs: list[Any] = []  # By token index.
+
+    def prepare_tokens(self, token_count: int) -> None:
+        self._parse_tokens(token_count)
+        if self._state.record.sampling.top_logprobs is not None and self._state.outcome is not None:
+            indexes = range(len(self._prepared_logprobs), token_count)
+            self._prepared_logprobs += [self._describe_logprobs(index) for index in indexes]
 
     def render_token(self, index: int, text: str) -> bytes:
         delta = self._parse_tokens(index + 1) or {"content": ""}
@@ -78,12 +85,17 @@ class StructuredCompletionFormat(CompletionFormat):
         function = {"name": self._answer.items[item_index].name, "arguments": arguments}
         return {"id": self._answer.derive_call_id(item_index), "type": "function", "function": function}
 
+    def _describe_logprobs(self, index: int) -> Any:
+        if index < len(self._prepared_logprobs):
+            return self._prepared_logprobs[index]
+        return (describe_logprobs if self._is_chat else label_logprobs)(self._state.logprobs[index])
+
     def _build_logprobs(self, indexes: Sequence[int]) -> dict[str, object] | None:
         if self._state.record.sampling.top_logprobs is None:
             return None
         if self._is_chat:
-            return {"content": [describe_logprobs(self._state.logprobs[index]) for index in indexes], "refusal": None}
-        rows = [label_logprobs(self._state.logprobs[index]) for index in indexes]
+            return {"content": [self._describe_logprobs(index) for index in indexes], "refusal": None}
+        rows = [self._describe_logprobs(index) for index in indexes]
         return {
             "tokens": [label for label, _, _ in rows],
             "token_logprobs": [logprob for _, logprob, _ in rows],

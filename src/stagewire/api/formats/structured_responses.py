@@ -37,6 +37,9 @@ class StructuredResponseFormat(ResponseFormat):
         self._open_count = 0  # Items that have been added.
         self._logprobs: list[dict[str, object]] = []  # Of the content's tokens.
 
+    def prepare_tokens(self, token_count: int) -> None:
+        self._parse_tokens(token_count)
+
     def render_token(self, index: int, text: str) -> bytes:
         *item_events, token_event = events = self._parse_tokens(index + 1)
         frames = self._render_events(item_events, self._sequence_number - len(events))
