@@ -44,7 +44,7 @@ class DrainGate:
         self, get_served_name: Callable[[], StageName | None], report_delay: Callable[[str], None]
     ) -> None:
         while not self._is_dispensable and (name := get_served_name()) and (reason := await self._find_reason(name)):
-            report_delay(f"{name} belongs to the last pipeline of its model, and {reason}")
+            report_delay(f"no spare serves {name}, which belongs to the last pipeline of its model, and {reason}")
             await asyncio.sleep(POLL_INTERVAL_S)
         self._is_dispensable = True
 

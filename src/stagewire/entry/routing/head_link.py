@@ -28,7 +28,8 @@ class HeadLink:
         return self._state == "blocked"
 
     def record_loss(self) -> None:
-        self._state = "lost"
+        if self.is_usable:
+            self._state = "lost"
 
     def start_check(self, actor: Actor, node_id: NodeId) -> None:
         """Do nothing if the link is verified, or if a check is running."""
