@@ -11,3 +11,5 @@
 - **Test:** `test_draining_store_erases_a_request_that_was_deleted_while_it_was_cut_off`,
   `test_full_disks_record_the_outcome_of_a_running_request`
 - **Cost:** If all holders restart with full disks, an unfinished request's tokens are generated again.
+- **Wrong guesses:** A full store first truncated its write-ahead log before every decision, which defeated group
+  commit. A tester (a model) found that.

@@ -8,3 +8,5 @@
 - **Test:** `test_cancelled_request_stays_absent_when_holders_return_after_its_expiry`
 - **Cost:** About 500 bytes for each expired request, which repairs and drains also copy. Its `Idempotency-Key` with the
   same body stays 404 meanwhile.
+- **Wrong guesses:** Downtime first did not age a tombstone, so a returning store could erase a new request that reused
+  an expired key. A tester (a model) found that.

@@ -8,3 +8,5 @@
   stores.
 - **Test:** `test_store_whose_fsync_hangs_is_unwritable_until_it_ends`
 - **Cost:** An fsync of over 5 s starts a repair.
+- **Wrong guesses:** The timeout first applied to the rebuild of the indexes, which a large log could then never
+  finish. A tester (a model) found that.

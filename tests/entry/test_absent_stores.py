@@ -3,8 +3,8 @@
 import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
-from stagewire.entry.request_log import queries
-from stagewire.entry.request_log.disk import DiskError
+from stagewire.entry.request_log import log_schema, queries
+from stagewire.entry.request_log.disk import CorruptionError, DiskError
 from tests.support.entry import EntryCluster
 
 HOUR_S = 3600
@@ -238,3 +238,29 @@ def test_request_of_cut_off_nodes_that_joined_through_another_seed_is_not_denied
         cluster.accept_request(joiners[0], "request")
         with pytest.raises(UnavailableError):
             cluster.find_request(cluster.entries[0], "request")
+
+
+@pytest.mark.xfail(reason="a restarted holder waits for two lost stores until retention_s has passed", strict=True)
+def test_request_on_one_surviving_disk_continues_beside_nodes_at_new_addresses():
+    with EntryCluster().start() as cluster:
+        entries = cluster.entries
+        cluster.accept_request(entries[0], "request", max_tokens=100)
+        for entry in entries:
+            entry.lose_power()
+        cluster.restart_entry(entries[0])
+        for _ in range(2):
+            cluster.start_entry()
+        cluster.wait_until(lambda: cluster.world.get_events("request_finished"), 40)
+
+
+def test_rebuild_of_the_indexes_may_outlast_the_disk_timeout(monkeypatch):
+    with EntryCluster().start() as cluster:
+        entry = cluster.entries[0]
+
+        def rebuild_slowly(connection):
+            entry.disk.is_hung = True
+            cluster.world.call_later(8, setattr, entry.disk, "is_hung", False)
+
+        monkeypatch.setattr(log_schema, "rebuild_indexes", rebuild_slowly)
+        entry.node.service.actor.log._handle_disk_error(CorruptionError("database disk image is malformed"))
+        cluster.wait_until(lambda: cluster.sum_statistic("request_log_writable") == 3, 15)

@@ -5,6 +5,7 @@ from contextlib import suppress
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.records import Outcome
@@ -245,3 +246,11 @@ def test_resume_directly_after_a_delete_is_404_although_the_driver_is_distant(en
         cluster.delete_request(cluster.entries[1], "request")
         with pytest.raises(RequestNotFoundError):
             cluster.resume_request(cluster.entries[entry_index], "request")
+
+
+async def test_short_downtime_ages_a_tombstone(tmp_path):
+    tombstone = replace(create_tombstone(create_copy("request"), "expired", UNIX_TIME), age_s=MAX_DOWNTIME_S)
+    async with open_log(tmp_path) as log:
+        await log.write_copies([tombstone])
+    async with open_log(tmp_path, unix_time=UNIX_TIME + 61) as log:
+        assert not (await log.read_copies(["request"], 2**20)).copies

@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from stagewire.entry.request_log.copies import QUORUM_SIZE
 from stagewire.entry.request_log.disk import DiskError
+from stagewire.entry.request_log.disk_timeout import DISK_TIMEOUT_S
 from stagewire.entry.request_log.log_messages import SyncNotice
 from stagewire.entry.request_log.roster import StoreState
 from stagewire.entry.requests.log_actor import LogActor
@@ -104,6 +105,8 @@ class EntryDrain:
     def _describe_missing_copies(self) -> str | None:
         if self._is_obsolete or self._actor.repairer.is_log_dispensable():
             return None
+        if self._clock.now() - self._actor.log.read_failed_at < DISK_TIMEOUT_S:
+            return "it cannot read its request log, so it cannot tell whether other entry nodes have its requests"
         if self._can_hand_over_copies():
             return "other entry nodes have not copied all of its stored requests yet"
         return "too few other entry nodes can store its requests; start one, or free space on their disks"

@@ -129,13 +129,19 @@ class SqliteDisk:
                 return [self._run_group([transaction])[0] for transaction in group]
             is_full = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_FULL
             if is_full and group[0].is_erasure and not uses_reserve:
-                return self._run_group(group, uses_reserve=True)
+                results = self._run_group(group, uses_reserve=True)
+                with suppress(sqlite3.Error, OSError):  # Later commits would take the space that a checkpoint needs.
+                    self._truncate_wal()
+                return results
             return [convert_error(error)]
+
+    def _truncate_wal(self) -> None:
+        self._wal.truncate()
+        self._size_limiter.allocate_reserve()
 
     def _commit_group(self, group: list[Transaction]) -> list[Any]:
         if _is_truncation(group[0]):
-            self._wal.truncate()
-            self._size_limiter.allocate_reserve()
+            self._truncate_wal()
             return [None] * len(group)
         is_durable = any(transaction.is_durable for transaction in group)
         # SQLite skips the fsync of a commit that changed no page. Setting application_id always changes one.

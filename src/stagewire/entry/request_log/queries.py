@@ -211,7 +211,7 @@ def delete_expired_tombstones(
         connection.execute(
             "DELETE FROM requests WHERE change_number IN "
             "(SELECT change_number FROM requests WHERE kind = ? AND finished_at <= ? LIMIT ?)",
-            (int(kind), now - policy.get_lifetime_s(kind), row_limit),
+            (int(kind), policy.get_tombstone_cutoff(kind, now), row_limit),
         ).rowcount
         for kind in (RowKind.DELETED_TOMBSTONE, RowKind.NOT_STORED_TOMBSTONE)
     )

@@ -1,6 +1,7 @@
 """One data directory's store of requests, and its change feed."""
 
 import dataclasses
+import math
 import sqlite3
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -21,6 +22,7 @@ from stagewire.transport.interface import Environment
 
 PAGE_ROW_COUNT = 256
 EXPIRY_TOMBSTONE_VERSION = 3
+REBUILD_BACKOFF_FACTOR = 10
 MAX_RUN_COUNT = 64
 MAX_DELETE_BYTES = 256 * 1024  # Deleted bytes are overwritten, so they need room in the write-ahead log.
 MAX_VERIFY_BYTES = 2**20
@@ -42,6 +44,7 @@ class RequestLog:
         self.is_new = False  # This process created the store, so the store has lost nothing.
         self.has_long_downtime = False  # Or its wall clock is wrong, and it expires requests too early.
         self.is_writable = False
+        self.read_failed_at = -math.inf
         self.has_erased_content = False  # The write-ahead log may still contain it.
         self.damaged_ids: dict[str, None] = {}
         self.last_change_number = 0
@@ -54,6 +57,8 @@ class RequestLog:
         self._clock = StoreClock(environment.clock, ClockState())
         self._policy = RetentionPolicy(retention_s)
         self._has_corrupt_index = False
+        self._rebuild_at = 0.0
+        self._may_have_dropped_pages = True  # See `probe_disk`.
         self._format_version = log_schema.FORMAT_VERSION
         self._initial_metadata: dict[str, bytes | None] = {}
         self._runs: list[ChangeCursor] = []
@@ -93,7 +98,7 @@ class RequestLog:
         self._clock = StoreClock(self._environment.clock, clock_state, last_write_time, max_downtime_s)
         self.has_long_downtime = self._clock.has_long_downtime
         resumed_at = self._clock.now() if self.has_long_downtime else self.pop_metadata("resumed_at", float)
-        self._policy = RetentionPolicy(self._policy.retention_s, resumed_at)
+        self._policy = RetentionPolicy(self._policy.retention_s, resumed_at, self._clock.now(), self._clock.skipped_s)
         runs = self.pop_metadata("runs", list[ChangeCursor])[-MAX_RUN_COUNT:]
         self.last_change_number = max([last_change_number, *(run.change_number for run in runs)])
         self._runs = [*runs, self.get_cursor()]
@@ -108,19 +113,32 @@ class RequestLog:
         with suppress(DiskError):
             await self.truncate_wal()
             if self._has_corrupt_index:
-                await self._write(log_schema.rebuild_indexes)
-                self._has_corrupt_index = False
+                await self._rebuild_indexes()
             await self.refresh_holder_sets()
             values: dict[str, object] = {"runs": self._runs, "probe": bytes(WRITE_PROBE_BYTES)}
             await self._write_metadata(values | dict.fromkeys(STORE_ID_KEYS, self.store_id))
             await self._write_metadata({"probe": b"", **self._get_clock_metadata()})
             self.is_writable = True
 
+    async def _rebuild_indexes(self) -> None:
+        """It reads the whole log, so it has no timeout, and after a failure it leaves the disk to the other calls."""
+        clock = self._environment.clock
+        if (started_at := clock.now()) < self._rebuild_at:
+            raise DiskError("the database is damaged")
+        try:
+            await self._disk.run_transaction(log_schema.rebuild_indexes, durable=True)
+        except DiskError:
+            self._rebuild_at = clock.now() + REBUILD_BACKOFF_FACTOR * (clock.now() - started_at)
+            self._may_have_dropped_pages = True
+            raise
+        self._has_corrupt_index = False
+
     async def truncate_wal(self) -> None:
         self.has_erased_content = False
         with self._track_write():
             async with self.watchdog.limit_duration():
                 await self._disk.truncate_wal()
+        self._may_have_dropped_pages = False
 
     async def save_clock(self) -> None:
         self._check_writable()
@@ -185,13 +203,16 @@ class RequestLog:
                     *await self._read(queries.list_stored_ids, [copy.request_id for copy in copies]),
                 }
                 if len(updates := [copy for copy in copies if copy.request_id in request_ids]) < len(copies):
-                    await self._merge_copies(updates, uses_reserve=True)
+                    await self._write_from_reserve(updates)
                     raise
+        return await self._write_from_reserve(copies)
+
+    async def _write_from_reserve(self, copies: Sequence[RequestCopy]) -> list[RequestCopy]:
+        if self._may_have_dropped_pages:
+            await self.truncate_wal()
         return await self._merge_copies(copies, uses_reserve=True)
 
     async def _merge_copies(self, copies: Sequence[RequestCopy], *, uses_reserve: bool) -> list[RequestCopy]:
-        if not self.is_writable:
-            await self.truncate_wal()  # See `probe_disk`.
         copies = [
             msgspec.structs.replace(copy, recorded_on=merge_store_sets(copy.recorded_on, [self.store_id]))
             for copy in copies
@@ -327,6 +348,7 @@ class RequestLog:
             async with self.watchdog.limit_duration():
                 return await self._disk.run_transaction(_bind_arguments(function, arguments), durable=False)
         except DiskError as error:
+            self.read_failed_at = self._environment.clock.now()
             self._handle_disk_error(error)  # Copies that cannot be read must not count.
             raise
 
@@ -361,6 +383,7 @@ class RequestLog:
         if self.is_writable:
             self._environment.log.write_event("request_log_write_failed", error=str(error))
         self.is_writable = False
+        self._may_have_dropped_pages = True
         self._has_corrupt_index |= isinstance(error, CorruptionError)
 
 

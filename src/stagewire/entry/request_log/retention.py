@@ -22,6 +22,8 @@ class RowKind(enum.IntEnum):
 class RetentionPolicy:
     retention_s: float
     resumed_at: float = 0.0  # The end of the last downtime that exceeded `max_downtime_s`.
+    opened_at: float = 0.0
+    skipped_s: float = 0.0  # The downtime before `opened_at` that the clock did not count.
     writable_stores: frozenset[str] = frozenset()
 
     @property
@@ -40,6 +42,14 @@ class RetentionPolicy:
                 return MAX_ABSENCE_S + self.retention_s
             case _:
                 return self.max_downtime_s
+
+    def get_tombstone_cutoff(self, kind: int, now: float) -> float:
+        """Return the time up to which tombstones have expired.
+
+        Every downtime counts here. A tombstone that outlasted its other copies could erase a new request with its id.
+        """
+        cutoff = now - self.get_lifetime_s(kind)
+        return max(cutoff, min(cutoff + self.skipped_s, self.opened_at))
 
     def is_dormant(self, written_at: float | None) -> bool:
         """Return whether an unfinished row was offline for so long that its tombstone, if any, may have expired."""

@@ -99,10 +99,12 @@ class Row(NamedTuple):
         if copy.outcome is None:
             record = _add_background_flag(self.record) if self.written_at is None else self.record
             return replace(copy, record=record, is_dormant=policy.is_dormant(self.written_at))
+        if copy.is_tombstone:
+            return copy if now - age_s > policy.get_tombstone_cutoff(self.kind, now) else None
         if age_s < policy.get_lifetime_s(self.kind):
             return copy
         # Only a wall clock has measured these ages, and that must erase no copy on another store.
-        if copy.is_tombstone or age_s > policy.max_downtime_s or policy.is_dormant(self.written_at):
+        if age_s > policy.max_downtime_s or policy.is_dormant(self.written_at):
             return None
         is_complete = policy.writable_stores.issuperset(copy.holders)
         return create_tombstone(

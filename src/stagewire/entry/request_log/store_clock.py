@@ -33,8 +33,9 @@ class StoreClock:
             stopped_at = clock.get_unix_time()
         downtime_s = _estimate_downtime_s(clock.get_unix_time(), saved, stopped_at)
         self.has_long_downtime = downtime_s > max_downtime_s
+        self.skipped_s = 0.0 if self.has_long_downtime else downtime_s
         self._clock = clock
-        self._origin = stopped_at + (downtime_s if self.has_long_downtime else 0.0) - clock.now()
+        self._origin = stopped_at + (downtime_s - self.skipped_s) - clock.now()
         self._initial_offset_s = self.now() - clock.get_unix_time()
 
     def now(self) -> float:
