@@ -8,3 +8,7 @@
 - **Test:** `test_cut_off_node_does_not_serve_a_deleted_request`
 - **Cost:** The last of three entry nodes finishes its attached streams, but answers no reads or later resumes until a
   second one runs. It cannot tell two dead peers from two that acknowledged a DELETE.
+
+An independent tester (a model) showed that a sync which had waited during a pause renewed that exemption. After a lapse,
+it now returns only once the node has read its peers' feeds:
+`test_driver_that_returns_from_a_pause_over_relay_links_resumes_no_deleted_request`.

@@ -9,3 +9,6 @@
 - **Test:** `test_request_that_no_second_store_recorded_stops`. Open:
   `test_idempotent_request_whose_acknowledgements_were_late_does_not_run`.
 - **Cost:** None.
+
+An independent tester (a model) showed that an answer which ended before the 503 was still recorded. A driver now proposes
+nothing before its acceptance has ended.

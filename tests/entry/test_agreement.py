@@ -74,12 +74,13 @@ def test_survivor_of_two_entry_nodes_reports_a_request_that_ended_before_its_fir
 
 
 @pytest.mark.parametrize("is_idempotent", [False, True])
-def test_request_that_no_second_store_recorded_stops(is_idempotent):
+@pytest.mark.parametrize("max_tokens", [5, 400])
+def test_request_that_no_second_store_recorded_stops(max_tokens, is_idempotent):
     with EntryCluster().start() as cluster:
         entry, *others = cluster.entries
         cluster.network.partition([entry.host], [other.host for other in others])
         with pytest.raises(UnavailableError):
-            cluster.accept_request(entry, "request", is_idempotent=is_idempotent, max_tokens=400)
+            cluster.accept_request(entry, "request", is_idempotent=is_idempotent, max_tokens=max_tokens)
         cluster.world.run_for(30)
         assert cluster.sum_statistic("requests_completed_total") == cluster.count_drivers() == 0
         cluster.network.heal()

@@ -108,3 +108,31 @@ def test_node_that_was_itself_stalled_repeats_its_lookup():
         entry.process.resume()
         cluster.wait_until(call.done)
         assert call.result().status == "completed"
+
+
+def test_driver_that_returns_from_a_pause_over_relay_links_resumes_no_deleted_request():
+    with EntryCluster().start() as cluster:
+        entry, *others = cluster.entries
+        hosts = [each.host for each in cluster.entries]
+        cluster.network.add_conditions(LinkConditions(delay_s=0.15), hosts, hosts)
+        cluster.accept_request(entry, "request", max_tokens=4000).subscribe(lambda: None)
+        cluster.world.run_for(3)
+        entry.process.pause()
+        cluster.world.run_for(25)
+        cluster.delete_request(others[0], "request")
+        entry.process.resume()
+        for _ in range(10):
+            cluster.world.run_for(0.1)
+            with pytest.raises((UnavailableError, RequestNotFoundError)):
+                cluster.resume_request(entry, "request")
+
+
+def test_blocked_link_between_two_of_three_sites_refuses_no_new_request():
+    with EntryCluster().start(entry_count=5) as cluster:
+        hosts = [entry.host for entry in cluster.entries]
+        cluster.network.partition(hosts[:2], hosts[2:4])
+        cluster.world.run_for(6)
+        for entry in cluster.entries:
+            cluster.accept_request(entry, entry.host, is_idempotent=True, max_tokens=3)
+            cluster.world.run_for(1)
+            cluster.verify_request(entry, entry.host)

@@ -247,8 +247,8 @@ class EntryService:
         self.actor.replica_table.replicas.pop(record.request_id, None)
         driver = self.actor.driver_table.start_driver(self._state_factory.create_state(record), copy, Checkpoint())
         write_ended = asyncio.Event()
-        if is_idempotent:
-            driver.duplicate_check = self.actor.spawn_task(self.actor.check_duplicates(driver, write_ended))
+        acceptance = self.actor.check_duplicates(driver, write_ended) if is_idempotent else write_ended.wait()
+        driver.acceptance = self.actor.spawn_task(acceptance)
         try:
             state = await self._attach_client(driver, record.principal)
         except UnavailableError as error:
@@ -262,7 +262,7 @@ class EntryService:
 
     def _withdraw_request(self, driver: Driver, error: UnavailableError, is_idempotent: bool) -> None:
         """Stop a request that was not accepted. A retry of an idempotent one may still get it accepted."""
-        driver.release_request()
+        driver.withdraw_request()
         if not is_idempotent:
             outcome = Outcome("failed", None, error.code, error.message, self._context.clock.get_unix_time())
             copy = replace(driver.build_copy(), proposal=Proposal(NO_BALLOT, outcome))

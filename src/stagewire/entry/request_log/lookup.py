@@ -148,11 +148,17 @@ class Lookup:
     def _lacks_replies(self) -> bool:
         """Two stores continue without the silent ones, unless those are only late, or a peer reaches them."""
         late_stores = {*self._pending_stores, *self._timed_out_stores} - self._replies.keys()
-        return (
-            self._is_alone()
-            or not all(map(self._context.is_store_silent, late_stores))
-            or len(self._context.find_hidden_stores() - self._replies.keys()) >= QUORUM_SIZE
-        )
+        return self._is_alone() or not all(map(self._context.is_store_silent, late_stores)) or self._has_hidden_holder()
+
+    def _has_hidden_holder(self) -> bool:
+        """Return whether a holder and a second store are alive, and no store that has sent a copy reaches them."""
+        store_ids, holders = self._context.find_hidden_stores() - self._replies.keys(), set[StoreId]()
+        for reply in self._replies.values():
+            if reply.copy is not None:
+                holders.update(reply.copy.holders)
+                if peer := self._context.stores.responsive_peers.get(reply.store_id):
+                    store_ids.difference_update(peer.status.writable_stores)
+        return len(store_ids) >= QUORUM_SIZE and not store_ids.isdisjoint(holders)
 
     def _handle_reply(self, store_id: StoreId, reply: LookupReply | None) -> None:
         if reply is not None and reply.is_damaged:

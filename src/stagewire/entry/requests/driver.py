@@ -1,6 +1,5 @@
 """Runs one request on this entry node, from its acceptance or takeover to its outcome (I8, I9)."""
 
-import asyncio
 import math
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -77,7 +76,7 @@ class Driver:
         self.recorded_on = copy.recorded_on
         self.outcome: Outcome | None = None  # Once the stream has stopped. Another outcome may become final.
         self.final_copy: RequestCopy | None = None
-        self.duplicate_check: asyncio.Task[None] | None = None  # It adds the holders of a simultaneous acceptance.
+        self.acceptance: Awaitable[object] | None = None  # No outcome is proposed before it has ended.
         self.first_holders = () if copy.recorded_on else copy.holders  # See `Agreement.decide_outcome`.
         self._table = table
         self._context = table.context
@@ -154,6 +153,12 @@ class Driver:
             self.outcome, self._ended_token_count = outcome, max(len(self.state.token_ids), self._delivered_count)
             self._stream.stop()
             self._context.actor.spawn_task(self._decide_outcome(outcome))
+
+    def withdraw_request(self) -> None:
+        """Release a request that was not accepted, even if its stream has already ended."""
+        if self.final_copy is None:
+            self.outcome = None
+            self.release_request()
 
     def release_request(self) -> None:
         """Stop without an outcome, because another node drives the request or will take it over."""
@@ -321,8 +326,10 @@ class Driver:
             refusal = self._context.clock.call_later(REFUSAL_TIMEOUT_S, lambda: self._publish_undecided(outcome))
         copy, checkpoint = self.build_copy(), None
         try:
-            if self.duplicate_check is not None:
-                await self.duplicate_check
+            if self.acceptance is not None:
+                await self.acceptance
+            if self.state.is_detached:
+                return
             if refusal is None or (checkpoint := await self._find_advancing_driver()) is None:
                 latest = self.final_copy or self.build_copy()
                 agreement = Agreement(self._context, self._table.replicator, latest, asks_all=refusal is not None)

@@ -2,7 +2,6 @@
 
 import asyncio
 import dataclasses
-import math
 from typing import Any
 
 from msgspec.structs import replace
@@ -44,7 +43,8 @@ from stagewire.entry.request_log.maintenance import Maintenance
 from stagewire.entry.request_log.repair import Repairer
 from stagewire.entry.request_log.replication import Replicator
 from stagewire.entry.request_log.request_log import RequestLog
-from stagewire.entry.request_log.stores import CALL_TIMEOUT_S, MAX_STALL_ALLOWANCE_S, Peer, StoreDirectory
+from stagewire.entry.request_log.resume_lease import ResumeLease
+from stagewire.entry.request_log.stores import MAX_STALL_ALLOWANCE_S, Peer, StoreDirectory
 from stagewire.entry.request_log.synchronizer import Synchronizer
 from stagewire.entry.requests.driver import Driver
 from stagewire.entry.requests.driver_table import DriverTable
@@ -100,7 +100,7 @@ class LogActor(LargeCallActor):
         self._state_factory = state_factory
         self._retention_s = config.retention_s
         self._clock = environment.clock
-        self._lease_expires_at = -math.inf  # Until then a peer counts this node as responsive.
+        self._lease = ResumeLease(self.context)
         self._started_at = self._ticked_at = self._stalled_at = self._clock.now()
 
     async def start(self) -> None:
@@ -128,9 +128,9 @@ class LogActor(LargeCallActor):
             case LookupRequests():
                 return LookupReplies(await self._answer_lookups(message.request_ids))
             case SyncRequest():
-                expires_at = self._clock.now() + CALL_TIMEOUT_S + self.stores.get_stall_allowance_s(())
+                received_at = self._clock.now()
                 reply = await self.synchronizer.answer_sync(sender.node_id, message, self.repairer.get_status())
-                self._lease_expires_at = max(self._lease_expires_at, expires_at)
+                self._lease.record_sync(received_at)
                 return reply
             case _:
                 return await self.synchronizer.answer_fetch(message)
@@ -227,8 +227,7 @@ class LogActor(LargeCallActor):
         return driver
 
     async def _ask_stores(self, request_id: str, mode: LookupMode = LookupMode.INSPECT) -> LookupResult:
-        has_lease = self._clock.now() < self._lease_expires_at
-        return await Lookup(self.context, self._lookup_batcher, request_id).wait_for_result(mode, has_lease)
+        return await Lookup(self.context, self._lookup_batcher, request_id).wait_for_result(mode, self._lease.is_valid)
 
     async def _confirm_absence(self, request_id: str, mode: LookupMode) -> LookupResult:
         """Repeat a lookup after asking the seeds, because stores outside the roster may have accepted the request."""
