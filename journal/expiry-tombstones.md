@@ -10,3 +10,4 @@
   same body stays 404 meanwhile.
 - **Wrong guesses:** Downtime first did not age a tombstone, so a returning store could erase a new request that reused
   an expired key. A tester (a model) found that.
+  Two testers also found that tombstones of 7 days could keep a disk full, so a full store now drops them early.

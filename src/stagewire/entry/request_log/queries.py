@@ -213,7 +213,7 @@ def delete_expired_tombstones(
             "(SELECT change_number FROM requests WHERE kind = ? AND finished_at <= ? LIMIT ?)",
             (int(kind), policy.get_tombstone_cutoff(kind, now), row_limit),
         ).rowcount
-        for kind in (RowKind.DELETED_TOMBSTONE, RowKind.NOT_STORED_TOMBSTONE)
+        for kind in (RowKind.DELETED_TOMBSTONE, RowKind.NOT_STORED_TOMBSTONE, RowKind.ABSENT_HOLDER_TOMBSTONE)
     )
 
 

@@ -313,7 +313,9 @@ class RequestLog:
 
     async def delete_expired_requests(self, writable_stores: Sequence[StoreId] = ()) -> None:
         """Runs also while the disk is full, because deleted rows make room for new ones."""
-        self._policy = dataclasses.replace(self._policy, writable_stores=frozenset(writable_stores))
+        self._policy = dataclasses.replace(
+            self._policy, is_full=not self.is_writable, writable_stores=frozenset(writable_stores)
+        )
         arguments = self._policy, self._clock.now(), PAGE_ROW_COUNT
         while await self._write(queries.delete_expired_tombstones, *arguments, durable=False, is_erasure=True):
             pass

@@ -14,8 +14,9 @@ class RowKind(enum.IntEnum):
 
     STORED = 0
     NOT_STORED = 1
-    DELETED_TOMBSTONE = 2  # Also of an expiry that a holder has missed.
-    NOT_STORED_TOMBSTONE = 3  # Of any other expiry.
+    DELETED_TOMBSTONE = 2
+    NOT_STORED_TOMBSTONE = 3  # Also of an ordinary expiry.
+    ABSENT_HOLDER_TOMBSTONE = 4  # Of an expiry that a holder may have missed.
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,6 +25,7 @@ class RetentionPolicy:
     resumed_at: float = 0.0  # The end of the last downtime that exceeded `max_downtime_s`.
     opened_at: float = 0.0
     skipped_s: float = 0.0  # The downtime before `opened_at` that the clock did not count.
+    is_full: bool = False
     writable_stores: frozenset[str] = frozenset()
 
     @property
@@ -39,6 +41,8 @@ class RetentionPolicy:
             case RowKind.NOT_STORED:
                 return min(ERASURE_DELAY_S, self.retention_s)
             case RowKind.DELETED_TOMBSTONE:
+                return MAX_ABSENCE_S + self.retention_s
+            case RowKind.ABSENT_HOLDER_TOMBSTONE if not self.is_full:  # Without it, that holder's copy is dormant.
                 return MAX_ABSENCE_S + self.retention_s
             case _:
                 return self.max_downtime_s

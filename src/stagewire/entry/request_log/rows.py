@@ -42,6 +42,7 @@ class _Presentation(msgspec.Struct):
     background: bool | None = False
 
 
+_TOMBSTONE_KINDS = {"deleted": RowKind.DELETED_TOMBSTONE, "expired_with_absent_holder": RowKind.ABSENT_HOLDER_TOMBSTONE}
 _encode = msgspec.msgpack.encode
 _decode_output = msgspec.msgpack.Decoder(_Output).decode
 _decode_logprobs = msgspec.msgpack.Decoder(list[bytes]).decode
@@ -143,6 +144,5 @@ def _add_background_flag(record: bytes) -> bytes:
 
 def _get_kind(copy: RequestCopy) -> RowKind:
     if copy.outcome is not None and (reason := copy.outcome.erasure_reason):
-        is_long_lived = reason in ("deleted", "expired_with_absent_holder")
-        return RowKind.DELETED_TOMBSTONE if is_long_lived else RowKind.NOT_STORED_TOMBSTONE
+        return _TOMBSTONE_KINDS.get(reason, RowKind.NOT_STORED_TOMBSTONE)
     return RowKind.NOT_STORED if _decode_header(copy.record).is_stored is False else RowKind.STORED
