@@ -22,7 +22,8 @@ The token gap beside KV copies exceeded its 0.15 s on five of six seeds. A backl
 that only single blocks had measured. It now starts at the smallest window, and the six seeds take 0.119 to 0.147 s.
 
 `test_streams_leave_a_pipeline_that_turned_slow` required the reason `rebalance`, but on one seed in six a hedge moves the streams
-first. It now accepts either reason, and also requires that the slow stage is empty before any stream ends.
+first. It now requires `rebalance` with hedges disabled, and either reason with them. In both cases the slow stage must be empty
+before any stream ends.
 
 ## A preload blocked its spare
 

@@ -67,7 +67,10 @@ def test_corrupted_copies_cost_a_replay_only(cluster, monkeypatch):
     assert count_replayed_positions(cluster) >= PROMPT_COUNT
 
 
-def test_streams_leave_a_pipeline_that_turned_slow(cluster):
+@pytest.mark.parametrize("has_hedges", [False, pytest.param(True, marks=pytest.mark.extended)])
+def test_streams_leave_a_pipeline_that_turned_slow(cluster, monkeypatch, has_hedges):
+    if not has_hedges:  # A hedge may win during the first slow lap.
+        monkeypatch.setattr("stagewire.entry.routing.failover.FailoverPolicy.hedge_attempts", lambda *_: None)
     clients = start_streams(cluster.start(pipeline_count=2), 6)
     stage, deadline = cluster.find_holder(0, 1), cluster.world.now + 20
     assert stage.node.stage.worker.sequences
@@ -75,7 +78,7 @@ def test_streams_leave_a_pipeline_that_turned_slow(cluster):
     cluster.wait_until(lambda: not stage.node.stage.worker.sequences, 20)
     assert not any(client.is_finished for client in clients)
     cluster.verify_completion(timeout_s=deadline - cluster.world.now)
-    assert get_attempt_reasons(cluster) & {"rebalance", "silence"}  # A hedge may win during the first slow lap.
+    assert get_attempt_reasons(cluster) & ({"rebalance", "silence"} if has_hedges else {"rebalance"})
 
 
 def submit_prompts_with_one_slow_link(cluster, pipeline_count):
