@@ -45,7 +45,7 @@ class DriverTable:
         self._handle_release = handle_release
         self._pending_drivers: dict[Driver, None] = {}
         self._accepted_drivers: list[Driver] = []
-        self._outcome_counts = Counter(completed=0, failed=0, cancelled=0)
+        self._outcome_counts = Counter(completed=0, failed=0, cancelled=0, abandoned=0)
         context.actor.call_every(HEARTBEAT_INTERVAL_S, self._schedule_heartbeats)
 
     def start_driver(self, state: RequestState, copy: RequestCopy, checkpoint: Checkpoint) -> Driver:
@@ -57,7 +57,8 @@ class DriverTable:
     def remove_driver(self, driver: Driver) -> None:
         del self.drivers[driver.request_id]
         if driver.outcome is not None:
-            self._outcome_counts[driver.outcome.status] += 1
+            is_abandoned = driver.outcome.error_code == "abandoned"  # Its client caused it, so no alert may fire.
+            self._outcome_counts["abandoned" if is_abandoned else driver.outcome.status] += 1
         if driver.final_copy is None:
             self._handle_release(driver)
 
