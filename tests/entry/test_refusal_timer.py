@@ -81,3 +81,29 @@ def test_holder_that_reaches_the_driver_only_through_another_holder_follows_its_
         token_count = len(state.token_ids)
         cluster.world.run_for(6)
         assert state.outcome is None and len(state.token_ids) > token_count + 10
+
+
+def test_later_token_on_another_holder_withdraws_a_refusal():
+    with EntryCluster(stall_timeout_s=10).start() as cluster:
+        client = cluster.submit_request(sampling=LONG_OUTPUT)
+        cluster.wait_until(lambda: client.stream.texts)
+        (driver,) = client.entry.node.service.actor.driver_table.drivers.values()
+        driver.handle_progress = lambda node_id, progress: True  # The next driver's tokens do not arrive.
+        cluster.network.partition([client.entry.host], [stage.host for stage in cluster.stages])
+        cluster.world.run_for(7)
+        cluster.find_holder(0, 1).process.kill()
+        cluster.wait_until(lambda: client.is_finished)
+        assert len(client.stream.texts) > 100
+        assert_refused_on_time(cluster, client)
+
+
+def test_timer_does_not_run_during_an_acceptance_that_outlasts_the_timeout():
+    with EntryCluster(stall_timeout_s=1) as cluster:
+        entries = [cluster.start_entry() for _ in range(3)]
+        cluster.world.run_for(3)
+        cluster.network.add_conditions(LinkConditions(delay_s=0.9))
+        state = cluster.accept_request(entries[0], "request")
+        assert entries[0].node.service.actor.driver_table.drivers["request"].outcome is None
+        accepted_at = cluster.world.now
+        cluster.wait_until(lambda: state.outcome)
+        assert 1 <= cluster.world.now - accepted_at <= 3
