@@ -6,3 +6,5 @@
 - **Fix:** The bulk channel splits a KV payload into fragments of 4 MiB. A message of rows ends at about 512 KiB.
 - **Test:** `test_block_above_the_frame_limit_is_copied`, `test_rows_of_many_streams_are_split_into_several_frames`
 - **Cost:** The receiver copies a block of over 4 MiB once more.
+- **A change to the test:** With passes of 5 ms, it saw no copy on two of four seeds. Its request then lasts 0.14 s, and a
+  finished request cancels its pending copies, which is the probable cause. Passes now take 100 ms, and all four pass.
