@@ -53,8 +53,8 @@ with 8 schemas and 6 forced calls, none with `additionalProperties`, at temperat
 | Those only if the schema has `additionalProperties` or `patternProperties` (chosen) | 6 | `{"a": 3, "b": 4}` |
 
 The chosen rule has a price too, as in 0.3.0: without those keywords, a model that would begin with an undeclared key must
-begin with a declared one, and may give it the other's value. It was therefore
-[removed](schema-changed-values.md). SmolLM2 also indents its JSON, which costs tokens.
+begin with a declared one, and may give it the other's value. Line breaks were later
+[removed](schema-changed-values.md).
 
 Tools of 12 properties, on a loaded machine, one run:
 

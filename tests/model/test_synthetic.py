@@ -3,6 +3,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stagewire.config import ModelConfig, parse_config
+from stagewire.entry.models import load_models
 from stagewire.errors import UsageError
 from stagewire.model.backends import create_backend
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
@@ -106,3 +107,6 @@ def test_name_without_a_backend_is_refused_only_if_it_names_a_real_model(tmp_pat
     for name in ("owner/model", tmp_path.name):
         with pytest.raises(UsageError, match='set backend = "transformers"'):
             create_backend(parse_config(f'[model]\nname = "{name}"').model)
+        config = parse_config(f'[previous_model]\nname = "{name}"')
+        with pytest.raises(UsageError, match='set backend = "transformers"'):
+            load_models(config, create_backend(config.model))

@@ -101,8 +101,8 @@ def create_wide_schema(count, is_required):
         ({"anyOf": [{"not": {}}, INTEGER]}, ["1"], ["null"]),
         (
             OPEN_WEATHER,
-            ['{"city": "Rome", "unit": "C"}', '{\n  "note":1,\n  "city":""\n}'],
-            ['{"unit": "C"}', '{"city": "a", "city": "b"}', '{"city": "a", "\\u0075nit": 1}'],
+            ['{"city": "Rome", "unit": "C"}', '{ "note":1, "city":"" }'],
+            ['{\n"city":""}', '{"unit": "C"}', '{"city": "a", "city": "b"}', '{"city": "a", "\\u0075nit": 1}'],
         ),
         (OPEN_WEATHER, ['{"a":1,"b":1,"c":1,"d":1,"city":"","e":1}'], ['{"a":1,"b":1,"c":1,"d":1,"e":1,"city":""}']),
         (
@@ -111,9 +111,8 @@ def create_wide_schema(count, is_required):
                 '{"city": "Rome", "unit": "C"}',
                 '{"unit":"","city":""}',
                 '{"city":"","note":1,"unit":""}',
-                '{"City": "Rome", "city": ""}',
             ],
-            ['{"unit": "C"}', '{"city": "a", "\\u0075nit": 1}'],
+            ['{"City": "Rome", "city": ""}', '{"unit": "C"}', '{"city": "a", "\\u0075nit": 1}'],
         ),
         ({**WEATHER, "patternProperties": {"^x": INTEGER}}, ['{"x1": 1, "city": ""}'], ['{"x1": "", "city": ""}']),
         ({"type": "array", "items": {"$ref": "#"}}, ["[[], [[]]]"], ["[[1]]"]),
@@ -253,7 +252,7 @@ def spell_value(value, generator):
     """Return one of the JSON texts of `value`."""
 
     def join_items(opening, items, closing):
-        space = generator.choice(["", " ", "\n\t"])
+        space = generator.choice(["", " "])
         return opening + space + f"{generator.choice(['', ' '])},{space}".join(items) + space + closing
 
     if isinstance(value, dict):
@@ -281,6 +280,15 @@ def list_number_spellings(number):
     return [plain, plain + ("0" if "." in plain else ".0"), f"{mantissa}e{int(exponent):+03}", f"{mantissa}E{exponent}"]
 
 
+def allow_any_key_order(schema):
+    """The result allows the same values. See `test_undeclared_keys_may_precede_a_required_one` for the difference."""
+
+    def add_keyword(item):
+        return {"additionalProperties": True} | item if "required" in item else item
+
+    return json.loads(json.dumps(schema), object_hook=add_keyword)
+
+
 def load_exactly(text):
     return json.loads(text, parse_float=lambda digits: value if (value := Fraction(digits)) % 1 else int(value))
 
@@ -292,17 +300,27 @@ def create_validator(schema):
     return jsonschema.Draft202012Validator(load_exactly(text))
 
 
+def may_count_repeated_keys(schema):
+    is_open = schema.get("additionalProperties") is not False or schema.get("patternProperties")
+    return is_open and schema.get("minProperties", 0) > len(schema.get("required", ())) + 1
+
+
 def parse_satisfiable_schema(model, schema, **fields):
     try:
         return parse_schema(model, schema, **fields)
     except ApiError as error:
-        assume("`minProperties`" not in str(error) and "`oneOf` overlap" not in str(error))
+        objects = []
+        json.loads(json.dumps(schema), object_hook=lambda item: objects.append(item) or item)
+        if any(map(may_count_repeated_keys, objects)):
+            assume("`minProperties`" not in str(error))
+        if any(len(item.get("oneOf", ())) > 1 for item in objects):
+            assume("`oneOf` overlap" not in str(error))
         assert "no output satisfies" in str(error)
         return None
 
 
 @settings(max_examples=150, derandomize=True)
-@given(SCHEMAS, st.lists(VALUES, min_size=6, max_size=6), st.integers())
+@given(SCHEMAS.map(allow_any_key_order), st.lists(VALUES, min_size=6, max_size=6), st.integers())
 def test_value_is_copied_if_and_only_if_the_schema_allows_it(model, schema, values, seed):
     request, validator = parse_satisfiable_schema(model, schema), create_validator(schema)
     for value in values + schema.get("enum", []):
@@ -359,6 +377,7 @@ def test_literal_that_the_tokenizer_would_change_is_exact(tmp_path, family):
         assert model.generate(SimpleNamespace(sampling=sampling, prompt_ids=[5])).text == f"a {text} b"
 
 
-@pytest.mark.xfail(strict=True, reason="the fifth undeclared key before a required one is replaced")
-def test_any_number_of_undeclared_keys_may_precede_a_required_one(model):
-    assert is_copied(model, parse_schema(model, WEATHER), json.dumps(dict.fromkeys([*"abcde", "city"], "")))
+@pytest.mark.xfail(strict=True, reason="an undeclared key before a required one is replaced by a declared key")
+@pytest.mark.parametrize(("schema", "keys"), [(WEATHER, "a"), (OPEN_WEATHER, "abcde")])
+def test_undeclared_keys_may_precede_a_required_one(model, schema, keys):
+    assert is_copied(model, parse_schema(model, schema), json.dumps(dict.fromkeys([*keys, "city"], "")))

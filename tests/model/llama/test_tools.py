@@ -7,7 +7,9 @@ from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
 from stagewire.api.errors import ApiError
+from stagewire.api.parsing import parse_generation_request
 from stagewire.config import Config, ModelConfig
+from stagewire.model.reference import ReferenceModel
 from stagewire.testing.history import StreamRecord
 from stagewire.testing.reference_comparison import compare_streams
 
@@ -275,3 +277,20 @@ def test_call_beside_json_mode_obeys_its_schema(models, family, key, arguments):
     assert (kind, list(json.loads(text))) == ("call", ["city"])
     for content in (f'{{"name": "other", "{key}": {arguments}}}', f'{{"name": "get_weather", "{key}2": {arguments}}}'):
         assert generate_items(models[family], content, **fields) == [("content", "", content)]
+
+
+def test_smollm2_answers_an_open_schema_in_its_declared_keys():
+    config = Config(model=ModelConfig(backend="transformers", name="HuggingFaceTB/SmolLM2-135M-Instruct"))
+    model = ReferenceModel(config.model)
+    schema = {"type": "object", "properties": {name: {"type": "integer"} for name in "ab"}, "required": ["a", "b"]}
+    for fields in (
+        {
+            "tools": [{"type": "function", "name": "add", "parameters": schema}],
+            "tool_choice": {"type": "function", "name": "add"},
+        },
+        {"response_format": {"type": "json_schema", "schema": schema}},
+    ):
+        body = json.dumps({"input": "Add 3 and 5.", "max_tokens": 40, **fields}).encode()
+        request = parse_generation_request(body, None, model.backend, model.tokenizer, config)
+        value = json.loads(model.generate(request.prompt_ids, request.sampling).text)
+        assert value.get("arguments", value) == {"a": 3, "b": 5}

@@ -4,8 +4,8 @@ import msgspec
 
 from stagewire.model.llama.schema.rules import RuleSet, format_repetition
 
-# With unlimited whitespace, a model can fill `max_tokens` with it.
-_SPACE = r"[ \t]?(\r?\n){0,2}( {0,64}|\t{0,16})"
+# With unlimited whitespace, a model can fill `max_tokens` with it. After a line break, it seldom closes an object.
+_SPACE = " ?"
 # An object's rules have a parameter of 64 bits: one for each key that has been written, then two counters.
 MAX_TRACKED_KEYS = 50
 _EARLY_COUNT = "[50:53]"  # Of the undeclared keys before the last required key.
@@ -21,6 +21,8 @@ class ObjectMembers(msgspec.Struct):
     required: list[Member] = []
     optional: list[Member] = []
     undeclared: list[Member] = []  # Each key stands for many names.
+    # Of the undeclared keys before the last required key. A model that may begin with its own keys answers in those.
+    max_early_count: int = 0
 
     @property
     def can_repeat_keys(self) -> bool:
@@ -94,7 +96,7 @@ class ContainerRules:
                 ([member], f"{rest_rule if index < len(required) else count_rule}::set_bit({index})", condition)
             )
         choices.append((untracked, f"{count_rule}::_", has_room))
-        is_allowed = f"and({has_room}, or({is_complete}, lt({_EARLY_COUNT}, {MAX_EARLY_KEYS})))"
+        is_allowed = f"and({has_room}, or({is_complete}, lt({_EARLY_COUNT}, {members.max_early_count})))"
         choices.append((members.undeclared, f"{count_rule}::incr({_EARLY_COUNT})", is_allowed))
         alternatives = [
             f"{key} {self._colon} {value} {rest} %if {condition}"
