@@ -5,8 +5,8 @@
   and ended every last stage.
 - **Cause:** llguidance recurses once for each level, inside the node's process, on a stack whose size came from the
   environment.
-- **Fix:** A limit of 256 levels through references. Compilation runs in a child process with a stack of 8 MiB, and the
-  stage's grammar threads have 32 MiB.
+- **Fix:** A limit of 256 levels through references. Compilation runs in a child process with a stack of 32 MiB, and the
+  stage's grammar threads have 64 MiB.
 - **Test:** `test_schema_that_cannot_be_enforced_is_refused_with_the_cause`,
   `test_deep_grammar_does_not_depend_on_the_default_stack_size`
 - **Cost:** Deeper schemas get 400.

@@ -20,7 +20,7 @@ import psutil
 
 MAX_CPU_TIME_S = 10
 MAX_MEMORY_MIB = 512  # Of address space, beyond the server's.
-STACK_BYTES = 8 * 2**20
+STACK_BYTES = 32 * 2**20
 _SOCKET_TIMEOUT_S = 60.0  # For a process that is frozen or starved.
 _NICENESS = 5
 _STARTED = b"+"  # Precedes a result. It distinguishes a job that ended its process from one that never ran.

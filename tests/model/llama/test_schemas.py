@@ -87,6 +87,7 @@ def create_wide_schema(count, is_required):
         ),
         (dict.fromkeys(["maxLength", "maxItems", "maxProperties"], 2**53), ['"a"', "[1]", '{"a": 1}'], []),
         ({"maxProperties": 3000}, ['{"a": 1}'], []),
+        ({"pattern": "^(?i)a[+--]$"}, ['"A,"', '"a-"'], ['"xa-"', '"a."']),
         ({"format": "duration"}, ['"P1Y2DT3S"', '"P2W"'], ['"P"', '"PT"']),
         ({"format": "email"}, ['"a.b+c@d-e.org"'], ['"a..b@c"']),
         ({"format": "ipv6"}, ['"::"', '"1::2:3"', '"::ffff:1.2.3.4"'], ['"1::2::3"', '"1:2:3:4:5:6:7"']),
@@ -200,6 +201,15 @@ def test_pattern_that_is_expensive_only_after_a_prefix_is_answered_or_refused(mo
         assert "too expensive" in str(error)
     else:
         assert is_copied(model, request, '"the full text is: some words"')
+
+
+@pytest.mark.extended
+def test_many_tools_with_ranges_and_nested_objects_are_accepted(model):
+    ranges = [{"properties": {"a": {**INTEGER, "minimum": 1, "maximum": 12 + index}}} for index in range(16)]
+    tools = [{"type": "function", "name": f"f{index}", "parameters": item} for index, item in enumerate(ranges)]
+    assert is_copied(model, model.parse_request(input="Hi", tools=tools), '{"name": "f9", "arguments": {"a": 21}}')
+    schema = {"properties": {f"o{index}": {"properties": {f"k{index}": STRING}} for index in range(400)}}
+    assert is_copied(model, parse_schema(model, schema), '{"o399": {"k399": ""}}')
 
 
 KEYS = st.sampled_from(["a", "ab", "é/", ""])

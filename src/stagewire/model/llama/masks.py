@@ -16,7 +16,7 @@ from stagewire.model.llama.matcher import create_matcher, replay_tokens
 SLOW_MASK_S = 0.003  # Above the cost of visiting a vocabulary, a mask's time goes into building lexer states.
 SLOWEST_MASK_S = 0.1  # Only ambiguous patterns take longer.
 MAX_CACHED_WORK_S = 1.0  # Of all sequences together. A second of slow masks leaves up to about 100 MiB of states.
-_THREAD_STACK_BYTES = 4 * STACK_BYTES  # The entry node compiled the grammar within `STACK_BYTES`.
+_THREAD_STACK_BYTES = 2 * STACK_BYTES  # The entry node compiled the grammar within `STACK_BYTES`.
 
 
 class SequenceMasks:

@@ -19,9 +19,9 @@ _SPACES = r"\t-\r\p{Zs}\u2028\u2029\ufeff"
 _ECMASCRIPT_ITEMS = {
     **{r"\d": "[0-9]", r"\w": "[0-9A-Za-z_]", r"\s": f"[{_SPACES}]"},
     **{r"\D": "[^0-9]", r"\W": "[^0-9A-Za-z_]", r"\S": f"[^{_SPACES}]"},
-    **{character: "\\" + character for character in "|&~["},  # The regex library reads these as set operations.
+    **{character: "\\" + character for character in "|&~[-"},  # The regex library reads these as set operations.
 }
-_CLASS_ITEM = re.compile(r"\\[ux]\{(\w+)\}|\\.|\[:\w+:\]|[|&~]|(?<=.)\[", re.DOTALL)
+_CLASS_ITEM = re.compile(r"\\[ux]\{(\w+)\}|\\.|\[:\w+:\]|[|&~]|(?<=.)\[|-(?=\]\Z)", re.DOTALL)
 
 
 def format_characters(ranges: Ranges) -> str:

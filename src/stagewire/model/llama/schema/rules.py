@@ -4,13 +4,12 @@ import itertools
 import re
 from collections.abc import Callable, Iterable
 
-MAX_WORK = 1_000_000  # A unit is one character of a definition, or about a microsecond of other work.
-# Of one schema, with each group as a rule. llguidance recurses through them, and overflows its stack from 2,500.
-_MAX_RULE_COUNT = 1_200
+MAX_WORK = 4_000_000  # A unit is one character of a definition, or about a microsecond of other work.
+# Of one schema, with each group as a rule. llguidance recurses through them, and overflows its stack from 10,000.
+_MAX_RULE_COUNT = 4_800
 _TOO_COMPLEX = "the schemas are too complex: use fewer patterns, bounds, alternatives or properties"
 _MASK_WORK = 400
-_CHECK_FUELS = (50_000, 2_000_000)  # Few terminals need the second, and the budget allows few.
-_FUEL_PER_WORK = 8
+_CHECK_FUEL = 2_000_000  # For each terminal. The process's limit of CPU time bounds the sum.
 _PATTERN_MASK_COUNT = 8
 _NAME_PATTERN = re.compile(r'(?<!")\b(?:T|rule)\d+\b')
 
@@ -75,13 +74,12 @@ class RuleSet:
         return name if self._is_satisfiable[name] else None
 
     def _check_terminal(self, name: str, mask_count: int) -> bool:
-        grammar, reason = "\n".join([f"start: {name}", *self.list_definitions(name)]), ""
-        for fuel in _CHECK_FUELS:
-            self.charge_work(mask_count * _MASK_WORK + len(grammar) // 8 + (fuel // _FUEL_PER_WORK if reason else 0))
-            try:
-                return self._walk_grammar(grammar, fuel, mask_count)
-            except UnsupportedKeywordError as error:
-                reason = str(error)
+        grammar = "\n".join([f"start: {name}", *self.list_definitions(name)])
+        self.charge_work(mask_count * _MASK_WORK + len(grammar) // 8)
+        try:
+            return self._walk_grammar(grammar, _CHECK_FUEL, mask_count)
+        except UnsupportedKeywordError as error:
+            reason = str(error)
         if mask_count > 1:
             raise UnsupportedKeywordError(
                 "a `pattern` or `format` is too expensive to enforce: lower its repetition counts, make it less "

@@ -23,7 +23,7 @@ _UNICODE_CLASS_WORK = 20_000
 _LINE_CHARACTERS: Ranges = ((0, 9), (11, 12), (14, 0x2027), (0x202A, 0x10FFFF))  # `.` in ECMAScript.
 _NEVER_ESCAPED = re.compile(r"[\w !#$%()*,.:;?@\[\]^{|}~-]", re.ASCII)  # Some encoders escape the characters of HTML.
 _LITERAL_PIECE = re.compile(r"\w+|\W", re.ASCII)
-_FLAGS = re.compile(r"\(\?([isu]+)\)")
+_FLAGS = re.compile(r"(\^?)\(\?([isu]+)\)")
 _GROUP_START = re.compile(r"\((?:\?P?<\w+>|\?([is]*):)?")
 _QUANTIFIER = re.compile(r"(?:[*+?]|\{(\d{1,9})(,\d{0,9})?\})\??")
 _CLASS = re.compile(
@@ -83,10 +83,10 @@ class StringTerminals:
             self._rules.charge_work(4 * len(pattern))
             self._repetitions = self._pattern_repetitions[pattern] = []
             flags = _FLAGS.match(pattern)
-            body = _ESCAPE.sub(_join_surrogate_pair, pattern[flags.end() if flags else 0 :])
+            body = _ESCAPE.sub(_join_surrogate_pair, flags[1] + pattern[flags.end() :] if flags else pattern)
             tokens = deque(match[0] for match in _TOKEN.finditer(body))
             tokens.append(")")
-            group = self._parse_group(tokens, flags[1].replace("u", "") if flags else "")
+            group = self._parse_group(tokens, flags[2].replace("u", "") if flags else "")
             if tokens:
                 raise UnsupportedKeywordError("a `pattern` has an unmatched `)`")
             self._patterns[pattern] = self._define_string(self._format_group(group, True, True))
@@ -137,7 +137,7 @@ class StringTerminals:
                 items[-1] = self._repeat_item(items[-1], match)
             elif token == ".":
                 items.append(self._any_character if "s" in flags else self._define_characters(_LINE_CHARACTERS))
-            elif _CLASS.fullmatch(token) and "--" not in _ESCAPE.sub("_", token):  # Dialects differ on `--`.
+            elif _CLASS.fullmatch(token) and "--" not in _ESCAPE.sub("_", token)[:-2]:  # It may be a set difference.
                 items.append(self._define_class(token, flags))
             else:
                 raise UnsupportedKeywordError(f"`{token}` in a `pattern` is not supported")
