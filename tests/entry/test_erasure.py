@@ -258,11 +258,11 @@ async def test_short_downtime_ages_a_tombstone(tmp_path):
 
 @pytest.mark.parametrize("is_writable", [False, True])
 async def test_full_store_drops_the_long_tombstones_of_expiries_early(tmp_path, is_writable):
-    reasons = ["deleted", "expired_with_absent_holder"]
-    tombstones = [create_tombstone(create_copy(reason), reason, UNIX_TIME) for reason in reasons]
+    reasons = {"deleted": 2 * MAX_DOWNTIME_S, "expired_with_absent_holder": 2 * MAX_DOWNTIME_S, "expired": 61}
     async with open_log(tmp_path) as log:
-        await log.write_copies([replace(tombstone, age_s=2 * MAX_DOWNTIME_S) for tombstone in tombstones])
+        for reason, age_s in reasons.items():
+            await log.write_copies([replace(create_tombstone(create_copy(reason), reason, UNIX_TIME), age_s=age_s)])
         log.is_writable = is_writable
         await log.delete_expired_requests()
         summaries, _, _ = await log.list_changes("a", 0)
-        assert [reason in summaries for reason in reasons] == [True, is_writable]
+        assert [f'"{reason}"' in summaries for reason in reasons] == [True, is_writable, is_writable]

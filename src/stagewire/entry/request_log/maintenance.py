@@ -5,6 +5,7 @@ import itertools
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+from stagewire.entry.request_log.copies import StoreId
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.lookup import LookupResult
@@ -39,7 +40,7 @@ class Maintenance:
                 for tombstone in list(log.unwritten_tombstones.values()):  # The reserve may have room for only one.
                     await self._context.write_copies([tombstone])
             with suppress(DiskError):
-                await log.delete_expired_requests(self._context.stores.list_writable_stores())
+                await log.delete_expired_requests(self._list_present_stores())
             with suppress(DiskError):
                 if not log.is_writable:
                     await log.probe_disk()
@@ -52,6 +53,13 @@ class Maintenance:
                 if log.has_erased_content or self._context.clock.now() > self._truncated_at + TRUNCATION_INTERVAL_S:
                     self._truncated_at = self._context.clock.now()
                     await log.truncate_wal()
+
+    def _list_present_stores(self) -> list[StoreId]:
+        """Holders with equal disks fill together, and must not then keep long tombstones for each other."""
+        stores = self._context.stores
+        return (
+            stores.list_writable_stores() if self._log.is_writable else [self._log.store_id, *stores.responsive_peers]
+        )
 
     async def _verify_log(self) -> None:
         change_number, resume_at = 0, 0.0

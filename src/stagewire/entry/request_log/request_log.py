@@ -311,10 +311,10 @@ class RequestLog:
             self._unwritten_holders.pop(holders, None)
         return row_count
 
-    async def delete_expired_requests(self, writable_stores: Sequence[StoreId] = ()) -> None:
+    async def delete_expired_requests(self, present_stores: Sequence[StoreId] = ()) -> None:
         """Runs also while the disk is full, because deleted rows make room for new ones."""
         self._policy = dataclasses.replace(
-            self._policy, is_full=not self.is_writable, writable_stores=frozenset(writable_stores)
+            self._policy, is_full=not self.is_writable, present_stores=frozenset(present_stores)
         )
         arguments = self._policy, self._clock.now(), PAGE_ROW_COUNT
         while await self._write(queries.delete_expired_tombstones, *arguments, durable=False, is_erasure=True):

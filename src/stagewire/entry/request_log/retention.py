@@ -26,7 +26,7 @@ class RetentionPolicy:
     opened_at: float = 0.0
     skipped_s: float = 0.0  # The downtime before `opened_at` that the clock did not count.
     is_full: bool = False
-    writable_stores: frozenset[str] = frozenset()
+    present_stores: frozenset[str] = frozenset()
 
     @property
     def max_downtime_s(self) -> float:
@@ -44,6 +44,8 @@ class RetentionPolicy:
                 return MAX_ABSENCE_S + self.retention_s
             case RowKind.ABSENT_HOLDER_TOMBSTONE if not self.is_full:  # Without it, that holder's copy is dormant.
                 return MAX_ABSENCE_S + self.retention_s
+            case RowKind.NOT_STORED_TOMBSTONE if self.is_full:  # Every holder has erased its copy by then.
+                return min(ERASURE_DELAY_S, self.retention_s)
             case _:
                 return self.max_downtime_s
 

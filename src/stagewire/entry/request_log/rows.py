@@ -107,7 +107,7 @@ class Row(NamedTuple):
         # Only a wall clock has measured these ages, and that must erase no copy on another store.
         if age_s > policy.max_downtime_s or policy.is_dormant(self.written_at):
             return None
-        is_complete = policy.writable_stores.issuperset(copy.holders)
+        is_complete = policy.present_stores.issuperset(copy.holders)
         return create_tombstone(
             copy, "expired" if is_complete else "expired_with_absent_holder", copy.outcome.finished_at
         )
