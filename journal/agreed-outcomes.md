@@ -26,7 +26,8 @@ is one, and a proposer counts only direct replies that show its own ballot.
   make an outcome final. It runs the request, and only its answers are refused.
 - At first two holders failed a request whose driver was cut off from them, but streaming. Version 0.3.0 had revoked
   that failure, and now it was final. So a driver that inherited a request, has no client and cannot reach a holder
-  defers the refusal until someone reads the status.
+  defers the refusal until someone reads the status. It does not if the previous driver reset its connection: an
+  independent tester (a model) showed that a plain crash otherwise left unread requests without a refusal.
 - "Two silent stores are unsynced" first refused every request after a restart, also new ones. Two independent testers
   (models) found that. It now needs one of them to be a holder.
 

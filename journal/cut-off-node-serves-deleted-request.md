@@ -12,3 +12,5 @@
 An independent tester (a model) showed that a sync which had waited during a pause renewed that exemption. After a lapse,
 it now returns only once the node has read its peers' feeds:
 `test_driver_that_returns_from_a_pause_over_relay_links_resumes_no_deleted_request`.
+With one blocked link, a second peer renewed it too. An inconclusive resume now first waits two round trips:
+`test_resume_waits_for_a_distant_holder_that_confirmed_a_delete_behind_a_blocked_link`.

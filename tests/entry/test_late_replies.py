@@ -136,3 +136,18 @@ def test_blocked_link_between_two_of_three_sites_refuses_no_new_request():
             cluster.accept_request(entry, entry.host, is_idempotent=True, max_tokens=3)
             cluster.world.run_for(1)
             cluster.verify_request(entry, entry.host)
+
+
+def test_resume_waits_for_a_distant_holder_that_confirmed_a_delete_behind_a_blocked_link():
+    with EntryCluster().start() as cluster:
+        entry, other, _ = cluster.entries
+        hosts = [each.host for each in cluster.entries]
+        cluster.network.add_conditions(LinkConditions(delay_s=0.2), hosts[:1], hosts)
+        cluster.network.add_conditions(LinkConditions(delay_s=0.2), hosts, hosts[:1])
+        cluster.accept_request(entry, "request", max_tokens=4000).subscribe(lambda: None)
+        cluster.world.run_for(4)
+        cluster.network.partition([entry.host], [other.host])
+        cluster.world.run_for(5)
+        cluster.delete_request(other, "request")
+        with pytest.raises(RequestNotFoundError):
+            cluster.resume_request(entry, "request")

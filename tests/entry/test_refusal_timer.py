@@ -2,6 +2,8 @@
 
 import itertools
 
+import pytest
+
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import EntryCluster
@@ -107,3 +109,17 @@ def test_timer_does_not_run_during_an_acceptance_that_outlasts_the_timeout():
         accepted_at = cluster.world.now
         cluster.wait_until(lambda: state.outcome)
         assert 1 <= cluster.world.now - accepted_at <= 3
+
+
+DEFERRED_REFUSAL = pytest.mark.xfail(strict=True, reason="after a silent loss, only a read of the request refuses it")
+
+
+@pytest.mark.parametrize("silent", [False, pytest.param(True, marks=DEFERRED_REFUSAL)])
+def test_unread_request_is_refused_after_the_loss_of_its_driver(silent):
+    with EntryCluster(stall_timeout_s=5).start() as cluster:
+        cluster.accept_request(cluster.entries[0], "request", max_tokens=400)
+        cluster.world.run_for(1)
+        for machine in (cluster.entries[0], cluster.find_holder(0, 1)):
+            machine.process.kill(silent=silent)
+        cluster.world.run_for(10)
+        assert [event["error_code"] for event in cluster.world.get_events("request_finished")] == ["stage_unavailable"]

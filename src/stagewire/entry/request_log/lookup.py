@@ -89,7 +89,7 @@ class Lookup:
                 deadline = min(deadline, base_time + SILENT_STORE_TIMEOUT_S)
             if is_found and not self._may_miss_change(may_overlook_stores):
                 has_tokens = any(reply.copy and reply.copy.token_ids for reply in self._replies.values())
-                is_urgent = has_tokens and mode is not LookupMode.INSPECT
+                is_urgent = has_tokens and mode is not LookupMode.INSPECT and not self._may_miss_change(False)
                 straggler_timeout_s = STRAGGLER_TIMEOUT_S + (0 if is_urgent else network_time_s)
                 deadline = min(deadline, clock.now() + straggler_timeout_s)
                 if mode is LookupMode.RESUME and self._can_take_over():

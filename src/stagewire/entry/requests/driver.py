@@ -78,6 +78,7 @@ class Driver:
         self.final_copy: RequestCopy | None = None
         self.acceptance: Awaitable[object] | None = None  # No outcome is proposed before it has ended.
         self.first_holders = () if copy.recorded_on else copy.holders  # See `Agreement.decide_outcome`.
+        self.is_takeover_unconfirmed = bool(copy.recorded_on)  # The previous driver may still run.
         self._table = table
         self._context = table.context
         self._encoded_record = copy.record
@@ -373,7 +374,7 @@ class Driver:
     def _update_stall_timeout(self) -> None:
         """The previous driver may advance the request across a partition, so only a client's refusal is then due."""
         is_deferred = (
-            not self._is_new_request
+            self.is_takeover_unconfirmed
             and not self.has_client
             and not self._context.find_cut_off_stores().isdisjoint(self.holders)
         )

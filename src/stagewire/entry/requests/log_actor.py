@@ -213,11 +213,12 @@ class LogActor(LargeCallActor):
     def take_over_request(self, record: RequestRecord, result: LookupResult, reason: str) -> Driver:
         """Start driving at once. The write that makes this node a holder follows in the background."""
         assert result.copy is not None
-        self.replica_table.replicas.pop(record.request_id, None)
+        replica = self.replica_table.replicas.pop(record.request_id, None)
         copy = replace(result.copy, holders=merge_store_sets(result.copy.holders, [self.log.store_id]))
         state = self._state_factory.create_state(record)
         state.append_tokens(copy.token_ids, copy.logprobs)
         driver = self.driver_table.start_driver(state, copy, result.checkpoint)
+        driver.is_takeover_unconfirmed = not (replica and replica.is_driver_lost)
         driver.schedule_heartbeat()
         self.replicator.replicate_in_background(copy)
         self.takeover_count += 1
