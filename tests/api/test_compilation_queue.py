@@ -6,8 +6,9 @@ import threading
 import pytest
 from msgspec.structs import replace
 
-from stagewire.api import submission
+from stagewire.api import compilation_queue, submission
 from stagewire.api.compilation_queue import MAX_COMPILATIONS, MAX_COMPILATIONS_PER_USER, CompilationQueue
+from stagewire.entry.errors import OverloadedError
 from tests.support.transport import wait_until
 
 
@@ -37,6 +38,19 @@ async def test_compilation_of_a_disconnected_client_counts_until_it_ends(release
     await wait_until(lambda: len(started) >= MAX_COMPILATIONS_PER_USER)
     release.set()
     assert await queue.run_compilation("key", "user", lambda: len(started)) == MAX_COMPILATIONS_PER_USER
+
+
+@pytest.mark.parametrize("keys", ["aa", "abcd"])
+async def test_request_that_gets_no_compiler_in_time_is_refused(monkeypatch, release, keys):
+    monkeypatch.setattr(compilation_queue, "QUEUE_TIMEOUT_S", 0.01)
+    queue = CompilationQueue()
+    tasks = [asyncio.create_task(queue.run_compilation(key, "user", release.wait)) for key in keys]
+    await asyncio.sleep(0)
+    with pytest.raises(OverloadedError, match="schema compiler"):
+        await asyncio.wait_for(queue.run_compilation("a", "user", str), 20)
+    release.set()
+    assert all(await asyncio.gather(*tasks))
+    assert await queue.run_compilation("a", "user", lambda: "grammar") == "grammar"
 
 
 async def test_parser_thread_is_free_while_a_schema_compiles(api, monkeypatch, release):

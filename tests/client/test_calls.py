@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from stagewire.client import AsyncClient, StatusError, UnreachableError, entry_monitor, http_call
+from stagewire.client import AsyncClient, StatusError, UnreachableError, entry_monitor, http_call, liveness
 from tests.support.http_api import OTHER_API_KEY, serve_scripted_api
 from tests.support.scripted_entry import serve_scripts
 from tests.support.transport import wait_until
@@ -39,7 +39,7 @@ async def test_generation_that_no_node_accepted_fails_at_once():
 
 async def test_calls_to_the_only_entry_node_time_out_if_it_is_frozen(monkeypatch):
     monkeypatch.setattr(http_call, "CALL_TIMEOUT_S", 0.1)
-    monkeypatch.setattr(http_call, "LIVENESS_INTERVAL_S", 0.01)
+    monkeypatch.setattr(liveness, "LIVENESS_INTERVAL_S", 0.01)
     monkeypatch.setattr(entry_monitor, "PROBE_TIMEOUT_S", 0.01)
     async with serve_scripts(entry_count=1) as entries, AsyncClient(entries.urls) as client:
         entries.host_states = dict.fromkeys(entries.sites, "freeze")
@@ -53,7 +53,7 @@ async def test_calls_to_the_only_entry_node_time_out_if_it_is_frozen(monkeypatch
 @pytest.mark.extended
 async def test_generation_has_no_timeout_while_its_node_answers_probes(monkeypatch):
     monkeypatch.setattr(http_call, "CALL_TIMEOUT_S", 4)
-    monkeypatch.setattr(http_call, "LIVENESS_INTERVAL_S", 0.25)
+    monkeypatch.setattr(liveness, "LIVENESS_INTERVAL_S", 0.25)
     async with serve_scripts(["wait", b"answer"], entry_count=1) as entries:
         generation = asyncio.create_task(generate_answer(entries.urls, resume_timeout_s=0))
         await wait_until(lambda: entries.probe_count >= 18, timeout_s=20)

@@ -33,7 +33,7 @@ from stagewire.api.rendering import create_format, describe_request, find_last_e
 from stagewire.api.sse import DIGEST_HEADER, FAILURE_SEQUENCE_NUMBER, parse_index, read_last_event_id
 from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, wait_for_outcome, wait_for_priority
 from stagewire.api.submission import create_record
-from stagewire.entry.errors import EntryError
+from stagewire.entry.errors import EntryError, OverloadedError
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.requests.request_state import RequestState
 
@@ -131,7 +131,7 @@ class GenerationRoutes:
                 parsed, record = await self._parse_body(
                     caller, endpoint, request_id, bool(idempotency_key), body, is_resume
                 )
-            except ApiError:
+            except (ApiError, OverloadedError):
                 # A body that was accepted may be refused later: by another release, or for a deleted item.
                 if not idempotency_key or not await self._service.has_request(request_id):
                     raise

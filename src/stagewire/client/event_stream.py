@@ -1,6 +1,7 @@
 """One request's events, each delivered once and in order, across any number of connections."""
 
 import asyncio
+import contextlib
 import time
 from collections import deque
 from collections.abc import Mapping
@@ -16,10 +17,11 @@ from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, Health
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, release_frames
 from stagewire.client.errors import ClientError, StatusError, UnreachableError
 from stagewire.client.events import EventOrder, EventParser, ServerEvent
+from stagewire.client.liveness import renew_timeout
 from stagewire.client.retry import RetrySchedule
 
 # An entry node sends a keep-alive every 5 s, so this timeout finds a single dead connection to a live node.
-_STREAM_TIMEOUT = aiohttp.ClientTimeout(total=None, sock_connect=5, sock_read=12)
+READ_TIMEOUT_S = 12.0
 
 
 class ConnectionRecord(msgspec.Struct, omit_defaults=True):
@@ -37,6 +39,10 @@ class _Connection:
     parser: EventParser = field(default_factory=EventParser)
     unread_chunk: bytes = b""
     has_events: bool = False
+
+    async def read_chunk(self) -> bytes:
+        async with asyncio.timeout(READ_TIMEOUT_S):
+            return await self.response.content.readany()
 
 
 class EventStream:
@@ -114,7 +120,7 @@ class EventStream:
 
     async def _read_chunk(self, connection: _Connection) -> list[ServerEvent]:
         try:
-            chunk, connection.unread_chunk = connection.unread_chunk or await connection.response.content.readany(), b""
+            chunk, connection.unread_chunk = connection.unread_chunk or await connection.read_chunk(), b""
             connection.record.is_truncated = not chunk
         except CONNECTION_ERRORS as error:
             release_frames(error)
@@ -147,13 +153,18 @@ class EventStream:
             headers["Last-Event-ID"] = str(self.last_event_id)
             if digest := self.response_headers.get(DIGEST_HEADER):
                 headers[DIGEST_HEADER] = digest
-        async with asyncio.timeout(2 * CALL_TIMEOUT_S):  # `sock_read` starts only after the upload.
+        timeout = asyncio.timeout(READ_TIMEOUT_S)
+        # No keep-alive precedes the 200, and a new prompt may queue for the parser and the schema compiler.
+        renewal = (
+            contextlib.nullcontext() if body is None else renew_timeout(self._pool, entry, timeout, READ_TIMEOUT_S)
+        )
+        async with asyncio.timeout(2 * CALL_TIMEOUT_S), timeout, renewal:
             response = await self._pool.session.request(
-                "GET" if body is None else "POST", entry.url + path, data=body, headers=headers, timeout=_STREAM_TIMEOUT
+                "GET" if body is None else "POST", entry.url + path, data=body, headers=headers
             )
         self._pool.stream_responses.add(response)
         if response.status != 200:
-            async with response:
+            async with response, asyncio.timeout(READ_TIMEOUT_S):
                 if response.status == 404 and self.connections:
                     self.not_found_times[entry.url] = time.time()
                     is_certain = ERASED_HEADER in response.headers or len(self.not_found_times) == len(
@@ -209,7 +220,7 @@ class EventStream:
     async def _open_hedge(self, entry: Entry) -> _Connection:
         connection = await self._open_connection(entry)
         try:
-            connection.unread_chunk = await connection.response.content.readany()
+            connection.unread_chunk = await connection.read_chunk()
         finally:
             if not connection.unread_chunk:
                 connection.response.close()

@@ -4,18 +4,16 @@ import asyncio
 import contextlib
 from collections.abc import Iterator, Mapping
 from pathlib import PurePosixPath
-from time import monotonic
 
 import aiohttp
 import msgspec
 
 from stagewire.api.errors import ERASED_HEADER
-from stagewire.client.entry_monitor import Entry, Health
+from stagewire.client.entry_monitor import Entry
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, HttpResponse
 from stagewire.client.errors import StatusError, UnreachableError
+from stagewire.client.liveness import renew_timeout
 from stagewire.client.retry import RetrySchedule
-
-LIVENESS_INTERVAL_S = 1.0  # Between the probes of a node that is generating an answer.
 
 
 class HttpCall:
@@ -54,10 +52,11 @@ class HttpCall:
 
     async def _send_attempt(self, entry: Entry) -> HttpResponse:
         timeout = asyncio.timeout(self._timeout_s)
-        watchdog = asyncio.create_task(self._extend_timeout(entry, timeout))
+        renewal = renew_timeout(self._pool, entry, timeout, self._timeout_s, self._record_liveness)
         try:
             async with (
                 timeout,
+                renewal if self._is_generation else contextlib.nullcontext(),
                 self._pool.session.request(
                     self._method,
                     entry.url + self._path,
@@ -69,7 +68,6 @@ class HttpCall:
                 with self._detect_interruption():
                     content = await response.read()
         finally:
-            watchdog.cancel()
             self._has_timed_out |= timeout.expired()
         if response.status < 400:
             return HttpResponse(response.status, response.headers, content)
@@ -97,16 +95,9 @@ class HttpCall:
             self._is_interrupted = True
             raise
 
-    async def _extend_timeout(self, entry: Entry, timeout: asyncio.Timeout) -> None:
-        """A generation may take any time, as long as its node answers probes."""
-        while self._is_generation:
-            await asyncio.sleep(LIVENESS_INTERVAL_S)
-            if monotonic() - entry.probed_at >= LIVENESS_INTERVAL_S and not self._pool.is_closed:
-                await asyncio.wait([self._pool.monitor.start_probe(entry)])
-            if entry.health != Health.UNREACHABLE and not timeout.expired():
-                timeout.reschedule(asyncio.get_running_loop().time() + self._timeout_s)
-                self._retries.record_success()
-                self._has_timed_out = False
+    def _record_liveness(self) -> None:
+        self._retries.record_success()
+        self._has_timed_out = False
 
 
 def _create_deletion_response(route: PurePosixPath) -> HttpResponse:

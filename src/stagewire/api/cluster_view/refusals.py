@@ -6,6 +6,7 @@ from stagewire.api.body_reader import BUDGET_MESSAGE
 from stagewire.api.cluster_view.activity import PROMPT_WINDOW_S
 from stagewire.api.cluster_view.phrases import format_count
 from stagewire.api.cluster_view.snapshot import ClusterSnapshot, Problem, Severity
+from stagewire.api.compilation_queue import QUEUE_MESSAGE
 
 WARNING_SHARE = 0.05  # Of all prompts.
 MAJORITY_SHARE = 0.5
@@ -26,6 +27,8 @@ def find_refusal_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
         remedy = "Add pipelines, or send fewer prompts at once."
         if snapshot.refusal_reason == BUDGET_MESSAGE:
             remedy = "Add entry nodes, or upload fewer large bodies at once."
+        elif snapshot.refusal_reason == QUEUE_MESSAGE:
+            remedy = "Add entry nodes, or send fewer distinct schemas at once."
         elif limit := snapshot.config.entry.max_streams_per_pipeline:
             remedy += f" entry.max_streams_per_pipeline = {limit} also limits the streams."
         yield Problem(severity, f"Overloaded. {describe_share(counts.overloaded)}{cause}.", remedy)
