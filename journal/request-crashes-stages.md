@@ -12,4 +12,9 @@
 - **Cost:** A stream that loses two pipelines between two tokens, each after it was opened there, pauses for 4 s.
 - **Rejected:** Counting every loss without a token. A long prompt would fail after a few ordinary losses, and so would
   a stream that tries several pipelines of a lost site.
-- **What remains:** Such a request still ends four processes, or five if its entry node dies meanwhile.
+- **What remains:** Such a request still ends four processes, or five if its entry node dies meanwhile. With up to four
+  pipelines, that can be all of them: `test_request_that_crashes_stages_leaves_one_pipeline_intact` (xfail).
+- **Also rejected:** Withholding the last usable pipeline. After two confirmed crashes, that saved one of three or four
+  pipelines, and after three, one of four. Each rule also stalled an ordinary prompt that had lost the other pipelines
+  (`test_prompt_that_lost_all_other_pipelines_at_one_position_runs_on_the_last`), because the entry node observes the same
+  events in both cases. With two pipelines, the retry that ends the last one is every request's first failover.

@@ -27,7 +27,7 @@ def restart_stage(cluster, stage, delay_s):
     cluster.world.call_later(delay_s, lambda: cluster.start_stage(stage.stage_index, stage.pipeline))
 
 
-def crash_at_position(cluster, monkeypatch, stage_index, fatal_position):
+def crash_at_position(cluster, monkeypatch, stage_index, fatal_position, restart_delay_s=2, pipelines=None):
     """Restart each stage of `stage_index` that computes that position of a fatal prompt. Return the list of those."""
     crashed_stages = []
 
@@ -38,9 +38,10 @@ def crash_at_position(cluster, monkeypatch, stage_index, fatal_position):
             for sequence, (_, position, count, _) in zip(work.sequences, work.batch.segments, strict=True)
         )
         for stage in cluster.stages if is_fatal else ():
-            if stage.node.stage.worker.device is device and stage.stage_index == stage_index:
+            is_affected = stage.stage_index == stage_index and (pipelines is None or stage.pipeline in pipelines)
+            if stage.node.stage.worker.device is device and is_affected:
                 crashed_stages.append(stage)
-                cluster.world.call_later(0.001, restart_stage, cluster, stage, 2)
+                cluster.world.call_later(0.001, restart_stage, cluster, stage, restart_delay_s)
                 return False
         return start_pass(device, forward_pass)
 
@@ -71,6 +72,42 @@ def test_request_that_crashes_stages_fails_alone(monkeypatch, pipeline_count, st
         start_streams(cluster, 3, max_tokens=60 + fatal_position // 2)
         verify_single_failure(cluster, cluster.submit_request([FATAL_TOKEN_ID] * 1000))
         assert len(crashed_stages) == MAX_CRASH_COUNT
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its four crashes break each of up to four pipelines")
+@pytest.mark.parametrize("pipeline_count", [2, 3, 4])
+def test_request_that_crashes_stages_leaves_one_pipeline_intact(monkeypatch, pipeline_count):
+    with SimulatedCluster(config=create_config(1)).start(pipeline_count) as cluster:
+        crashed_stages = crash_at_position(cluster, monkeypatch, 0, 0, restart_delay_s=40)
+        cluster.submit_request([FATAL_TOKEN_ID])
+        cluster.world.run_for(35)
+        assert len({stage.pipeline for stage in crashed_stages}) < pipeline_count
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("pipeline_count", [2, 3, 4])
+def test_prompt_that_lost_all_other_pipelines_at_one_position_runs_on_the_last(pipeline_count):
+    with SimulatedCluster(config=create_config(1, 2)).start(pipeline_count) as cluster:
+        cluster.submit_request(range(500), SamplingParams(max_tokens=4))
+        for index in range(pipeline_count - 1):
+            cluster.wait_until(lambda index=index: len(cluster.world.get_events("attempt_started")) > index)
+            cluster.world.run_for(0.1)
+            cluster.find_holder(cluster.world.get_events("attempt_started")[-1]["pipeline"], 0).process.kill()
+        cluster.verify_completion(10)
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("seed", range(4))
+def test_two_machines_that_crash_at_every_pass_fail_no_request(monkeypatch, seed):
+    with SimulatedCluster(seed, config=create_config(1)).start(2) as cluster:
+        crashed_stages = crash_at_position(cluster, monkeypatch, 0, 0, restart_delay_s=0.1, pipelines=(0, 1))
+        client = cluster.submit_request([FATAL_TOKEN_ID])
+        cluster.wait_until(lambda: len(crashed_stages) == 2)
+        cluster.start_stage(0, 2)
+        cluster.wait_until(lambda: cluster.is_ready(3), 3)
+        cluster.wait_until(lambda: client.is_finished)
+        assert client.stream.outcome == "completed"
 
 
 @pytest.mark.extended

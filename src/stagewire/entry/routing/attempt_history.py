@@ -31,6 +31,7 @@ class PipelineLoss(NamedTuple):
     location: Location
     positions: PositionRange
     lost_at: float
+    pipeline: int
 
 
 @dataclass(slots=True)
@@ -40,6 +41,7 @@ class AttemptHistory:
     failures: RecurringFault = field(default_factory=RecurringFault)  # Of forward passes.
     crashes: RecurringFault = field(default_factory=RecurringFault)
     losses: list[PipelineLoss] = field(default_factory=list)  # These may yet prove to be crashes.
+    crashed_pipelines: set[int] = field(default_factory=set)
 
     @classmethod
     def from_summary(cls, summary: AttemptSummary | None, token_count: int) -> Self:
@@ -64,6 +66,10 @@ class AttemptHistory:
         """Whether the next attempt must wait for `confirm_crashes`, because a retry is faster than a detection."""
         return bool(self.losses) and self.may_crash_stage
 
+    def should_avoid_pipeline(self, pipeline: int) -> bool:
+        """The attempt that can end the request must rule out machines that crash again after each restart."""
+        return self.crashes.fault_count >= MAX_CRASH_COUNT - 1 and pipeline in self.crashed_pipelines
+
     def confirm_crashes(self, membership: Membership, now: float) -> None:
         """A request ends one process. If no member or several have gone, the cause was a link, a site or a host."""
         while self.losses and now - self.losses[0].lost_at >= CRASH_DETECTION_TIME_S:
@@ -73,3 +79,4 @@ class AttemptHistory:
             ]
             if statuses.count(MemberStatus.SUSPECT) + statuses.count(MemberStatus.DEAD) == 1:
                 self.crashes = self.crashes.add_fault(loss.positions)
+                self.crashed_pipelines.add(loss.pipeline)

@@ -305,10 +305,15 @@ class Stream:
         elif len(self.failed_views) >= MAX_SCATTERED_FAILURE_COUNT:
             self.fail("generation_failed", f"{len(self.failed_views)} attempts failed, the last with reason {reason}")
 
+    def count_failures(self, view: PipelineView) -> int:
+        """The next attempt prefers the pipelines with the lowest count."""
+        return self.failed_views.count(view) + self.history.should_avoid_pipeline(view.status.pipeline)
+
     def record_loss(self, attempt: Attempt, now: float) -> None:
         """Call it before `attempt` is closed because its pipeline broke."""
         if attempt.start_position is not None:
-            self.history.losses.append(PipelineLoss(attempt.view.location, attempt.estimate_running_positions(), now))
+            view, positions = attempt.view, attempt.estimate_running_positions()
+            self.history.losses.append(PipelineLoss(view.location, positions, now, view.status.pipeline))
 
     def check_crashes(self, membership: Membership, now: float) -> None:
         self.history.confirm_crashes(membership, now)
