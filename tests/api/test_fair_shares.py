@@ -47,3 +47,8 @@ def test_entry_nodes_exchange_their_stream_counts():
         cluster.world.run_for(1.5)
         shares = cluster.entries[1].node.dispatcher.stream_shares.compute_shares(clients[0].record, 3, 3)
         assert (shares.key_count, shares.user_count, shares.known_fraction) == (3, 2, 1)
+
+
+async def test_api_server_gives_admission_the_stream_counts_of_its_peers(api):
+    api.context.exchange.register_topic().get_peer_reports = lambda: {"peer": ["report"]}
+    assert list(api.context.dispatcher.stream_shares.list_peer_reports()) == [["report"]]

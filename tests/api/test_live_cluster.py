@@ -18,6 +18,7 @@ import openai
 import pytest
 
 from stagewire.api.api_keys import generate_api_key
+from stagewire.api.cluster_view.size_file import SizeFile
 from stagewire.launcher.local_cluster import LocalCluster
 from tests.support.http_api import API_KEY, CONFIG, OTHER_API_KEY, compute_reference_text, create_cluster, run_proxy
 
@@ -262,3 +263,7 @@ def test_crash_resets_an_http_1_0_stream():
             cluster.entries[0].process.kill()
             with pytest.raises(ConnectionResetError):
                 stream.read()
+
+
+def test_entry_node_saves_the_cluster_size_in_its_data_directory(cluster):
+    cluster.wait_until(SizeFile(cluster.entries[0].spec.data_directory).load_size, "the size file", 60)

@@ -1,6 +1,7 @@
 """A long answer is parsed over several iterations of the event loop, with the same result."""
 
 import asyncio
+from unittest.mock import ANY, AsyncMock
 
 import pytest
 
@@ -24,3 +25,12 @@ async def test_slices_yield_to_the_event_loop_and_change_no_output(monkeypatch, 
     await task
     expected, state.logprobs = create_format(state).build_result(), []  # None of them is left to decode.
     assert prepared.build_result() == expected
+
+
+@pytest.mark.parametrize(("route", "expected_count"), [("/v1/responses/{}", 8), ("/v1/requests/{}/stream", 5)])
+async def test_reads_and_resumes_parse_earlier_tokens_in_the_queue(api, monkeypatch, route, expected_count):
+    body = {"input": "Hi", "max_output_tokens": 8, "ignore_eos": True}
+    request_id = (await api.session.post("/v1/responses", json=body)).headers["X-Request-Id"]
+    monkeypatch.setattr(render_queue.RenderQueue, "prepare_tokens", prepare_tokens := AsyncMock())
+    assert (await api.session.get(route.format(request_id), headers={"Last-Event-ID": "4"})).status == 200
+    prepare_tokens.assert_awaited_once_with(ANY, expected_count)
