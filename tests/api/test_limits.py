@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gzip
+import http.client
 import io
 import json
 import socket
@@ -103,6 +104,9 @@ def test_status_shows_the_refusals_by_the_body_budget():
             lambda: cluster.fetch_json(entry, "/v1/cluster")["activity"]["prompts"]["overloaded"], "a 429"
         )
         output = run_command("status", "--entries", entry.url, STAGEWIRE_API_KEY=API_KEY).stdout
+        with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+            connection.request("GET", "/metrics", headers={"Authorization": f"Bearer {API_KEY}"})
+            assert b"stagewire_requests_overloaded_total 1.0" in connection.getresponse().read().splitlines()
     assert all(text in output for text in ("(1 of 1 prompt)", "Concurrent request bodies", "Add entry nodes"))
 
 

@@ -8,6 +8,8 @@ from stagewire.pipeline.summary import PipelineSummary
 # Tags of the member record.
 URL_TAG = "url"  # Of an entry node's HTTP API.
 CERTIFICATE_EXPIRY_TAG = "certificate_expiry"  # Unix seconds.
+CERTIFICATE_START_TAG = "certificate_start"
+AUTHORITY_EXPIRY_TAG = "authority_expiry"  # Only if it precedes `CERTIFICATE_EXPIRY_TAG`.
 FAILED_RELOADS_TAG = "failed_reloads"  # The secrets whose last reload failed, separated by spaces.
 
 MAX_LISTED_PIPELINES = 8

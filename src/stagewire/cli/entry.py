@@ -9,7 +9,7 @@ from stagewire.api.api_keys import API_KEYS_VARIABLE, load_api_keys
 from stagewire.api.authentication import Authenticator
 from stagewire.api.certificate import ServerCertificate
 from stagewire.api.context import ApiContext
-from stagewire.api.health import CERTIFICATE_EXPIRY_TAG, URL_TAG, publish_tag
+from stagewire.api.health import URL_TAG, publish_tag
 from stagewire.api.server import check_http_address, serve_api
 from stagewire.api.sockets import open_listening_socket
 from stagewire.cli.node_lifecycle import run_node_process, serve_until_stopped, start_node
@@ -58,7 +58,7 @@ def run_entry(arguments: list[str]) -> None:
             if _may_have_ip_version(host, http_ip.version):  # A wildcard serves only its own address family.
                 publish_tag(node.membership, URL_TAG, url)
             if certificate is not None:
-                publish_tag(node.membership, CERTIFICATE_EXPIRY_TAG, str(certificate.expires_at))
+                certificate.publish_validity(node.membership)
             return await serve_until_stopped(node, url=url)
 
     gc.set_threshold(GC_THRESHOLD)
@@ -114,7 +114,7 @@ def _reload_secrets(node: EntryNode, authenticator: Authenticator, certificate: 
     if certificate is not None:
         try:
             certificate.load_files()
-            publish_tag(node.membership, CERTIFICATE_EXPIRY_TAG, str(certificate.expires_at))
+            certificate.publish_validity(node.membership)
             log.write_event("tls_certificate_reloaded")
         except UsageError as error:
             log.write_event("tls_certificate_reload_failed", detail=str(error))

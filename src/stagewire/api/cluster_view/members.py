@@ -6,7 +6,14 @@ from typing import Literal
 import msgspec
 
 from stagewire import VERSION_TAG
-from stagewire.api.health import CERTIFICATE_EXPIRY_TAG, FAILED_RELOADS_TAG, URL_TAG, explain_health_reason
+from stagewire.api.health import (
+    AUTHORITY_EXPIRY_TAG,
+    CERTIFICATE_EXPIRY_TAG,
+    CERTIFICATE_START_TAG,
+    FAILED_RELOADS_TAG,
+    URL_TAG,
+    explain_health_reason,
+)
 from stagewire.membership.records import MemberRecord, MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.placement.advertisement import Advertisement, parse_advertisement
@@ -38,6 +45,8 @@ class MemberView(msgspec.Struct):
     description: str
     url: str | None = None  # Of an entry node's HTTP API.
     certificate_expires_at: int | None = None  # Unix seconds.
+    certificate_starts_at: int | None = None
+    authority_expires_at: int | None = None  # Of a higher certificate in its chain, if that expires earlier.
     failed_reloads: list[str] = []  # The secrets whose file the node refused at its last SIGHUP.
 
     @property
@@ -70,9 +79,15 @@ def describe_member(
             or _find_condition(record, advertisement, served_digests)
         ),
         url=record.tags.get(URL_TAG),
-        certificate_expires_at=int(expiry) if (expiry := record.tags.get(CERTIFICATE_EXPIRY_TAG)) else None,
+        certificate_expires_at=_parse_time_tag(record, CERTIFICATE_EXPIRY_TAG),
+        certificate_starts_at=_parse_time_tag(record, CERTIFICATE_START_TAG),
+        authority_expires_at=_parse_time_tag(record, AUTHORITY_EXPIRY_TAG),
         failed_reloads=record.tags.get(FAILED_RELOADS_TAG, "").split(),
     )
+
+
+def _parse_time_tag(record: MemberRecord, name: str) -> int | None:
+    return int(record.tags[name]) if name in record.tags else None
 
 
 def find_entry_condition(health_reason: str | None, local_health_reason: str | None) -> Condition | None:

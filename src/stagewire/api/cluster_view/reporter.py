@@ -147,9 +147,10 @@ class ClusterReporter(Collector):
         view = self.describe_cluster()
         expected_count = view.totals.expected_pipelines
         severities = Counter(problem.severity for problem in view.problems)
-        limited_count = self.sampler.prompt_totals.limited
+        prompts = self.sampler.prompt_totals
         return [
-            CounterMetricFamily(METRIC_PREFIX + "requests_limited", "Refusals by an API key's limit", limited_count),
+            CounterMetricFamily(METRIC_PREFIX + "requests_limited", "Refusals by an API key's limit", prompts.limited),
+            CounterMetricFamily(METRIC_PREFIX + "requests_overloaded", "Refusals by overload", prompts.overloaded),
             GaugeMetricFamily(METRIC_PREFIX + "pipelines_expected", "Pipelines before any crash", expected_count),
             _build_gauge("cluster_stage_nodes", "Stage nodes by state", "state", view.totals.stage_nodes),
             _build_gauge("cluster_problems", "Problems", "severity", {name: severities[name] for name in SEVERITIES}),

@@ -33,9 +33,7 @@ MAX_RECENT_FAILOVERS = 4096
 class AttemptTable:
     def __init__(self, actor: Actor, router: Router, config: EntryConfig) -> None:
         self.attempts: dict[str, Attempt] = {}
-        self.counters: Counter[str] = Counter(
-            attempts_total=0, failovers_total=0, hedges_total=0, requests_overloaded_total=0
-        )
+        self.counters: Counter[str] = Counter(attempts_total=0, failovers_total=0, hedges_total=0)
         self.recent_failovers: deque[dict[str, object]] = deque(maxlen=MAX_RECENT_FAILOVERS)
         self._actor = actor
         self._router = router

@@ -8,7 +8,6 @@ from typing import Any
 from stagewire.actor import Actor, ActorAddress, ActorSystem
 from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.routing.admission import AdmissionController
 from stagewire.entry.routing.attempts import CREDIT_TOKENS, AttemptTable
@@ -95,9 +94,6 @@ class Dispatcher(Actor):
             if stream.attempt is None and not was_admitted:
                 self._check_outage(record, entry_count)
             self._reserved_streams[record.request_id] = stream
-        except OverloadedError:
-            self._table.counters["requests_overloaded_total"] += 1
-            raise
         finally:
             self._clock.call_soon(self._finish_reservation, stream)
 
