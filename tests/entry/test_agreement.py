@@ -3,6 +3,7 @@
 from contextlib import suppress
 
 import pytest
+from msgspec.structs import replace
 
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.requests.request_state import RequestState
@@ -156,6 +157,24 @@ def test_one_id_that_ends_on_two_nodes_before_its_acceptance_is_counted_once():
                 cluster.world.run_for(0.0001 * index)
             cluster.world.run_for(1)
         assert len(cluster.world.get_events("request_finished")) == 12
+
+
+def test_failure_that_becomes_final_after_its_driver_has_released_the_request_is_counted():
+    with EntryCluster().start() as cluster:
+        entry = cluster.entries[0]
+        cluster.accept_request(entry, "request", max_tokens=400)
+        actor = entry.node.service.actor
+        driver = actor.driver_table.drivers["request"]
+
+        def withdraw_failure():
+            driver.handle_error("stage_unavailable", "no pipeline")
+            copy = replace(driver.build_copy(), outcome=driver.outcome)
+            driver.withdraw_request()
+            actor.replicator.replicate_in_background(copy)
+
+        entry.process.run(withdraw_failure)
+        cluster.world.run_for(1)
+        assert [event["status"] for event in cluster.world.get_events("request_finished")] == ["failed"]
 
 
 def test_cancel_that_races_with_a_completion_over_relay_links_is_counted_once():

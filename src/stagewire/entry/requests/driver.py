@@ -400,5 +400,7 @@ class Driver:
             self._table.replicator.replicate_in_background(merge_copies(copy, own_copy))
         state.set_outcome(outcome)
 
-    def _report_request(self, copy: RequestCopy) -> None:
+    def _report_request(self, outcome: Outcome) -> None:
+        if self.state.outcome is None:  # Another node completed the decision after this one had released the request.
+            self.state.set_outcome(outcome)
         self._table.finish_reporter.report_request(self.state, self._first_token_at)

@@ -17,19 +17,19 @@ class FinishReporter:
         self.subscribers: list[Callable[[RequestState], None]] = []
         self._log = environment.log
         self._random = environment.random
-        self._callbacks: dict[str, dict[int, Callable[[RequestCopy], None]]] = {}  # By request id and outcome id.
+        self._callbacks: dict[str, dict[int, Callable[[], None]]] = {}  # By request id and outcome id.
 
-    def register_outcome(self, request_id: str, outcome: Outcome, report: Callable[[RequestCopy], None]) -> Outcome:
+    def register_outcome(self, request_id: str, outcome: Outcome, report: Callable[[Outcome], None]) -> Outcome:
         """Return `outcome` with an id. `report` runs once if that outcome becomes final, whichever node decides it."""
         outcome = replace(outcome, outcome_id=self._random.getrandbits(63))
-        self._callbacks.setdefault(request_id, {})[outcome.outcome_id] = report
+        self._callbacks.setdefault(request_id, {})[outcome.outcome_id] = lambda: report(outcome)
         if len(self._callbacks) > MAX_UNDECIDED_COUNT:
             del self._callbacks[next(iter(self._callbacks))]
         return outcome
 
     def handle_copy(self, copy: RequestCopy) -> None:
         if copy.outcome and (report := self._callbacks.pop(copy.request_id, {}).get(copy.outcome.outcome_id)):
-            report(copy)
+            report()
 
     def report_request(self, state: RequestState, first_token_at: float | None = None) -> None:
         """`first_token_at` is in Unix seconds, and None unless this node received the first token."""
