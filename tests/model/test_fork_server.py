@@ -39,6 +39,11 @@ def test_crash_or_exceeded_limit_aborts_only_its_job(server, job):
     assert server.run_job(b"6 * 7") == b" 42"
 
 
+def test_killed_job_is_not_blamed(server):
+    with pytest.raises(ChildProcessError):
+        server.run_job(b"os.kill(os.getpid(), 9)")
+
+
 def test_job_does_not_wait_for_another(server, tmp_path):
     os.mkfifo(path := tmp_path / "fifo")
     with ThreadPoolExecutor(1) as executor:
@@ -50,13 +55,13 @@ def test_job_does_not_wait_for_another(server, tmp_path):
 
 
 def test_killed_server_is_replaced(server):
-    os.kill(server_id := int(server.run_job(b"os.getppid()")), signal.SIGKILL)
+    os.kill(server_id := int(server.run_job(b"os.getpgrp()")), signal.SIGKILL)
     os.waitid(os.P_PID, server_id, os.WEXITED | os.WNOWAIT)
-    assert int(server.run_job(b"os.getppid()")) != server_id
+    assert int(server.run_job(b"os.getpgrp()")) != server_id
 
 
 def test_frozen_server_times_out_and_is_replaced(server, monkeypatch):
-    os.kill(server_id := int(server.run_job(b"os.getppid()")), signal.SIGSTOP)
+    os.kill(server_id := int(server.run_job(b"os.getpgrp()")), signal.SIGSTOP)
     os.waitid(os.P_PID, server_id, os.WSTOPPED)
     with monkeypatch.context() as patch, pytest.raises(TimeoutError):
         patch.setattr(fork_server, "_SOCKET_TIMEOUT_S", 0.05)

@@ -23,7 +23,7 @@ MAX_MEMORY_MIB = 512  # Of address space, beyond the server's.
 STACK_BYTES = 32 * 2**20
 _SOCKET_TIMEOUT_S = 60.0  # For a process that is frozen or starved.
 _NICENESS = 5
-_STARTED = b"+"  # Precedes a result. It distinguishes a job that ended its process from one that never ran.
+_END = b"\0"  # Follows a result, or stands alone if the job ended its own process.
 
 
 class JobAbortedError(Exception):
@@ -78,9 +78,9 @@ class _ServerProcess:
             except TimeoutError:
                 self._stop()
                 raise
-        if not reply:
-            raise ChildProcessError("the child process did not start")
-        return reply.removeprefix(_STARTED)
+        if not reply.endswith(_END):
+            raise ChildProcessError("the child process did not start, or was killed")
+        return reply.removesuffix(_END)
 
 
 def _stop_server(process: subprocess.Popen[bytes], control_socket: socket.socket) -> None:
@@ -104,13 +104,22 @@ def serve_jobs(create_handler: Callable[[bytes], Callable[[bytes], bytes]]) -> N
         with socket.socket(fileno=descriptors[0]) as connection:
             if handle_job is None:
                 handle_job = create_handler(_read_message(connection))
-                connection.sendall(_STARTED)
+                connection.sendall(_END)
             elif os.fork() == 0:
                 try:
                     control_socket.close()
-                    _run_limited_job(handle_job, connection)
+                    _supervise_job(handle_job, connection)
                 finally:
                     os._exit(0)
+
+
+def _supervise_job(handle_job: Callable[[bytes], bytes], connection: socket.socket) -> None:
+    """Returns in both processes. No limit sends SIGKILL, so that signal is not the job's fault."""
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    if (process_id := os.fork()) == 0:
+        _run_limited_job(handle_job, connection)
+    elif os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]) != -signal.SIGKILL:
+        connection.sendall(_END)
 
 
 def _run_limited_job(handle_job: Callable[[bytes], bytes], connection: socket.socket) -> None:
@@ -119,10 +128,9 @@ def _run_limited_job(handle_job: Callable[[bytes], bytes], connection: socket.so
     limits = {resource.RLIMIT_CORE: 0, resource.RLIMIT_CPU: MAX_CPU_TIME_S, resource.RLIMIT_AS: max_bytes}
     for name, limit in limits.items():
         with contextlib.suppress(ValueError):  # The inherited limit is lower.
-            resource.setrlimit(name, (limit, limit))
+            resource.setrlimit(name, (limit, resource.getrlimit(name)[1]))
     with contextlib.suppress(OSError):  # If the machine runs out of memory, the kernel ends this process first.
         Path("/proc/self/oom_score_adj").write_text("1000")
     os.nice(_NICENESS)
     threading.stack_size(STACK_BYTES)  # The main thread's depends on `ulimit -s`.
-    connection.sendall(_STARTED)
     connection.sendall(ThreadPoolExecutor(1).submit(handle_job, job).result())

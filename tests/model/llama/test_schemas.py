@@ -15,6 +15,7 @@ from stagewire.api.errors import ApiError
 from stagewire.model.interface import SamplingParams
 
 tiny_models = pytest.importorskip("tests.support.tiny_models")
+create_matcher = pytest.importorskip("stagewire.model.llama.matcher").create_matcher
 
 STRING, INTEGER = {"type": "string"}, {"type": "integer"}
 WEATHER = {"type": "object", "properties": {"unit": STRING, "city": STRING}, "required": ["city"]}
@@ -94,7 +95,7 @@ def create_wide_schema(count, is_required):
         ({"exclusiveMinimum": 0}, ["1e-05", "0.10", "25E-7"], ["0", "-0.0", "0e5", "-1e-05"]),
         ({"minimum": 1, "exclusiveMinimum": True}, ["1.01"], ["1.0"]),
         ({"multipleOf": 0.25}, ["1.5", "2.0", "1.750", "1.75e1"], ["1.1", "1.25e-1"]),
-        (INTEGER, ["18.0", "1e6", "-" + "9" * 40], ["1.5", "1e-1", "9" * 41, "9e308"]),
+        (INTEGER, ["18", "1e6", "-" + "9" * 40], ["18.0", "1.5", "1e-1", "9" * 41, "9e308"]),
         ({"type": "number"}, ["0." + "3" * 40], ["0." + "3" * 41, "1e1000"]),
         ({**INTEGER, "nullable": True}, ["null", "18"], ['"18"']),
         ({"allOf": [{"$ref": "#/$defs/a"}], "nullable": True, "$defs": {"a": {"enum": [1]}}}, ["null", "1"], ["2"]),
@@ -212,6 +213,19 @@ def test_many_tools_with_ranges_and_nested_objects_are_accepted(model):
     assert is_copied(model, parse_schema(model, schema), '{"o399": {"k399": ""}}')
 
 
+@pytest.mark.parametrize("text", ["18.0", "18.5"])
+def test_integer_that_the_model_would_write_with_a_point_keeps_its_digits(model, text):
+    matcher = create_matcher(model.sampler._tokenizer, parse_schema(model, INTEGER).sampling.grammar)
+    assert matcher.try_consume_tokens(model.encoder.encode(text, add_special_tokens=False).ids) == 2
+    assert matcher.is_accepting()
+
+
+@pytest.mark.xfail(strict=True, reason="a number above its maximum is continued with a negative exponent")
+def test_number_above_its_maximum_is_masked_at_its_first_digit(model):
+    request = parse_schema(model, {"type": "number", "minimum": 0, "maximum": 1})
+    assert model.generate(request, "8", max_tokens=1).text != "8"
+
+
 KEYS = st.sampled_from(["a", "ab", "é/", ""])
 TEXTS = st.text('ab1/"\\\n\x7fé波😀', max_size=3)
 NUMBERS = st.integers(-12, 12) | st.sampled_from([0.5, -0.25, 1.5, 2.0, 2**-16, 100, 1e20])
@@ -274,7 +288,8 @@ def spell_value(value, generator):
         return '"' + "".join(generator.choice(list_character_spellings(character)) for character in value) + '"'
     if value is None or isinstance(value, bool):
         return json.dumps(value)
-    return generator.choice(list_number_spellings(Decimal(repr(value))))
+    spellings = list_number_spellings(Decimal(repr(value)).normalize())
+    return generator.choice([text for text in spellings if value % 1 or "." not in text])  # `integer` has no point.
 
 
 def list_character_spellings(character):

@@ -157,7 +157,7 @@ class SchemaCompiler:
         numbers, values = self._numbers, self._intersect_enums(branch, (int, float))
         if values == []:
             return None
-        parts = [numbers.define_number(), *([numbers.define_multiple(Decimal(1))] if is_integer else [])]
+        parts = [numbers.define_number(), *([numbers.define_integer()] if is_integer else [])]
         plain_count = len(parts)
         if values:
             parts.append(numbers.define_literals(map(_convert_number, values)))

@@ -33,6 +33,10 @@ class NumberTerminals:
     def define_number(self) -> str:
         return self._rules.define_terminal(_NUMBER)
 
+    def define_integer(self) -> str:
+        """It has no point: a model that prefers 9.5 would write 9.0, which clients decode as a float."""
+        return self._rules.define_terminal(f"{self.define_multiple(Decimal(1))} & /[^.]*/")
+
     def define_literals(self, values: Iterable[Decimal]) -> str:
         return self._rules.define_terminal(join_alternatives(map(self._format_literal, values)))
 
