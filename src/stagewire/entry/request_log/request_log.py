@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from stagewire.entry.request_log import log_schema, queries
-from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet, merge_store_sets
+from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet, merge_copies, merge_store_sets
 from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError
 from stagewire.entry.request_log.disk_timeout import DiskWatchdog
 from stagewire.entry.request_log.log_messages import ChangeCursor
@@ -220,9 +220,10 @@ class RequestLog:
         base_change_number = self._allocate_change_numbers(len(copies))
         arguments = copies, base_change_number, self._policy, self._clock.now()
         merged = await self._write(queries.write_copies, *arguments, is_erasure=uses_reserve)
-        for copy in merged:
+        for copy in copies:
             if copy.is_tombstone:
                 self.unwritten_tombstones.pop(copy.request_id, None)
+        for copy in merged:
             self.holder_sets[copy.holders] = base_change_number + len(copies)
             self.damaged_ids.pop(copy.request_id, None)
             self.has_erased_content |= copy.is_tombstone
@@ -329,7 +330,10 @@ class RequestLog:
 
     def _apply_unwritten_tombstones(self, copies: Sequence[RequestCopy]) -> list[RequestCopy]:
         tombstones = self.unwritten_tombstones
-        return [copy if copy.is_tombstone else tombstones.get(copy.request_id, copy) for copy in copies]
+        return [
+            merge_copies(tombstones[copy.request_id], copy) if copy.request_id in tombstones else copy
+            for copy in copies
+        ]
 
     async def _write_metadata(self, values: dict[str, object]) -> None:
         await self._write(

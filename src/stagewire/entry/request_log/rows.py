@@ -107,10 +107,9 @@ class Row(NamedTuple):
         # Only a wall clock has measured these ages, and that must erase no copy on another store.
         if age_s > policy.max_downtime_s or policy.is_dormant(self.written_at):
             return None
+        finished_at = max(copy.outcome.finished_at, _decode_header(self.record).created_at)  # Two clocks may differ.
         is_complete = policy.present_stores.issuperset(copy.holders)
-        return create_tombstone(
-            copy, "expired" if is_complete else "expired_with_absent_holder", copy.outcome.finished_at
-        )
+        return create_tombstone(copy, "expired" if is_complete else "expired_with_absent_holder", finished_at)
 
 
 def encode_row(change_number: int, copy: RequestCopy, now: float) -> Row:
