@@ -11,3 +11,5 @@
 - **Wrong guesses:** Downtime first did not age a tombstone, so a returning store could erase a new request that reused
   an expired key. A tester (a model) found that.
   Two testers also found that tombstones of 7 days could keep a disk full, so a full store now drops them early.
+  A tester then showed that a tombstone which only one store still had erased a new request with the same key. An
+  expiry's tombstone now supersedes no request that was created after it.

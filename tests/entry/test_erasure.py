@@ -266,3 +266,18 @@ async def test_full_store_drops_the_long_tombstones_of_expiries_early(tmp_path, 
         await log.delete_expired_requests()
         summaries, _, _ = await log.list_changes("a", 0)
         assert [f'"{reason}"' in summaries for reason in reasons] == [True, is_writable, is_writable]
+
+
+def test_expiry_tombstone_on_one_store_does_not_erase_a_later_request_with_its_id():
+    with EntryCluster().start() as cluster:
+        entry, _, remote = cluster.entries
+        tombstone = create_tombstone(create_copy("request", (remote.node.service.store_id,)), "expired", UNIX_TIME - 1)
+        remote.process.run_until_complete(remote.node.service.actor.log.write_copies([tombstone]))
+        cluster.network.add_conditions(LinkConditions(delay_s=0.2), remote.host)
+        record = replace(cluster.create_record("request"), created_at=UNIX_TIME)
+        entry.process.run_until_complete(entry.node.service.submit_request(record, is_idempotent=True))
+        cluster.world.run_for(8)
+        for other in cluster.entries:
+            cluster.verify_request(other, "request")
+        cluster.delete_request(entry, "request")
+        assert_erased(cluster)

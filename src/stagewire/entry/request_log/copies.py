@@ -169,9 +169,24 @@ def _get_latest_outcome(copy: RequestCopy) -> Outcome | None:
 
 
 def _get_merge_rank(copy: RequestCopy) -> tuple[float, ...]:
+    if copy.outcome and copy.is_tombstone:  # The one that erases more requests ranks higher.
+        return (
+            _TOMBSTONE_RANK,
+            copy.outcome.erasure_reason == "deleted",
+            copy.outcome.finished_at,
+            copy.outcome.outcome_id,
+            copy.age_s,
+        )
     if outcome := copy.outcome:
         return get_outcome_rank(outcome), -outcome.finished_at, outcome.outcome_id, len(copy.token_ids), copy.age_s
     return (0, *copy.proposal.ballot, -copy.proposal.outcome.finished_at) if copy.proposal else (-1,)
+
+
+def _is_reused_id(tombstone: RequestCopy, copy: RequestCopy) -> bool:
+    """Stores drop an expiry's tombstone at different times, so the others may have accepted a new request since."""
+    if copy.is_tombstone or tombstone.outcome is None or tombstone.outcome.erasure_reason == "deleted":
+        return False
+    return msgspec.msgpack.decode(copy.record, type=_RecordOwner).created_at > tombstone.outcome.finished_at
 
 
 def are_copies_conflicting(copy: RequestCopy, other: RequestCopy) -> bool:
@@ -192,6 +207,8 @@ def merge_copies(copy: RequestCopy, other: RequestCopy) -> RequestCopy:
     After a conflict, only an outcome or a proposal keeps tokens, and only its own.
     """
     winner = max(copy, other, key=_get_merge_rank)
+    if winner.is_tombstone and _is_reused_id(winner, later := other if winner is copy else copy):
+        return later
     holders = merge_store_sets(copy.holders, other.holders)
     recorded_on = merge_store_sets(copy.recorded_on, other.recorded_on)
     if winner.is_tombstone:  # The stores that recorded the request have not necessarily recorded its tombstone.
