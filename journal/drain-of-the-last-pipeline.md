@@ -13,6 +13,9 @@ way.
 advertising its drain, the node fetches the records of that pipeline's members, or of its successor, so at least one of
 two simultaneous drains sees the other.
 
+That first fix required a connection to each of those members. An independent tester (a model) showed that a drain then
+never ended if one was blocked. A node that it cannot call now counts as informed by gossip, 5 s after the drain began.
+
 **Tests.** tests/placement/test_drain.py.
 
 **Cost.** Two round trips for each drain. Under constant load and with no spare, `drain` on the last pipeline does not

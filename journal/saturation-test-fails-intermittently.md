@@ -16,5 +16,6 @@ only grows.
 messages, which ends an epoch. No run was made to confirm these causes.
 
 **Tests.** Both cases are expected to fail, not strictly. Their limits and workload are unchanged.
+Wrong text in a run whose streams all completed still fails them.
 
 **Cost.** A regression at this size no longer fails CI. The figures are printed.

@@ -40,6 +40,7 @@ def run_saturation(directory, pipeline_count, *arguments):
 
 @pytest.mark.xfail(
     strict=False,
+    raises=(AssertionError, pytest.fail.Exception),  # The second is a timeout.
     reason="with 480 stage processes on one saturated host, some runs exceed a limit, such as that of 35,000 sockets",
 )
 @pytest.mark.parametrize("core_count", [None, MIN_CORE_COUNT], ids=["all-cores", "16-cores"])
@@ -49,6 +50,8 @@ def test_480_unpinned_stages_complete_900_streams_and_create_no_work(tmp_path, c
     if get_core_count() == core_count:
         pytest.skip("the all-cores case covers this machine")
     figures = run_saturation(tmp_path, 60, "--entries", 8, "--cores", core_count or get_core_count())
+    if figures["completed_count"] == 900 and "output" in figures["verify"].split(","):
+        raise ValueError("a completed stream differs from the reference, which saturation does not explain")
     assert (figures["completed_count"], figures["verify"]) == (900, "pass")
     assert (figures["startup_false_death_count"], figures["false_death_count"]) == (0, 0)
     assert figures["planner_move_count"] == 0

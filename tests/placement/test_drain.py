@@ -41,3 +41,19 @@ def test_idle_stage_of_the_last_pipeline_serves_until_its_successor_has_loaded()
         cluster.submit_request()
         cluster.verify_completion(timeout_s=5)
         cluster.wait_until(lambda: get_name(spare) == (0, 1), 10)
+
+
+@pytest.mark.parametrize("is_other_draining", [False, True])
+def test_drain_relies_on_gossip_about_a_pipeline_that_it_cannot_connect_to(is_other_draining):
+    with open_cluster() as cluster:
+        clients = start_streams(cluster.start(2), 2, max_tokens=512)
+        stage, other = cluster.find_holder(0, 1), cluster.find_holder(1, 2)
+        cluster.network.add_conditions(LinkConditions(delay_s=0.01))
+        cluster.network.cut_links(stage.host, other.host, udp=False)
+        drains = [
+            each.process.spawn(each.node.prepare_drain(lambda reason: None))
+            for each in ([stage, other] if is_other_draining else [stage])
+        ]
+        has_ended = cluster.world.run_until(lambda: any(drain.done() for drain in drains), 12)
+        assert not any(client.is_finished for client in clients)
+        assert has_ended != is_other_draining

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable, Collection
 
 from stagewire.actor import Actor, ActorAddress, CallError
@@ -22,6 +23,7 @@ from stagewire.transport.interface import NodeId
 POLL_INTERVAL_S = 0.1
 PLANNING_TIMEOUT_S = 1.0  # For the planner to choose a successor among the spares.
 CALL_TIMEOUT_S = 3.0  # Covers a connection handshake over a 400 ms link.
+GOSSIP_TIME_S = 5.0  # In which a record reaches every member, and that member's record returns.
 # A request whose model was chosen before the first `RetireModel` is counted only once it is parsed and accepted.
 QUIET_PERIOD_S = 1.0
 
@@ -37,7 +39,7 @@ class DrainGate:
         self._peers = peers
         self._fingerprint = fingerprint
         self._is_dispensable = False
-        self._started_at: float | None = None
+        self._started_at = math.inf
         self._request_seen_at: float | None = None
 
     async def wait_until_dispensable(
@@ -50,10 +52,9 @@ class DrainGate:
 
     async def _find_reason(self, name: StageName) -> str | None:
         peers, clock = self._peers, self._actor.system.environment.clock
+        self._started_at = min(self._started_at, clock.now())
         if await self._confirm_successor(name) or await self._confirm_other_pipeline(name):
             return None
-        if self._started_at is None:
-            self._started_at = clock.now()
         entries = peers.list_entries()
         is_planning = clock.now() - self._started_at < PLANNING_TIMEOUT_S and peers.has_spare(name)
         if entries and (is_planning or peers.list_successors(name)):
@@ -101,14 +102,14 @@ class DrainGate:
         return None
 
     async def _refresh_record(self, node_id: NodeId) -> bool:
-        """Exchange records with the stage node, and return whether it answered."""
+        """Exchange records with the stage node, and return whether that, or else gossip, has informed both."""
         membership, address = self._actor.system.membership, ActorAddress(node_id, CLAIMANT_ACTOR_ID)
         try:
             reply = await self._actor.call(
                 address, CurrentRecord(membership.local_record), CurrentRecord, CALL_TIMEOUT_S
             )
         except CallError:
-            return False
+            return membership.environment.clock.now() - self._started_at >= GOSSIP_TIME_S
         membership.merge_records([reply.record])
         return True
 
