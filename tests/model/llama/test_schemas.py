@@ -89,6 +89,7 @@ def create_wide_schema(count, is_required):
         (dict.fromkeys(["maxLength", "maxItems", "maxProperties"], 2**53), ['"a"', "[1]", '{"a": 1}'], []),
         ({"maxProperties": 3000}, ['{"a": 1}'], []),
         ({"pattern": "^(?i)a[+--]$"}, ['"A,"', '"a-"'], ['"xa-"', '"a."']),
+        ({"maxLength": 2.0}, ['"ab"'], ['"abc"']),
         ({"format": "duration"}, ['"P1Y2DT3S"', '"P2W"'], ['"P"', '"PT"']),
         ({"format": "email"}, ['"a.b+c@d-e.org"'], ['"a..b@c"']),
         ({"format": "ipv6"}, ['"::"', '"1::2:3"', '"::ffff:1.2.3.4"'], ['"1::2::3"', '"1:2:3:4:5:6:7"']),

@@ -83,6 +83,8 @@ class SchemaDocument:
                     return Node(enum=[], nullable=schema.get("nullable") is True)
                 if name in _UNSUPPORTED_KEYWORDS and (name, value) != ("uniqueItems", False):
                     raise UnsupportedKeywordError(f"`{name}` is not supported")
+                if name.endswith(("Length", "Items", "Properties")) and isinstance(value, float) and value.is_integer():
+                    value = int(value)
                 msgspec.convert({name: value}, Node)
                 keywords[name] = value
             except UnsupportedKeywordError as error:
