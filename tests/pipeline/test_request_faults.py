@@ -136,6 +136,51 @@ def test_request_survives_the_loss_of_each_pipeline_that_it_moves_to(stage_count
         cluster.verify_completion(120)
 
 
+def lose_stages_during_attempts(cluster, client, stage_indexes):
+    """Restart each of those stages shortly after every stage has opened the next attempt of `client`."""
+    cluster.wait_until(lambda: client.is_accepted)
+    streams = client.entry.node.dispatcher.streams
+    (stream,) = (item for item in streams if item.record.request_id == client.record.request_id)
+    for stage_index in stage_indexes:
+        cluster.wait_until(lambda: stream.attempt and stream.attempt.start_position is not None)
+        cluster.world.run_for(0.5)
+        restart_stage(cluster, cluster.find_holder(0, stage_index), 0.1)
+        cluster.wait_until(lambda: stream.attempt is None)
+    assert not stream.token_ids
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize(
+    "stage_indexes",
+    [
+        (0, 1, 2, 3),
+        (1, 2, 3, 1),
+        (1, 1, 2, 1, 2),
+        pytest.param(
+            (1, 1, 1, 1),
+            marks=pytest.mark.xfail(strict=True, reason="four losses of one stage at one position fail the request"),
+        ),
+    ],
+)
+def test_slow_prompt_survives_machine_losses_at_one_position(stage_indexes):
+    config = replace(create_config(4), compute=ComputeConfig(batch_delay_ms=200))
+    with SimulatedCluster(config=config).start() as cluster:
+        lose_stages_during_attempts(cluster, cluster.submit_request(range(15), SamplingParams(4)), stage_indexes)
+        cluster.verify_completion()
+
+
+@pytest.mark.extended
+def test_machine_loss_does_not_count_against_a_prompt_that_only_queues():
+    with SimulatedCluster(config=create_config(2, 1)).start() as cluster:
+        entry = cluster.entries[0]
+        for index in range(3):
+            client = cluster.submit_request(range(index, index + 4000), entry=entry)
+            cluster.world.run_for(0.2)
+        lose_stages_during_attempts(cluster, client, [1])
+        assert [len(stream.history.losses) for stream in entry.node.dispatcher.streams] == [1, 0, 0]
+        cluster.verify_completion()
+
+
 def test_error_while_delivering_a_token_fails_only_its_request(cluster, monkeypatch):
     def handle_token(driver, *arguments, handle_token=Driver.handle_token):
         if driver.state.record.prompt_ids == [FATAL_TOKEN_ID]:

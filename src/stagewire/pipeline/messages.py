@@ -210,6 +210,7 @@ class Prefill(msgspec.Struct, array_like=True, gc=False):
     waited_s: float = 0.0
     is_opened: bool = False  # Every stage has said what it stores, so `position_count` leaves that out.
     total_count: int = 0  # With the finished positions.
+    preceding_count: int = 0  # Unsent positions of other inputs before its next one. 0 while it has any in flight.
 
 
 class PipelineStatus(EpochMessage, tag="pipeline_status"):

@@ -12,7 +12,7 @@ from stagewire.membership.records import MemberStatus
 from stagewire.pipeline.messages import Location, PositionRange, intersect_ranges
 
 ISOLATION_CRASH_COUNT = 2  # From then on, the request never runs beside another that has as many.
-MAX_CRASH_COUNT = 4
+MAX_CRASH_COUNT = 4  # Of one stage index.
 CRASH_DETECTION_TIME_S = 4.0  # By then, membership suspects a process that has ended.
 
 
@@ -42,6 +42,7 @@ class AttemptHistory:
     crashes: RecurringFault = field(default_factory=RecurringFault)
     losses: list[PipelineLoss] = field(default_factory=list)  # These may yet prove to be crashes.
     crashed_pipelines: set[int] = field(default_factory=set)
+    crashed_stages: list[int] = field(default_factory=list)  # The stage indexes of `crashes` since a takeover.
 
     @classmethod
     def from_summary(cls, summary: AttemptSummary | None, token_count: int) -> Self:
@@ -52,7 +53,13 @@ class AttemptHistory:
     def create_summary(self, token_count: int) -> AttemptSummary | None:
         if self.start_position < 0 and not self.crashes.fault_count:
             return None
-        return AttemptSummary(token_count, self.start_position, *self.crashes)
+        return AttemptSummary(token_count, self.start_position, self.stage_crash_count, self.crashes.positions)
+
+    @property
+    def stage_crash_count(self) -> int:
+        """The most `crashes` that one stage index may have had."""
+        indexes = self.crashed_stages
+        return self.crashes.fault_count - len(indexes) + max(map(indexes.count, indexes), default=0)
 
     @property
     def may_crash_stage(self) -> bool:
@@ -68,7 +75,7 @@ class AttemptHistory:
 
     def should_avoid_pipeline(self, pipeline: int) -> bool:
         """The attempt that can end the request must rule out machines that crash again after each restart."""
-        return self.crashes.fault_count >= MAX_CRASH_COUNT - 1 and pipeline in self.crashed_pipelines
+        return self.stage_crash_count >= MAX_CRASH_COUNT - 1 and pipeline in self.crashed_pipelines
 
     def confirm_crashes(self, membership: Membership, now: float) -> None:
         """A request ends one process. If no member or several have gone, the cause was a link, a site or a host."""
@@ -77,6 +84,12 @@ class AttemptHistory:
             statuses = [
                 item.status if item else MemberStatus.DEAD for item in map(membership.get_member, loss.location)
             ]
-            if statuses.count(MemberStatus.SUSPECT) + statuses.count(MemberStatus.DEAD) == 1:
+            indexes = [
+                index for index, item in enumerate(statuses) if item in (MemberStatus.SUSPECT, MemberStatus.DEAD)
+            ]
+            if len(indexes) == 1:
                 self.crashes = self.crashes.add_fault(loss.positions)
+                if self.crashes.fault_count == 1:  # The earlier ones were at another position.
+                    self.crashed_stages.clear()
+                self.crashed_stages.extend(indexes)
                 self.crashed_pipelines.add(loss.pipeline)

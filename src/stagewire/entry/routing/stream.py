@@ -92,8 +92,8 @@ class Attempt:
         prefill = self.view.find_prefill(self.attempt_id) if self.stream.stored_count else None
         return prefill is not None and not (prefill.is_opened or prefill.is_waiting_for_kv)
 
-    def estimate_running_positions(self) -> PositionRange:
-        """Return the positions that a stage may be computing, given the age of the latest status."""
+    def estimate_running_positions(self) -> PositionRange | None:
+        """Return the positions that a stage may be computing, if any, given the age of the latest status."""
         view, stop = self.view, self.stream.position_count
         if self.has_token or (prefill := view.find_prefill(self.attempt_id)) is None:
             return stop - 1, stop
@@ -101,6 +101,8 @@ class Attempt:
         cost = view.status.cost
         window_count = 2 * cost.stage_count * cost.choose_chunk_size(stop)
         unreported_count = (2 * view.heartbeat_time_s + NOTICEABLE_DELAY_S) / cost.predict_position_time()
+        if prefill.preceding_count > window_count + unreported_count:
+            return None
         return start, min(stop, start + window_count + int(unreported_count))
 
 
@@ -311,13 +313,13 @@ class Stream:
 
     def record_loss(self, attempt: Attempt, now: float) -> None:
         """Call it before `attempt` is closed because its pipeline broke."""
-        if attempt.start_position is not None:
-            view, positions = attempt.view, attempt.estimate_running_positions()
+        if attempt.start_position is not None and (positions := attempt.estimate_running_positions()):
+            view = attempt.view
             self.history.losses.append(PipelineLoss(view.location, positions, now, view.status.pipeline))
 
     def check_crashes(self, membership: Membership, now: float) -> None:
         self.history.confirm_crashes(membership, now)
-        if self.history.crashes.fault_count >= MAX_CRASH_COUNT:
+        if self.history.stage_crash_count >= MAX_CRASH_COUNT:
             self.fail("generation_failed", f"{MAX_CRASH_COUNT} stage processes ended at one position of this request")
 
     def advance_timers(self, now: float, elapsed_s: float, is_stalled: bool) -> None:

@@ -75,6 +75,7 @@ class HeadAttemptTable:
 
     def list_prefills(self) -> list[Prefill]:
         now, position_time_s = self._clock.now(), self.batcher.position_time_s
+        preceding_counts = self.batcher.count_preceding_positions()
         return [
             Prefill(
                 attempt_id,
@@ -84,6 +85,7 @@ class HeadAttemptTable:
                 now - attempt.waiting_since,
                 attempt.unopened_count == 0,
                 attempt.spec.input_count - attempt.start_position,
+                preceding_counts.get(attempt, 0),
             )
             for attempt_id, attempt in self.attempts.items()
             if not attempt.has_token

@@ -3,6 +3,7 @@
 import math
 from collections import deque
 from collections.abc import Callable
+from itertools import accumulate
 
 import msgspec
 
@@ -104,6 +105,12 @@ class MicroBatcher:
         if not self.in_flight:
             return set()
         return {*self._ready, *self._prompts}.union(*(sent.attempts for sent in self.in_flight.values()))
+
+    def count_preceding_positions(self) -> dict[HeadAttempt, int]:
+        """Return the unsent positions before each queued input that has no micro-batch in flight."""
+        running = {attempt for sent in self.in_flight.values() if sent.is_bulk for attempt in sent.attempts}
+        counts = accumulate((item.spec.input_count - item.sent_position for item in self._prompts), initial=0)
+        return {attempt: count for attempt, count in zip(self._prompts, counts, strict=False) if attempt not in running}
 
     def finish_batch(self, number: int, now: float) -> None:
         if (sent := self.in_flight.pop(number, None)) is None:
