@@ -14,3 +14,4 @@
 - **Wrong guesses:** Tombstones first counted as copies even on a cluster's last store, whose drain then took hours. A
   tester (a model) found that. The simulator found that an unsynced store stayed active after its drain, and that two of
   those made reads 503; it is now marked lost.
+  Another tester found that the drain of an unreadable store never ended; it now relies on the other stores' repairs.

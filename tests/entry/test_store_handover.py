@@ -116,6 +116,7 @@ def test_repair_keeps_a_holder_at_a_second_site(fault):
 def test_later_of_two_processes_with_one_store_id_fails():
     with EntryCluster().start() as cluster:
         original = cluster.entries[0]
+        cluster.start_callbacks.append(lambda machine: setattr(machine.process.clock, "unix_offset_s", -3600))
         clone = cluster.start_entry(original.disk.create_snapshot())
         cluster.world.run_for(2)
         assert not original.node.system.failure.done()
@@ -166,3 +167,22 @@ def test_unsynced_store_leaves_the_active_roster_when_it_drains():
         entry.drain()
         cluster.world.run_for(1)
         assert entry.node.service.store_id not in cluster.entries[0].node.service.actor.stores.roster.active_stores
+
+
+def test_drain_command_of_an_unreadable_store_ends_once_the_other_stores_have_repaired():
+    with EntryCluster().start(entry_count=4) as cluster:
+        request_ids, entry = cluster.complete_requests(8), cluster.entries[3]
+        entry.disk.is_hung = True
+        cluster.world.run_for(8)
+        entry.drain(is_command=True)
+        cluster.wait_until(lambda: not entry.process.is_alive, 5)
+        assert cluster.count_copies() == dict.fromkeys(request_ids, 3)
+        assert not cluster.world.get_events("request_log_drain_incomplete")
+
+
+def test_drain_commands_of_all_stores_end_once_their_requests_have_expired():
+    with EntryCluster(retention_s=3).start() as cluster:
+        cluster.complete_requests(1)
+        for entry in cluster.entries:
+            entry.drain(is_command=True)
+        cluster.wait_until(lambda: not cluster.entries, 6)

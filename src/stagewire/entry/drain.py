@@ -6,7 +6,6 @@ from contextlib import suppress
 
 from stagewire.entry.request_log.copies import QUORUM_SIZE
 from stagewire.entry.request_log.disk import DiskError
-from stagewire.entry.request_log.disk_timeout import DISK_TIMEOUT_S
 from stagewire.entry.request_log.log_messages import SyncNotice
 from stagewire.entry.request_log.roster import StoreState
 from stagewire.entry.requests.log_actor import LogActor
@@ -67,10 +66,13 @@ class EntryDrain:
         return reason
 
     async def _check_obsolescence(self) -> None:
-        """The last store's tombstones protect no request."""
-        log = self._actor.log
+        """The tombstones of a cluster's last stores protect no request."""
+        log, peers = self._actor.log, self._stores.responsive_peers.values()
+        leaving_stores = {log.store_id, *(peer.store_id for peer in peers if peer.status.is_draining)}
         with suppress(DiskError):
-            self._is_obsolete = self._stores.roster.active_stores == (log.store_id,) and not await log.has_requests()
+            self._is_obsolete = (
+                leaving_stores.issuperset(self._stores.roster.active_stores) and not await log.has_requests()
+            )
 
     def _leave_roster(self) -> None:
         """The store is lost and not retired if only one other store may have some request, which prevents a 404.
@@ -100,12 +102,14 @@ class EntryDrain:
         return self._clock.now() - self._stores.drain_started_at < STREAM_DRAIN_TIMEOUT_S
 
     def _can_hand_over_copies(self) -> bool:
+        if not self._actor.log.is_readable and self._actor.repairer.is_log_dispensable():
+            return False
         return bool(self._stores.list_writable_stores()) and not self._actor.repairer.find_replica_stores()
 
     def _describe_missing_copies(self) -> str | None:
         if self._is_obsolete or self._actor.repairer.is_log_dispensable():
             return None
-        if self._clock.now() - self._actor.log.read_failed_at < DISK_TIMEOUT_S:
+        if not self._actor.log.is_readable:
             return "it cannot read its request log, so it cannot tell whether other entry nodes have its requests"
         if self._can_hand_over_copies():
             return "other entry nodes have not copied all of its stored requests yet"

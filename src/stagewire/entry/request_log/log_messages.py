@@ -93,6 +93,7 @@ class StoreStatus(msgspec.Struct, frozen=True, array_like=True):
     has_moved: bool = False  # The sender's store has run at another address, so it replaces no store at this one.
     started_at: float = 0.0  # Unix seconds. Of two processes with one store id, the later one exits.
     outlived_stores: StoreSet = ()  # See `StoreDirectory.list_outlived_stores`.
+    uptime_s: float = 0.0
 
 
 class SyncRequest(Message, tag="sync_request"):

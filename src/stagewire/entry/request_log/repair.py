@@ -56,6 +56,7 @@ class Repairer:
             self._stores.has_moved,
             self._stores.started_at,
             self._stores.list_outlived_stores(),
+            self._context.clock.now() - self._stores.monotonic_started_at,
         )
         self._status_expires_at = self._context.clock.now() + REPAIR_DELAY_S
         return self._status
@@ -68,7 +69,19 @@ class Repairer:
     def is_log_dispensable(self) -> bool:
         """Return whether the peers that remain, including those with a full disk, hold enough copies of every row."""
         store_ids = [peer.store_id for peer in self._stores.responsive_peers.values() if not peer.status.is_draining]
-        return self._have_enough_copies(store_ids)
+        return self._have_enough_copies(store_ids) or (not self._log.is_readable and self._have_peers_repaired())
+
+    def _have_peers_repaired(self) -> bool:
+        """Each request was recorded on another store too, so the repairs of all other stores cover this one's."""
+        stores = self._stores
+        if self._list_silent_stores() or stores.roster.lost_stores or not stores.responsive_peers:
+            return False
+        return all(
+            peer.status_requested_at >= stores.drain_started_at
+            and len(peer.status.replicated_on) >= QUORUM_SIZE
+            and self._log.store_id not in peer.status.replicated_on
+            for peer in stores.responsive_peers.values()
+        )
 
     def _have_enough_copies(self, store_ids: Collection[StoreId]) -> bool:
         """Return whether each row is on `REPLICA_COUNT` of `store_ids` at two sites, as far as there are that many."""

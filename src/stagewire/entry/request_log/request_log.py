@@ -13,7 +13,7 @@ import msgspec
 from stagewire.entry.request_log import log_schema, queries
 from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet, merge_copies, merge_store_sets
 from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError
-from stagewire.entry.request_log.disk_timeout import DiskWatchdog
+from stagewire.entry.request_log.disk_timeout import DISK_TIMEOUT_S, DiskWatchdog
 from stagewire.entry.request_log.log_messages import ChangeCursor
 from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
 from stagewire.entry.request_log.store_clock import ClockState, StoreClock
@@ -44,7 +44,7 @@ class RequestLog:
         self.is_new = False  # This process created the store, so the store has lost nothing.
         self.has_long_downtime = False  # Or its wall clock is wrong, and it expires requests too early.
         self.is_writable = False
-        self.read_failed_at = -math.inf
+        self._read_failed_at = -math.inf
         self.has_erased_content = False  # The write-ahead log may still contain it.
         self.damaged_ids: dict[str, None] = {}
         self.last_change_number = 0
@@ -64,6 +64,10 @@ class RequestLog:
         self._runs: list[ChangeCursor] = []
         self._unwritten_holders: dict[StoreSet, StoreSet] = {}
         self._feed_generations: Counter[StoreId] = Counter()
+
+    @property
+    def is_readable(self) -> bool:
+        return self._environment.clock.now() - self._read_failed_at > DISK_TIMEOUT_S
 
     async def open(self) -> None:
         try:
@@ -354,7 +358,7 @@ class RequestLog:
             async with self.watchdog.limit_duration():
                 return await self._disk.run_transaction(_bind_arguments(function, arguments), durable=False)
         except DiskError as error:
-            self.read_failed_at = self._environment.clock.now()
+            self._read_failed_at = self._environment.clock.now()
             self._handle_disk_error(error)  # Copies that cannot be read must not count.
             raise
 

@@ -54,6 +54,7 @@ class StoreDirectory:
         self.sites: dict[StoreId, str] = {}
         self.has_moved = False  # This store has run at another address.
         self.started_at = membership.environment.clock.get_unix_time()
+        self.monotonic_started_at = membership.environment.clock.now()
         self.drain_started_at = math.inf
         self._log = log
         self._membership = membership

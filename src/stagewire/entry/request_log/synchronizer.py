@@ -189,13 +189,9 @@ class Synchronizer:
         address, store_id = ActorAddress(node_id, LOG_ACTOR_ID), self._log.store_id
         while (record := self._membership.get_member(node_id)) and record.is_live:
             with suppress(CallError):
-                request = SyncRequest(store_id, ChangeCursor(), {})
+                request, sent_at = SyncRequest(store_id, ChangeCursor(), {}), self._context.clock.now()
                 reply = await self._actor.call(address, request, SyncReply, REPLACEMENT_TIMEOUT_S)
-                is_later = (self._stores.started_at, self._context.environment.node_id) > (
-                    reply.status.started_at,
-                    node_id,
-                )
-                if is_later and not self._actor.system.failure.done():
+                if self._has_started_later(node_id, reply.status, sent_at) and not self._actor.system.failure.done():
                     message = (
                         f"the data directory is a copy of store {store_id}, which runs at {record.address}; "
                         "use an empty --data-dir, or stop that node first"
@@ -203,6 +199,14 @@ class Synchronizer:
                     self._actor.system.failure.set_exception(UsageError(message))
             await asyncio.sleep(SYNC_INTERVAL_S)
         self._clone_ids.remove(node_id)
+
+    def _has_started_later(self, node_id: NodeId, status: StoreStatus, requested_at: float) -> bool:
+        """The wall clocks decide only if the two uptimes differ by less than the round trip."""
+        stores = self._stores
+        equal_uptime_at = stores.monotonic_started_at + status.uptime_s
+        if requested_at <= equal_uptime_at <= self._context.clock.now():
+            return (stores.started_at, self._context.environment.node_id) > (status.started_at, node_id)
+        return equal_uptime_at > requested_at
 
     async def _follow_peer(self, peer: Peer) -> None:
         """Runs until the peer is both unresponsive and dead, so a false death interrupts nothing."""
