@@ -17,6 +17,7 @@ REPLICA_COUNT = 3
 QUORUM_SIZE = 2
 TOKEN_MISMATCH = "token_mismatch"
 STAGE_UNAVAILABLE = "stage_unavailable"
+ABANDONED = "abandoned"
 NO_BALLOT: Ballot = (-1, 0)
 INVALID_FINGERPRINT = "invalid"  # Of a stored record whose fields have the wrong types.
 MAX_TOKEN_ID_BYTES = 5  # In MessagePack.

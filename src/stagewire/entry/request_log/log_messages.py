@@ -5,6 +5,7 @@ import msgspec
 from stagewire.actor import Message
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.request_log.copies import Proposal, RequestCopy, StoreId, StoreSet
+from stagewire.transport.interface import NodeId
 
 LOG_ACTOR_ID = "request-log"
 FETCH_LANE = 1  # Repair traffic must not delay acceptance.
@@ -68,6 +69,7 @@ class LookupReply(msgspec.Struct, array_like=True, gc=False):
     checkpoint: Checkpoint | None = None
     driver: DriverStatus | None = None  # Set if the sender drives the request.
     is_damaged: bool = False  # The sender has a row that it cannot read, so this is no denial.
+    client_node_ids: list[NodeId] = []  # The entry nodes at which the sender knows of an attached client.
 
 
 class LookupReplies(Message, tag="lookup_replies"):

@@ -43,6 +43,7 @@ class LookupResult:
     answering_stores: StoreSet
     may_be_stale: bool  # Two stores have not answered, and one of them is only late, or no other has answered.
     has_duplicate: bool  # Two nodes have accepted the request, or drive it.
+    has_remote_client: bool  # A client is attached to another entry node.
 
 
 def is_conclusive(roster: StoreSet, replies: Collection[LookupReply], max_silent_count: int = QUORUM_SIZE - 1) -> bool:
@@ -180,6 +181,7 @@ class Lookup:
         driver = replies[0].driver if replies else None
         is_unsynced = bool(copies) and all(self._is_unsynced(reply, len(copies)) for reply in replies if reply.copy)
         has_duplicate = len({each.record for each in copies}) > 1 or sum(bool(each.driver) for each in replies) > 1
+        client_node_ids = {node_id for reply in replies for node_id in reply.client_node_ids}
         return LookupResult(
             copy,
             checkpoint,
@@ -190,6 +192,7 @@ class Lookup:
             tuple(sorted(self._replies)),
             may_be_stale,
             has_duplicate,
+            bool(client_node_ids - {self._context.environment.node_id}),
         )
 
     def _is_unsynced(self, reply: LookupReply, copy_count: int) -> bool:

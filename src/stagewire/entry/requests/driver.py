@@ -1,5 +1,6 @@
 """Runs one request on this entry node, from its acceptance or takeover to its outcome (I8, I9)."""
 
+import asyncio
 import math
 from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -12,6 +13,7 @@ from stagewire.entry.errors import UnavailableError
 from stagewire.entry.records import Outcome
 from stagewire.entry.request_log.agreement import Agreement
 from stagewire.entry.request_log.copies import (
+    ABANDONED,
     NO_BALLOT,
     QUORUM_SIZE,
     STAGE_UNAVAILABLE,
@@ -331,7 +333,11 @@ class Driver:
                 await self.acceptance
             if self.state.is_detached:
                 return
-            if refusal is None or (checkpoint := await self._find_advancing_driver()) is None:
+            if refusal is not None:
+                checkpoint = await self._find_advancing_driver()
+            elif outcome.error_code == ABANDONED and self._proposal is None:
+                checkpoint = await self._find_resumed_client()
+            if checkpoint is None:
                 latest = self.final_copy or self.build_copy()
                 agreement = Agreement(self._context, self._table.replicator, latest, asks_all=refusal is not None)
                 with suppress(UnavailableError):
@@ -356,6 +362,14 @@ class Driver:
         result = await self._table.look_up_request(self.request_id)
         has_time_left = result.checkpoint.stalled_s < self._table.dispatcher.stall_timeout_s
         return result.checkpoint if result.driver and not result.driver.is_stalled and has_time_left else None
+
+    async def _find_resumed_client(self) -> Checkpoint | None:
+        """Return the checkpoint to continue from if a client has resumed, possibly since the last heartbeat."""
+        result = await self._table.look_up_request(self.request_id)
+        if any(peer.store_id not in result.answering_stores for peer in self._context.stores.peers.values()):
+            await asyncio.sleep(SUBSCRIBE_TIMEOUT_S)  # By then, that peer has reported its client to the other holders.
+            result = await self._table.look_up_request(self.request_id)
+        return result.checkpoint if result.has_remote_client or self.has_client else None
 
     def _choose_outcome(self, copy: RequestCopy) -> Outcome | None:
         """A later token disproves `stage_unavailable`."""

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.request_log.batching import MAX_MESSAGE_BYTES, split_items
-from stagewire.entry.request_log.copies import RequestCopy, StoreId, count_output_bytes
+from stagewire.entry.request_log.copies import ABANDONED, RequestCopy, StoreId, count_output_bytes
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import Progress, ProgressBatch
 from stagewire.entry.request_log.lookup import LookupResult
@@ -57,7 +57,7 @@ class DriverTable:
     def remove_driver(self, driver: Driver) -> None:
         del self.drivers[driver.request_id]
         if driver.outcome is not None:
-            is_abandoned = driver.outcome.error_code == "abandoned"  # Its client caused it, so no alert may fire.
+            is_abandoned = driver.outcome.error_code == ABANDONED  # Its client caused it, so no alert may fire.
             self._outcome_counts["abandoned" if is_abandoned else driver.outcome.status] += 1
         if driver.final_copy is None:
             self._handle_release(driver)

@@ -319,8 +319,10 @@ class LogActor(LargeCallActor):
             reply.checkpoint = driver.update_state()
             if driver.outcome is None:
                 reply.driver = driver.get_status()
+                reply.client_node_ids = [self.address.node_id] if reply.driver.has_client else []
         elif copy and (replica := self.replica_table.replicas.get(request_id)):
             reply.checkpoint = replica.get_checkpoint()
+            reply.client_node_ids = replica.list_client_nodes(self._clock.now())
         return reply
 
     def _handle_tick(self) -> None:

@@ -60,11 +60,15 @@ class Replica:
     is_driver_lost: bool = False  # It reset its connection, or released the request.
     is_stalled: bool = False
     has_client: bool = False
+    client_times: dict[NodeId, float] = field(default_factory=dict)  # When each driver last reported a client.
     has_mismatch: bool = False
     is_takeover_pending: bool = False
     progress_at: float = -math.inf
     silence_s: float = 0.0
     avoidable_stall_s: float = 0.0
+
+    def list_client_nodes(self, now: float) -> list[NodeId]:
+        return [node_id for node_id, time in self.client_times.items() if now - time < SILENT_DRIVER_TIMEOUT_S]
 
     def get_checkpoint(self) -> Checkpoint:
         return replace(self.checkpoint, stalled_s=self.stall_timer.stalled_s)
@@ -144,6 +148,8 @@ class ReplicaTable:
         if driver := progress.driver:
             replica = self._merge_stores(progress.request_id, driver.holders, driver.recorded_on)
             replica.is_stalled, replica.has_client = driver.is_stalled, driver.has_client
+            if driver.has_client:
+                replica.client_times[node_id] = self._context.clock.now()
         elif replica is None:
             return True
         else:

@@ -3,6 +3,7 @@
 from collections.abc import Collection, Iterable
 
 from stagewire.entry.records import RequestRecord
+from stagewire.entry.request_log.copies import ABANDONED
 from stagewire.entry.routing.attempts import AttemptTable
 from stagewire.entry.routing.failover import FailoverPolicy
 from stagewire.entry.routing.reasons import AttemptReason
@@ -52,4 +53,4 @@ def abandon_oldest(streams: Iterable[Stream], record: RequestRecord, detached_co
         and now - stream.orphaned_at > FAULT_RECONNECT_TIME_S
     ]
     for stream in candidates[:excess_count]:
-        stream.fail("abandoned", f"its user had {MAX_DETACHED_PER_USER} newer unfinished requests without a client")
+        stream.fail(ABANDONED, f"its user had {MAX_DETACHED_PER_USER} newer unfinished requests without a client")
