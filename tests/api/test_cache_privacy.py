@@ -85,3 +85,14 @@ def test_deleted_namespace_does_not_recur_beyond_the_scope_limit(cluster, monkey
         assert namespace not in deleted
         deleted.add(namespace)
         cluster.delete_request(namespace)
+
+
+@pytest.mark.xfail(strict=True, reason="a node that missed the DELETE restores its namespace after the others restart")
+def test_deleted_namespace_does_not_recur_from_a_node_that_missed_the_delete(cluster):
+    deleted, (*others, isolated) = cluster.get_namespace("a" * 32), cluster.entries
+    cluster.world.network.partition([isolated.host], [entry.host for entry in others])
+    cluster.delete_request(deleted)
+    cluster.restart_entries(others)
+    cluster.world.network.heal()
+    cluster.world.run_for(10)
+    assert cluster.get_namespace("a" * 32) != deleted

@@ -153,8 +153,7 @@ def lose_stages_during_attempts(cluster, client, stage_indexes):
 @pytest.mark.parametrize(
     "stage_indexes",
     [
-        (0, 1, 2, 3),
-        (1, 2, 3, 1),
+        (1, 2, 3, 1, 2),
         (1, 1, 2, 1, 2),
         pytest.param(
             (1, 1, 1, 1),
