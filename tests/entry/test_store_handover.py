@@ -116,8 +116,8 @@ def test_repair_keeps_a_holder_at_a_second_site(fault):
 def test_later_of_two_processes_with_one_store_id_fails():
     with EntryCluster().start() as cluster:
         original = cluster.entries[0]
-        cluster.start_callbacks.append(lambda machine: setattr(machine.process.clock, "unix_offset_s", -3600))
         clone = cluster.start_entry(original.disk.create_snapshot())
+        clone.node.service.actor.stores.started_at -= 3600  # Its wall clock is behind.
         cluster.world.run_for(2)
         assert not original.node.system.failure.done()
         with pytest.raises(UsageError, match=f"runs at {original.process.address}"):
