@@ -42,3 +42,5 @@ is one, and a proposer counts only direct replies that show its own ballot.
   driver that is cut off and advancing. Its failure is final, and ends that stream too.
 - **With two entry nodes unreachable,** that reader's failure could contradict the other side's completion, so the
   request stays paused until a client attaches or a pipeline returns.
+
+The expected failures of tests/entry/test_agreement.py and tests/entry/test_refusal_timer.py show these cases.

@@ -20,5 +20,5 @@ would leave the default provider unusable, so the entry node looks the response 
 item in the body before parsing it. Ids of structured items were hashes, and now contain the response's id, so no index
 is needed. A turn costs one lookup for each earlier answer, 16 at a time.
 
-A repeated POST with an `Idempotency-Key` resolves its references again, and gets 400 if one has expired since. A resume
-by request id does not.
+A repeated POST with an `Idempotency-Key` at first got 400 if a reference had expired since. That is
+[fixed](accepted-retry-refused.md).

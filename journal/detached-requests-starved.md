@@ -1,6 +1,6 @@
 # Requests without a client starved, and blocked their key
 
-- **Found by:** An independent tester (a model).
+- **Found by:** An independent tester (a model), and the project's own records.
 - **Symptom:** With a small KV budget and steady load they had no token in 180 s. Three closed streams exhausted
   `max_streams = 3`.
 - **Cause:** They always yielded their KV capacity, and still counted as streams.

@@ -9,7 +9,7 @@
   with a cursor that acknowledges nothing. A driver is removed as soon as it sees an outcome. An unwritable store
   deletes its checkpoints.
 - **Test:** `test_draining_store_erases_a_request_that_was_deleted_while_it_was_cut_off`,
-  `test_full_disks_record_the_outcome_of_a_running_request`
+  `test_full_disks_erase_a_deleted_request`, `test_full_disks_record_the_outcome_of_a_running_request`
 - **Cost:** If all holders restart with full disks, an unfinished request's tokens are generated again.
 - **Wrong guesses:** A full store first truncated its write-ahead log before every decision, which defeated group
   commit. A tester (a model) found that.

@@ -4,5 +4,5 @@
 - **Symptom:** Only a log line said that the key still worked.
 - **Cause:** The cluster view knew nothing of reloads.
 - **Fix:** A tag in the member record makes it a critical problem on every entry node.
-- **Test:** The test of a refused key file in tests/cli/test_nodes.py
+- **Test:** `test_a_refused_key_file_is_critical_until_it_is_corrected`
 - **Cost:** None.

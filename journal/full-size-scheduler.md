@@ -203,7 +203,7 @@ offset by the decline, `abandoned` and the expiry of estimates. Each further can
 |---|---|
 | The achieved prefill rate | `test_slow_model` fails, and one core's first tokens took 57 s against 44. |
 | Probing idle links again | `test_pipeline_that_was_slow_receives_prompts_again` fails. |
-| The refusal of much slower pipelines, with the hedge credit per token | `test_burst_on_every_entry_node...` fails. |
+| The refusal of much slower pipelines, with the hedge credit per token | `test_burst_on_every_entry_node_keeps_first_tokens_within_the_promise_and_links_busy` fails. |
 | Progress messages; the latency from the fastest token; the fetching rule for moves; the postponed queue limit | The simulated tests pass. Each came from a case on real processes that was not run again, so they stay, at about 30 lines in all. |
 
 What 0.3.0 added to 0.2.0 is mostly health checks, cost fitting, row copies and link windows, which tests require.

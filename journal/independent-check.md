@@ -27,7 +27,7 @@ reconnections and during faults that leave a pipeline, and allows a refusal 2 s 
 |---|---|---|
 | A 1,050-token prompt waited on its entry node behind a 30,000-token one. e3f2e27 took 7.3 s. | 35.2 s | 7.7 s (66cf93f) |
 | After a 40 s outage, 71 of 77 interrupted requests went to one of five pipelines. The last resumed after 42.7 s. | 53 to 55 s, simulated | 15 to 25 s (ec49d2b) |
-| The rewritten `test_distance_adds_lanes_and_queueing_does_not` passed when queueing added lanes. | Mutation missed | Mutation caught |
+| The rewritten `test_distance_adds_lanes_and_queueing_does_not` (since removed) passed when queueing added lanes. | Mutation missed | Mutation caught |
 
 Two fault runs with 64 KiB of KV per token gave no wrong byte in 46,582 tokens. Pooled frames stayed intact behind slow
 readers on uvloop and asyncio. Data directories that e3f2e27 left after SIGKILL opened with all 60 requests.

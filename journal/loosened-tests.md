@@ -1,5 +1,7 @@
 # Tests that had been loosened
 
+**Found by.** An independent tester (a model), and the project's own records.
+
 **Problem.** Several commits changed a test after it failed. Each original was restored and run.
 
 | Commit | Loosening | The original |
@@ -9,12 +11,15 @@
 | 3c21c9c | The dashboard's assertions wait 45 s, not 30 | Passes. |
 | 84fcef5 | No `0 < probe_count` | Passes. A wait for 10 probes implied it. |
 | 370faef | A slower replay and 600 s for a slow fetch | Had been restored already, and passes. |
-| 78935af | A long prompt may take 5 times its device time, not 3 | **Fails**, at 1.25 s against 1.2 s. Beside 15 streams a prompt gets `PROMPT_SHARE` = 1/3 of the device, so 3 times is the floor, and the first and last trips around the ring come on top. It needs a share above about 0.35. The limit of 3 is now a test of its own, expected to fail. |
-| cfd704c | No test that copies wait for a replay | **Fails**: 0.4 s after the kill, no request is uncopied. The rule that it tested was replaced by the window of each link, so copies on a free link go at once. Restored, and expected to fail. Its successor checks the token gap. |
+| 78935af | A long prompt may take 5 times its device time, not 3 | **Fails**, at 1.25 s against 1.2 s. Beside 15 streams a prompt gets `PROMPT_SHARE` = 1/3 of the device, so 3 times is the floor, and the first and last trips around the ring come on top. It needs a share above about 0.35. The limit of 3 is now `test_long_prompt_takes_under_three_times_its_device_time`, expected to fail. |
+| cfd704c | No test that copies wait for a replay | **Fails**: 0.4 s after the kill, no request is uncopied. The rule that it tested was replaced by the window of each link, so copies on a free link go at once. Restored as `test_large_copies_wait_while_an_interrupted_stream_is_replayed`, and expected to fail. Its successor checks the token gap. |
 | df95d35 | Streams of 100 tokens, not 400, while pipelines are regrouped | The test had since been deleted with the resurvey. Its successor, `test_groups_found_under_load_are_regrouped_through_live_migration`, has the 400 tokens and every original assertion and limit. Its trigger is the first survey, which ends while streams run. Passes on seeds 0 to 15, with no change to migration. |
 
 `test_prompt_that_would_be_late_gets_a_larger_share` went with the share that grew with lateness, and fails without it (1.25 s against
 0.8 s). Its successor sets `token_interval_target_s` and has the same limit.
+
+`test_value_is_copied_if_and_only_if_the_schema_allows_it` is still narrowed: it adds `additionalProperties` to each object
+with required keys. Lifting the rule that this hides [gave wrong tool arguments](schema-changed-values.md).
 
 ## Two tests passed only on their seed
 

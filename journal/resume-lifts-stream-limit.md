@@ -10,3 +10,4 @@
 - **Cost:** None.
 - **Rejected:** Counting closed streams, which blocks an editor that closes one at each keystroke. Abandoning them at
   the limit, which fails a request after a brief loss of its connection.
+- **Open:** `test_requests_without_a_client_stay_within_the_token_burst` is expected to fail.

@@ -1,6 +1,6 @@
 # A key rotation hid the old key's requests
 
-- **Found by:** An independent tester (a model).
+- **Found by:** An independent tester (a model), and the project's own records.
 - **Symptom:** Nobody could read, cancel or delete them.
 - **Cause:** A request belonged only to a hash of its key.
 - **Fix:** It also belongs to the key's name. Unnamed keys still share no request, because nothing says that they are

@@ -10,7 +10,7 @@ With llguidance's `%json`, a schema changed values that SmolLM2 copies correctly
 | `1e-05`, `exclusiveMinimum: 0` | `1.0000000000000001` | The same text |
 | `{"age": null}`, `nullable` | `{"age": 1}` | The same text |
 | `{"city": "Rome", "unit": "C"}` | The key `"unit "` | The same text |
-| 90 digits, `integer` | Digits until `max_tokens` | Ends after 40, and a point with 40 zeros |
+| 90 digits, `integer` | Digits until `max_tokens` | Ends after 40 |
 
 The kind is "one spelling for each value". Further members: U+007F, `0.10` under a bound, `1.0` as an integer, `1.5` under
 `multipleOf: 0.25` (it needs `1.50`), escapes in keys, enums and patterns, and all whitespace.

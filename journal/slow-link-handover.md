@@ -1,6 +1,6 @@
 # Replacing entry nodes over slow links lost a quarter of the log
 
-- **Found by:** An independent tester (a model).
+- **Found by:** An independent tester (a model), and the project's own records.
 - **Symptom:** With round trips of 200 to 400 ms, each SIGTERM gave up after 20 s, while `/health` stayed 200.
 - **Cause:** A fetch moved 256 KiB per round trip, and a node counted as caught up for good before it was assigned any
   copy.

@@ -48,7 +48,7 @@ Three entry nodes each filled the cluster's queue before they saw the others' at
 |---|---|
 | Withdraw an attempt if older ones appear in the statuses | No fewer prompts at once, and more discarded work |
 | Halve the queue while the membership record shows stalls | Fewer accepted, and the same longest wait. That record shows starvation seconds late. |
-| Always count the prompt's own time | `test_burst_on_every_entry_node...` fails: links idle behind long prompts. |
+| Always count the prompt's own time | `test_burst_on_every_entry_node_keeps_first_tokens_within_the_promise_and_links_busy` fails: links idle behind long prompts. |
 | Always keep the margin that stays | 15-22 s, but 120 prompts on idle pipelines get 429s. So it applies only under starvation. |
 
 ## Throughput of 480 processes

@@ -11,3 +11,5 @@
   that a restarted stage of `[previous_model]` then left its pipeline, and that entry nodes never followed the stages.
 - **Test:** `tests/scenarios/test_hub_commit.py`, `tests/model/test_commit_selection.py`
 - **Cost:** Such a node starts twice. Following the branch needs `revision = "main"`.
+- **What remains:** This release keeps the fingerprints of 0.3.0. One that changes a fingerprint would still fail
+  unfinished requests, because a request runs only under the one that accepted it.
