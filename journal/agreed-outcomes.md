@@ -20,6 +20,12 @@ is one, and a proposer counts only direct replies that show its own ballot.
 - A reader that finds a proposal completes the decision.
 - Without a quorum, an attached client still gets its finish event, or its refusal at most 1 s later.
 
+## Cost
+
+`benchmarks/targets.py chat kill` ran three times on commit acb7bc2, alternating with 0.3.0, on 32 idle cores. The medians
+were 1,506 against 1,432 tokens/s, and 178 against 233 ms for a kill's gap. Before this release's fixes for correctness they
+were 1,505 and 179, so at 120 streams those fixes together cost nothing measurable.
+
 ## Wrong guesses
 
 - Refusing takeovers on a node that reaches no peer changed eight tests, and protected nothing, since such a node cannot

@@ -151,3 +151,15 @@ def test_resume_waits_for_a_distant_holder_that_confirmed_a_delete_behind_a_bloc
         cluster.delete_request(other, "request")
         with pytest.raises(RequestNotFoundError):
             cluster.resume_request(entry, "request")
+
+
+@pytest.mark.xfail(strict=True, reason="two entry nodes across a partition still serve a deleted request")
+def test_two_cut_off_holders_do_not_serve_a_deleted_request():
+    with EntryCluster().start(entry_count=4) as cluster:
+        (request_id,) = cluster.complete_requests(1)
+        cluster.world.run_for(0.5)
+        cluster.isolate_machines(*(others := cluster.list_holders(request_id)[1:]))
+        cluster.world.run_for(4)
+        cluster.delete_request(cluster.entries[0], request_id)
+        with pytest.raises((UnavailableError, RequestNotFoundError)):
+            cluster.find_request(others[0], request_id)
