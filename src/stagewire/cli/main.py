@@ -17,7 +17,8 @@ def main() -> None:
     try:
         if command in NODE_COMMANDS:
             signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])  # It stays pending until the node can reload.
-            signal.signal(signal.SIGTERM, lambda *_: os._exit(0))  # Until the node joins, it has nothing to drain.
+            for signal_number in (signal.SIGTERM, signal.SIGINT):  # Until the node joins, it has nothing to drain.
+                signal.signal(signal_number, lambda *_: os._exit(0))
             getattr(importlib.import_module(f"stagewire.cli.{command}"), f"run_{command}")(arguments)
         else:
             from stagewire.cli.application import create_application
