@@ -83,6 +83,11 @@ class RequestCopy(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return get_outcome_rank(self.outcome) == _TOMBSTONE_RANK
 
     @property
+    def is_expiry_tombstone(self) -> bool:
+        """Stores drop it at different times, so the others may have accepted a new request with its id since."""
+        return self.outcome is not None and self.outcome.erasure_reason not in (None, "deleted")
+
+    @property
     def precedence(self) -> int:
         """A store must fetch this copy if its own has a lower precedence."""
         if self.outcome is None:
@@ -184,8 +189,7 @@ def _get_merge_rank(copy: RequestCopy) -> tuple[float, ...]:
 
 
 def _is_reused_id(tombstone: RequestCopy, copy: RequestCopy) -> bool:
-    """Stores drop an expiry's tombstone at different times, so the others may have accepted a new request since."""
-    if copy.is_tombstone or tombstone.outcome is None or tombstone.outcome.erasure_reason == "deleted":
+    if copy.is_tombstone or tombstone.outcome is None or not tombstone.is_expiry_tombstone:
         return False
     return msgspec.msgpack.decode(copy.record, type=_RecordOwner).created_at > tombstone.outcome.finished_at
 

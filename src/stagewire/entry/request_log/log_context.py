@@ -47,8 +47,8 @@ class LogContext:
 
     async def write_copies(self, copies: list[RequestCopy]) -> list[RequestCopy]:
         """Merge `copies` into the log and into the requests in memory. Return the merged copies after an fsync."""
-        for copy in copies:
-            if copy.outcome is not None:  # It ends the request even if the disk fails or hangs.
+        for copy in copies:  # An outcome ends the request even if the disk fails or hangs.
+            if copy.outcome is not None and not copy.is_expiry_tombstone:
                 self.handle_copy(copy)
         merged_copies = await self.log.write_copies(copies)
         for copy in merged_copies:

@@ -135,7 +135,7 @@ class Lookup:
         """Return whether two stores that have not answered may have accepted, ended or deleted the request."""
         replies = self._replies.values()
         copies = [reply.copy for reply in replies if reply.copy]
-        if any(copy.is_tombstone for copy in copies):
+        if any(copy.is_tombstone and not copy.is_expiry_tombstone for copy in copies):
             return False
         if may_overlook_stores and copies and not any(copy.outcome for copy in copies):
             return False
@@ -177,6 +177,8 @@ class Lookup:
         replies = sorted(self._replies.values(), key=_get_progress, reverse=True)
         copies = [reply.copy for reply in replies if reply.copy]
         copy = reduce(merge_copies, copies) if copies else None
+        if copy is not None and copy.is_expiry_tombstone:  # Two silent stores may hold a later request with its id.
+            may_be_stale = self._may_miss_change(False)
         checkpoint = self._choose_checkpoint(replies, len(copy.token_ids) if copy else 0)
         driver = replies[0].driver if replies else None
         is_unsynced = bool(copies) and all(self._is_unsynced(reply, len(copies)) for reply in replies if reply.copy)

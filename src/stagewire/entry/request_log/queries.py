@@ -21,6 +21,7 @@ from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
 from stagewire.entry.request_log.rows import Row, compute_checksum, encode_row, parse_store_set
 
 _UNFINISHED = f"kind IN ({RowKind.STORED}, {RowKind.NOT_STORED}) AND finished_at IS NULL"
+_EXPIRY_TOMBSTONE = f"kind IN ({RowKind.NOT_STORED_TOMBSTONE}, {RowKind.ABSENT_HOLDER_TOMBSTONE})"
 _ERASABLE = "kind = {kind} AND finished_at < ?"
 _ROW_PLACEHOLDERS = f"({', '.join('?' * len(Row._fields))})"
 
@@ -162,7 +163,8 @@ def find_outdated_requests(
     """Merge the holders in a result of `list_changes`. Return the missing or outdated ids, and the merged holders."""
     rows = connection.execute(
         "SELECT key, json_extract(value, '$[0]'), json_extract(value, '$[1]') AS other_holders, holders, "
-        "coalesce(precedence < json_extract(value, '$[2]'), TRUE) AS is_outdated "
+        "coalesce(precedence < json_extract(value, '$[2]') "
+        f"OR ({_EXPIRY_TOMBSTONE} AND precedence > json_extract(value, '$[2]')), TRUE) AS is_outdated "
         "FROM json_each(?) LEFT JOIN requests ON request_id = json_extract(value, '$[0]') "
         f"AND NOT coalesce(kind = {RowKind.STORED} AND finished_at <= ?, FALSE) "
         "WHERE is_outdated OR holders != other_holders",
