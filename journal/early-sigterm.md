@@ -7,3 +7,5 @@
   uncovered.
 - **Test:** tests/cli/test_early_signal.py
 - **Cost:** None.
+
+An independent tester (a model) found that SIGINT still exited with 130 there. It now has the same handler and test.

@@ -28,6 +28,20 @@ async def test_backlog_of_one_user_or_key_leaves_a_compiler_for_another(release,
     assert all(await asyncio.gather(*tasks))
 
 
+@pytest.mark.xfail(strict=True, raises=OverloadedError, reason="a trivial schema waits behind other callers' schemas")
+@pytest.mark.parametrize(("slow_keys", "other_key"), [("aa", "a"), ("aabb", "c")])
+async def test_trivial_schema_does_not_wait_for_callers_without_a_user(monkeypatch, release, slow_keys, other_key):
+    monkeypatch.setattr(compilation_queue, "QUEUE_TIMEOUT_S", 0.01)
+    queue = CompilationQueue()
+    tasks = [asyncio.create_task(queue.run_compilation(key, "", release.wait)) for key in slow_keys]
+    await asyncio.sleep(0)
+    try:
+        assert await queue.run_compilation(other_key, "", lambda: "grammar") == "grammar"
+    finally:
+        release.set()
+        await asyncio.gather(*tasks)
+
+
 async def test_compilation_of_a_disconnected_client_counts_until_it_ends(release):
     queue, started = CompilationQueue(), []
     for _ in range(2 * MAX_COMPILATIONS):
