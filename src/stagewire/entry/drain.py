@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
-from stagewire.entry.request_log.copies import QUORUM_SIZE
+from stagewire.entry.request_log.copies import QUORUM_SIZE, StoreId
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.log_messages import SyncNotice
 from stagewire.entry.request_log.roster import StoreState
@@ -29,12 +29,16 @@ class EntryDrain:
 
     async def wait_until_dispensable(self, report_delay: Callable[[str], None]) -> None:
         """Wait, with no timeout, until other stores hold every copy. The node serves until one of them is writable."""
-        report_at = self._clock.now()
+        report_at, rewound_stores = self._clock.now(), set[StoreId]()
         while True:
             await self._check_obsolescence()
             if set(self._stores.list_writable_stores()) - {self._actor.log.store_id}:
                 self._begin_drain()
             if self._stores.is_draining:
+                if self._actor.log.is_readable:  # Peers verify their copies of the rows in a draining store's feed.
+                    store_ids = set(self._stores.list_writable_stores()) - rewound_stores
+                    self._actor.log.rewind_feeds(store_ids)
+                    rewound_stores |= store_ids
                 self._advance_drain()
             if not (reason := self._describe_missing_copies() or self._describe_pending_work()):
                 self._is_permanent = True

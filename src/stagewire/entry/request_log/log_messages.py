@@ -81,7 +81,7 @@ class ChangeCursor(msgspec.Struct, frozen=True, array_like=True):
 
     run_id: str = ""
     change_number: int = 0
-    generation: int = 0  # See `RequestLog.add_unwritten_holders`.
+    generation: int = 0  # See `RequestLog.rewind_feeds`.
 
 
 class StoreStatus(msgspec.Struct, frozen=True, array_like=True):

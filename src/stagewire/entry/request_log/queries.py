@@ -23,6 +23,7 @@ from stagewire.entry.request_log.rows import Row, compute_checksum, encode_row, 
 _UNFINISHED = f"kind IN ({RowKind.STORED}, {RowKind.NOT_STORED}) AND finished_at IS NULL"
 _EXPIRY_TOMBSTONE = f"kind IN ({RowKind.NOT_STORED_TOMBSTONE}, {RowKind.ABSENT_HOLDER_TOMBSTONE})"
 _ERASABLE = "kind = {kind} AND finished_at < ?"
+_SUMMARIZED_ROWS = "SELECT request_id FROM json_each(?) CROSS JOIN requests ON request_id = json_extract(value, '$[0]')"
 _ROW_PLACEHOLDERS = f"({', '.join('?' * len(Row._fields))})"
 
 
@@ -160,7 +161,10 @@ def list_changes(
 def find_outdated_requests(
     connection: sqlite3.Connection, summaries: str, base_change_number: int, policy: RetentionPolicy, now: float
 ) -> tuple[list[str], list[StoreSet]]:
-    """Merge the holders in a result of `list_changes`. Return the missing or outdated ids, and the merged holders."""
+    """Merge the holders in a result of `list_changes`. Return the missing or outdated ids, and the merged holders.
+
+    An expiry's tombstone counts as outdated beside a request, because only a merge tells whether that is a later one.
+    """
     rows = connection.execute(
         "SELECT key, json_extract(value, '$[0]'), json_extract(value, '$[1]') AS other_holders, holders, "
         "coalesce(precedence < json_extract(value, '$[2]') "
@@ -184,11 +188,13 @@ def find_outdated_requests(
 
 
 def find_outdated_rows(connection: sqlite3.Connection, summaries: str) -> list[str]:
-    rows = connection.execute(
-        "SELECT request_id FROM json_each(?) CROSS JOIN requests ON request_id = json_extract(value, '$[0]') "
-        "WHERE precedence < json_extract(value, '$[2]')",
-        (summaries,),
-    )
+    rows = connection.execute(f"{_SUMMARIZED_ROWS} WHERE precedence < json_extract(value, '$[2]')", (summaries,))
+    return [request_id for (request_id,) in rows]
+
+
+def find_current_rows(connection: sqlite3.Connection, summaries: str) -> list[str]:
+    """Return the ids whose rows have the precedence that `summaries` lists."""
+    rows = connection.execute(f"{_SUMMARIZED_ROWS} WHERE precedence = json_extract(value, '$[2]')", (summaries,))
     return [request_id for (request_id,) in rows]
 
 

@@ -4,7 +4,7 @@ import dataclasses
 import math
 import sqlite3
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any, TypeVar
 
@@ -280,6 +280,20 @@ class RequestLog:
         """Like `find_outdated_requests`, but write nothing, and ignore the requests that have no row in this log."""
         return [] if summaries == "[]" else await self._read(queries.find_outdated_rows, summaries)
 
+    async def find_damaged_rows(self, summaries: str) -> list[str]:
+        """Verify the rows that seem as current as those in a page of another store's feed."""
+        request_ids = [] if summaries == "[]" else await self._read(queries.find_current_rows, summaries)
+        damaged_ids = []
+        while request_ids:
+            result = await self.read_copies(request_ids, MAX_VERIFY_BYTES)
+            request_ids = result.unread_ids
+            damaged_ids += result.damaged_ids
+        return damaged_ids
+
+    def rewind_feeds(self, store_ids: Iterable[StoreId]) -> None:
+        """Make `store_ids` read and acknowledge the whole feed again."""
+        self._feed_generations.update(store_ids)
+
     def get_all_holders(self, holders: StoreSet) -> StoreSet:
         """Return `holders` with the stores that `add_unwritten_holders` has added."""
         return merge_store_sets(holders, self._unwritten_holders.get(holders, holders))
@@ -290,7 +304,7 @@ class RequestLog:
         The rows keep their change numbers, so those feeds get a new generation, which rewinds their cursors.
         """
         self._unwritten_holders[holders] = merge_store_sets(self._unwritten_holders.get(holders, ()), store_ids)
-        self._feed_generations.update(store_ids)
+        self.rewind_feeds(store_ids)
 
     async def refresh_holder_sets(self) -> None:
         """Forget the holder sets whose rows have expired, and add those of writes that ended after their timeout."""

@@ -275,7 +275,10 @@ class Synchronizer:
             return False
         takes_rows = not peer.read_cursor and not stores.is_draining and (self._log.is_writable or summaries == "[]")
         find_requests = self._log.find_outdated_requests if takes_rows else self._log.find_outdated_rows
-        result = await fetcher.fetch_copies(await find_requests(summaries))
+        request_ids = await find_requests(summaries)
+        if takes_rows and reply.status.is_draining:  # The peer may have the only intact copy.
+            request_ids += await self._log.find_damaged_rows(summaries)
+        result = await fetcher.fetch_copies(request_ids)
         if result is FetchResult.UNREADABLE:
             self._skip_unreadable_peer(peer)
             return False

@@ -168,11 +168,7 @@ class FaultInjector:
 
     def _inject_drain_command(self, target: EntryMachine) -> Undo | None:
         """The operator discards the disk once `stagewire drain` has returned."""
-        if (
-            target.process.is_paused
-            or self.find_damaged_copies()
-            or any(entry.is_draining for entry in self._cluster.entries)
-        ):
+        if target.process.is_paused or any(entry.is_draining for entry in self._cluster.entries):
             return None
         target.drain(is_command=True)
         self._discarded_disks.append(target.disk)
