@@ -57,3 +57,16 @@ def test_drain_relies_on_gossip_about_a_pipeline_that_it_cannot_connect_to(is_ot
         has_ended = cluster.world.run_until(lambda: any(drain.done() for drain in drains), 12)
         assert not any(client.is_finished for client in clients)
         assert has_ended != is_other_draining
+
+
+@pytest.mark.extended
+def test_drain_counts_the_requests_of_an_entry_node_that_it_cannot_connect_to():
+    with open_cluster() as cluster:
+        (client,) = start_streams(cluster.start(1), 1, max_tokens=512)
+        stage = cluster.find_holder(0, 1)
+        cluster.network.add_conditions(LinkConditions(delay_s=0.01))
+        cluster.network.cut_links(stage.host, client.entry.host, udp=False)
+        drain = stage.process.spawn(stage.node.prepare_drain(lambda reason: None))
+        assert not cluster.world.run_until(drain.done, 12)
+        cluster.verify_completion()
+        cluster.wait_until(drain.done, 12)

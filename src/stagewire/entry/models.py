@@ -8,7 +8,7 @@ from typing import Protocol, Self
 
 from msgspec.structs import replace
 
-from stagewire.actor import Actor, ActorAddress, ActorSystem
+from stagewire.actor import Actor, ActorAddress, ActorSystem, CallError
 from stagewire.config import Config
 from stagewire.errors import UsageError
 from stagewire.membership import MemberRecord
@@ -23,6 +23,7 @@ from stagewire.placement.peers import has_whole_pipeline, iterate_stages
 MAX_FIRST_TOKEN_RATIO = 2.0
 STAGE_RESTART_TIMEOUT_S = 10.0
 POLL_INTERVAL_S = 0.1
+RELAY_TIMEOUT_S = 2.0  # Below the timeout of the draining node's own call.
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -107,6 +108,13 @@ class ModelSelector(Actor):
         return models[::-1] if current_s > MAX_FIRST_TOKEN_RATIO * previous_s else models
 
     async def handle_call(self, sender: ActorAddress, message: RetireModel) -> RequestCount:
+        if message.target_id is not None:
+            address = ActorAddress(message.target_id, MODEL_SELECTOR_ACTOR_ID)
+            request = RetireModel(message.fingerprint, message.duration_s)
+            try:
+                return await self.call(address, request, RequestCount, RELAY_TIMEOUT_S)
+            except CallError:
+                return RequestCount(-1)
         if any(model.backend.fingerprint == message.fingerprint for model in self._models):
             self._retiring_until[message.fingerprint] = self._clock.now() + message.duration_s
         return RequestCount(self._load.count_streams(message.fingerprint))

@@ -114,9 +114,16 @@ class DrainGate:
         return True
 
     async def _count_requests(self, entry_id: NodeId, request: RetireModel) -> int:
-        """Return the entry node's requests for this model. A live node that does not answer is assumed to have one."""
+        """Return the entry node's requests for this model, or 1 if it answers no direct and no relayed call."""
+        count = await self._call_entry(entry_id, request)
+        if count < 0 and (relay_ids := [node_id for node_id in self._peers.list_entries() if node_id != entry_id]):
+            relay_id = self._actor.system.environment.random.choice(relay_ids)
+            count = await self._call_entry(relay_id, RetireModel(request.fingerprint, request.duration_s, entry_id))
+        return 1 if count < 0 else count
+
+    async def _call_entry(self, entry_id: NodeId, request: RetireModel) -> int:
         address = ActorAddress(entry_id, MODEL_SELECTOR_ACTOR_ID)
         try:
             return (await self._actor.call(address, request, RequestCount, CALL_TIMEOUT_S)).count
         except CallError:
-            return 1
+            return -1

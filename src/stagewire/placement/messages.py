@@ -65,10 +65,11 @@ class RetireModel(Message, tag="retire_model"):
 
     fingerprint: str
     duration_s: float
+    target_id: str | None = None  # If set, the recipient relays the call to that entry node.
 
 
 class RequestCount(Message, tag="request_count"):
-    count: int  # The model's unfinished requests that the entry node drives.
+    count: int  # The model's unfinished requests that the entry node drives, or -1 if a relayed call failed.
 
 
 class CurrentRecord(Message, tag="current_record"):

@@ -48,6 +48,8 @@ def create_wide_schema(count, is_required):
     ("schema", "allowed_texts", "refused_texts"),
     [
         (STRING, [r'"\u005a\u00fcrich"', r'"a:\/\/b"', r'"\uD83D\ude00"', '"\x7f"'], [r'"\ud83d"', r'"\x41"', '"\n"']),
+        ({"enum": [2]}, ["2", "2.0", "2.0e0"], ["2.1"]),
+        ({"type": ["integer", "number"]}, ["2.0"], []),
         ({"maxLength": 1}, [r'"\ud83d\ude00"', r'"\/"'], [r'"\u0061b"']),
         (
             {"enum": ["Zürich", 1.5, [{}]]},
