@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
-from stagewire.entry.request_log.copies import QUORUM_SIZE, StoreId
+from stagewire.entry.request_log.copies import QUORUM_SIZE
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.log_messages import SyncNotice
 from stagewire.entry.request_log.roster import StoreState
@@ -29,18 +29,16 @@ class EntryDrain:
 
     async def wait_until_dispensable(self, report_delay: Callable[[str], None]) -> None:
         """Wait, with no timeout, until other stores hold every copy. The node serves until one of them is writable."""
-        report_at, rewound_stores = self._clock.now(), set[StoreId]()
+        report_at = self._clock.now()
         while True:
             await self._check_obsolescence()
-            if set(self._stores.list_writable_stores()) - {self._actor.log.store_id}:
+            if set(self._stores.list_writable_stores()) - {self._actor.log.store_id} or not self._describe_delay():
                 self._begin_drain()
             if self._stores.is_draining:
-                if self._actor.log.is_readable:  # Peers verify their copies of the rows in a draining store's feed.
-                    store_ids = set(self._stores.list_writable_stores()) - rewound_stores
-                    self._actor.log.rewind_feeds(store_ids)
-                    rewound_stores |= store_ids
+                if self._actor.log.is_readable:
+                    self._actor.repairer.request_verification()
                 self._advance_drain()
-            if not (reason := self._describe_missing_copies() or self._describe_pending_work()):
+            if not (reason := self._describe_delay()):
                 self._is_permanent = True
                 return
             if self._clock.now() >= report_at:
@@ -109,6 +107,9 @@ class EntryDrain:
         if not self._actor.log.is_readable and self._actor.repairer.is_log_dispensable():
             return False
         return bool(self._stores.list_writable_stores()) and not self._actor.repairer.find_replica_stores()
+
+    def _describe_delay(self) -> str | None:
+        return self._describe_missing_copies() or self._describe_pending_work()
 
     def _describe_missing_copies(self) -> str | None:
         if self._is_obsolete or self._actor.repairer.is_log_dispensable():

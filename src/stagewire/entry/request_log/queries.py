@@ -23,7 +23,7 @@ from stagewire.entry.request_log.rows import Row, compute_checksum, encode_row, 
 _UNFINISHED = f"kind IN ({RowKind.STORED}, {RowKind.NOT_STORED}) AND finished_at IS NULL"
 _EXPIRY_TOMBSTONE = f"kind IN ({RowKind.NOT_STORED_TOMBSTONE}, {RowKind.ABSENT_HOLDER_TOMBSTONE})"
 _ERASABLE = "kind = {kind} AND finished_at < ?"
-_SUMMARIZED_ROWS = "SELECT request_id FROM json_each(?) CROSS JOIN requests ON request_id = json_extract(value, '$[0]')"
+_SUMMARIZED_ROWS = "FROM json_each(?) CROSS JOIN requests ON request_id = json_extract(value, '$[0]')"
 _ROW_PLACEHOLDERS = f"({', '.join('?' * len(Row._fields))})"
 
 
@@ -188,14 +188,17 @@ def find_outdated_requests(
 
 
 def find_outdated_rows(connection: sqlite3.Connection, summaries: str) -> list[str]:
-    rows = connection.execute(f"{_SUMMARIZED_ROWS} WHERE precedence < json_extract(value, '$[2]')", (summaries,))
-    return [request_id for (request_id,) in rows]
+    query = f"SELECT request_id {_SUMMARIZED_ROWS} WHERE precedence < json_extract(value, '$[2]')"
+    return [request_id for (request_id,) in connection.execute(query, (summaries,))]
 
 
-def find_current_rows(connection: sqlite3.Connection, summaries: str) -> list[str]:
-    """Return the ids whose rows have the precedence that `summaries` lists."""
-    rows = connection.execute(f"{_SUMMARIZED_ROWS} WHERE precedence = json_extract(value, '$[2]')", (summaries,))
-    return [request_id for (request_id,) in rows]
+def find_current_rows(connection: sqlite3.Connection, summaries: str) -> dict[str, bool]:
+    """Map each id whose row has at least the precedence in `summaries` to whether it has a higher one."""
+    query = (
+        "SELECT request_id, precedence > json_extract(value, '$[2]') "
+        f"{_SUMMARIZED_ROWS} WHERE precedence >= json_extract(value, '$[2]')"
+    )
+    return dict(connection.execute(query, (summaries,)))
 
 
 def replace_holders(

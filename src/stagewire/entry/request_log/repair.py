@@ -7,6 +7,8 @@ import asyncio
 from collections.abc import Collection
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from stagewire.entry.request_log.copies import QUORUM_SIZE, REPLICA_COUNT, StoreId, StoreSet
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.log_context import LogContext
@@ -14,6 +16,7 @@ from stagewire.entry.request_log.log_messages import StoreStatus, SyncNotice
 from stagewire.entry.request_log.replication import choose_replacements
 from stagewire.entry.request_log.retention import MAX_ABSENCE_S
 from stagewire.entry.request_log.roster import StoreState
+from stagewire.entry.request_log.stores import Peer
 
 REPAIR_DELAY_S = 1.5  # A store that is silent for less time is not replaced.
 REPAIR_ROWS_PER_S = 10_000
@@ -71,6 +74,23 @@ class Repairer:
         store_ids = [peer.store_id for peer in self._stores.responsive_peers.values() if not peer.status.is_draining]
         return self._have_enough_copies(store_ids) or (not self._log.is_readable and self._have_peers_repaired())
 
+    def request_verification(self) -> None:
+        """Rewind each peer's feed once. A peer verifies its copies of the rows in a draining store's feed."""
+        log = self._log
+        for peer in self._stores.responsive_peers.values():
+            if peer.rewound_cursor is None:
+                change_number = log.resolve_cursor(peer.acknowledged_cursor, peer.store_id)
+                log.rewind_feeds([peer.store_id])
+                peer.rewound_cursor = replace(log.get_cursor(peer.store_id), change_number=change_number)
+
+    def _get_confirmed_change_number(self, peer: Peer) -> int:
+        """A full store acknowledges no row again, so its earlier acknowledgement counts as far as it has verified."""
+        acknowledged, rewound, verified = (
+            self._log.resolve_cursor(cursor, peer.store_id) if cursor else 0
+            for cursor in (peer.acknowledged_cursor, peer.rewound_cursor, peer.verified_cursor)
+        )
+        return max(acknowledged, min(rewound, verified))
+
     def _have_peers_repaired(self) -> bool:
         """Each request was recorded on another store too, so the repairs of all other stores cover this one's."""
         stores = self._stores
@@ -94,7 +114,7 @@ class Repairer:
         current_stores = {log.store_id} | {
             peer.store_id
             for peer in stores.responsive_peers.values()
-            if log.resolve_cursor(peer.acknowledged_cursor, peer.store_id) >= last_number
+            if self._get_confirmed_change_number(peer) >= last_number
             # An earlier status does not show that the peer began to drain at the same time.
             and (not stores.is_draining or peer.status_requested_at >= stores.drain_started_at)
         }

@@ -233,8 +233,8 @@ class RequestLog:
             self.has_erased_content |= copy.is_tombstone
         return merged
 
-    def get_cursor(self) -> ChangeCursor:
-        return ChangeCursor(self._environment.node_id, self.last_change_number)
+    def get_cursor(self, holder: StoreId = "") -> ChangeCursor:
+        return ChangeCursor(self._environment.node_id, self.last_change_number, self._feed_generations[holder])
 
     def resolve_cursor(self, cursor: ChangeCursor, holder: StoreId = "") -> int:
         """Return the change number up to which `holder`, the owner of `cursor`, has read this disk's feed."""
@@ -248,7 +248,7 @@ class RequestLog:
 
     async def list_changes(self, holder: StoreId, after_change_number: int) -> tuple[str, ChangeCursor, bool]:
         """Return one page of the feed for `holder`, the cursor after it, and whether more pages follow."""
-        end = msgspec.structs.replace(self.get_cursor(), generation=self._feed_generations[holder])
+        end = self.get_cursor(holder)
         if after_change_number == end.change_number:
             return "[]", end, False
         extra_holder_sets = [holders for holders, added in self._unwritten_holders.items() if holder in added]
@@ -281,13 +281,18 @@ class RequestLog:
         return [] if summaries == "[]" else await self._read(queries.find_outdated_rows, summaries)
 
     async def find_damaged_rows(self, summaries: str) -> list[str]:
-        """Verify the rows that seem as current as those in a page of another store's feed."""
-        request_ids = [] if summaries == "[]" else await self._read(queries.find_current_rows, summaries)
-        damaged_ids = []
+        """Verify the rows that seem as current as those in a page of another store's feed.
+
+        Raise `DiskError` if a damaged row seems newer. It may be a tombstone, so only a lookup may restore it.
+        """
+        is_newer = {} if summaries == "[]" else await self._read(queries.find_current_rows, summaries)
+        request_ids, damaged_ids = list(is_newer), []
         while request_ids:
             result = await self.read_copies(request_ids, MAX_VERIFY_BYTES)
             request_ids = result.unread_ids
             damaged_ids += result.damaged_ids
+        if any(map(is_newer.get, damaged_ids)):
+            raise DiskError("a damaged row has a higher precedence than the peer's copy")
         return damaged_ids
 
     def rewind_feeds(self, store_ids: Iterable[StoreId]) -> None:

@@ -30,6 +30,8 @@ class Peer:
     round_trip_s: float = MAX_ROUND_TRIP_S
     status_requested_at: float = -math.inf
     acknowledged_cursor: ChangeCursor = field(default_factory=ChangeCursor)  # In this node's feed.
+    rewound_cursor: ChangeCursor | None = None  # What it had acknowledged before `Repairer.request_verification`.
+    verified_cursor: ChangeCursor | None = None  # Its last `SyncRequest.read_cursor`.
     backlog_started_at: float = math.inf  # Since then, the peer's feed has had more than one message could carry.
     read_cursor: ChangeCursor | None = None  # See `SyncRequest`.
     is_synced: bool = False  # The last sync left nothing to fetch, or failed, so there is nothing to wait for.
@@ -177,6 +179,11 @@ class StoreDirectory:
         """Return whether every known process of the store has exited. A timeout is no evidence of that."""
         records = self._list_records(store_id)
         return all(map(self._has_process_exited, records)) if records else self._is_replaced(store_id)
+
+    def is_store_dead(self, store_id: StoreId) -> bool:
+        """Return whether membership has recently declared the store's process dead, so that no member reaches it."""
+        records = self._list_records(store_id)
+        return bool(records) and not any(record.is_live for record in records)
 
     def _list_records(self, store_id: StoreId) -> list[MemberRecord]:
         return [record for record in self.entry_records.values() if record.tags.get(STORE_TAG, "").startswith(store_id)]

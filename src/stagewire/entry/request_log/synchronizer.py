@@ -76,7 +76,7 @@ class Synchronizer:
         self._merge_roster(request.roster)
         change_number = self._log.resolve_cursor(request.read_cursor or request.cursor, request.store_id)
         if peer := self._stores.peers.get(node_id):
-            peer.acknowledged_cursor = request.cursor
+            peer.acknowledged_cursor, peer.verified_cursor = request.cursor, request.read_cursor
             if self._stores.responsive_peers.get(peer.store_id) is not peer:
                 peer.sync_requested.set()
         is_first_sync = request.cursor.run_id != self._context.environment.node_id
@@ -276,7 +276,7 @@ class Synchronizer:
         takes_rows = not peer.read_cursor and not stores.is_draining and (self._log.is_writable or summaries == "[]")
         find_requests = self._log.find_outdated_requests if takes_rows else self._log.find_outdated_rows
         request_ids = await find_requests(summaries)
-        if takes_rows and reply.status.is_draining:  # The peer may have the only intact copy.
+        if reply.status.is_draining and not stores.is_draining:  # The peer may have the only intact copy.
             request_ids += await self._log.find_damaged_rows(summaries)
         result = await fetcher.fetch_copies(request_ids)
         if result is FetchResult.UNREADABLE:
