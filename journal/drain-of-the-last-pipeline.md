@@ -18,5 +18,5 @@ never ended if one was blocked. A node that it cannot call now counts as informe
 
 **Tests.** tests/placement/test_drain.py.
 
-**Cost.** Two round trips for each drain. Under constant load and with no spare, `drain` on the last pipeline does not
-end, and SIGTERM takes 22 s. If stages of all pipelines drain at once, all may wait.
+**Cost.** Two round trips for each drain. Under constant load and with no spare, `drain` on the last pipeline
+[refuses new prompts](drain-under-steady-load.md), and SIGTERM takes 22 s. If stages of all pipelines drain at once, all may wait.

@@ -11,10 +11,9 @@ from stagewire.node.base import Node
 from stagewire.pipeline.names import STAGE_ROLE
 from stagewire.pipeline.stage import StageActor
 from stagewire.placement.claimant import Claimant
+from stagewire.placement.drain import DRAIN_TIMEOUT_S
 from stagewire.placement.link_prober import LinkProber
 from stagewire.transport.interface import Address, Environment
-
-DRAIN_TIMEOUT_S = 22.0  # A drain ends within 25 s.
 
 
 class StageNode(Node):

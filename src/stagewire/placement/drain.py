@@ -20,6 +20,7 @@ from stagewire.placement.messages import (
 from stagewire.placement.peers import PeerDirectory
 from stagewire.transport.interface import NodeId
 
+DRAIN_TIMEOUT_S = 22.0  # After SIGTERM, which stops a node within 25 s.
 POLL_INTERVAL_S = 0.1
 PLANNING_TIMEOUT_S = 1.0  # For the planner to choose a successor among the spares.
 CALL_TIMEOUT_S = 3.0  # Covers a connection handshake over a 400 ms link.
@@ -59,12 +60,14 @@ class DrainGate:
         is_planning = clock.now() - self._started_at < PLANNING_TIMEOUT_S and peers.has_spare(name)
         if entries and (is_planning or peers.list_successors(name)):
             return "its successor has not loaded yet"
-        # A pipeline that is whole, but not ready yet, keeps the model open.
-        request = RetireModel(
-            self._fingerprint, duration_s=0 if peers.list_other_pipelines(name) else 2 * CALL_TIMEOUT_S
-        )
+        # A pipeline that is whole, but not ready yet, keeps the model open. A cluster's only model also stays open
+        # for `DRAIN_TIMEOUT_S`, so that a restart with SIGTERM refuses no prompt.
+        has_two_models = any(entry.previous_model_digest for entry in entries.values())
+        is_overdue = clock.now() - self._started_at > DRAIN_TIMEOUT_S
+        is_retiring = (has_two_models or is_overdue) and not peers.list_other_pipelines(name)
+        request = RetireModel(self._fingerprint, duration_s=2 * CALL_TIMEOUT_S if is_retiring else 0)
         request_count = sum(await asyncio.gather(*(self._count_requests(entry_id, request) for entry_id in entries)))
-        now, has_two_models = clock.now(), any(entry.previous_model_digest for entry in entries.values())
+        now = clock.now()
         if request_count or (has_two_models and self._request_seen_at is None):
             self._request_seen_at = now
         if self._request_seen_at is None or now - self._request_seen_at >= QUIET_PERIOD_S:
