@@ -10,6 +10,4 @@
   prefixes. The blocks stay in the stages' memory until they are evicted.
 - **Rejected:** Telling every stage to drop the blocks: that is 480 calls for each DELETE, a stage can miss one, and
   copies may be in flight.
-- **What remains:** Generations are only in memory. A node that missed the DELETE brings the old namespace back if all
-  others restart together before it returns (`test_deleted_namespace_does_not_recur_from_a_node_that_missed_the_delete`,
-  xfail). Writing the generations to disk with the tombstone would close that, and has not been tried.
+- **See also:** [missed-delete-cache.md](missed-delete-cache.md).

@@ -87,7 +87,6 @@ def test_deleted_namespace_does_not_recur_beyond_the_scope_limit(cluster, monkey
         cluster.delete_request(namespace)
 
 
-@pytest.mark.xfail(strict=True, reason="a node that missed the DELETE restores its namespace after the others restart")
 def test_deleted_namespace_does_not_recur_from_a_node_that_missed_the_delete(cluster):
     deleted, (*others, isolated) = cluster.get_namespace("a" * 32), cluster.entries
     cluster.world.network.partition([isolated.host], [entry.host for entry in others])
@@ -96,3 +95,33 @@ def test_deleted_namespace_does_not_recur_from_a_node_that_missed_the_delete(clu
     cluster.world.network.heal()
     cluster.world.run_for(10)
     assert cluster.get_namespace("a" * 32) != deleted
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("has_new_addresses", [False, True])
+@pytest.mark.parametrize("partition_s", [0, 30])
+@pytest.mark.parametrize("entry_count", [3, 4])
+def test_deleted_namespace_does_not_recur_after_both_of_its_nodes_are_lost(entry_count, partition_s, has_new_addresses):
+    with GenerationCluster().start(1, entry_count) as cluster:
+        deleted, hosts = cluster.get_namespace("a" * 32), [entry.host for entry in cluster.entries]
+        cluster.world.network.partition(hosts[:2], hosts[2:])
+        cluster.delete_request(deleted)
+        for entry in cluster.entries[:2]:
+            entry.process.kill()
+            cluster.start_entry(entry.disk, host=None if has_new_addresses else entry.host)
+        cluster.world.run_for(partition_s)
+        cluster.world.network.heal()
+        cluster.world.run_for(20)
+        assert cluster.get_namespace("a" * 32) != deleted
+
+
+@pytest.mark.extended
+def test_partition_and_new_entry_node_keep_the_namespace(cluster):
+    expected, isolated = cluster.get_namespace("a" * 32), cluster.entries[0]
+    cluster.world.network.cut_links(isolated.host)
+    cluster.world.run_for(30)
+    cluster.world.network.heal()
+    cluster.world.run_for(20)
+    cluster.start_entry()
+    cluster.world.run_for(10)
+    assert cluster.get_namespace("a" * 32) == expected

@@ -3,32 +3,49 @@
 Stages need no message, so none can miss one. The entry nodes merge their states, in any order.
 """
 
+from typing import NamedTuple
+
 import msgspec
 from msgspec.structs import replace
 
 from stagewire.api.peer_exchange import PeerExchange
 from stagewire.entry.records import RequestRecord
 from stagewire.membership import Membership
-from stagewire.membership.records import MemberRecord
+from stagewire.membership.records import MemberRecord, MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE
+from stagewire.transport.interface import Address, NodeId
 
 MAX_SCOPE_COUNT = 4096  # Beyond it, every scope moves to a new generation.
 _SCOPE_KEY_CHARACTERS = 12  # A collision only costs another scope its cached prefixes.
 
-Origin = tuple[float, str]  # The Unix time at which an entry node started, and its random node id.
+
+class Origin(NamedTuple):
+    """Part of each namespace. The lowest applies, so a node that starts adopts that of the others."""
+
+    rank: int  # 0 at a node's start, and lower by one after each discard of all namespaces.
+    created_at: float  # Unix seconds.
+    node_id: NodeId  # Random for each process, so no namespace recurs if all entry nodes lose their state.
 
 
 class GenerationReport(msgspec.Struct, array_like=True):
     generations: dict[str, int]  # By scope key.
     min_generation: int = 0
     origin: Origin | None = None  # None in a report that has only a part of the state.
+    sender_id: NodeId = ""
 
 
 class CacheGenerations:
-    """The oldest origin is part of each namespace, so if all entry nodes lose their state, no namespace recurs."""
+    """Only two nodes may know of a DELETE, and only in memory.
+
+    If a node starts, and a peer at another address never reports again, both may have lost a DELETE that this node
+    missed. This node then discards all namespaces.
+    """
 
     def __init__(self, exchange: PeerExchange, membership: Membership) -> None:
-        self._origin = membership.environment.clock.get_unix_time(), membership.environment.node_id
+        self._membership = membership
+        self._origin = self._create_origin(0)
+        self._peer_addresses: dict[NodeId, Address] = {}  # Of the nodes that have reported.
+        self._awaited_ids: set[NodeId] = set()  # Those that have not reported since another node started.
         self._generations: dict[str, int] = {}
         self._min_generation = 0
         self._topic = exchange.register_topic("cache_generations", GenerationReport, self._build_report)
@@ -41,7 +58,7 @@ class CacheGenerations:
         if (scope := record.cache_namespace) == record.request_id:  # No other request has this scope.
             return record
         generation = self._generations.get(scope[:_SCOPE_KEY_CHARACTERS], self._min_generation)
-        return replace(record, cache_namespace=f"{scope}.{self._origin[1]}.{generation}")
+        return replace(record, cache_namespace=f"{scope}.{self._origin.node_id}{self._origin.rank}.{generation}")
 
     async def retire_namespace(self, record: RequestRecord) -> None:
         """Return once no reachable entry node assigns the namespace of `record` any more."""
@@ -51,8 +68,21 @@ class CacheGenerations:
             self._merge_report(report)
             await self._topic.deliver_report(report)
 
+    def _create_origin(self, rank: int) -> Origin:
+        environment = self._membership.environment
+        return Origin(rank, environment.clock.get_unix_time(), environment.node_id)
+
     def _build_report(self) -> GenerationReport:
-        return GenerationReport(self._generations, self._min_generation, self._origin)
+        self._remove_peers(self._awaited_ids - self._topic.get_peer_reports().keys())
+        node_id = self._membership.environment.node_id
+        return GenerationReport(self._generations, self._min_generation, self._origin, node_id)
+
+    def _remove_peers(self, node_ids: set[NodeId]) -> None:
+        if node_ids & self._awaited_ids:
+            self._origin = self._create_origin(self._origin.rank - 1)
+            self._awaited_ids -= node_ids
+        for node_id in node_ids:
+            self._peer_addresses.pop(node_id, None)
 
     def _merge_report(self, report: GenerationReport) -> None:
         self._raise_min_generation(report.min_generation)
@@ -62,6 +92,9 @@ class CacheGenerations:
         if len(self._generations) > MAX_SCOPE_COUNT:
             self._raise_min_generation(max(self._generations.values()))
         if report.origin is not None:
+            self._awaited_ids.discard(report.sender_id)
+            if (sender := self._membership.get_member(report.sender_id)) and sender.is_live:
+                self._peer_addresses[sender.node_id] = sender.address
             self._origin = min(self._origin, report.origin)
             if report.origin != self._origin:  # The sender has just started.
                 self._topic.send_report()
@@ -72,5 +105,13 @@ class CacheGenerations:
             self._min_generation = generation
 
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
-        if new and new.role == ENTRY_ROLE and new.is_live and not (old and old.is_live):
+        if new is None or new.role != ENTRY_ROLE:
+            return
+        if new.status == MemberStatus.LEFT and new.node_id in self._topic.get_peer_reports():
+            self._awaited_ids.discard(new.node_id)
+            self._remove_peers({new.node_id})
+        elif new.is_live and not (old and old.is_live):
+            if new.node_id not in self._peer_addresses:
+                self._remove_peers({peer for peer, address in self._peer_addresses.items() if address == new.address})
+                self._awaited_ids = set(self._peer_addresses)
             self._topic.send_report()
