@@ -117,7 +117,7 @@ async def test_version_2_log_is_readable_if_its_migration_cannot_be_written(tmp_
     await create_version_2_log(tmp_path)
     run_transaction = SqliteDisk.run_transaction
 
-    async def fail_writes(self, function, *, durable, is_erasure=False):
+    async def fail_writes(self, function, *, durable, reserve_fraction=0.0):
         if durable:
             raise DiskError("database or disk is full")
         return await run_transaction(self, function, durable=durable)

@@ -12,12 +12,11 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol, TypeVar
 
-from stagewire.entry.request_log.disk_space import SizeLimiter
-from stagewire.entry.request_log.wal import WriteAheadLog
+from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION, SizeLimiter
+from stagewire.entry.request_log.wal import WriteAheadLog, check_wal_generation
 from stagewire.errors import UsageError
 
 DATABASE_NAME = "requests.sqlite3"
-APPLICATION_ID = 0x53574C47
 MIN_SQLITE_VERSION = (3, 33)  # For UPDATE FROM.
 MAX_GROUP_SIZE = 256
 MAX_QUEUE_LENGTH = 16384
@@ -37,7 +36,7 @@ class CorruptionError(DiskError):
 
 class Disk(Protocol):
     async def run_transaction(
-        self, function: Callable[[sqlite3.Connection], T], *, durable: bool, is_erasure: bool = False
+        self, function: Callable[[sqlite3.Connection], T], *, durable: bool, reserve_fraction: float = 0.0
     ) -> T:
         """Run `function` atomically, after all earlier transactions. Return after an fsync if it changed anything.
 
@@ -45,7 +44,7 @@ class Disk(Protocol):
         fsync, and recovery ignores every commit that follows a dropped one.
 
         `function` may run on another thread and more than once, so it must change nothing but the database.
-        With `is_erasure`, it may use the space that is reserved on a full disk.
+        On a full disk, it may grow the database until `reserve_fraction` of the reserved space is used.
         """
 
     async def truncate_wal(self) -> None:
@@ -58,7 +57,7 @@ class Transaction(NamedTuple):
     function: Callable[[sqlite3.Connection], Any]
     is_durable: bool
     future: "asyncio.Future[Any]"
-    is_erasure: bool
+    reserve_fraction: float
 
 
 class SqliteDisk:
@@ -77,18 +76,18 @@ class SqliteDisk:
         self._thread.start()
 
     async def run_transaction(
-        self, function: Callable[[sqlite3.Connection], T], *, durable: bool, is_erasure: bool = False
+        self, function: Callable[[sqlite3.Connection], T], *, durable: bool, reserve_fraction: float = 0.0
     ) -> T:
         if self._is_closed:
             raise DiskError("the request log is closed")
         if self._queue.qsize() >= MAX_QUEUE_LENGTH:
             raise DiskError(f"{MAX_QUEUE_LENGTH} transactions already wait for the disk")
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
-        self._queue.put(Transaction(function, durable, future, is_erasure))
+        self._queue.put(Transaction(function, durable, future, reserve_fraction))
         return await future
 
     async def truncate_wal(self) -> None:
-        await self.run_transaction(mark_truncation, durable=False, is_erasure=True)
+        await self.run_transaction(mark_truncation, durable=False, reserve_fraction=ERASURE_RESERVE_FRACTION)
 
     async def close(self) -> None:
         if not self._is_closed:
@@ -118,7 +117,7 @@ class SqliteDisk:
         """Return each transaction's result or exception. One failure does not fail the rest of the group."""
         try:
             if uses_reserve:
-                self._size_limiter.release_reserve()
+                self._size_limiter.release_reserve(group[0].reserve_fraction)
             else:
                 self._size_limiter.update_limits()
             return self._commit_group(group)
@@ -128,7 +127,7 @@ class SqliteDisk:
             if len(group) > 1:
                 return [self._run_group([transaction])[0] for transaction in group]
             is_full = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_FULL
-            if is_full and group[0].is_erasure and not uses_reserve:
+            if is_full and group[0].reserve_fraction and not uses_reserve:
                 results = self._run_group(group, uses_reserve=True)
                 with suppress(sqlite3.Error, OSError):  # Later commits would take the space that a checkpoint needs.
                     self._truncate_wal()
@@ -145,7 +144,8 @@ class SqliteDisk:
             return [None] * len(group)
         is_durable = any(transaction.is_durable for transaction in group)
         # SQLite skips the fsync of a commit that changed no page. Setting application_id always changes one.
-        self._connection.executescript(f"BEGIN; PRAGMA application_id = {APPLICATION_ID}" if is_durable else "BEGIN")
+        script = f"BEGIN; PRAGMA application_id = {self._wal.generation}" if is_durable else "BEGIN"
+        self._connection.executescript(script)
         results = [transaction.function(self._connection) for transaction in group]
         self._connection.commit()
         return results
@@ -199,7 +199,9 @@ def open_disk(data_directory: Path) -> Disk:
             # It is closed last, because closing any descriptor of the file releases SQLite's lock.
             database_descriptor = os.open(database_path, os.O_RDWR | os.O_CREAT, 0o600)
             resources.callback(os.close, database_descriptor)
-            for path in (database_path, Path(f"{database_path}-wal")):  # A restored file has the mode of its backup.
+            wal_path = Path(f"{database_path}-wal")
+            check_wal_generation(database_descriptor, wal_path)
+            for path in (database_path, wal_path):  # A restored file has the mode of its backup.
                 with suppress(FileNotFoundError, PermissionError):
                     path.chmod(0o600)
             os.fsync(descriptor)
@@ -213,7 +215,7 @@ def open_disk(data_directory: Path) -> Disk:
                 "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
                 "PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16384; PRAGMA secure_delete = ON"
             )
-            wal = WriteAheadLog(connection, database_descriptor, data_directory / f"{DATABASE_NAME}-wal")
+            wal = WriteAheadLog(connection, database_descriptor, wal_path)
             size_limiter = SizeLimiter(connection, database_path)
         except BlockingIOError:
             raise UsageError(f"data directory {data_directory} is in use by another process") from None

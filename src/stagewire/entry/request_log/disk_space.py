@@ -19,6 +19,18 @@ CHECKPOINT_FILESYSTEM_FRACTION = 1 / 8
 UPDATE_INTERVAL_S = 1.0
 MAX_RESERVE_BYTES = 4 * 2**20
 RESERVE_FILESYSTEM_FRACTION = 1 / 16
+DECISION_RESERVE_FRACTION = 1 / 2
+ERASURE_RESERVE_FRACTION = 3 / 4  # A tombstone may need a new page. The remainder is for the write-ahead log.
+NEARLY_FULL_FRACTION = 3 / 4
+
+
+def is_nearly_full(connection: sqlite3.Connection) -> bool:
+    """Return whether the rows take `NEARLY_FULL_FRACTION` of the pages that `SizeLimiter` allows."""
+    page_count, free_count, max_count = (
+        int(connection.execute(f"PRAGMA {name}").fetchone()[0])
+        for name in ("page_count", "freelist_count", "max_page_count")
+    )
+    return page_count - free_count > NEARLY_FULL_FRACTION * max_count
 
 
 class SizeLimiter:
@@ -49,14 +61,15 @@ class SizeLimiter:
             # A filesystem may compress zeroes.
             file.write(os.urandom(max(self._get_reserve_bytes() - file.tell(), 0)))
 
-    def release_reserve(self) -> None:
-        """Let the next transaction use the reserve, and grow the database while half of the reserve remains.
+    def release_reserve(self, fraction: float) -> None:
+        """Let the next transaction use the reserve, and grow the database until `fraction` of it is used.
 
         A new page needs room both in the write-ahead log and in the database.
         """
         self._reserve_path.unlink(missing_ok=True)
         (page_count,) = self._connection.execute("PRAGMA page_count").fetchone()
-        usable_bytes = max(shutil.disk_usage(self._paths[0]).free - self._get_reserve_bytes() // 2, 0)
+        min_free_bytes = int(self._get_reserve_bytes() * (1 - fraction))
+        usable_bytes = max(shutil.disk_usage(self._paths[0]).free - min_free_bytes, 0)
         self._set_page_limit(page_count + usable_bytes // 2 // self._page_bytes)
         self._updated_at = -math.inf
 

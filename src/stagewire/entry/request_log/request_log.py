@@ -13,6 +13,7 @@ import msgspec
 from stagewire.entry.request_log import log_schema, queries
 from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet, merge_copies, merge_store_sets
 from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError
+from stagewire.entry.request_log.disk_space import DECISION_RESERVE_FRACTION, ERASURE_RESERVE_FRACTION, is_nearly_full
 from stagewire.entry.request_log.disk_timeout import DISK_TIMEOUT_S, DiskWatchdog
 from stagewire.entry.request_log.log_messages import ChangeCursor
 from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
@@ -165,7 +166,7 @@ class RequestLog:
         await self._write_metadata({key: value})
 
     async def delete_metadata(self, key: str) -> None:
-        await self._write(log_schema.delete_metadata, key, durable=False, is_erasure=True)
+        await self._write(log_schema.delete_metadata, key, durable=False, reserve_fraction=ERASURE_RESERVE_FRACTION)
 
     async def has_requests(self) -> bool:
         """Return whether any row is not a tombstone."""
@@ -198,7 +199,7 @@ class RequestLog:
         if not all(copy.is_tombstone for copy in copies):
             try:
                 self._check_writable()
-                return await self._merge_copies(copies, uses_reserve=False)
+                return await self._merge_copies(copies)
             except DiskError:
                 if not all(copy.has_decision for copy in copies):
                     raise
@@ -214,16 +215,17 @@ class RequestLog:
     async def _write_from_reserve(self, copies: Sequence[RequestCopy]) -> list[RequestCopy]:
         if self._may_have_dropped_pages:
             await self.truncate_wal()
-        return await self._merge_copies(copies, uses_reserve=True)
+        is_erasure = all(copy.is_tombstone for copy in copies)
+        return await self._merge_copies(copies, ERASURE_RESERVE_FRACTION if is_erasure else DECISION_RESERVE_FRACTION)
 
-    async def _merge_copies(self, copies: Sequence[RequestCopy], *, uses_reserve: bool) -> list[RequestCopy]:
+    async def _merge_copies(self, copies: Sequence[RequestCopy], reserve_fraction: float = 0.0) -> list[RequestCopy]:
         copies = [
             msgspec.structs.replace(copy, recorded_on=merge_store_sets(copy.recorded_on, [self.store_id]))
             for copy in copies
         ]
         base_change_number = self._allocate_change_numbers(len(copies))
         arguments = copies, base_change_number, self._policy, self._clock.now()
-        merged = await self._write(queries.write_copies, *arguments, is_erasure=uses_reserve)
+        merged = await self._write(queries.write_copies, *arguments, reserve_fraction=reserve_fraction)
         for copy in copies:
             if copy.is_tombstone:
                 self.unwritten_tombstones.pop(copy.request_id, None)
@@ -337,17 +339,23 @@ class RequestLog:
 
     async def delete_expired_requests(self, present_stores: Sequence[StoreId] = ()) -> None:
         """Runs also while the disk is full, because deleted rows make room for new ones."""
-        self._policy = dataclasses.replace(
-            self._policy, is_full=not self.is_writable, present_stores=frozenset(present_stores)
-        )
+        is_full = not self.is_writable or await self._read(is_nearly_full)
+        self._policy = dataclasses.replace(self._policy, is_full=is_full, present_stores=frozenset(present_stores))
         arguments = self._policy, self._clock.now(), PAGE_ROW_COUNT
-        while await self._write(queries.delete_expired_tombstones, *arguments, durable=False, is_erasure=True):
+        while await self._write(
+            queries.delete_expired_tombstones, *arguments, durable=False, reserve_fraction=ERASURE_RESERVE_FRACTION
+        ):
             pass
         for kind in (RowKind.NOT_STORED, RowKind.STORED):
             while await self._read(queries.has_erasable_rows, kind, *arguments[:2]):
                 base_change_number = self._allocate_change_numbers(PAGE_ROW_COUNT)
                 await self._write(
-                    queries.erase_expired_rows, base_change_number, kind, *arguments, MAX_DELETE_BYTES, is_erasure=True
+                    queries.erase_expired_rows,
+                    base_change_number,
+                    kind,
+                    *arguments,
+                    MAX_DELETE_BYTES,
+                    reserve_fraction=ERASURE_RESERVE_FRACTION,
                 )
                 self.has_erased_content |= kind is RowKind.NOT_STORED
 
@@ -382,7 +390,7 @@ class RequestLog:
             raise
 
     async def _write(
-        self, function: Callable[..., T], *arguments: Any, durable: bool = True, is_erasure: bool = False
+        self, function: Callable[..., T], *arguments: Any, durable: bool = True, reserve_fraction: float = 0.0
     ) -> T:
         version = self._format_version
 
@@ -393,7 +401,9 @@ class RequestLog:
 
         with self._track_write():
             async with self.watchdog.limit_duration():
-                result = await self._disk.run_transaction(run_function, durable=durable, is_erasure=is_erasure)
+                result = await self._disk.run_transaction(
+                    run_function, durable=durable, reserve_fraction=reserve_fraction
+                )
         self._format_version = log_schema.FORMAT_VERSION
         return result
 

@@ -88,12 +88,12 @@ class _OpenDisk:
         self._is_closed = False
 
     async def run_transaction(
-        self, function: Callable[[sqlite3.Connection], T], *, durable: bool, is_erasure: bool = False
+        self, function: Callable[[sqlite3.Connection], T], *, durable: bool, reserve_fraction: float = 0.0
     ) -> T:
         if self._is_closed:
             raise DiskError("the request log is closed")
         future: asyncio.Future[T] = self._loop.create_future()
-        self._queue.append(Transaction(function, durable, future, is_erasure))
+        self._queue.append(Transaction(function, durable, future, reserve_fraction))
         if not self._is_busy:
             self._is_busy = True
             self._loop.call_later(_WRITE_LATENCY_S, self._write_group)
@@ -142,7 +142,7 @@ class _OpenDisk:
             with connection:
                 connection.execute("BEGIN")
                 result = transaction.function(connection)
-                if self._disk.is_full and not transaction.is_erasure and connection.total_changes != change_count:
+                if self._disk.is_full and not transaction.reserve_fraction and connection.total_changes != change_count:
                     raise DiskError("database or disk is full")
         except Exception as error:
             return convert_error(error)
