@@ -46,7 +46,7 @@ were 1,505 and 179, so at 120 streams those fixes together cost nothing measurab
 - **An isolated node's stream** must end on time, although the node cannot know the outcome. The status may differ.
 - **A reader on the side without a pipeline** must get the refusal if the driver is dead, and cannot tell that from a
   driver that is cut off and advancing. Its failure is final, and ends that stream too.
-- **With two entry nodes unreachable,** that reader's failure could contradict the other side's completion, so the
+- **With two entry nodes and a pipeline unreachable,** that reader's failure could contradict the other side's completion, so the
   request stays paused until a client attaches or a pipeline returns.
 
-The expected failures of tests/entry/test_agreement.py and tests/entry/test_refusal_timer.py show these cases.
+The expected failures of tests/entry/test_agreement.py show these cases.

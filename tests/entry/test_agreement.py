@@ -213,7 +213,9 @@ def test_status_equals_the_end_of_a_stream_on_a_cut_off_entry_node(max_tokens, i
         assert list_statuses(cluster, client.record.request_id) == ["completed"] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="a request without a client stays paused while two entry nodes are unreachable")
+@pytest.mark.xfail(
+    strict=True, reason="a request without a client stays paused if two entry nodes may run it elsewhere"
+)
 def test_request_without_a_client_is_refused_although_two_entry_nodes_are_unreachable():
     with EntryCluster(stall_timeout_s=3).start(entry_count=4) as cluster:
         cluster.accept_request(cluster.entries[0], "request", max_tokens=400)

@@ -111,10 +111,7 @@ def test_timer_does_not_run_during_an_acceptance_that_outlasts_the_timeout():
         assert 1 <= cluster.world.now - accepted_at <= 3
 
 
-DEFERRED_REFUSAL = pytest.mark.xfail(strict=True, reason="after a silent loss, only a read of the request refuses it")
-
-
-@pytest.mark.parametrize("silent", [False, pytest.param(True, marks=DEFERRED_REFUSAL)])
+@pytest.mark.parametrize("silent", [False, True])
 def test_unread_request_is_refused_after_the_loss_of_its_driver(silent):
     with EntryCluster(stall_timeout_s=5).start() as cluster:
         cluster.accept_request(cluster.entries[0], "request", max_tokens=400)
@@ -123,3 +120,30 @@ def test_unread_request_is_refused_after_the_loss_of_its_driver(silent):
             machine.process.kill(silent=silent)
         cluster.world.run_for(10)
         assert [event["error_code"] for event in cluster.world.get_events("request_finished")] == ["stage_unavailable"]
+
+
+def test_request_without_a_client_is_refused_after_two_entry_nodes_and_a_stage_fall_silent():
+    with EntryCluster(stall_timeout_s=8).start(entry_count=4) as cluster:
+        cluster.accept_request(cluster.entries[0], "request", max_tokens=400)
+        cluster.world.run_for(0.5)
+        for machine in (*cluster.entries[:2], cluster.find_holder(0, 1)):
+            machine.process.kill(silent=True)
+        cluster.world.run_for(20)
+        (takeover,), (refusal,) = map(cluster.world.get_events, ("request_taken_over", "request_finished"))
+        assert refusal["error_code"] == "stage_unavailable"
+        assert 8 <= refusal["time"] - takeover["time"] <= 10
+
+
+def test_stage_that_returns_from_a_partition_before_the_driver_causes_no_refusal():
+    with EntryCluster(stall_timeout_s=8).start() as cluster:
+        entry, *others = cluster.entries
+        cluster.accept_request(entry, "request", max_tokens=100).subscribe(lambda: None)
+        cluster.world.run_for(0.1)
+        cluster.isolate_machines(*others)
+        cluster.world.run_for(15)
+        cluster.network.heal()
+        cluster.isolate_machines(*others, cluster.stages[0])
+        cluster.world.run_for(15)
+        cluster.network.heal()
+        cluster.world.run_for(15)
+        assert [event["status"] for event in cluster.world.get_events("request_finished")] == ["completed"]

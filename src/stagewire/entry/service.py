@@ -54,7 +54,7 @@ class EntryService:
         config: Config,
     ) -> None:
         self._state_factory = StateFactory(models)
-        self.actor = LogActor(system, dispatcher, self._state_factory, disk, config.entry)
+        self.actor = LogActor(system, dispatcher, self._state_factory, disk, config)
         self._context, self._stores = self.actor.context, self.actor.stores
         self._drivers = self.actor.driver_table.drivers
         self._dispatcher = dispatcher

@@ -36,6 +36,7 @@ from stagewire.entry.request_log.lookup import LookupResult
 from stagewire.entry.request_log.replication import Replicator, choose_replacements
 from stagewire.entry.requests.finish_reporter import FinishReporter
 from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.requests.unreachable_stages import UnreachableStages
 from stagewire.entry.routing.dispatcher import Dispatcher
 from stagewire.entry.routing.stream import Stream
 from stagewire.entry.stall_timer import StallTimer
@@ -53,6 +54,7 @@ class DriverOwner(Protocol):
     context: LogContext
     dispatcher: Dispatcher
     replicator: Replicator
+    unreachable_stages: UnreachableStages
     look_up_request: Callable[[str], Awaitable[LookupResult]]
     finish_reporter: FinishReporter
     token_times: dict[str, float]
@@ -92,6 +94,7 @@ class Driver:
         self._is_new_request = not copy.recorded_on
         self._delivered_count = checkpoint.delivered_count
         self._ended_token_count = 0  # The most tokens that this driver knew of when it reached `outcome`.
+        self._may_run_elsewhere = False  # It stays set, because stages may return from a partition before a holder.
         self._remote_client_until = 0.0
         self._proposal: Proposal | None = None  # Of another node.
         self._proposal_deadline = math.inf
@@ -387,11 +390,13 @@ class Driver:
 
     def _update_stall_timeout(self) -> None:
         """The previous driver may advance the request across a partition, so only a client's refusal is then due."""
-        is_deferred = (
-            self.is_takeover_unconfirmed
-            and not self.has_client
-            and not self._context.find_cut_off_stores().isdisjoint(self.holders)
+        store_ids = set[StoreId]()
+        if self.is_takeover_unconfirmed and not self.has_client:
+            store_ids = self._context.find_cut_off_stores().intersection(self.holders)
+        self._may_run_elsewhere = bool(store_ids) and (
+            self._may_run_elsewhere or self._table.unreachable_stages.can_form_pipeline()
         )
+        is_deferred = self._may_run_elsewhere or not all(map(self._context.stores.is_store_dead, store_ids))
         self._stall_timer.timeout_s = math.inf if is_deferred else self._table.dispatcher.stall_timeout_s
 
     def _publish_undecided(self, outcome: Outcome) -> None:

@@ -16,6 +16,7 @@ from stagewire.entry.request_log.replication import Replicator
 from stagewire.entry.requests.driver import Driver
 from stagewire.entry.requests.finish_reporter import FinishReporter
 from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.requests.unreachable_stages import UnreachableStages
 from stagewire.entry.routing.dispatcher import Dispatcher
 
 # A takeover recomputes the tokens of up to one interval, which adds that much to the client's gap.
@@ -31,12 +32,14 @@ class DriverTable:
         context: LogContext,
         dispatcher: Dispatcher,
         replicator: Replicator,
+        unreachable_stages: UnreachableStages,
         look_up_request: Callable[[str], Awaitable[LookupResult]],
         handle_release: Callable[[Driver], None],
     ) -> None:
         self.context = context
         self.dispatcher = dispatcher
         self.replicator = replicator
+        self.unreachable_stages = unreachable_stages
         self.look_up_request = look_up_request
         self.finish_reporter = FinishReporter(context.environment)
         self.drivers: dict[str, Driver] = {}

@@ -7,7 +7,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from stagewire.actor import ActorAddress, ActorSystem, Message
-from stagewire.config import EntryConfig
+from stagewire.config import Config
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.request_log.agreement import Agreement
@@ -50,6 +50,7 @@ from stagewire.entry.requests.driver import Driver
 from stagewire.entry.requests.driver_table import DriverTable
 from stagewire.entry.requests.replicas import Replica, ReplicaTable
 from stagewire.entry.requests.state_factory import StateFactory
+from stagewire.entry.requests.unreachable_stages import UnreachableStages
 from stagewire.entry.routing.dispatcher import Dispatcher
 from stagewire.entry.stall_timer import advance_checkpoint
 
@@ -70,11 +71,11 @@ class LogActor(LargeCallActor):
     )
 
     def __init__(
-        self, system: ActorSystem, dispatcher: Dispatcher, state_factory: StateFactory, disk: Disk, config: EntryConfig
+        self, system: ActorSystem, dispatcher: Dispatcher, state_factory: StateFactory, disk: Disk, config: Config
     ) -> None:
         super().__init__(system, LOG_ACTOR_ID)
         environment = system.environment
-        self.log = RequestLog(disk, environment, config.retention_s)
+        self.log = RequestLog(disk, environment, config.entry.retention_s)
         self.stores = StoreDirectory(system.membership, self.log)
         self.context = LogContext(
             self,
@@ -88,17 +89,22 @@ class LogActor(LargeCallActor):
         )
         self.replicator = Replicator(self.context)
         self.synchronizer = Synchronizer(self.context)
-        self.repairer = Repairer(self.context, config.retention_s + config.stall_timeout_s)
+        self.repairer = Repairer(self.context, config.entry.retention_s + config.entry.stall_timeout_s)
         self.maintenance = Maintenance(self.context, self._ask_stores)
-        self.replica_table = ReplicaTable(self.context, config.stall_timeout_s)
+        self.replica_table = ReplicaTable(self.context, config.entry.stall_timeout_s)
         self.driver_table = DriverTable(
-            self.context, dispatcher, self.replicator, self._ask_stores, self.replica_table.add_released_request
+            self.context,
+            dispatcher,
+            self.replicator,
+            UnreachableStages(system.membership, config.model.stage_count),
+            self._ask_stores,
+            self.replica_table.add_released_request,
         )
         self.takeover_count = 0
         self._drivers = self.driver_table.drivers
         self._lookup_batcher = Batcher(self, self._send_lookups)
         self._state_factory = state_factory
-        self._retention_s = config.retention_s
+        self._retention_s = config.entry.retention_s
         self._clock = environment.clock
         self._lease = ResumeLease(self.context)
         self._started_at = self._ticked_at = self._stalled_at = self._clock.now()
