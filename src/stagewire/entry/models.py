@@ -92,9 +92,9 @@ class ModelSelector(Actor):
 
     def rank_models(self, position_count: int) -> Sequence[ServedModel]:
         """Return the models that take a new prompt of about `position_count`, the preferred one first."""
-        if len(self._models) == 1:
-            return self._models
         models = self._list_open_models()
+        if len(self._models) == 1:  # A whole pipeline with no draining member ends the retirement at once.
+            return self._models if models or self._rate_stage_nodes(self._models[0])[0] else []
         if len(models) == 1:  # Stage nodes are restarted with `[model]`, so one of them is evidence of more to come.
             is_expected = models[0] is self._models[0] and self._has_stage_node(models[0])
             return models if is_expected or self._can_form_pipeline(models[0]) else []
