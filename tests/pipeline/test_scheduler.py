@@ -82,6 +82,8 @@ def test_short_replay_overtakes_decode_and_prefill(cluster):
     assert len(moved) > 10
     cluster.wait_until(lambda: all(len(stream.texts) > token_count for stream, token_count in moved))
     assert cluster.world.now - moved_at < 0.055
+    # Each was up to one token time of 15 streams into its wait, and then needs at most 55 ms.
+    assert max(stream.get_token_gaps()[token_count - 1] for stream, token_count in moved) < 1.3 * 15 * 0.005 + 0.055
     cluster.verify_completion()
 
 

@@ -95,7 +95,7 @@ def test_new_process_at_a_retired_address_rejects_the_traffic_of_the_old_process
 
 
 @pytest.mark.parametrize("stage_index", [0, 3, 7])
-def test_stage_that_wakes_after_its_replacement_was_wired_processes_nothing(request, tmp_path, stage_index):
+def test_stage_that_wakes_after_its_replacement_was_wired_processes_nothing(tmp_path, stage_index):
     with (
         open_scenario(tmp_path, Config(), pipeline_count=1) as scenario,
         scenario.run_load(WORKLOAD, warmup_s=0) as load,
@@ -116,8 +116,6 @@ def test_stage_that_wakes_after_its_replacement_was_wired_processes_nothing(requ
     rejections = select_events(retired.read_events(), "activation_rejected")
     assert all(event["epoch"] < wiring["epoch"] for event in rejections)
     assert rejections or stage_index == 0  # Stage 0 receives token ids, not activations.
-    if any(event["reason"] == "unknown_attempt" for event in rejections):
-        request.applymarker(pytest.mark.xfail(reason="a stage that wakes can log stale activations as unknown_attempt"))
     assert all(event["reason"] == "stale_epoch" for event in rejections)
     print_measurement(
         f"replaced after {wiring['time'] - pause.record.time:.2f} s, "

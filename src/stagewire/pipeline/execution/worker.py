@@ -166,6 +166,8 @@ class Worker:
             reason = EndReason.UNKNOWN_ATTEMPT if sequence is None else EndReason.GAP
             if attempt_id not in self.suspects:
                 self.fail_sequence(attempt_id, reason)
+        if self._fence.check_lease() is None:  # Stage 0 ends an epoch by closing its sequences, on another lane.
+            reason = "stale_epoch"
         self._count_rejection(wiring.pipeline, wiring.epoch, count, reason)
         return None
 
