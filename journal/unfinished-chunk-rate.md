@@ -1,9 +1,11 @@
 # An almost idle pipeline refused a prompt that "would wait 822.2 s"
 
 - **Found by:** An independent tester (a model), once. Reproduced in the simulator and on real processes.
-- **Symptom:** At the start of a backlog, the time for one position read 0.2 s instead of 1 ms, and a prompt got 429.
+- **Symptom:** At the start of a backlog, the time for one position read up to 1 s instead of 1 ms, and a prompt got 429.
 - **Cause:** If no chunk finished between two heartbeats, the achieved rate charged that whole interval to one position.
-- **Open.** A candidate fix makes `CostTracker.record_prefill` divide by at least the positions of the oldest bulk chunk in
-  `MicroBatcher.in_flight`. On real processes it cut the refusals from 7 of 17 to 0. It is not applied, because the simulated
-  load tests have not finished with it.
-- **Test:** `tests/pipeline/test_prefill_rate.py`, expected to fail.
+  The ring also counted as full if only the previous prompt's last chunk was in flight, so the next prompt's first round
+  trip was charged to one chunk. That alone made the time 7.5 times too long on 8 stages.
+- **Fix:** The interval is divided by at least the positions of the oldest chunk in flight. A prompt that finds fewer chunks
+  than stages is measured from the return of its first chunk.
+- **Test:** `tests/pipeline/test_prefill_rate.py`
+- **Cost:** After a gap in the backlog, a slowdown shows in the rate one round trip later.

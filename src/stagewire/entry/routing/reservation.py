@@ -73,6 +73,9 @@ async def reserve_pipeline(
                 return
             table.close_attempt(attempt)
             stream.stored_count = stored_count
+        elif clock.now() >= deadline and (waited_s := clock.now() - now) > MAX_ADMISSION_WAIT_S / 2:
+            reason = f"did not acknowledge the prompt within {waited_s:.1f} s: its link is slow or drops packets"
+            raise create_refusal(f"stage 0 of pipeline {view.status.pipeline} {reason}")
         table.close_attempt(attempt)
         stream.pipeline, stream.locations = None, locations.copy()
 

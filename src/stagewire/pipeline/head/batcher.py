@@ -54,6 +54,7 @@ class MicroBatcher:
         self._prompts: list[HeadAttempt] = []  # With unsent input, by deadline.
         self._configured_interval_s: float | None = None
         self._batch_count = 0
+        self._backlog_start_number = 0  # Of the first micro-batch since there were fewer chunks than stages.
         self._min_round_trip_s = math.inf
         self._decode_batch_count = 0  # In flight.
         self._position_count = 0  # In flight on the bulk lanes.
@@ -75,6 +76,11 @@ class MicroBatcher:
         """Whether positions wait for the window, and the first ones have passed every stage."""
         return bool(self._prompts) and self._is_ring_full
 
+    @property
+    def oldest_chunk_size(self) -> int:
+        """The positions of the chunk that finishes next, or 1 if none is in flight."""
+        return next((sent.position_count for sent in self.in_flight.values() if sent.is_bulk), 1)
+
     def add_input(self, attempt: HeadAttempt) -> None:
         """A short replay travels with the tokens, ahead of them."""
         self._configured_interval_s = attempt.request.deadline.token_interval_s
@@ -82,7 +88,8 @@ class MicroBatcher:
             self._ready.insert(sum(not item.has_token for item in self._ready), attempt)
             self._streams.add(attempt)
         else:
-            self._is_ring_full &= bool(self._position_count)
+            if not self._prompts and sum(sent.is_bulk for sent in self.in_flight.values()) < self.cost.stage_count:
+                self._is_ring_full, self._backlog_start_number = False, self._batch_count
             self._prompts.append(attempt)
         self.update_plan()
 
@@ -125,7 +132,7 @@ class MicroBatcher:
             if sent.is_bulk:
                 self._position_count -= sent.position_count
                 self.finished_count += sent.position_count
-                self._is_ring_full = True
+                self._is_ring_full = number >= self._backlog_start_number
             else:
                 self._urgent_count -= sent.position_count
             for attempt, (_, position, count, _) in zip(sent.attempts, sent.segments, strict=True):

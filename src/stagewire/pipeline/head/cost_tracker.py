@@ -44,17 +44,18 @@ class CostTracker:
         cost.achieved_position_s = previous.achieved_position_s
         self.cost = cost
 
-    def record_prefill(self, finished_count: int, has_backlog: bool, elapsed_s: float) -> None:
+    def record_prefill(self, finished_count: int, has_backlog: bool, elapsed_s: float, chunk_size: int) -> None:
         """`finished_count` is the total so far. `has_backlog` means that positions wait for room in a full ring.
 
         The achieved rate includes what no stage or link measures by itself, such as cores that they share.
+        Positions finish `chunk_size` at a time, so a time in which none finished only bounds that of one chunk.
         """
         count, self._finished_count = finished_count - self._finished_count, finished_count
         if has_backlog and self._had_backlog:
             decay = math.exp(-elapsed_s / PREFILL_AVERAGING_TIME_S)
             self._busy_s, self._busy_count = self._busy_s * decay + elapsed_s, self._busy_count * decay + count
             if self._busy_s > 2 * self.cost.predict_round_trip():  # Before that, positions in flight distort the count.
-                self.cost.achieved_position_s = self._busy_s / max(self._busy_count, 1.0)
+                self.cost.achieved_position_s = self._busy_s / max(self._busy_count, chunk_size)
         else:
             decay = 0.5 ** (elapsed_s / PREFILL_HALF_LIFE_S)
             self._busy_s, self._busy_count = self._busy_s * decay, self._busy_count * decay

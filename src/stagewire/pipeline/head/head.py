@@ -120,7 +120,8 @@ class PipelineHead:
         self._costs.record_heartbeat(report.cost, round_trip_s, elapsed_s, is_ready=status.is_ready)
         if self.table is None:
             self.table = self._create_table(wiring, report)
-        self._costs.record_prefill(self.table.batcher.finished_count, self.table.batcher.has_backlog, elapsed_s)
+        batcher = self.table.batcher
+        self._costs.record_prefill(batcher.finished_count, batcher.has_backlog, elapsed_s, batcher.oldest_chunk_size)
         status.cost = self.table.batcher.cost = self._costs.cost
         self.table.batcher.update_plan()
         self.table.batcher.send_batches()

@@ -1,0 +1,20 @@
+"""A 429 names its cause. Durations are virtual."""
+
+import pytest
+
+from stagewire.entry.routing import reservation
+from stagewire.pipeline.messages import OpenAttempt
+
+
+@pytest.mark.extended
+def test_refusal_names_the_first_stage_that_did_not_receive_the_prompt(cluster, monkeypatch):
+    def record_refusal(reason, *arguments, create_refusal=reservation.create_refusal):
+        reasons.append(reason)
+        return create_refusal(reason, *arguments)
+
+    reasons = []
+    monkeypatch.setattr(reservation, "create_refusal", record_refusal)
+    del cluster.start().find_holder(0, 0).node.stage._handlers[OpenAttempt]
+    cluster.submit_request()
+    cluster.wait_until(lambda: reasons, reservation.MAX_ADMISSION_WAIT_S + 0.1)
+    assert reasons[0].startswith("stage 0 of pipeline 0 did not acknowledge the prompt")
