@@ -115,3 +115,10 @@ def test_default_budget_fits_the_cgroup_limit(tmp_path, line, files):
         path.write_text(text)
     assert read_memory_limit(tmp_path) == 2**30
     assert compute_budget_limit(2**30) == 2**29
+
+
+def test_expired_blocks_are_found_only_by_the_unfinished_request_that_retains_them():
+    manager = BlockManager(SimpleNamespace(now=lambda: 0.0), 8, 8)
+    manager.retain_blocks("unfinished", [(b"key", b"data")], lifetime_s=0.0)
+    assert manager.find_prefix([b"key"], "unfinished")
+    assert not manager.find_prefix([b"key"], "other")

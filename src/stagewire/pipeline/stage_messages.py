@@ -83,6 +83,7 @@ class BlockRange(msgspec.Struct, array_like=True):
     previous_key: bytes
     headers: list[BlockHeader]
     is_fetched: bool = False  # Otherwise it is a standby copy.
+    cache_lifetime_s: float = 0.0  # For which other requests find these blocks after their arrival.
 
 
 class RowRange(msgspec.Struct, array_like=True, gc=False):

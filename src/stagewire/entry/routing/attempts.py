@@ -5,6 +5,7 @@ from collections import Counter, deque
 
 from stagewire.actor import Actor
 from stagewire.config import EntryConfig
+from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
 from stagewire.entry.routing.locations import hash_prefixes, list_successors, select_announced_hashes
 from stagewire.entry.routing.pipeline_view import PipelineView, UnreportedAttempt
 from stagewire.entry.routing.reasons import AttemptReason
@@ -38,6 +39,7 @@ class AttemptTable:
         self._actor = actor
         self._router = router
         self._config = config
+        self._retention = RetentionPolicy(config.retention_s)
         self._site = actor.system.membership.local_record.site
         self._environment = actor.system.environment
         self._attempt_numbers = itertools.count()
@@ -157,6 +159,7 @@ class AttemptTable:
             stream.cache_namespace,
             block_sources=list(stream.locations),
             is_isolated=stream.is_isolated,
+            cache_lifetime_s=self._retention.get_lifetime_s(RowKind.STORED if record.is_stored else RowKind.NOT_STORED),
         )
         if stream.is_taken_over and stream.pipeline in (None, status.pipeline):  # Its last copy targets are unknown.
             spec.block_sources.append(list_successors(view.location))

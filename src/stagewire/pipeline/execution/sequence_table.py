@@ -44,12 +44,13 @@ class SequenceTable:
             return
         root_key = compute_root_key(self._context.backend.fingerprint, wiring.stage, spec.cache_namespace)
         chain = BlockChain(spec.request_id, root_key, array("I", spec.packed_token_ids))
+        chain.cache_lifetime_s = spec.cache_lifetime_s
         keys = chain.compute_keys(spec.input_count - 1)  # The last position is never reused: its output is needed.
         source_ids = self._select_peers(wiring, spec.block_sources)
         sequence = self.sequences[spec.attempt_id] = Sequence(spec, spec.input_count, chain)
         self.manager.reserve_blocks(spec.max_block_count)
         self.copies.add_chain(chain, source_ids)
-        chain.blocks += self.manager.pin_prefix(keys)
+        chain.blocks += self.manager.pin_prefix(keys, chain.request_id)
         self.copies.set_targets(chain, self._select_peers(wiring, spec.copy_targets))
         sources = [ActorAddress(node_id, STAGE_ACTOR_ID) for node_id in source_ids if not self._is_dead(node_id)]
         for source in sources:
@@ -64,7 +65,7 @@ class SequenceTable:
         chain, (block_count, row_count) = sequence.chain, divmod(position, BLOCK_POSITIONS)
         self._fetcher.cancel_fetch(chain)
         del chain.rows[row_count if block_count == len(chain.blocks) else 0 :]
-        self.manager.unpin_blocks(chain.blocks[block_count:], chain.request_id)
+        self.manager.unpin_blocks(chain.blocks[block_count:], chain.request_id, chain.cache_lifetime_s)
         del chain.blocks[block_count:]
         sequence.next_position = sequence.read_position = len(chain.blocks) * BLOCK_POSITIONS + len(chain.rows)
         self.copies.start_copies(chain)
@@ -109,7 +110,7 @@ class SequenceTable:
             self._fetcher.cancel_fetch(chain)
             self.copies.remove_chain(chain, is_finished=is_finished)
             self.manager.cancel_reservation(sequence.spec.max_block_count)
-            self.manager.unpin_blocks(chain.blocks, chain.request_id)
+            self.manager.unpin_blocks(chain.blocks, chain.request_id, chain.cache_lifetime_s)
             if is_finished:
                 self.manager.release_request(chain.request_id)
         return sequence

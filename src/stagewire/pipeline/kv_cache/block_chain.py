@@ -14,6 +14,7 @@ class BlockChain:
     token_ids: "array[int]"  # Of every position that has arrived or will arrive in a prompt chunk.
     blocks: list[Block] = field(default_factory=list)
     rows: list[bytes] = field(default_factory=list)  # After `blocks`. Kept only while standbys get rows.
+    cache_lifetime_s: float = 0.0  # As in `SequenceSpec`.
 
     @property
     def last_key(self) -> bytes:

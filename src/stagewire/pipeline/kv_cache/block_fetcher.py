@@ -108,7 +108,7 @@ class BlockFetcher:
         """Pin the fetched blocks that have arrived. A source serves one fetch at a time, so the others only queue."""
         for fetch in [fetch for fetch in self._fetches.values() if fetch.source == sender]:
             fetch.progress_at = self._clock.now()
-            for block in self._manager.pin_prefix(fetch.missing_keys):
+            for block in self._manager.pin_prefix(fetch.missing_keys, fetch.chain.request_id):
                 fetch.chain.blocks.append(block)
                 fetch.missing_keys.popleft()
             if not fetch.missing_keys:

@@ -24,8 +24,8 @@ class BlockFinder:
         self._actor.send(peer, FindBlocks(query_id, request_id, keys))
 
     def answer_query(self, sender: ActorAddress, query: FindBlocks) -> None:
-        if blocks := self._manager.find_prefix(query.keys):
-            self._manager.retain_blocks(query.request_id, ((block.key, block.data) for block in blocks))
+        if blocks := self._manager.find_prefix(query.keys, query.request_id):
+            self._manager.retain_blocks(query.request_id, ((block.key, block.data) for block in blocks), lifetime_s=0.0)
         self._actor.send(sender, BlocksFound(query.query_id, len(blocks)))
 
     def handle_answer(self, sender: ActorAddress, answer: BlocksFound) -> None:

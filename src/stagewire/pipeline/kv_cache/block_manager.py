@@ -3,6 +3,7 @@
 import hashlib
 import itertools
 import json
+import math
 from collections import OrderedDict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -29,6 +30,7 @@ class Block:
     data: KvBlock
     pin_count: int = 0
     request_id: str | None = None  # The live request for which the block is retained.
+    expires_at: float = -math.inf  # Then only a request that retains the block finds it, unless it is pinned.
 
 
 class RowCopy(NamedTuple):
@@ -69,13 +71,19 @@ class BlockManager:
             self._evict_blocks()
         return block
 
-    def pin_prefix(self, keys: Iterable[bytes]) -> list[Block]:
-        """Pin the blocks of `keys`, up to the first that is absent."""
-        return [self.pin_block(block.key, block.data) for block in self.find_prefix(keys)]
+    def pin_prefix(self, keys: Iterable[bytes], request_id: str = "") -> list[Block]:
+        """Pin the blocks that `find_prefix` returns."""
+        return [self.pin_block(block.key, block.data) for block in self.find_prefix(keys, request_id)]
 
-    def find_prefix(self, keys: Iterable[bytes]) -> list[Block]:
-        """Return the blocks of `keys`, up to the first that is absent."""
-        return [self.blocks[key] for key in itertools.takewhile(self.blocks.__contains__, keys)]
+    def find_prefix(self, keys: Iterable[bytes], request_id: str = "") -> list[Block]:
+        """Return the blocks of `keys`, up to the first that is absent, or expired and not retained for `request_id`."""
+        now, (_, retained_keys) = self._clock.now(), self._retentions.get(request_id, (0.0, {}))
+
+        def is_available(key: bytes) -> bool:
+            block = self.blocks.get(key)
+            return block is not None and (block.pin_count > 0 or now < block.expires_at or key in retained_keys)
+
+        return [self.blocks[key] for key in itertools.takewhile(is_available, keys)]
 
     def find_rows(self, request_id: str, previous_key: bytes, packed_token_ids: bytes) -> list[bytes]:
         """Return the copied rows that follow the block `previous_key`, for as many of the tokens as have one."""
@@ -86,19 +94,26 @@ class BlockManager:
         is_match = packed_token_ids[:byte_count] == copy.packed_token_ids[:byte_count]
         return copy.rows[: byte_count // TOKEN_ID_BYTES] if is_match else []
 
-    def unpin_blocks(self, blocks: Sequence[Block], request_id: str) -> None:
-        """Unpin `blocks`, and retain them for a later attempt of `request_id`."""
+    def unpin_blocks(self, blocks: Sequence[Block], request_id: str, lifetime_s: float = math.inf) -> None:
+        """Unpin `blocks`, and retain them for a later attempt of `request_id`, as in `retain_blocks`."""
         for block in blocks:
             block.pin_count -= 1
-        self.retain_blocks(request_id, ((block.key, block.data) for block in blocks))
+        self.retain_blocks(request_id, ((block.key, block.data) for block in blocks), lifetime_s)
 
-    def retain_blocks(self, request_id: str, entries: Iterable[tuple[bytes, KvBlock]]) -> None:
-        """Store each (key, data) until `release_request`, or for `RETENTION_S` after the request's last block."""
+    def retain_blocks(
+        self, request_id: str, entries: Iterable[tuple[bytes, KvBlock]], lifetime_s: float = math.inf
+    ) -> None:
+        """Store each (key, data) until `release_request`, or for `RETENTION_S` after the request's last block.
+
+        Other requests find them for `lifetime_s`, so that the cache confirms no prompt whose request has expired.
+        """
         now = self._clock.now()
         _, keys = self._retentions.pop(request_id, (now, {}))
         self._retentions[request_id] = now + RETENTION_S, keys
         for key, data in entries:
-            self._assign_block(self._insert_block(key, data), request_id)
+            block = self._insert_block(key, data)
+            block.expires_at = max(block.expires_at, now + lifetime_s)
+            self._assign_block(block, request_id)
             keys[key] = None
         while self._retentions[oldest_id := next(iter(self._retentions))][0] < now:
             self.release_request(oldest_id)

@@ -54,7 +54,7 @@ class BlockReceiver:
                 break
             previous = self._importer.import_block(data, previous) if self._importer else bytes(data)
             entries.append((previous_key := header.key, previous))
-        self._manager.retain_blocks(block_range.request_id, entries)
+        self._manager.retain_blocks(block_range.request_id, entries, block_range.cache_lifetime_s)
         return len(entries) == len(block_range.headers)
 
     def _store_rows(self, row_range: RowRange, data: memoryview) -> None:

@@ -28,6 +28,7 @@ class Transfer:
     row_source: BlockChain | None = None  # Its rows follow the blocks.
     sent_count: int = 0
     sent_row_count: int = 0
+    cache_lifetime_s: float = 0.0  # As in `BlockRange`.
 
     @property
     def is_fetch(self) -> bool:
@@ -81,7 +82,7 @@ class BlockSender:
         for transfer in [item for item in transfers if item.fetch_id == fetch.fetch_id]:
             del transfers[transfer]
         if fetch.keys:
-            blocks = self._manager.find_prefix(fetch.keys)
+            blocks = self._manager.find_prefix(fetch.keys, fetch.request_id)
             transfers[Transfer(fetch.request_id, blocks, sender.node_id, fetch.previous_key, fetch.fetch_id)] = None
         self._flush_target(sender.node_id)
 
@@ -145,7 +146,8 @@ def _take_blocks(message: StoreBlocks, transfer: Transfer, max_count: int) -> li
     if not (blocks := transfer.blocks[start : start + max_count]):
         return []
     previous_key = transfer.blocks[start - 1].key if start else transfer.previous_key
-    message.ranges.append(block_range := BlockRange(transfer.request_id, previous_key, [], transfer.is_fetch))
+    block_range = BlockRange(transfer.request_id, previous_key, [], transfer.is_fetch, transfer.cache_lifetime_s)
+    message.ranges.append(block_range)
     for block in blocks:
         checksum = compute_checksum(previous_key, block.key, block.data)
         block_range.headers.append(BlockHeader(previous_key := block.key, len(block.data), checksum))

@@ -95,6 +95,7 @@ class StandbyCopies:
         if copies is not None and copies.transfers.get(target, False) is None:
             row_source = chain if target == next(iter(copies.transfers)) else None
             transfer = Transfer(chain.request_id, chain.blocks, target, row_source=row_source, sent_count=stored_count)
+            transfer.cache_lifetime_s = chain.cache_lifetime_s
             copies.transfers[target] = transfer
             if transfer.unsent_count > MAX_TRAILING_BLOCKS:  # A trickle of single blocks has not confirmed the rate.
                 self._links.get_link(target).window.restart_slowly()
