@@ -3,7 +3,6 @@
 import pytest
 
 from stagewire.entry.routing import reservation
-from stagewire.pipeline.messages import OpenAttempt
 
 
 @pytest.mark.extended
@@ -14,7 +13,8 @@ def test_refusal_names_the_first_stage_that_did_not_receive_the_prompt(cluster, 
 
     reasons = []
     monkeypatch.setattr(reservation, "create_refusal", record_refusal)
-    del cluster.start().find_holder(0, 0).node.stage._handlers[OpenAttempt]
-    cluster.submit_request()
+    entry = cluster.start().entries[0]
+    monkeypatch.setattr(entry.node.dispatcher, "send", lambda *_: None)  # A lost packet blocks the whole connection.
+    cluster.submit_request(entry=entry)
     cluster.wait_until(lambda: reasons, reservation.MAX_ADMISSION_WAIT_S + 0.1)
     assert reasons[0].startswith("stage 0 of pipeline 0 did not acknowledge the prompt")
