@@ -5,9 +5,7 @@
 - **Cause:** The wall clock measured the downtime, which counted towards retention.
 - **Fix:** A downtime of up to `retention_s` + 1 hour counts as zero, because the peers' tombstones cover it. After a
   longer one, a store deletes its finished rows without tombstones, and reads the feeds again.
-- **Still open:** If all holders boot together with clocks ahead by more than that, answers are erased early. No local
-  evidence tells this from a real downtime, after which keeping them could serve erased content
-  (`test_answer_survives_when_every_holder_boots_with_its_clock_far_ahead`).
+- **Later:** Clocks that are further ahead on all holders have [their own fix](clock-far-ahead-on-all-holders.md).
 - **Test:** `test_clock_that_is_ahead_at_boot_erases_nothing`
 - **Cost:** A stop of all holders delays erasure by its duration. An idle store fsyncs its clock every second.
 - **Wrong guesses:** Older formats have no expiry tombstones, so the run that migrates uses `retention_s` as the limit.

@@ -211,7 +211,6 @@ def test_rolling_restart_keeps_the_requests_of_two_crashed_stores_readable():
         assert not cluster.entries[0].node.service.actor.stores.list_awaited_addresses()
 
 
-@pytest.mark.xfail(reason="answers are erased early if all holders boot with clocks hours ahead", strict=True)
 def test_answer_survives_when_every_holder_boots_with_its_clock_far_ahead():
     with EntryCluster().start() as cluster:
         (request_id,), entries = cluster.complete_requests(1), cluster.entries

@@ -116,6 +116,8 @@ class EntryDrain:
             return None
         if not self._actor.log.is_readable:
             return "it cannot read its request log, so it cannot tell whether other entry nodes have its requests"
+        if self._actor.log.has_dormant_outcomes:
+            return "its answers from before a long downtime wait for their other entry nodes, or for their expiry"
         if self._can_hand_over_copies():
             return "other entry nodes have not copied all of its stored requests yet"
         return "too few other entry nodes can store its requests; start one, or free space on their disks"

@@ -17,8 +17,11 @@ from stagewire.entry.request_log.copies import (
     StoreSet,
     merge_copies,
 )
+from stagewire.entry.request_log.dormancy import is_outcome_confirmed, is_outcome_denied
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import DriverStatus, LookupReply
+from stagewire.entry.request_log.retention import MAX_ABSENCE_S
+from stagewire.entry.request_log.rows import has_dormant_outcome
 from stagewire.entry.request_log.stores import CALL_TIMEOUT_S
 from stagewire.entry.stall_timer import advance_checkpoint
 
@@ -44,6 +47,7 @@ class LookupResult:
     may_be_stale: bool  # Two stores have not answered, and one of them is only late, or no other has answered.
     has_duplicate: bool  # Two nodes have accepted the request, or drive it.
     has_remote_client: bool  # A client is attached to another entry node.
+    awaits_holder: bool  # `copy` omits a dormant outcome that the holders have neither confirmed nor denied.
 
 
 def is_conclusive(roster: StoreSet, replies: Collection[LookupReply], max_silent_count: int = QUORUM_SIZE - 1) -> bool:
@@ -62,6 +66,8 @@ class Lookup:
         self._context = context
         self._roster = context.stores.roster.active_stores
         self._replies: dict[StoreId, LookupReply] = {}
+        self._copies: dict[StoreId, RequestCopy | None] = {}  # As received.
+        self._unconfirmed_copies: dict[StoreId, RequestCopy] = {}  # The dormant outcomes that `_replies` omits.
         self._started_at = context.clock.now()
         self._reply_times: dict[StoreId, float] = {}  # When each store created its reply.
         self._pending_stores: list[StoreId] = []
@@ -110,7 +116,7 @@ class Lookup:
 
     def _has_enough_replies(self, mode: LookupMode, is_found: bool, are_all_silent: bool) -> bool:
         if mode is LookupMode.SUBMIT and not is_found:
-            return are_all_silent or is_conclusive(self._roster, self._replies.values())
+            return are_all_silent or (is_conclusive(self._roster, self._replies.values()) and not self._awaits_holder())
         return (
             is_found and are_all_silent and len(self._replies) >= QUORUM_SIZE and not self._lacks_replies()
         ) or self._is_complete()
@@ -129,6 +135,7 @@ class Lookup:
             and stores.is_roster_complete()
             and all(reply.is_roster_complete for reply in replies)
             and is_conclusive(roster, replies, max_silent_count=0)
+            and not self._awaits_holder()
         )
 
     def _may_miss_change(self, may_overlook_stores: bool) -> bool:
@@ -165,13 +172,28 @@ class Lookup:
         if reply is not None and reply.is_damaged:
             self._damaged_stores.add(store_id)
         elif reply is not None:
-            self._replies[store_id] = reply
+            self._add_reply(store_id, reply)
             latency_s = self._context.stores.get_latency_s(store_id)
             self._reply_times[store_id] = max(self._context.clock.now() - latency_s, self._started_at)
         elif self._context.clock.now() - self._started_at >= CALL_TIMEOUT_S:
             self._timed_out_stores.append(store_id)
         self._pending_stores.remove(store_id)
         self._has_changed.set()
+
+    def _add_reply(self, store_id: StoreId, reply: LookupReply) -> None:
+        self._copies[store_id] = reply.copy
+        if reply.copy and has_dormant_outcome(reply.copy):
+            self._unconfirmed_copies[store_id] = reply.copy
+            reply = replace(reply, copy=None)
+        self._replies[store_id] = reply
+        log = self._context.log
+        has_tombstones = log.store_id in self._unconfirmed_copies and log.long_downtime_s < MAX_ABSENCE_S
+        for holder, copy in list(self._unconfirmed_copies.items()):
+            if is_outcome_confirmed(copy, self._copies, self._roster if has_tombstones else None):
+                self._replies[holder].copy = replace(self._unconfirmed_copies.pop(holder), is_dormant=False)
+
+    def _awaits_holder(self) -> bool:
+        return not all(is_outcome_denied(copy, self._copies) for copy in self._unconfirmed_copies.values())
 
     def _merge_replies(self, may_be_stale: bool) -> LookupResult:
         replies = sorted(self._replies.values(), key=_get_progress, reverse=True)
@@ -195,6 +217,7 @@ class Lookup:
             may_be_stale,
             has_duplicate,
             bool(client_node_ids - {self._context.environment.node_id}),
+            self._awaits_holder(),
         )
 
     def _is_unsynced(self, reply: LookupReply, copy_count: int) -> bool:

@@ -9,6 +9,8 @@ from stagewire.entry.request_log.copies import StoreId
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.lookup import LookupResult
+from stagewire.entry.request_log.queries import DormantRow
+from stagewire.entry.request_log.retention import REQUEST_KINDS
 
 MAINTENANCE_INTERVAL_S = 1.0
 TRUNCATION_INTERVAL_S = 10.0  # The write-ahead log keeps overwritten content at most this long.
@@ -29,6 +31,8 @@ class Maintenance:
         self._context.actor.spawn_task(self._maintain_log(save_state, reload_state))
         self._context.actor.spawn_task(self._verify_log())
         self._context.actor.spawn_task(self._log.watchdog.monitor_disk())
+        if self._log.has_dormant_outcomes:
+            self._context.actor.spawn_task(self._resolve_dormant_outcomes())
 
     async def _maintain_log(
         self, save_state: Callable[[], Awaitable[None]], reload_state: Callable[[], Awaitable[None]]
@@ -73,6 +77,28 @@ class Maintenance:
                         await self._log.refresh_holder_sets()
             request_ids = list(itertools.islice(self._log.damaged_ids, MAX_REPAIR_COUNT))
             await asyncio.gather(*map(self._restore_row, request_ids))
+
+    async def _resolve_dormant_outcomes(self) -> None:
+        log, delay_s = self._log, MAINTENANCE_INTERVAL_S
+        while log.has_dormant_outcomes:
+            await asyncio.sleep(delay_s)
+            delay_s = min(2 * delay_s, VERIFICATION_PAUSE_S)
+            with suppress(DiskError):
+                for kind in REQUEST_KINDS:
+                    rows = [DormantRow()]
+                    while rows := await log.list_dormant_outcomes(kind, rows[-1], MAX_REPAIR_COUNT):
+                        await asyncio.gather(*map(self._resolve_dormant_outcome, rows))
+                await log.check_dormant_outcomes()
+
+    async def _resolve_dormant_outcome(self, row: DormantRow) -> None:
+        """Make a confirmed outcome an ordinary row, which other stores can fetch, and delete a denied one."""
+        result = await self._look_up_request(row.request_id)
+        with suppress(DiskError):
+            if result.copy and result.copy.outcome and self._log.store_id in result.copy.holders:
+                if not result.may_be_stale:
+                    await self._context.write_copies([result.copy])
+            elif self._log.store_id in result.answering_stores and not result.awaits_holder:
+                await self._log.delete_row(row.change_number)
 
     async def _restore_row(self, request_id: str) -> None:
         """The lookup also reads the local row, which marks it again if it is still damaged.

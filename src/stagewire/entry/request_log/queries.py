@@ -18,11 +18,12 @@ from stagewire.entry.request_log.copies import (
     merge_store_sets,
 )
 from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
-from stagewire.entry.request_log.rows import Row, compute_checksum, encode_row, parse_store_set
+from stagewire.entry.request_log.rows import Row, compute_checksum, encode_row, has_dormant_outcome, parse_store_set
 
 _UNFINISHED = f"kind IN ({RowKind.STORED}, {RowKind.NOT_STORED}) AND finished_at IS NULL"
 _EXPIRY_TOMBSTONE = f"kind IN ({RowKind.NOT_STORED_TOMBSTONE}, {RowKind.ABSENT_HOLDER_TOMBSTONE})"
-_ERASABLE = "kind = {kind} AND finished_at < ?"
+_ERASABLE = "kind = {kind} AND finished_at >= ? AND finished_at < ?"
+_FINISHED_BEFORE = f"kind IN ({RowKind.STORED}, {RowKind.NOT_STORED}) AND finished_at < ?"
 _SUMMARIZED_ROWS = "FROM json_each(?) CROSS JOIN requests ON request_id = json_extract(value, '$[0]')"
 _ROW_PLACEHOLDERS = f"({', '.join('?' * len(Row._fields))})"
 
@@ -33,13 +34,19 @@ class ReadResult(NamedTuple):
     damaged_ids: list[str]
 
 
+class DormantRow(NamedTuple):
+    finished_at: float = -math.inf
+    change_number: int = 0
+    request_id: str = ""
+
+
 def read_last_change_number(connection: sqlite3.Connection) -> int:
     return connection.execute("SELECT max(change_number) FROM requests").fetchone()[0] or 0
 
 
 def read_last_write_time(connection: sqlite3.Connection, row_limit: int, max_bytes: int) -> float:
     """Return the latest time in the last rows. Version 1 saved no clock, and a full disk cannot save it."""
-    rows = _read_rows(connection, "change_number > ? ORDER BY change_number DESC", 0, row_limit, max_bytes)
+    rows = _read_rows(connection, "change_number > ? ORDER BY change_number DESC", [0], row_limit, max_bytes)
     return max((row.get_write_time() for row in rows if row.is_intact()), default=-math.inf)
 
 
@@ -70,7 +77,7 @@ def read_copies(
     now: float,
     max_bytes: float = math.inf,
 ) -> ReadResult:
-    """Read the retained copies, and stop after `max_bytes`."""
+    """Read the retained copies, including those with a dormant outcome, and stop after `max_bytes`."""
     rows = connection.execute(
         "SELECT ids.key, requests.* FROM json_each(?) AS ids CROSS JOIN requests ON request_id = ids.value",
         (msgspec.json.encode(request_ids).decode(),),
@@ -102,14 +109,22 @@ def write_copies(
     policy: RetentionPolicy,
     now: float,
 ) -> list[RequestCopy]:
-    """Merge each copy with the stored one, and return the results. A damaged row is overwritten."""
+    """Merge each copy with the stored one, and return the results. A damaged row is overwritten.
+
+    So is a dormant outcome, except by a copy of its request that has merely missed it.
+    """
     stored_copies = read_copies(connection, [copy.request_id for copy in copies], policy, now).copies
-    stored = {copy.request_id: copy for copy in stored_copies}
+    stored = {copy.request_id: copy for copy in stored_copies if not has_dormant_outcome(copy)}
+    dormant_records = {copy.record for copy in stored_copies if has_dormant_outcome(copy)}
     merged = dict(stored)
     for copy in copies:
         previous = merged.get(copy.request_id)
         merged[copy.request_id] = copy if previous is None else merge_copies(previous, copy)
-    changed_copies = [copy for copy in merged.values() if copy != stored.get(copy.request_id)]
+    changed_copies = [
+        copy
+        for copy in merged.values()
+        if copy != stored.get(copy.request_id) and (copy.has_decision or copy.record not in dormant_records)
+    ]
     _replace_rows(connection, changed_copies, base_change_number, now)
     return [merged[copy.request_id] for copy in copies]
 
@@ -121,7 +136,9 @@ def verify_rows(
 
     Return the ids of the damaged rows, and the last change number that was read, or None at the end of the table.
     """
-    rows = _read_rows(connection, "change_number > ? ORDER BY change_number", after_change_number, row_limit, max_bytes)
+    rows = _read_rows(
+        connection, "change_number > ? ORDER BY change_number", [after_change_number], row_limit, max_bytes
+    )
     damaged_ids = [str(row.request_id) for row in rows if not row.is_intact()]
     checksums = [
         (row.compute_checksum(), row.change_number) for row in rows if row.checksum is None and row.is_intact()
@@ -202,15 +219,31 @@ def find_current_rows(connection: sqlite3.Connection, summaries: str) -> dict[st
 
 
 def replace_holders(
-    connection: sqlite3.Connection, holders: StoreSet, new_holders: StoreSet, base_change_number: int, row_limit: int
+    connection: sqlite3.Connection,
+    holders: StoreSet,
+    new_holders: StoreSet,
+    base_change_number: int,
+    row_limit: int,
+    policy: RetentionPolicy,
 ) -> int:
-    """Assign `new_holders` to the most recently changed `row_limit` rows with `holders`. Return the row count."""
+    """Assign `new_holders` to the most recently changed `row_limit` rows with `holders`. Return the row count.
+
+    No store fetches a dormant outcome, so its row keeps its holders.
+    """
     old_text, new_text = ",".join(holders), ",".join(new_holders)
     return connection.execute(
         "UPDATE requests SET holders = ?, checksum = checksum + ?, change_number = ? + page.row_index FROM "
         "(SELECT old_number, row_number() OVER () AS row_index FROM (SELECT change_number AS old_number FROM requests "
-        "WHERE holders = ? ORDER BY change_number DESC LIMIT ?)) AS page WHERE change_number = page.old_number",
-        (new_text, _get_checksum_change(old_text, new_text), base_change_number, old_text, row_limit),
+        f"WHERE holders = ? AND change_number NOT IN (SELECT change_number FROM requests WHERE {_FINISHED_BEFORE}) "
+        "ORDER BY change_number DESC LIMIT ?)) AS page WHERE change_number = page.old_number",
+        (
+            new_text,
+            _get_checksum_change(old_text, new_text),
+            base_change_number,
+            old_text,
+            policy.dormancy_cutoff,
+            row_limit,
+        ),
     ).rowcount
 
 
@@ -228,25 +261,37 @@ def delete_expired_tombstones(
     )
 
 
-def has_erasable_rows(connection: sqlite3.Connection, kind: RowKind, policy: RetentionPolicy, now: float) -> bool:
+def has_erasable_rows(connection: sqlite3.Connection, kind: RowKind, time_range: tuple[float, float]) -> bool:
     query = f"SELECT 1 FROM requests WHERE {_ERASABLE.format(kind=kind)} LIMIT 1"
-    return connection.execute(query, (now - policy.get_lifetime_s(kind),)).fetchone() is not None
+    return connection.execute(query, time_range).fetchone() is not None
 
 
 def erase_expired_rows(
     connection: sqlite3.Connection,
     base_change_number: int,
     kind: RowKind,
+    time_range: tuple[float, float],
     policy: RetentionPolicy,
     now: float,
     row_limit: int,
     max_bytes: int,
 ) -> None:
     """Replace expired requests with tombstones."""
-    rows = _read_rows(connection, _ERASABLE.format(kind=kind), now - policy.get_lifetime_s(kind), row_limit, max_bytes)
-    _delete_rows(connection, [row.change_number for row in rows])
+    rows = _read_rows(connection, _ERASABLE.format(kind=kind), time_range, row_limit, max_bytes)
+    delete_rows(connection, [row.change_number for row in rows])
     tombstones = [copy for row in rows if row.is_intact() and (copy := row.decode_copy(policy, now))]
     _replace_rows(connection, tombstones, base_change_number, now)
+
+
+def list_dormant_outcomes(
+    connection: sqlite3.Connection, kind: RowKind, policy: RetentionPolicy, after: DormantRow, row_limit: int
+) -> list[DormantRow]:
+    rows = connection.execute(
+        "SELECT finished_at, change_number, request_id FROM requests WHERE kind = ? AND finished_at < ? "
+        "AND (finished_at, change_number) > (?, ?) ORDER BY finished_at, change_number LIMIT ?",
+        (int(kind), policy.dormancy_cutoff, after.finished_at, after.change_number, row_limit),
+    )
+    return [DormantRow(finished_at, change_number, str(request_id)) for finished_at, change_number, request_id in rows]
 
 
 def _read_unfinished_rows(connection: sqlite3.Connection) -> Iterator[Row]:
@@ -254,9 +299,9 @@ def _read_unfinished_rows(connection: sqlite3.Connection) -> Iterator[Row]:
 
 
 def _read_rows(
-    connection: sqlite3.Connection, condition: str, value: float | str, row_limit: int, max_bytes: int
+    connection: sqlite3.Connection, condition: str, parameters: Sequence[float], row_limit: int, max_bytes: int
 ) -> list[Row]:
-    cursor = connection.execute(f"SELECT * FROM requests WHERE {condition} LIMIT ?", (value, row_limit))
+    cursor = connection.execute(f"SELECT * FROM requests WHERE {condition} LIMIT ?", (*parameters, row_limit))
     rows, byte_count = [], 0
     while byte_count < max_bytes and (values := cursor.fetchone()):
         rows.append(Row(*values))
@@ -274,7 +319,7 @@ def _replace_rows(
         connection.execute(f"REPLACE INTO requests VALUES {placeholders}", [value for row in rows for value in row])
 
 
-def _delete_rows(connection: sqlite3.Connection, change_numbers: list[int]) -> None:
+def delete_rows(connection: sqlite3.Connection, change_numbers: list[int]) -> None:
     if change_numbers:
         query = "DELETE FROM requests WHERE change_number IN (SELECT value FROM json_each(?))"
         connection.execute(query, (msgspec.json.encode(change_numbers).decode(),))

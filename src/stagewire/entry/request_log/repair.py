@@ -71,6 +71,8 @@ class Repairer:
 
     def is_log_dispensable(self) -> bool:
         """Return whether the peers that remain, including those with a full disk, hold enough copies of every row."""
+        if self._log.has_dormant_outcomes and self._log.is_readable:
+            return False
         store_ids = [peer.store_id for peer in self._stores.responsive_peers.values() if not peer.status.is_draining]
         return self._have_enough_copies(store_ids) or (not self._log.is_readable and self._have_peers_repaired())
 

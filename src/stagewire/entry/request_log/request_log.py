@@ -16,7 +16,7 @@ from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError
 from stagewire.entry.request_log.disk_space import DECISION_RESERVE_FRACTION, ERASURE_RESERVE_FRACTION, is_nearly_full
 from stagewire.entry.request_log.disk_timeout import DISK_TIMEOUT_S, DiskWatchdog
 from stagewire.entry.request_log.log_messages import ChangeCursor
-from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
+from stagewire.entry.request_log.retention import REQUEST_KINDS, RetentionPolicy, RowKind
 from stagewire.entry.request_log.store_clock import ClockState, StoreClock
 from stagewire.errors import UsageError
 from stagewire.transport.interface import Environment
@@ -43,7 +43,8 @@ class RequestLog:
     def __init__(self, disk: Disk, environment: Environment, retention_s: float) -> None:
         self.store_id: StoreId = ""
         self.is_new = False  # This process created the store, so the store has lost nothing.
-        self.has_long_downtime = False  # Or its wall clock is wrong, and it expires requests too early.
+        self.has_long_downtime = False  # Or its wall clock is wrong.
+        self.has_dormant_outcomes = False
         self.is_writable = False
         self._read_failed_at = -math.inf
         self.has_erased_content = False  # The write-ahead log may still contain it.
@@ -69,6 +70,10 @@ class RequestLog:
     @property
     def is_readable(self) -> bool:
         return self._environment.clock.now() - self._read_failed_at > DISK_TIMEOUT_S
+
+    @property
+    def long_downtime_s(self) -> float:
+        return self._policy.long_downtime_s
 
     async def open(self) -> None:
         try:
@@ -103,7 +108,13 @@ class RequestLog:
         self._clock = StoreClock(self._environment.clock, clock_state, last_write_time, max_downtime_s)
         self.has_long_downtime = self._clock.has_long_downtime
         resumed_at = self._clock.now() if self.has_long_downtime else self.pop_metadata("resumed_at", float)
-        self._policy = RetentionPolicy(self._policy.retention_s, resumed_at, self._clock.now(), self._clock.skipped_s)
+        long_downtime_s = self.pop_metadata("long_downtime_s", float)
+        if self.has_long_downtime and version >= EXPIRY_TOMBSTONE_VERSION:
+            long_downtime_s = self._clock.downtime_s
+        self._policy = RetentionPolicy(
+            self._policy.retention_s, resumed_at, self._clock.now(), self._clock.skipped_s, long_downtime_s
+        )
+        await self.check_dormant_outcomes()
         runs = self.pop_metadata("runs", list[ChangeCursor])[-MAX_RUN_COUNT:]
         self.last_change_number = max([last_change_number, *(run.change_number for run in runs)])
         self._runs = [*runs, self.get_cursor()]
@@ -150,7 +161,11 @@ class RequestLog:
         await self._write_metadata(self._get_clock_metadata())
 
     def _get_clock_metadata(self) -> dict[str, object]:
-        return {"clock": self._clock.get_state(), "resumed_at": self._policy.resumed_at}
+        return {
+            "clock": self._clock.get_state(),
+            "resumed_at": self._policy.resumed_at,
+            "long_downtime_s": self.long_downtime_s,
+        }
 
     def pop_metadata(self, key: str, value_type: type[T]) -> T:
         """Return the value that `key` had at start-up, or an empty `value_type` if it was missing or damaged."""
@@ -180,6 +195,21 @@ class RequestLog:
         result = await self._read(queries.read_copies, request_ids, self._policy, self._clock.now(), max_bytes)
         self.damaged_ids |= dict.fromkeys(result.damaged_ids)
         return result._replace(copies=self._apply_unwritten_tombstones(result.copies))
+
+    async def list_dormant_outcomes(
+        self, kind: RowKind, after: queries.DormantRow, row_limit: int
+    ) -> list[queries.DormantRow]:
+        return await self._read(queries.list_dormant_outcomes, kind, self._policy, after, row_limit)
+
+    async def check_dormant_outcomes(self) -> None:
+        self.has_dormant_outcomes = bool(self.long_downtime_s) and any(
+            [await self.list_dormant_outcomes(kind, queries.DormantRow(), 1) for kind in REQUEST_KINDS]
+        )
+
+    async def delete_row(self, change_number: int) -> None:
+        """Delete a row without a tombstone, unless it has been written again since."""
+        await self._write(queries.delete_rows, [change_number], reserve_fraction=ERASURE_RESERVE_FRACTION)
+        self.has_erased_content = True
 
     async def verify_rows(self, after_change_number: int) -> int | None:
         """Check one page of rows. Return its last change number, or None at the end of the log."""
@@ -329,7 +359,9 @@ class RequestLog:
         self._check_writable()
         new_holders = merge_store_sets(self.get_all_holders(holders), store_ids)
         base_change_number = self._allocate_change_numbers(PAGE_ROW_COUNT)
-        row_count = await self._write(queries.replace_holders, holders, new_holders, base_change_number, PAGE_ROW_COUNT)
+        row_count = await self._write(
+            queries.replace_holders, holders, new_holders, base_change_number, PAGE_ROW_COUNT, self._policy
+        )
         if row_count:
             self.holder_sets[new_holders] = base_change_number + row_count
         if row_count < PAGE_ROW_COUNT:
@@ -346,18 +378,18 @@ class RequestLog:
             queries.delete_expired_tombstones, *arguments, durable=False, reserve_fraction=ERASURE_RESERVE_FRACTION
         ):
             pass
-        for kind in (RowKind.NOT_STORED, RowKind.STORED):
-            while await self._read(queries.has_erasable_rows, kind, *arguments[:2]):
-                base_change_number = self._allocate_change_numbers(PAGE_ROW_COUNT)
-                await self._write(
-                    queries.erase_expired_rows,
-                    base_change_number,
-                    kind,
-                    *arguments,
-                    MAX_DELETE_BYTES,
-                    reserve_fraction=ERASURE_RESERVE_FRACTION,
-                )
-                self.has_erased_content |= kind is RowKind.NOT_STORED
+        for kind in REQUEST_KINDS:
+            for time_range in self._policy.list_expired_ranges(kind, self._clock.now()):
+                await self._erase_rows(kind, time_range)
+
+    async def _erase_rows(self, kind: RowKind, time_range: tuple[float, float]) -> None:
+        arguments = kind, time_range, self._policy, self._clock.now(), PAGE_ROW_COUNT, MAX_DELETE_BYTES
+        while await self._read(queries.has_erasable_rows, kind, time_range):
+            base_change_number = self._allocate_change_numbers(PAGE_ROW_COUNT)
+            await self._write(
+                queries.erase_expired_rows, base_change_number, *arguments, reserve_fraction=ERASURE_RESERVE_FRACTION
+            )
+            self.has_erased_content |= kind is RowKind.NOT_STORED
 
     def _apply_unwritten_tombstones(self, copies: Sequence[RequestCopy]) -> list[RequestCopy]:
         tombstones = self.unwritten_tombstones

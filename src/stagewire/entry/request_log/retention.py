@@ -1,6 +1,7 @@
 """How long a store keeps each kind of row. All times are of the store's own clock."""
 
 import enum
+import math
 from dataclasses import dataclass
 
 ERASURE_DELAY_S = 60.0  # From the outcome of a request with `store: false`.
@@ -19,12 +20,16 @@ class RowKind(enum.IntEnum):
     ABSENT_HOLDER_TOMBSTONE = 4  # Of an expiry that a holder may have missed.
 
 
+REQUEST_KINDS = (RowKind.NOT_STORED, RowKind.STORED)
+
+
 @dataclass(frozen=True, slots=True)
 class RetentionPolicy:
     retention_s: float
     resumed_at: float = 0.0  # The end of the last downtime that exceeded `max_downtime_s`.
     opened_at: float = 0.0
     skipped_s: float = 0.0  # The downtime before `opened_at` that the clock did not count.
+    long_downtime_s: float = 0.0  # The duration of the downtime that ended at `resumed_at`.
     is_full: bool = False
     present_stores: frozenset[str] = frozenset()
 
@@ -32,6 +37,22 @@ class RetentionPolicy:
     def max_downtime_s(self) -> float:
         """The shortest lifetime of a tombstone."""
         return self.retention_s + MAX_DOWNTIME_S
+
+    @property
+    def dormancy_cutoff(self) -> float:
+        """Outcomes before this time are dormant: they have expired only if the wall clock was right at `resumed_at`."""
+        return self.resumed_at - self.max_downtime_s if self.long_downtime_s else -math.inf
+
+    def get_dormant_age_s(self, finished_at: float, now: float) -> float:
+        """Return the age of a dormant outcome without `long_downtime_s`."""
+        return now - min(finished_at + self.long_downtime_s, self.resumed_at)
+
+    def list_expired_ranges(self, kind: int, now: float) -> list[tuple[float, float]]:
+        """Return the ranges of `finished_at` in which requests of `kind` have expired."""
+        cutoff = now - self.get_lifetime_s(kind)
+        if not self.long_downtime_s or cutoff >= self.resumed_at:
+            return [(-math.inf, cutoff)]
+        return [(-math.inf, cutoff - self.long_downtime_s), (self.dormancy_cutoff, cutoff)]
 
     def get_lifetime_s(self, kind: int) -> float:
         """Return the time from the outcome of a row until it expires."""

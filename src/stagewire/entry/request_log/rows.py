@@ -54,6 +54,11 @@ def compute_checksum(value: object) -> int:
     return xxhash.xxh3_64_intdigest(_encode(value)) >> 2
 
 
+def has_dormant_outcome(copy: RequestCopy) -> bool:
+    """See `RetentionPolicy.dormancy_cutoff`."""
+    return copy.is_dormant and copy.outcome is not None
+
+
 def parse_store_set(text: str) -> StoreSet:
     return tuple(str(text).split(","))
 
@@ -102,6 +107,9 @@ class Row(NamedTuple):
             return replace(copy, record=record, is_dormant=policy.is_dormant(self.written_at))
         if copy.is_tombstone:
             return copy if now - age_s > policy.get_tombstone_cutoff(self.kind, now) else None
+        if self.finished_at is not None and self.finished_at < policy.dormancy_cutoff:
+            age_s = policy.get_dormant_age_s(self.finished_at, now)
+            return replace(copy, age_s=age_s, is_dormant=True) if age_s < policy.get_lifetime_s(self.kind) else None
         if age_s < policy.get_lifetime_s(self.kind):
             return copy
         # Only a wall clock has measured these ages, and that must erase no copy on another store.

@@ -31,7 +31,7 @@ class StoreClock:
         stopped_at = max(saved.store_time, last_write_time)
         if stopped_at == -math.inf:
             stopped_at = clock.get_unix_time()
-        downtime_s = _estimate_downtime_s(clock.get_unix_time(), saved, stopped_at)
+        self.downtime_s = downtime_s = _estimate_downtime_s(clock.get_unix_time(), saved, stopped_at)
         self.has_long_downtime = downtime_s > max_downtime_s
         self.skipped_s = 0.0 if self.has_long_downtime else downtime_s
         self._clock = clock

@@ -23,6 +23,7 @@ from stagewire.entry.request_log.log_messages import (
     SyncRequest,
 )
 from stagewire.entry.request_log.roster import StoreState, get_store_state
+from stagewire.entry.request_log.rows import has_dormant_outcome
 from stagewire.entry.request_log.stores import CALL_TIMEOUT_S, STORE_TAG, Peer
 from stagewire.errors import UsageError
 from stagewire.membership import MemberRecord
@@ -48,7 +49,7 @@ class Synchronizer:
 
     def start(self) -> None:
         self._started_at = self._checked_at = self._context.clock.now()
-        if not self._log.has_long_downtime:  # Otherwise it reads the feeds again, and fetches what it expired early.
+        if not self._log.has_long_downtime:  # Otherwise it reads the feeds again, and replaces its dormant outcomes.
             self._cursors = self._log.pop_metadata("cursors", dict[StoreId, ChangeCursor])
         self._stores.addresses = self._log.pop_metadata("addresses", dict[StoreId, str])
         store_id, local_record = self._log.store_id, self._membership.local_record
@@ -93,7 +94,8 @@ class Synchronizer:
             result = await self._log.read_copies(request.request_ids, request.max_bytes)
         except DiskError:
             return FetchReply(None, request.request_ids, [])
-        return FetchReply(result.copies, result.unread_ids, result.damaged_ids)
+        copies = [copy for copy in result.copies if not has_dormant_outcome(copy)]  # A lookup must confirm them first.
+        return FetchReply(copies, result.unread_ids, result.damaged_ids)
 
     async def save_metadata(self) -> None:
         """Persist the roster, cursors and addresses if they changed, and forget the stores that were retired."""

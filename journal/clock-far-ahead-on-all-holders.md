@@ -1,0 +1,17 @@
+# Answers were erased if all their holders booted with clocks hours ahead
+
+- **Found by:** The project's own records. It was left open in [clock-ahead-at-boot.md](clock-ahead-at-boot.md).
+- **Symptom:** Finished requests were 404 at once.
+- **Cause:** After an apparent downtime of over `retention_s` + 1 hour, each store deleted its finished rows, because
+  other stores might have erased them and dropped the tombstones.
+- **Fix:** No store can tell that alone, but the holders together can: an erasure would have reached one of them. The rows
+  stay for the rest of their retention period, and are neither fetched nor repaired. A lookup uses them if every holder has
+  the request, and a background pass then rewrites them as ordinary rows. A row is deleted if a store that had recorded it
+  no longer has it. Up to 7 days, a delete would still have its tombstone, so holders that are gone are not required.
+- **Test:** tests/entry/test_dormant_outcomes.py, `test_answer_survives_when_every_holder_boots_with_its_clock_far_ahead`
+- **Cost:** After a real stop of the whole cluster, answers stay for the rest of their retention period, and each holder
+  looks each of them up once. While a holder is missing, they are 503 instead of 404, and a drain waits. Backups of all
+  holders restore their answers at any age.
+- **Still open:** Beyond 7 days, a holder that is gone may have passed the request to stores that deleted it. Its answer
+  is kept but 503 (`test_answer_with_a_replaced_holder_survives`). The run that migrates format 1 or 2 still trusts the
+  wall clock, as those releases did.

@@ -1,0 +1,113 @@
+"""After a downtime that only wall clocks have measured, an answer stands if its holders still have it."""
+
+import pytest
+from msgspec.structs import replace
+
+from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from tests.support.entry import MEMBER_DEATH_S, UNIX_TIME, EntryCluster
+
+DAY_S = 24 * 3600
+YEAR_S = 365 * DAY_S
+for_each_offset = pytest.mark.parametrize("offset_s", [pytest.param(DAY_S, marks=pytest.mark.extended), YEAR_S])
+
+
+def stop_entries(cluster, entries, offset_s):
+    """Entry nodes that start afterwards have wall clocks that are `offset_s` ahead."""
+    cluster.world.run_for(1.5)
+    for entry in entries:
+        entry.process.kill()
+    cluster.start_callbacks.append(lambda machine: setattr(machine.process.clock, "unix_offset_s", offset_s))
+
+
+def restart_entries(cluster, entries):
+    entries = list(map(cluster.restart_entry, entries))
+    cluster.world.run_for(3)
+    return entries
+
+
+@for_each_offset
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_answer_expires_after_the_rest_of_its_retention_period(offset_s, is_stored):
+    with EntryCluster(retention_s=10).start() as cluster:
+        cluster.accept_request(cluster.entries[0], "request", is_stored=is_stored, max_tokens=3)
+        cluster.world.run_for(3)
+        stop_entries(cluster, entries := cluster.entries, offset_s)
+        for entry in restart_entries(cluster, entries):
+            cluster.verify_stored_request(entry, "request")
+        cluster.world.run_for(5)
+        assert not cluster.count_copies()
+
+
+@pytest.mark.extended
+@for_each_offset
+def test_answer_survives_holders_that_boot_in_turn_and_are_then_drained(offset_s):
+    with EntryCluster().start(entry_count=5) as cluster:
+        (request_id,) = cluster.complete_requests(1)
+        stop_entries(cluster, holders := cluster.list_holders(request_id), offset_s)
+        restarted = restart_entries(cluster, restart_entries(cluster, holders[:1]))
+        restarted[0].drain(is_command=True)
+        cluster.world.run_for(3)
+        assert restarted[0].process.is_alive
+        for entry in cluster.entries:
+            with pytest.raises(UnavailableError):
+                cluster.find_request(entry, request_id)
+        for entry in restart_entries(cluster, holders[1:]):
+            entry.drain(is_command=True)
+        cluster.wait_until(lambda: len(cluster.entries) == 2, 20)
+        cluster.verify_request(cluster.entries[0], request_id)
+
+
+@for_each_offset
+def test_holder_that_missed_a_delete_does_not_restore_the_answer(offset_s):
+    with EntryCluster().start() as cluster:
+        (request_id,), entries = cluster.complete_requests(1), cluster.entries
+        stop_entries(cluster, entries[2:], offset_s)
+        cluster.delete_request(entries[0], request_id)
+        stop_entries(cluster, entries, offset_s)
+        for entry in restart_entries(cluster, entries):
+            with pytest.raises(RequestNotFoundError):
+                cluster.find_request(entry, request_id)
+        assert not cluster.count_copies()
+
+
+@for_each_offset
+def test_holder_that_missed_a_cancel_does_not_replace_it(offset_s):
+    with EntryCluster().start() as cluster:
+        entries = cluster.entries
+        cluster.accept_request(entries[0], "request", max_tokens=400)
+        stop_entries(cluster, entries[2:], offset_s)
+        assert cluster.cancel_request(entries[0], "request").status == "cancelled"
+        stop_entries(cluster, entries, offset_s)
+        for entry in restart_entries(cluster, entries):
+            assert cluster.find_request(entry, "request").status == "cancelled"
+
+
+def test_retry_directly_after_the_boot_returns_the_stored_outcome():
+    with EntryCluster().start() as cluster:
+        cluster.accept_request(cluster.entries[0], "request", max_tokens=400)
+        cluster.cancel_request(cluster.entries[0], "request")
+        stop_entries(cluster, entries := cluster.entries, YEAR_S)
+        entry, *_ = map(cluster.restart_entry, entries)
+        cluster.world.run_for(0.6)
+        assert entry.node.service.actor.log.has_dormant_outcomes
+        record = replace(cluster.create_record("request", max_tokens=400), created_at=UNIX_TIME + YEAR_S)
+        retry = entry.node.service.submit_request(record, is_idempotent=True)
+        assert entry.process.run_until_complete(retry).status == "cancelled"
+
+
+REPLACED_HOLDER = pytest.mark.xfail(
+    strict=True, raises=UnavailableError, reason="with clocks over 7 days ahead, an answer needs its replaced holder"
+)
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("offset_s", [DAY_S, pytest.param(YEAR_S, marks=REPLACED_HOLDER)])
+def test_answer_with_a_replaced_holder_survives(offset_s):
+    with EntryCluster().start() as cluster:
+        (request_id,) = cluster.complete_requests(1)
+        stop_entries(cluster, cluster.entries[2:], 0)
+        cluster.start_entry()
+        cluster.world.run_for(MEMBER_DEATH_S)
+        stop_entries(cluster, entries := cluster.entries, offset_s)
+        for entry in restart_entries(cluster, entries):
+            cluster.verify_request(entry, request_id)
