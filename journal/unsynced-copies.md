@@ -12,5 +12,5 @@
   `test_stale_copy_does_not_replace_a_damaged_tombstone`
 - **Cost:** If one holder restarts and two stores stay down, their requests get 503 and do not run, until those stores
   return, are replaced at their addresses, or `retention_s + stall_timeout_s` passes.
-- **Open:** That cost is shown by `test_request_on_one_surviving_disk_continues_beside_nodes_at_new_addresses` and
-  `test_seed_with_two_lost_disks_and_a_full_restart_keeps_every_invariant`, which are expected to fail.
+- **Open:** That cost is shown by `test_request_on_one_surviving_disk_continues_beside_nodes_at_new_addresses`, which is
+  expected to fail. [full-restart-after-two-losses.md](full-restart-after-two-losses.md) has the argument.

@@ -26,7 +26,6 @@ def test_seed_keeps_every_invariant(seed):
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(reason="with two stores gone, their requests are 503 after all other stores have restarted together")
 @pytest.mark.parametrize("seed", [100565, 100678])
 def test_seed_with_two_lost_disks_and_a_full_restart_keeps_every_invariant(seed):
     assert run_seed(seed).violations == []

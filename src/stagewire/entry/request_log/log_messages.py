@@ -96,6 +96,7 @@ class StoreStatus(msgspec.Struct, frozen=True, array_like=True):
     started_at: float = 0.0  # Unix seconds. Of two processes with one store id, the later one exits.
     outlived_stores: StoreSet = ()  # See `StoreDirectory.list_outlived_stores`.
     uptime_s: float = 0.0
+    saved_outlived_stores: StoreSet | None = None  # From the sender's previous run, or None if it had none.
 
 
 class SyncRequest(Message, tag="sync_request"):

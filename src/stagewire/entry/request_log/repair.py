@@ -60,6 +60,7 @@ class Repairer:
             self._stores.started_at,
             self._stores.list_outlived_stores(),
             self._context.clock.now() - self._stores.monotonic_started_at,
+            None if self._log.is_new else tuple(sorted(self._stores.saved_outlived_stores)),
         )
         self._status_expires_at = self._context.clock.now() + REPAIR_DELAY_S
         return self._status

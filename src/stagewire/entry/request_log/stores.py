@@ -53,6 +53,7 @@ class StoreDirectory:
         self.synced_stores: dict[StoreId, None] = {}  # This run has read their feeds to the end.
         self.stale_since: dict[StoreId, float] = {}  # This store may have missed their changes before that time.
         self.outlived_stores: set[StoreId] = set()  # From the peers whose feeds this run has read to the end.
+        self.saved_outlived_stores: set[StoreId] = set()  # From the previous run. They have not answered since.
         self.sites: dict[StoreId, str] = {}
         self.has_moved = False  # This store has run at another address.
         self.started_at = membership.environment.clock.get_unix_time()
@@ -148,6 +149,22 @@ class StoreDirectory:
         return tuple(
             each for each in self.roster.active_stores if each in store_ids and each not in self.responsive_peers
         )
+
+    def list_outlived_stores_to_save(self) -> StoreSet:
+        dead_stores = set(self.list_outlived_stores()).difference(peer.store_id for peer in self.peers.values())
+        return tuple(sorted(dead_stores | self.saved_outlived_stores))
+
+    def confirm_outlived_stores(self) -> None:
+        """Adopt the saved outlived stores once every other store has synced, and has not seen them return either.
+
+        One store alone may have been cut off, so a second one must have saved them.
+        """
+        peers = [peer for peer in self.responsive_peers.values() if peer.store_id in self.synced_stores]
+        saved_sets = [saved for peer in peers if (saved := peer.status.saved_outlived_stores) is not None]
+        store_ids = self.saved_outlived_stores.intersection(*saved_sets)
+        known_stores = {self._log.store_id, *store_ids, *(peer.store_id for peer in peers)}
+        if saved_sets and known_stores.issuperset(self.roster.active_stores):
+            self.outlived_stores |= store_ids
 
     def list_awaited_addresses(self) -> list[str]:
         """Return the last addresses of the dead stores without which this store serves none of their requests."""

@@ -52,6 +52,7 @@ class Synchronizer:
         if not self._log.has_long_downtime:  # Otherwise it reads the feeds again, and replaces its dormant outcomes.
             self._cursors = self._log.pop_metadata("cursors", dict[StoreId, ChangeCursor])
         self._stores.addresses = self._log.pop_metadata("addresses", dict[StoreId, str])
+        self._stores.saved_outlived_stores = self._log.pop_metadata("outlived_stores", set[StoreId])
         store_id, local_record = self._log.store_id, self._membership.local_record
         has_new_address = self._stores.addresses.get(store_id, local_record.address) != local_record.address
         self._stores.has_moved = self._log.pop_metadata("has_moved", bool) or has_new_address
@@ -111,12 +112,14 @@ class Synchronizer:
             for store_id in [store_id for store_id in table if store_id not in retained_stores]:
                 del table[store_id]
         stores.outlived_stores.intersection_update(stores.roster.active_stores)
+        stores.saved_outlived_stores.intersection_update(stores.roster.active_stores)
         stores.sites = {key: site for key, site in stores.sites.items() if key in stores.roster.versions}
         values = {
             "roster": dict(stores.roster.versions),
             "cursors": dict(self._cursors),
             "addresses": dict(stores.addresses),
             "has_moved": stores.has_moved,
+            "outlived_stores": stores.list_outlived_stores_to_save(),
         }
         for key, value in values.items():
             if value != self._saved_metadata.get(key):
@@ -264,6 +267,7 @@ class Synchronizer:
             self._actor.send(peer.address, SyncNotice())
         stores.last_reply_times[peer.store_id] = clock.now()
         stores.outlived_stores.discard(peer.store_id)
+        stores.saved_outlived_stores.discard(peer.store_id)
         self._merge_roster(reply.roster)
         if reply.addresses:
             stores.addresses = reply.addresses | stores.addresses
@@ -295,6 +299,8 @@ class Synchronizer:
         if takes_rows:
             stores.synced_stores[peer.store_id] = None
         stores.outlived_stores |= set(reply.status.outlived_stores).difference(stores.responsive_peers)
+        if stores.saved_outlived_stores:
+            stores.confirm_outlived_stores()
         if fetcher.damaged_ids:
             stores.mark_stale([peer.store_id])
         elif stores.stale_since.get(peer.store_id, math.inf) <= peer.status_requested_at:

@@ -1,0 +1,88 @@
+"""Stores that had continued without two dead ones continue after they restart together."""
+
+import pytest
+
+from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from tests.support.entry import MEMBER_DEATH_S, EntryCluster
+
+pytestmark = pytest.mark.extended
+
+
+def outlive_entries(cluster, entries):
+    cluster.world.run_for(1)
+    for entry in entries:
+        entry.process.kill()
+    stores = [entry.node.service.actor.stores for entry in cluster.entries]
+    cluster.wait_until(lambda: all(len(each.peers) == len(stores) - 1 for each in stores), 2 * MEMBER_DEATH_S)
+    cluster.world.run_for(2)
+
+
+def restart_only(cluster, entries):
+    for entry in cluster.entries:
+        entry.lose_power()
+    for entry in entries:
+        cluster.restart_entry(entry)
+    cluster.start_entry()
+    cluster.world.run_for(12)
+
+
+def assert_unavailable(cluster, request_id):
+    for entry in cluster.entries:
+        with pytest.raises(UnavailableError):
+            cluster.find_request(entry, request_id)
+
+
+@pytest.mark.parametrize("entry_count", [4, 5])
+def test_requests_of_two_dead_stores_continue_after_all_other_stores_restart(entry_count):
+    with EntryCluster().start(entry_count=entry_count) as cluster:
+        request_ids = cluster.complete_requests(entry_count)
+        cluster.stages[1].process.kill()
+        cluster.accept_request(cluster.entries[-1], "request")
+        outlive_entries(cluster, cluster.entries[-2:])
+        restart_only(cluster, cluster.entries)
+        cluster.start_stage(1, 0)
+        cluster.wait_until(lambda: cluster.world.get_events("request_finished", request_id="request"), 20)
+        for entry in cluster.entries:
+            for request_id in ("request", *request_ids):
+                cluster.verify_request(entry, request_id)
+
+
+def test_one_store_that_outlived_two_others_may_only_have_been_cut_off():
+    with EntryCluster().start() as cluster:
+        (request_id,), entry = cluster.complete_requests(1), cluster.entries[2]
+        cluster.world.run_for(1)
+        cluster.isolate_machines(entry)
+        cluster.delete_request(cluster.entries[0], request_id)
+        cluster.world.run_for(5)
+        cluster.network.heal()
+        for other in cluster.entries[:2]:
+            other.process.kill()
+        outlive_entries(cluster, [])
+        restart_only(cluster, [entry])
+        assert_unavailable(cluster, request_id)
+
+
+@pytest.mark.parametrize("restart_count", [1, 2])
+def test_stores_that_returned_meanwhile_are_awaited_again(restart_count):
+    with EntryCluster().start(entry_count=4) as cluster:
+        (request_id,), entries = cluster.complete_requests(1), cluster.entries
+        outlive_entries(cluster, entries[2:])
+        entries[0].process.kill()
+        returned = list(map(cluster.restart_entry, entries[2:]))
+        cluster.world.run_for(3)
+        entries[1].process.kill()
+        cluster.world.run_for(1)
+        cluster.delete_request(returned[0], request_id)
+        restart_only(cluster, entries[:restart_count])
+        assert_unavailable(cluster, request_id)
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="unknown ids get 503 for 7 days after two stores died")
+def test_unknown_id_is_denied_after_two_stores_were_replaced_at_new_addresses():
+    with EntryCluster(retention_s=5, stall_timeout_s=5).start() as cluster:
+        for entry in cluster.entries[1:]:
+            entry.lose_power()
+            cluster.start_entry()
+        cluster.world.run_for(2 * MEMBER_DEATH_S)
+        with pytest.raises(RequestNotFoundError):
+            cluster.find_request(cluster.entries[0], "unknown")
