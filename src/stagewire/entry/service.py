@@ -78,6 +78,14 @@ class EntryService:
         """Return the requests that this node drives."""
         return [driver.state for driver in self._drivers.values()]
 
+    def is_recently_orphaned(self, request_id: str) -> bool:
+        return (driver := self._drivers.get(request_id)) is not None and driver.is_recently_orphaned
+
+    def abandon_request(self, request_id: str, message: str) -> None:
+        """As `Driver.abandon_request`, if this node drives `request_id`."""
+        if driver := self._drivers.get(request_id):
+            driver.abandon_request(message)
+
     async def submit_request(
         self,
         record: RequestRecord,

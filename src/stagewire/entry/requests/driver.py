@@ -37,6 +37,7 @@ from stagewire.entry.request_log.replication import Replicator, choose_replaceme
 from stagewire.entry.requests.finish_reporter import FinishReporter
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.requests.unreachable_stages import UnreachableStages
+from stagewire.entry.routing.detached import FAULT_RECONNECT_TIME_S
 from stagewire.entry.routing.dispatcher import Dispatcher
 from stagewire.entry.routing.stream import Stream
 from stagewire.entry.stall_timer import StallTimer
@@ -119,6 +120,11 @@ class Driver:
         )
 
     @property
+    def is_recently_orphaned(self) -> bool:
+        """Whether a fault may have cost the request its client within `FAULT_RECONNECT_TIME_S`."""
+        return self._context.clock.now() - self._stream.orphaned_at <= FAULT_RECONNECT_TIME_S
+
+    @property
     def client_token_count(self) -> int:
         return self.state.client_token_count
 
@@ -159,6 +165,13 @@ class Driver:
             self.outcome, self._ended_token_count = outcome, max(len(self.state.token_ids), self._delivered_count)
             self._stream.stop()
             self._context.actor.spawn_task(self._decide_outcome(outcome))
+
+    def abandon_request(self, message: str) -> None:
+        """End with `abandoned` unless a client has resumed. The caller knows that none is about to subscribe here."""
+        if not self.is_recently_orphaned:
+            self._subscribe_deadline = 0.0
+            if not self.has_client:
+                self.handle_error(ABANDONED, message)
 
     def withdraw_request(self) -> None:
         """Release a request that was not accepted, even if its stream has already ended."""
