@@ -9,5 +9,4 @@
   omitted them.
 - **Test:** `test_damaged_cached_file_is_refused_offline_and_downloaded_again_online`
 - **Cost:** Each load hashes the stage's shards.
-- **Open:** Offline, a file with neither a link nor a record has no checksum, and is served. Refusing it would stop
-  clusters with intact copied caches. See `test_file_without_any_checksum_is_not_served`.
+- **Later:** [Copied caches](copied-model-cache.md).

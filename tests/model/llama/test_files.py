@@ -1,8 +1,10 @@
 """Model files and fingerprints, without a network. Needs the extra `transformers`."""
 
+import hashlib
 import http.server
 import json
 import os
+import shutil
 import subprocess
 import sys
 import threading
@@ -164,10 +166,43 @@ def test_file_whose_metadata_changed_is_still_served(tmp_path):
     assert files.find_file(path.name) == path
 
 
-@pytest.mark.xfail(strict=True, reason="offline, a file with neither a link to its blob nor a record is not verified")
 def test_file_without_any_checksum_is_not_served(tmp_path):
     fill_snapshot(tmp_path)
     (tmp_path / f"models--owner--model/snapshots/{COMMIT}/model.safetensors").write_text("broken")
     command = [sys.executable, "-c", READ_SCRIPT.replace("None", repr(COMMIT)), "model.safetensors"]
     environment = os.environ | {"HF_HUB_CACHE": str(tmp_path), "HF_HUB_OFFLINE": "1"}
     assert subprocess.run(command, env=environment, capture_output=True).stdout == b""
+
+
+def read_cached_file(cache_directory, file_name, **variables):
+    script = READ_SCRIPT.replace("None", repr(COMMIT))
+    environment = os.environ | {"HF_HUB_CACHE": str(cache_directory), "HF_HUB_OFFLINE": str(not variables)} | variables
+    return subprocess.run([sys.executable, "-c", script, file_name], env=environment, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize(
+    ("file_name", "source"), [("model.safetensors", "blobs"), ("tokenizer.json", "blobs"), ("a.safetensors", "trees")]
+)
+def test_cache_that_was_copied_without_links_is_verified_offline(tmp_path, file_name, source):
+    with serve_hub({COMMIT: {file_name: b"intact"}}) as variables:
+        read_cached_file(tmp_path / "original", file_name, **variables)
+    (tmp_path / f"original/models--owner--model/snapshots/{COMMIT}/config.json").touch()  # It identifies the commit.
+    (listing_path := tmp_path / f"original/models--owner--model/trees/{COMMIT}.json").parent.mkdir(exist_ok=True)
+    listing_path.write_text(json.dumps({"files": {file_name: {"lfs_sha256": hashlib.sha256(b"intact").hexdigest()}}}))
+    for content, expected_output in [("intact", "intact\n"), ("broken", "")]:
+        ignore = shutil.ignore_patterns(*{"stagewire", "blobs", "trees"} - {source})
+        directory = shutil.copytree(tmp_path / "original", tmp_path / content, ignore=ignore)
+        (directory / "models--owner--model/snapshots" / COMMIT / file_name).write_text(content)
+        result = read_cached_file(directory, file_name)
+        assert (result.stdout, "checksum" in result.stderr) == (expected_output, not expected_output), result.stderr
+
+
+def test_no_weights_are_loaded_with_a_config_that_has_no_checksum(tmp_path):
+    with serve_hub({COMMIT: {"config.json": b"{}", "model.safetensors": b"intact"}}) as variables:
+        read_cached_file(tmp_path, "model.safetensors", **variables)
+    (tmp_path / f"models--owner--model/snapshots/{COMMIT}/config.json").write_text("{ }")
+    script = "from stagewire.model.llama.files import *\n"
+    script += f"list(map(open_model_files('owner/model', {COMMIT!r}).find_file, [CONFIG_FILE, WEIGHTS_FILE]))"
+    environment = os.environ | {"HF_HUB_CACHE": str(tmp_path), "HF_HUB_OFFLINE": "1"}
+    result = subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, text=True)
+    assert "config.json matches no checksum" in result.stderr

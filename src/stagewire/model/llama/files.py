@@ -38,6 +38,10 @@ OPTIONAL_TOKENIZER_FILES = (
 )
 TEMPLATE_FILES = {"default": "chat_template.jinja", "tool_use": "additional_chat_templates/tool_use.jinja"}
 _DEFAULT_RECORD_NAME = ".default"  # No Git revision begins with a dot.
+_NO_CHECKSUM = (
+    "matches no checksum in the cache (restart with access to the Hub, copy the cache again with its blobs, or set "
+    "model.name to a directory on every node)"
+)
 _HUB_TIMEOUT_S = 10.0
 _MAX_POLL_TIMEOUT_S = (2**31 - 1) // 1000  # epoll takes 32 bits of milliseconds.
 _Content = TypeVar("_Content")
@@ -74,47 +78,75 @@ class HubFiles:
             self._commit = _resolve_revision(repository, revision) if revision else _select_default_commit(repository)
         self.identity = self._commit.sha
         self.digests = FileDigests()
-        self._expected_digests: dict[str, str | None] = {}
+        self._expected_digests: dict[str, str] = {}
+        self._config_error: UsageError | None = None
 
     def has_file(self, file_name: str) -> bool:
         return file_name in self._commit.file_names
 
     def find_file(self, file_name: str) -> Path | None:
+        """A config.json without a checksum gives a fingerprint, but no weights or tokenizer are loaded with it."""
         if not self.has_file(file_name):
             return None
+        if self._config_error is not None:
+            raise self._config_error
         download_file = functools.partial(hf_hub_download, self.name, file_name, revision=self._commit.sha)
         with _translate_hub_errors(f"cannot download {file_name} of the model {self.name!r}"):
-            if self._is_intact(file_name, path := Path(download_file())):
+            digest = self._find_expected_digest(file_name, path := Path(download_file()))
+            if digest and self._verify_file(file_name, path, digest):
                 return path
-        with _translate_hub_errors(f"{path} differs from the Hub's checksum, and a new download failed"):
-            if not self._is_intact(file_name, path := Path(download_file(force_download=True))):
-                raise ValueError("its checksum differs too")
+        problem = f"{path} differs from the Hub's checksum" if digest else f"{path} {_NO_CHECKSUM}"
+        try:
+            with _translate_hub_errors(f"{problem}, and a new download failed"):
+                path = Path(download_file(force_download=True))
+                # If a mirror's ETags are no digests, the new download defines the digest.
+                digest = digest or self._find_expected_digest(file_name, path) or self.digests.compute_digest(path)
+                if not self._verify_file(file_name, path, digest):
+                    raise ValueError("its checksum differs too")
+        except UsageError as error:
+            if digest or file_name != CONFIG_FILE:
+                raise
+            self._config_error = error
         return path
 
-    def _is_intact(self, file_name: str, path: Path) -> bool:
-        if file_name not in self._expected_digests:
-            self._expected_digests[file_name] = self._find_expected_digest(file_name, path)
-        return (digest := self._expected_digests[file_name]) is None or self.digests.has_digest(path, digest)
+    def _verify_file(self, file_name: str, path: Path, digest: str) -> bool:
+        """Return whether `path` has `digest`. If so, record it for copies of the cache that lack the links."""
+        if (is_intact := self.digests.has_digest(path, digest)) and file_name not in self._expected_digests:
+            self._expected_digests[file_name] = digest
+            with contextlib.suppress(OSError):  # The cache may be read-only.
+                _replace_file(self._get_record_path(file_name), digest.encode())
+        return is_intact
+
+    def _get_record_path(self, file_name: str) -> Path:
+        return _list_commit_paths(self.name, self._commit.sha)[0].with_name("digests") / file_name
 
     def _find_expected_digest(self, file_name: str, path: Path) -> str | None:
-        """The Hub's ETag is the file's digest, and the cache links `path` to a blob of that name.
-
-        A copy of the cache may lack the links, so the digest is also recorded. None means that no source has it.
-        """
-        record_path = _list_commit_paths(self.name, self._commit.sha)[0].with_name("digests") / file_name
+        """The Hub's ETag is the file's digest, and the cache links `path` to a blob of that name."""
         url = hf_hub_url(self.name, file_name, revision=self._commit.sha)
         sources: list[Callable[[], str]] = [
+            lambda: self._expected_digests[file_name],
             lambda: path.readlink().name,
-            record_path.read_text,
+            self._get_record_path(file_name).read_text,
             lambda: get_hf_file_metadata(url, timeout=_HUB_TIMEOUT_S).etag,
+            lambda: self._read_listed_digest(file_name),
+            lambda: self._find_blob_name(path),
         ]
         for read_digest in sources:
             with contextlib.suppress(Exception):  # As in `_translate_hub_errors`.
                 if DIGEST_PATTERN.fullmatch(digest := read_digest()):
-                    with contextlib.suppress(OSError):  # The cache may be read-only.
-                        _replace_file(record_path, digest.encode())
                     return digest
         return None
+
+    def _read_listed_digest(self, file_name: str) -> str:
+        """`snapshot_download` saves the listing of a commit."""
+        path = _get_cache_directory(self.name) / "trees" / f"{self._commit.sha}.json"
+        entry = read_json_file(path, dict)["files"][file_name]
+        return str(entry.get("lfs_sha256") or entry["blob_id"])
+
+    def _find_blob_name(self, path: Path) -> str:
+        """A copy that follows the links keeps the blobs, and the digest of a damaged file names none of them."""
+        digests = (self.digests.compute_digest(path, is_git_blob=is_git_blob) for is_git_blob in (False, True))
+        return next((item for item in digests if (_get_cache_directory(self.name) / "blobs" / item).exists()), "")
 
 
 class DirectoryFiles:
@@ -218,11 +250,15 @@ def _record_commit(repository: str, revision: str, commit: _Commit) -> None:
         _replace_file(_list_commit_paths(repository, revision)[0], msgspec.json.encode(commit))
 
 
+def _get_cache_directory(repository: str) -> Path:
+    return Path(constants.HF_HUB_CACHE, f"models--{repository.replace('/', '--')}")
+
+
 def _list_commit_paths(repository: str, revision: str) -> list[Path]:
     """The first is beside the model's files, so it is shared and copied with them. Release 0.3.0 wrote the second."""
     repository_name, revision_name = repository.replace("/", "--"), revision.replace("/", "--")
     directories = [
-        Path(constants.HF_HUB_CACHE, f"models--{repository_name}", "stagewire"),
+        _get_cache_directory(repository) / "stagewire",
         Path(constants.HF_ASSETS_CACHE, "stagewire", repository_name),
     ]
     return [directory / revision_name / "commit.json" for directory in directories]
