@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from stagewire.api import compilation_queue, submission
 from stagewire.api.compilation_queue import MAX_COMPILATIONS, MAX_COMPILATIONS_PER_USER, CompilationQueue
 from stagewire.entry.errors import OverloadedError
+from stagewire.model.chat import TrialAbortedError
 from tests.support.transport import wait_until
 
 
@@ -18,25 +19,37 @@ def release():
     event.set()
 
 
+def compile_expensive_schema(trial_cpu_time_s=None):
+    if trial_cpu_time_s is not None:
+        raise TrialAbortedError
+    return "expensive"
+
+
+@pytest.fixture
+def compile_slowly(release):
+    return lambda *limit: compile_expensive_schema(*limit) and release.wait()
+
+
 @pytest.mark.parametrize(("slow_users", "other_key"), [("aaaaaaaa", "first"), ("abcdefgh", "second")])
-async def test_backlog_of_one_user_or_key_leaves_a_compiler_for_another(release, slow_users, other_key):
+async def test_backlog_of_one_user_or_key_leaves_a_compiler_for_another(release, compile_slowly, slow_users, other_key):
     queue = CompilationQueue()
-    tasks = [asyncio.create_task(queue.run_compilation("first", user, release.wait)) for user in slow_users]
+    tasks = [asyncio.create_task(queue.run_compilation("first", user, compile_slowly)) for user in slow_users]
     await asyncio.sleep(0)
     assert await asyncio.wait_for(queue.run_compilation(other_key, "other", lambda: "grammar"), 60) == "grammar"
     release.set()
     assert all(await asyncio.gather(*tasks))
 
 
-@pytest.mark.xfail(strict=True, raises=OverloadedError, reason="a trivial schema waits behind other callers' schemas")
 @pytest.mark.parametrize(("slow_keys", "other_key"), [("aa", "a"), ("aabb", "c")])
-async def test_trivial_schema_does_not_wait_for_callers_without_a_user(monkeypatch, release, slow_keys, other_key):
+async def test_trivial_schema_does_not_wait_for_callers_without_a_user(
+    monkeypatch, release, compile_slowly, slow_keys, other_key
+):
     monkeypatch.setattr(compilation_queue, "QUEUE_TIMEOUT_S", 0.01)
     queue = CompilationQueue()
-    tasks = [asyncio.create_task(queue.run_compilation(key, "", release.wait)) for key in slow_keys]
+    tasks = [asyncio.create_task(queue.run_compilation(key, "", compile_slowly)) for key in slow_keys]
     await asyncio.sleep(0)
     try:
-        assert await queue.run_compilation(other_key, "", lambda: "grammar") == "grammar"
+        assert await queue.run_compilation(other_key, "", lambda *_: "grammar") == "grammar"
     finally:
         release.set()
         await asyncio.gather(*tasks)
@@ -44,27 +57,49 @@ async def test_trivial_schema_does_not_wait_for_callers_without_a_user(monkeypat
 
 async def test_compilation_of_a_disconnected_client_counts_until_it_ends(release):
     queue, started = CompilationQueue(), []
+
+    def record_start(*limit):
+        started.append(compile_expensive_schema(*limit))
+        release.wait()
+
+    def count_starts(*limit):
+        return compile_expensive_schema(*limit) and len(started)
+
     for _ in range(2 * MAX_COMPILATIONS):
-        task = asyncio.create_task(queue.run_compilation("key", "user", lambda: started.append(1) or release.wait()))
+        task = asyncio.create_task(queue.run_compilation("key", "user", record_start))
         await asyncio.sleep(0)
         task.cancel()
         await asyncio.wait([task])
     await wait_until(lambda: len(started) >= MAX_COMPILATIONS_PER_USER)
     release.set()
-    assert await queue.run_compilation("key", "user", lambda: len(started)) == MAX_COMPILATIONS_PER_USER
+    assert await queue.run_compilation("key", "user", count_starts) == MAX_COMPILATIONS_PER_USER
 
 
 @pytest.mark.parametrize("keys", ["aa", "abcd"])
-async def test_request_that_gets_no_compiler_in_time_is_refused(monkeypatch, release, keys):
+async def test_request_that_gets_no_compiler_in_time_is_refused(monkeypatch, release, compile_slowly, keys):
     monkeypatch.setattr(compilation_queue, "QUEUE_TIMEOUT_S", 0.01)
     queue = CompilationQueue()
-    tasks = [asyncio.create_task(queue.run_compilation(key, "user", release.wait)) for key in keys]
+    tasks = [asyncio.create_task(queue.run_compilation(key, "user", compile_slowly)) for key in keys]
     await asyncio.sleep(0)
     with pytest.raises(OverloadedError, match="schema compiler"):
-        await asyncio.wait_for(queue.run_compilation("a", "user", str), 20)
+        await asyncio.wait_for(queue.run_compilation("a", "user", compile_expensive_schema), 20)
     release.set()
     assert all(await asyncio.gather(*tasks))
     assert await queue.run_compilation("a", "user", lambda: "grammar") == "grammar"
+
+
+async def test_trial_waits_for_one_trial_of_another_users_backlog(release, compile_slowly):
+    queue, trials = CompilationQueue(), []
+
+    def compile_backlog(*limit):
+        trials.extend(limit)
+        return compile_slowly(*limit)
+
+    tasks = [asyncio.create_task(queue.run_compilation("key", user, compile_backlog)) for user in "b" + "a" * 20]
+    await asyncio.sleep(0)
+    assert await queue.run_compilation("key", "c", lambda *_: len(trials)) == 1
+    release.set()
+    assert all(await asyncio.gather(*tasks))
 
 
 async def test_parser_thread_is_free_while_a_schema_compiles(api, monkeypatch, release):

@@ -67,3 +67,25 @@ def test_frozen_server_times_out_and_is_replaced(server, monkeypatch):
         patch.setattr(fork_server, "_SOCKET_TIMEOUT_S", 0.05)
         server.run_job(b"1")
     assert server.run_job(b"1") == b" 1"
+
+
+def test_job_with_its_own_cpu_time_limit_is_aborted_at_that_limit(server):
+    job = b"any(sum(os.times()[:2]) > 0.5 for _ in iter(int, 1))"
+    with pytest.raises(JobAbortedError):
+        server.run_job(job, 0.02)
+
+
+@pytest.mark.extended
+def test_job_is_repeated_after_the_timeout_of_another(server, tmp_path, monkeypatch):
+    os.mkfifo(path := tmp_path / "fifo")
+    with ThreadPoolExecutor(1) as executor:
+        blocked_job = executor.submit(server.run_job, f"open({str(path)!r}).read()".encode())
+        with path.open("w"):
+            path.unlink()
+            path.write_text("repeated")
+            kill_group = os.killpg
+            with monkeypatch.context() as patch, pytest.raises(TimeoutError):
+                patch.setattr(fork_server, "_SOCKET_TIMEOUT_S", 0.05)
+                patch.setattr(os, "killpg", lambda *arguments: patch.undo() or kill_group(*arguments))
+                server.run_job(b"os.kill(os.getpid(), %d)" % signal.SIGSTOP)
+    assert blocked_job.result() == b" repeated"

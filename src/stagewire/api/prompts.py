@@ -74,10 +74,12 @@ def _translate_input_errors(fields: RequestFields, name: str) -> Iterator[None]:
         raise create_unsupported_error(name, f"{UNSUPPORTED_BY_MODEL}: {error}") from None
 
 
-def _run_compilation(compile_grammar: GrammarCompilation, fields: RequestFields, name: str) -> str:
+def _run_compilation(
+    compile_grammar: GrammarCompilation, fields: RequestFields, name: str, trial_cpu_time_s: float | None = None
+) -> str:
     try:
         with _translate_input_errors(fields, name):
-            return compile_grammar()
+            return compile_grammar(trial_cpu_time_s)
     except OSError as error:
         message = f"This entry node cannot run its schema compiler: {error}."
         raise ApiError(503, "schema_compiler_unavailable", message, headers=RETRY_HEADERS) from None

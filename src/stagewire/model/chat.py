@@ -1,6 +1,6 @@
 """A conversation with tools, and the optional part of a tokenizer that turns it into a prompt."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import Any, Literal, Protocol, TypeGuard
 
 import msgspec
@@ -9,8 +9,18 @@ from stagewire.model.interface import Tokenizer
 
 JsonObject = dict[str, Any]
 InputName = Literal["messages", "tools", "response_format", "chat_template_kwargs", "reasoning_effort"]
-# Blocks for up to seconds, and returns a grammar. Raises `InputError`, or `OSError` if the input is not the cause.
-GrammarCompilation = Callable[[], str]
+
+
+class GrammarCompilation(Protocol):
+    def __call__(self, trial_cpu_time_s: float | None = None, /) -> str:
+        """Block for up to seconds, and return a grammar.
+
+        Raises `InputError`, `TrialAbortedError`, or `OSError` if the input is not the cause.
+        """
+
+
+class TrialAbortedError(Exception):
+    """A compilation with a `trial_cpu_time_s` exceeded a limit. It may succeed without one."""
 
 
 class InputError(ValueError):
@@ -78,6 +88,7 @@ class OutputSyntax(msgspec.Struct, frozen=True, omit_defaults=True):
     call_start: Marker | None = None
     call_headers: tuple[str, ...] = ()  # An answer that begins with one of these is a call, with no marker.
     call_names: tuple[str, ...] = ()  # So is one that begins with any spelling of the header of one of these tools.
+    is_header_required: bool = False  # The answer begins with a marker or one of `call_headers`, so it has no content.
 
 
 class Prompt(msgspec.Struct, frozen=True):

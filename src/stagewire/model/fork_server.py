@@ -8,6 +8,7 @@ import os
 import resource
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import threading
@@ -23,6 +24,7 @@ MAX_MEMORY_MIB = 512  # Of address space, beyond the server's.
 STACK_BYTES = 32 * 2**20
 _SOCKET_TIMEOUT_S = 60.0  # For a process that is frozen or starved.
 _NICENESS = 5
+_JOB_HEADER = struct.Struct("d")  # The job's own limit of CPU time in seconds, or 0.
 _END = b"\0"  # Follows a result, or stands alone if the job ended its own process.
 
 
@@ -39,18 +41,25 @@ class ForkServer:
         self._lock = threading.Lock()
         self._server: _ServerProcess | None = None
 
-    def run_job(self, job: bytes) -> bytes:
+    def run_job(self, job: bytes, max_cpu_time_s: float | None = None) -> bytes:
         """Raises `JobAbortedError`, or `OSError` if the failure is not the job's."""
         with self._lock:
-            if (server := self._server) is None or server.process.poll() is not None:
+            if (server := self._server) is None or server.has_timed_out or server.process.poll() is not None:
                 server = self._server = _ServerProcess(self._module_name, self._encode_setup())
-        if not (result := server.exchange_messages(job)):
+        try:
+            result = server.exchange_messages(_JOB_HEADER.pack(max_cpu_time_s or 0) + job)
+        except OSError as error:
+            if isinstance(error, TimeoutError) or not server.has_timed_out:
+                raise
+            return self.run_job(job, max_cpu_time_s)  # Another job's timeout killed the server's process group.
+        if not result:
             raise JobAbortedError
         return result
 
 
 class _ServerProcess:
     def __init__(self, module_name: str, setup: bytes) -> None:
+        self.has_timed_out = False
         self._control_socket, server_socket = socket.socketpair()
         self._control_socket.settimeout(_SOCKET_TIMEOUT_S)
         with server_socket:
@@ -76,6 +85,7 @@ class _ServerProcess:
                 local_socket.shutdown(socket.SHUT_WR)
                 reply = _read_message(local_socket)
             except TimeoutError:
+                self.has_timed_out = True
                 self._stop()
                 raise
         if not reply.endswith(_END):
@@ -123,7 +133,9 @@ def _supervise_job(handle_job: Callable[[bytes], bytes], connection: socket.sock
 
 
 def _run_limited_job(handle_job: Callable[[bytes], bytes], connection: socket.socket) -> None:
-    job = _read_message(connection)
+    message = _read_message(connection)
+    job = message[_JOB_HEADER.size :]
+    signal.setitimer(signal.ITIMER_PROF, *_JOB_HEADER.unpack_from(message))  # SIGPROF ends the process.
     max_bytes = psutil.Process().memory_info().vms + MAX_MEMORY_MIB * 2**20
     limits = {resource.RLIMIT_CORE: 0, resource.RLIMIT_CPU: MAX_CPU_TIME_S, resource.RLIMIT_AS: max_bytes}
     for name, limit in limits.items():

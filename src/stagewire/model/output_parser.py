@@ -38,6 +38,11 @@ class _TokenSpan(NamedTuple):
     end: int
 
 
+def _get_marker_start(marker: Marker, span: _TokenSpan) -> int:
+    """The span also has the text of preceding tokens that ended inside a character."""
+    return max(span.start, span.end - len(marker.text))
+
+
 def format_call_header(name: str, arguments_key: str) -> str:
     """Return the text that precedes a call's arguments."""
     return f'{{"name": "{name}", "{arguments_key}": '
@@ -100,14 +105,15 @@ class OutputParser:
         has_calls = bool(self.items) and self.items[-1].kind == "call" and self._depth == 0
         return "tool_calls" if reason == "stop" and has_calls and self.items[-1].texts else reason
 
-    def parse_token(self, token_id: int, text: str, withheld_count: int = 0) -> list[Delta]:
-        """`text` and `withheld_count` are the token's in `OutputText.texts` and `OutputText.withheld_counts`."""
+    def parse_token(self, token_id: int, text: str, withheld_count: int = 0, is_omitted: bool = False) -> list[Delta]:
+        """The arguments are the token's in `texts`, `withheld_counts` and `omitted_indexes` of `OutputText`."""
         self._deltas = []
         self._unparsed_text += text
         released_length = self._parsed_length + len(self._unparsed_text)
         span = _TokenSpan(self._last_span.token_index + 1, self._last_span.end, released_length + withheld_count)
         self._last_span = span
-        self._unassigned_spans.append(span)
+        if token_id in self._markers or not is_omitted:
+            self._unassigned_spans.append(span)
         if token_id in self._markers:
             self._pending_markers.append((self._markers[token_id], span))
         self._parse_released_markers(released_length)
@@ -121,9 +127,14 @@ class OutputParser:
         self._unparsed_text += final_text
         released_length = self._parsed_length + len(self._unparsed_text)
         self._parse_released_markers(released_length)
+        if self._pending_markers and _get_marker_start(*self._pending_markers[0]) < released_length:
+            self._parse_marker(*self._pending_markers.popleft(), released_length)  # A stop string begins inside it.
         self._parse_section(self._take_text(released_length))
         if self._parse_section == self._parse_answer_start:
-            self._parse_content(self._take_held_text())
+            if self._syntax.is_header_required and self._held_text.strip():
+                self._parse_section = self._parse_separator
+            else:
+                self._parse_content(self._take_held_text())
         return self._deltas
 
     def _take_text(self, end: int) -> str:
@@ -134,12 +145,16 @@ class OutputParser:
 
     def _parse_released_markers(self, released_length: int) -> None:
         while self._pending_markers and self._pending_markers[0][1].end <= released_length:
-            marker, span = self._pending_markers.popleft()
-            self._parse_section(self._take_text(max(span.start, span.end - len(marker.text))))
-            if marker in self._list_expected_markers():
-                self._unassigned_spans.remove(span)
-                self._enter_section(marker, span.token_index)
-                self._take_text(span.end)
+            self._parse_marker(*self._pending_markers.popleft(), released_length)
+
+    def _parse_marker(self, marker: Marker, span: _TokenSpan, released_length: int) -> None:
+        self._parse_section(self._take_text(_get_marker_start(marker, span)))
+        if marker in self._list_expected_markers():
+            self._unassigned_spans.remove(span)
+            self._enter_section(marker, span.token_index)
+            self._take_text(min(span.end, released_length))
+        elif not marker.text:
+            self._unassigned_spans.remove(span)
 
     def _list_expected_markers(self) -> list[Marker | None]:
         """Any other marker is text of the current section."""

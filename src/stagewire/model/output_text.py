@@ -12,6 +12,7 @@ class OutputText:
         self.texts: list[str] = []
         # By token index: how many decoded characters, if any, are missing from `texts` up to that token.
         self.withheld_counts: dict[int, int] = {}
+        self.omitted_indexes: set[int] = set()  # Of the special tokens, which add no text to any later token either.
         self.is_stopped = False  # A stop string matched, or `error_message` is set.
         self.error_message: str | None = None  # The detokenizer failed, so the request must not complete.
         self._detokenizer = detokenizer
@@ -31,7 +32,7 @@ class OutputText:
         text = ""
         if not self.is_stopped:
             try:
-                text = self._detokenizer.decode_token(token_id) or self._placeholders.get(token_id, "")
+                text = self._decode_token(token_id) or self._placeholders.get(token_id, "")
                 if len(self.texts) == self._last_index:
                     text += self._get_pending_text()
             except Exception as error:
@@ -45,6 +46,12 @@ class OutputText:
             return ""
         text = self._held_text + self._get_pending_text()
         return self._remove_placeholders(text[: self._find_stop_string(text)])
+
+    def _decode_token(self, token_id: int) -> str:
+        text = self._detokenizer.decode_token(token_id)
+        if not text and isinstance(self._detokenizer, BufferingDetokenizer) and not self._get_pending_text():
+            self.omitted_indexes.add(len(self.texts))
+        return text
 
     def _get_pending_text(self) -> str:
         detokenizer = self._detokenizer

@@ -294,3 +294,35 @@ def test_smollm2_answers_an_open_schema_in_its_declared_keys():
         request = parse_generation_request(body, None, model.backend, model.tokenizer, config)
         value = json.loads(model.generate(request.prompt_ids, request.sampling).text)
         assert value.get("arguments", value) == {"a": 3, "b": 5}
+
+
+@pytest.mark.parametrize(
+    ("text", "stop", "expected_items"),
+    [
+        ("<think>Hm</think>Hi", "ink", []),
+        ("<think>Hm</think>Hi", "/think", [("reasoning", "Hm")]),
+        (QWEN_CALLS, "ol_", []),
+        ("Hi" + QWEN_CALLS, "call>\n{", [("content", "Hi")]),
+        ("Hi<think>", "ink", [("content", "Hi<th")]),  # Here the token is no marker.
+    ],
+)
+def test_marker_that_a_stop_string_truncates_is_not_text(models, text, stop, expected_items):
+    request = models["qwen"].parse_request(messages=MESSAGES, tools=TOOLS if "tool_call" in text else [], stop=stop)
+    parser, _ = models["qwen"].generate(request, text).parse_output(request.presentation.syntax)
+    assert [(item.kind, item.get_text()) for item in parser.items] == expected_items
+
+
+@pytest.mark.parametrize(("family", "text"), [("plain", WEATHER), ("llama", LLAMA_CALL)])
+@pytest.mark.parametrize("fields", [{"stop": "weather"}, {"max_tokens": 4}])
+def test_truncated_header_of_a_required_call_is_not_content(models, family, text, fields):
+    request = models[family].parse_request(messages=MESSAGES, tools=TOOLS, tool_choice="required", **fields)
+    parser, _ = models[family].generate(request, text).parse_output(request.presentation.syntax)
+    assert not parser.items and parser.has_truncated_call
+
+
+@pytest.mark.parametrize("length", [31, 32, 33, 64])
+def test_long_string_may_begin_with_the_name_of_a_tool(models, length):
+    schema = {"properties": {"name": {"type": "string", "maxLength": 1000}}}
+    fields = {"response_format": {"type": "json_schema", "schema": schema}}
+    text, tools = json.dumps({"name": "a" * 70}), [{"type": "function", "name": "a" * length}]
+    assert generate_items(models["plain"], text, tools=tools, **fields) == [("content", "", text)]

@@ -118,7 +118,8 @@ class ChatFormat:
         # Beside a schema, or for a required call, the grammar admits only one spelling.
         is_free_text = conversation.response_schema is None and not conversation.tool_choice.is_required
         names = [tool.name for tool in tools if headers and is_free_text]
-        return OutputSyntax(start, end, self._call_start if tools else None, tuple(headers), tuple(names))
+        is_required = bool(headers) and conversation.tool_choice.is_required
+        return OutputSyntax(start, end, self._call_start if tools else None, tuple(headers), tuple(names), is_required)
 
 
 def _merge_system_messages(messages: list[ChatMessage]) -> list[ChatMessage]:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 import msgspec
 from tokenizers import Tokenizer
 
-from stagewire.model.chat import GrammarCompilation, InputError, InputName
+from stagewire.model.chat import GrammarCompilation, InputError, InputName, TrialAbortedError
 from stagewire.model.fork_server import MAX_CPU_TIME_S, MAX_MEMORY_MIB, ForkServer, JobAbortedError, serve_jobs
 from stagewire.model.llama.grammar import GrammarBuilder, GrammarSource, check_schema_sizes
 from stagewire.model.llama.grammar_vocabulary import create_grammar_tokenizer
@@ -41,12 +41,14 @@ class GrammarCompiler:
             self._grammars.move_to_end(job)
             return self._grammars[job]
 
-    def _compile_grammar(self, job: bytes, input_name: InputName) -> str:
+    def _compile_grammar(self, job: bytes, input_name: InputName, trial_cpu_time_s: float | None = None) -> str:
         if grammar := self._grammars.get(job):
             return grammar
         try:
-            result: str | tuple[InputName, str] = _RESULT_DECODER.decode(self._server.run_job(job))
+            result: str | tuple[InputName, str] = _RESULT_DECODER.decode(self._server.run_job(job, trial_cpu_time_s))
         except (JobAbortedError, msgspec.DecodeError):
+            if trial_cpu_time_s is not None:
+                raise TrialAbortedError from None
             limits = f"{MAX_CPU_TIME_S} s of CPU time, {MAX_MEMORY_MIB} MiB of memory or its stack"
             raise InputError(input_name, f"the schemas are too complex: their compilation exceeds {limits}") from None
         if not isinstance(result, str):
