@@ -12,4 +12,6 @@
 - **Test:** `tests/scenarios/test_hub_commit.py`, `tests/model/test_commit_selection.py`
 - **Cost:** Such a node starts twice. Following the branch needs `revision = "main"`.
 - **What remains:** This release keeps the fingerprints of 0.3.0. One that changes a fingerprint would still fail
-  unfinished requests, because a request runs only under the one that accepted it.
+  unfinished requests, because a request runs only under the one that accepted it. No fix is possible without the old
+  code: another fingerprint may select other tokens, and a client may hold tokens that the log lacks, so a continuation
+  could mix two answers. See `test_request_has_its_whole_answer_after_a_fingerprint_change` (`xfail`).
