@@ -11,4 +11,9 @@
   `test_smollm2_answers_an_open_schema_in_its_declared_keys`
 - **Cost:** Larger grammars.
 - **Open:** No undeclared key precedes a required one, or four if the schema has `additionalProperties` or
-  `patternProperties`. The first test adds that keyword. See `test_undeclared_keys_may_precede_a_required_one`.
+  `patternProperties`. For such a text, the first test requires that the value is copied in another order. See
+  `test_undeclared_keys_may_precede_a_required_one`.
+- **Second attempt:** A mask cannot tell a further key from a misspelled required one, but the prompt might. SmolLM2-135M
+  answered 10 prompts, each as a format and as a call. Four asked it to copy an object that begins with an undeclared key.
+  The required values were right in 20 answers with today's rule, in 12 with any four early keys, and in 19 with only the
+  keys that the prompt quotes: `{"x": 3, "y": 5}` then gave a call with `a` = 1 and `b` = 2. The rule stays.

@@ -6,5 +6,4 @@
 - **Fix:** An `integer` has no point.
 - **Test:** `test_integer_that_the_model_would_write_with_a_point_keeps_its_digits`
 - **Cost:** An integer cannot be spelled `1.5e3`.
-- **Open:** Under `maximum: 1`, `8` begins the valid `8e-05`. Masking it would change that value, so no mask fixes both.
-  See `test_number_above_its_maximum_is_masked_at_its_first_digit`.
+- **Later:** [Forced exponents](forced-exponent.md).

@@ -7,6 +7,4 @@
   groups behind a prefix, so each counted group now has its own.
 - **Test:** `test_schema_that_cannot_be_enforced_is_refused_with_the_cause`
 - **Cost:** Some patterns that could be answered get 400.
-- **Open:** A pattern that is expensive only through the combination of its parts, behind a prefix, still ends with
-  `generation_failed`. A proof would have to visit every state. See
-  `test_pattern_that_is_expensive_only_after_a_prefix_is_answered_or_refused`.
+- **Later:** [Patterns that are expensive after a prefix](pattern-cost-after-prefix.md).

@@ -125,11 +125,43 @@ def test_ordinary_grammar_waits_for_neither_a_replay_nor_a_very_slow_mask(model,
         may_finish.set()
 
 
-@pytest.mark.xfail(strict=True, reason="each character under maxLength adds lexer states, outside every memory budget")
-def test_lexer_states_of_a_bounded_string_do_not_grow_with_its_length(model):
+def test_replay_does_not_wait_for_a_long_one_which_ends_when_it_is_cancelled(model, monkeypatch):
+    is_closed, replay_tokens = threading.Event(), masks.replay_tokens
+
+    def replay_endlessly():
+        try:
+            while not is_closed.is_set():
+                yield
+        finally:
+            is_closed.set()
+
+    replays = iter([lambda *_: replay_endlessly(), replay_tokens])
+    monkeypatch.setattr(masks, "replay_tokens", lambda *arguments: next(replays)(*arguments))
+    scheduler, token_id = masks.MaskScheduler(model.sampler._tokenizer), model.encoder.token_to_id("a")
+    endless, ordinary = (scheduler.open_sequence("start: /a+/", [token_id] * 3) for _ in range(2))
+    try:
+        assert any(ordinary.next_mask.result(60))
+        assert endless.next_mask.cancel() and is_closed.wait(60)
+    finally:
+        is_closed.set()
+
+
+BOUNDED_STRING = {"type": "string", "maxLength": 65535}
+GROWING_STATES = pytest.mark.xfail(strict=True, reason="each character adds lexer states, outside every memory budget")
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        BOUNDED_STRING,
+        {"anyOf": [BOUNDED_STRING, {"type": "null"}]},
+        pytest.param({"anyOf": [BOUNDED_STRING, {"type": "string", "format": "uri"}]}, marks=GROWING_STATES),
+        pytest.param(BOUNDED_STRING | {"pattern": "^a*$"}, marks=GROWING_STATES),
+    ],
+)
+def test_lexer_states_of_a_bounded_string_do_not_grow_with_its_length(model, schema):
     from llguidance import LLMatcher, LLParserLimits
 
-    schema = {"type": "string", "maxLength": 65535}
     request = model.parse_request(prompt="Hi", response_format={"type": "json_schema", "schema": schema})
     limits = LLParserLimits(max_lexer_states=2000)
     matcher = LLMatcher(model.sampler._tokenizer, request.sampling.grammar, log_level=0, limits=limits)

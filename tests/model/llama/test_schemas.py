@@ -1,5 +1,6 @@
 """The grammar of a schema accepts the values that the schema allows, in any spelling, and no others."""
 
+import itertools
 import json
 import random
 from decimal import Decimal
@@ -8,7 +9,7 @@ from types import SimpleNamespace
 
 import jsonschema
 import pytest
-from hypothesis import assume, given, settings
+from hypothesis import assume, example, given, settings
 from hypothesis import strategies as st
 
 from stagewire.api.errors import ApiError
@@ -89,6 +90,13 @@ def create_wide_schema(count, is_required):
             ['{"p0": 1, "p0": 1}'],
         ),
         (dict.fromkeys(["maxLength", "maxItems", "maxProperties"], 2**53), ['"a"', "[1]", '{"a": 1}'], []),
+        ({"enum": [10**400]}, [str(10**400)], ["1e400"]),
+        ({**INTEGER, "enum": [10**45 + 1, 10**46, 2]}, [str(10**45 + 1), "1e46", "2"], [f"{10**46}.0"]),
+        (
+            {"enum": [10**45 + index for index in range(5)], "exclusiveMinimum": 10**45, "multipleOf": 4},
+            [str(10**45 + 4)],
+            [str(10**45), str(10**45 + 2)],
+        ),
         ({"maxProperties": 3000}, ['{"a": 1}'], []),
         ({"pattern": "^(?i)a[+--]$"}, ['"A,"', '"a-"'], ['"xa-"', '"a."']),
         ({"maxLength": 2.0}, ['"ab"'], ['"abc"']),
@@ -197,7 +205,6 @@ def test_ambiguous_pattern_is_answered_or_refused(model, pattern):
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(raises=ValueError, strict=True, reason="the schema is accepted, and ends with generation_failed")
 def test_pattern_that_is_expensive_only_after_a_prefix_is_answered_or_refused(model):
     try:
         request = parse_schema(model, {"pattern": f"^(ok|the full text is: {WORDS[1:-1]})$", "maxLength": 100_000})
@@ -221,6 +228,53 @@ def test_integer_that_the_model_would_write_with_a_point_keeps_its_digits(model,
     matcher = create_matcher(model.sampler._tokenizer, parse_schema(model, INTEGER).sampling.grammar)
     assert matcher.try_consume_tokens(model.encoder.encode(text, add_special_tokens=False).ids) == 2
     assert matcher.is_accepting()
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize(
+    ("bounds", "mantissa", "nearest_exponent", "other_exponent"),
+    [
+        ({"minimum": 0, "maximum": 1}, "8.0", -1, -7),
+        ({"maximum": 0.05}, "5.0", -2, -3),
+        ({"exclusiveMaximum": 0.05}, "5.0", -3, -4),
+        ({"minimum": -1}, "-3.0", -1, -2),
+        ({"minimum": 100}, "5.5", 2, 6),
+        ({"exclusiveMaximum": -550}, "-5.5", 3, 4),
+    ],
+)
+def test_forced_exponent_gives_the_nearest_value(model, bounds, mantissa, nearest_exponent, other_exponent):
+    request = parse_schema(model, {"type": "number", **bounds})
+    matcher = create_matcher(model.sampler._tokenizer, request.sampling.grammar)
+
+    def is_accepted(text):
+        token_ids = [*model.encoder.encode(text, add_special_tokens=False).ids, model.eos_id]
+        return matcher.validate_tokens(token_ids) == len(token_ids)
+
+    assert [power for power in range(-9, 10) if is_accepted(f"{mantissa}{'0' * 39}e{power}")] == [nearest_exponent]
+    assert all(is_accepted(f"{mantissa}{'0' * count}e{other_exponent}") for count in range(39))
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize(
+    ("min_length", "max_length"), [(0, 257), (1, 288), (32, 319), (33, 300), (290, 300), (280, 290), (300, None)]
+)
+def test_long_string_has_exactly_the_allowed_lengths(model, min_length, max_length):
+    schema = {"items": {**STRING, "minLength": min_length, "maxLength": max_length}}
+    matcher = create_matcher(model.sampler._tokenizer, parse_schema(model, schema).sampling.grammar)
+    generator = random.Random(0)
+    for length in range(360):
+        text = spell_value(["".join(generator.choices('a "\\\né😀', k=length))] * 2, generator)
+        token_ids = model.encoder.encode(text, add_special_tokens=False).ids
+        is_allowed = min_length <= length <= (max_length or length)
+        assert (matcher.validate_tokens(token_ids) == len(token_ids)) == is_allowed, text
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("other", [STRING, {**STRING, "pattern": "^a*$"}, {"const": "a" * 50}])
+def test_long_string_is_not_lost_to_another_alternative(model, other):
+    pairs = [[{**STRING, "maxLength": 1000}, {"const": 1}], [other, {"const": 2}]]
+    request = parse_schema(model, {"anyOf": [{"type": "array", "prefixItems": items} for items in pairs]})
+    assert all(is_copied(model, request, json.dumps(["a" * 50, number])) for number in (1, 2))
 
 
 @pytest.mark.xfail(strict=True, reason="a number above its maximum is continued with a negative exponent")
@@ -308,13 +362,31 @@ def list_number_spellings(number):
     return [plain, plain + ("0" if "." in plain else ".0"), f"{mantissa}e{int(exponent):+03}", f"{mantissa}E{exponent}"]
 
 
-def allow_any_key_order(schema):
-    """The result allows the same values. See `test_undeclared_keys_may_precede_a_required_one` for the difference."""
+def list_key_orders(value):
+    """Return `value` with each order of the keys of its objects."""
+    if isinstance(value, list):
+        return list(map(list, itertools.product(*map(list_key_orders, value))))
+    if isinstance(value, dict):
+        members = (zip(value, items, strict=True) for items in list_key_orders([*value.values()]))
+        return [dict(order) for pairs in members for order in itertools.permutations(pairs)]
+    return [value]
 
-    def add_keyword(item):
-        return {"additionalProperties": True} | item if "required" in item else item
 
-    return json.loads(json.dumps(schema), object_hook=add_keyword)
+def list_objects(text):
+    objects = []
+    json.loads(text, object_hook=lambda item: objects.append(item) or item)
+    return objects
+
+
+def has_early_undeclared_key(schema, text):
+    """`test_undeclared_keys_may_precede_a_required_one` shows that such a text may not be copied."""
+    return any(
+        later in item.get("required", ()) and earlier not in [*item["required"], *item.get("properties", ())]
+        for item in list_objects(json.dumps(schema))
+        if "additionalProperties" not in item
+        for keys in list_objects(text)
+        for earlier, later in itertools.combinations(keys, 2)
+    )
 
 
 def load_exactly(text):
@@ -337,8 +409,7 @@ def parse_satisfiable_schema(model, schema, **fields):
     try:
         return parse_schema(model, schema, **fields)
     except ApiError as error:
-        objects = []
-        json.loads(json.dumps(schema), object_hook=lambda item: objects.append(item) or item)
+        objects = list_objects(json.dumps(schema))
         if any(map(may_count_repeated_keys, objects)):
             assume("`minProperties`" not in str(error))
         if any(len(item.get("oneOf", ())) > 1 for item in objects):
@@ -348,12 +419,17 @@ def parse_satisfiable_schema(model, schema, **fields):
 
 
 @settings(max_examples=150, derandomize=True)
-@given(SCHEMAS.map(allow_any_key_order), st.lists(VALUES, min_size=6, max_size=6), st.integers())
+@example({"required": ["a"]}, [{"a": 1, "ab": 2}, {"ab": 2, "a": 1}], 0)
+@given(SCHEMAS, st.lists(VALUES, min_size=6, max_size=6), st.integers())
 def test_value_is_copied_if_and_only_if_the_schema_allows_it(model, schema, values, seed):
     request, validator = parse_satisfiable_schema(model, schema), create_validator(schema)
     for value in values + schema.get("enum", []):
         text = spell_value(value, random.Random(seed))
-        assert (request is not None and is_copied(model, request, text)) == validator.is_valid(load_exactly(text)), text
+        texts = [text]
+        if has_early_undeclared_key(schema, text):  # Then the same value must be copied in another order.
+            texts += [json.dumps(item, default=float) for item in list_key_orders(load_exactly(text))]
+        is_any_copied = request is not None and any(is_copied(model, request, item) for item in texts)
+        assert is_any_copied == validator.is_valid(load_exactly(text)), text
 
 
 DECIMALS = st.builds(lambda digits, power: Decimal(digits).scaleb(power), st.integers(-130, 130), st.integers(-4, 3))

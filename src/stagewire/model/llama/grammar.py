@@ -46,7 +46,9 @@ class GrammarBuilder:
         choice, schema, syntax = self._source.choice, self._source.schema, self._source.syntax
         with _translate_schema_error(self._source.input_name):
             compiler = SchemaCompiler(rules := RuleSet(functools.partial(walk_grammar, self._tokenizer)))
-            symbols = {} if schema is None else {"value": compiler.compile_schema(schema, is_strict=True)}
+            symbols, names = {}, [tool.name for tool in choice.tools if self._tool_syntax.is_marker_optional]
+            if schema is not None:
+                symbols["value"] = compiler.compile_schema(schema, is_strict=True, competing_texts=names)
             symbols |= {f"arguments{index}": _compile_tool(compiler, tool) for index, tool in enumerate(choice.tools)}
             lines = [self._format_grammar(choice, schema, syntax), *(": ".join(item) for item in symbols.items())]
             grammar = "\n".join([*lines, *rules.list_definitions(" ".join(symbols.values()))])

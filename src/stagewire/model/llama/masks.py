@@ -6,6 +6,7 @@ Measured times choose a thread and evict caches. A mask depends only on the gram
 import threading
 import time
 import weakref
+from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from llguidance import LLMatcher, LLTokenizer
@@ -15,6 +16,7 @@ from stagewire.model.llama.matcher import create_matcher, replay_tokens
 
 SLOW_MASK_S = 0.003  # Above the cost of visiting a vocabulary, a mask's time goes into building lexer states.
 SLOWEST_MASK_S = 0.1  # Only ambiguous patterns take longer.
+REPLAY_SLICE_S = 0.05  # After this much CPU time, a replay queues behind the others.
 MAX_CACHED_WORK_S = 1.0  # Of all sequences together. A second of slow masks leaves up to about 100 MiB of states.
 _THREAD_STACK_BYTES = 2 * STACK_BYTES  # The entry node compiled the grammar within `STACK_BYTES`.
 
@@ -28,6 +30,8 @@ class SequenceMasks:
         self.grammar = grammar
         self.token_ids = token_ids
         self.matcher: LLMatcher | None = None  # It has consumed all tokens before the latest one.
+        self.replay: tuple[LLMatcher, Iterator[None]] | None = None  # The next `matcher`, and its remaining steps.
+        self.is_replay_exact = False
         self.cached_work_s = 0.0
         self.last_work_s = 0.0
 
@@ -45,7 +49,7 @@ class MaskScheduler:
 
     def open_sequence(self, grammar: str, token_ids: list[int]) -> SequenceMasks:
         masks = SequenceMasks(grammar, token_ids)
-        masks.next_mask = self._executors["replay" if token_ids else "compile"].submit(self._compute_mask, masks)
+        self._start_mask(masks, "replay" if token_ids else "compile")
         return masks
 
     def append_token(self, masks: SequenceMasks, token_id: int) -> None:
@@ -55,25 +59,49 @@ class MaskScheduler:
             kind = "slowest"
         else:
             kind = "slow" if masks.last_work_s > SLOW_MASK_S or masks.matcher is None else "quick"
-        masks.next_mask = self._executors[kind].submit(self._compute_mask, masks)
+        self._start_mask(masks, kind)
 
-    def _compute_mask(self, masks: SequenceMasks, is_replay_exact: bool = False) -> bytes:
+    def _start_mask(self, masks: SequenceMasks, kind: str) -> None:
+        masks.next_mask = Future()
+        self._executors[kind].submit(self._run_slice, masks, masks.next_mask)
+
+    def _run_slice(self, masks: SequenceMasks, result: Future[bytes]) -> None:
+        """`result` stays pending until it is complete, so its cancellation ends a replay."""
+        try:
+            if result.cancelled():
+                masks.replay = None
+            elif (mask := self._compute_mask(masks)) is None:
+                self._executors["replay"].submit(self._run_slice, masks, result)
+            elif result.set_running_or_notify_cancel():
+                result.set_result(mask)
+        except BaseException as error:  # A panic in llguidance is no `Exception`.
+            if result.set_running_or_notify_cancel():
+                result.set_exception(error)
+
+    def _compute_mask(self, masks: SequenceMasks) -> bytes | None:
+        """Return None if a replay needs another slice."""
         matcher, token_ids = masks.matcher, masks.token_ids
         is_new = matcher is None
         if matcher is None:
-            matcher = masks.matcher = create_matcher(self._tokenizer, masks.grammar)
-            masks.cached_work_s = 0.0
-            replay_tokens(matcher, token_ids[:-1], is_replay_exact)
+            if masks.replay is None:
+                matcher = create_matcher(self._tokenizer, masks.grammar)
+                masks.replay = matcher, replay_tokens(matcher, token_ids[:-1], masks.is_replay_exact)
+            (matcher, steps), deadline = masks.replay, time.thread_time() + REPLAY_SLICE_S
+            if any(time.thread_time() > deadline for _ in steps):
+                return None
+            masks.matcher, masks.replay, masks.cached_work_s = matcher, None, 0.0
         started_at = time.thread_time()
         matcher.consume_tokens(token_ids[-1:])
         mask: bytes = matcher.compute_bitmask()
         self._record_work(masks, time.thread_time() - started_at)
         if not matcher.is_error():
+            masks.is_replay_exact = False
             return mask
-        if is_replay_exact or not token_ids:
+        if masks.is_replay_exact or not token_ids:
             raise ValueError(f"the grammar's matcher failed with {matcher.stop_reason()}")
         masks.matcher = None  # The limit on lexer states counts those of earlier masks too.
-        return self._compute_mask(masks, is_replay_exact=is_new)
+        masks.is_replay_exact = is_new
+        return None
 
     def _record_work(self, masks: SequenceMasks, work_s: float) -> None:
         masks.last_work_s = work_s

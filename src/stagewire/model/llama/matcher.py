@@ -4,17 +4,19 @@ llguidance counts its work as fuel, so a result does not depend on the machine. 
 """
 
 import time
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer
 
 from stagewire.model.llama.schema.rules import SchemaError, UnsupportedKeywordError
 
-# A check visits only some states of a terminal, so the stage allows eight times the fuel of the most generous check.
+# A check visits only some states of a terminal, so the stage allows at least twice the fuel of any check.
 _STAGE_FUEL = 16_000_000
 _MAX_ITEMS_IN_ROW = 100_000  # More than the alternatives in the largest grammar.
 _MAX_ITEMS_IN_STEP = 5_000_000
 _TOKENS_PER_MASK = 16  # Tokens consume the fuel that the preceding mask has left.
+_MASKS_PER_SAMPLE = 4
 _TOKEN_STRIDE = 7919  # A prime, which spreads the choices over the vocabulary.
 
 
@@ -30,13 +32,14 @@ def create_matcher(tokenizer: LLTokenizer, grammar: str, fuel: int = _STAGE_FUEL
     return LLMatcher(tokenizer, grammar, log_level=0, limits=limits)
 
 
-def replay_tokens(matcher: LLMatcher, token_ids: list[int], is_exact: bool) -> None:
-    """If `is_exact`, repeat each mask of the original run, so that no step needs more fuel than it did then."""
+def replay_tokens(matcher: LLMatcher, token_ids: list[int], is_exact: bool) -> Iterator[None]:
+    """Yield after each token. If `is_exact`, repeat each mask, so that no step needs more fuel than it did at first."""
     for index, token_id in enumerate(token_ids):
         if is_exact or index % _TOKENS_PER_MASK == 0:
             matcher.compute_bitmask()
         matcher.consume_token(token_id)
         time.sleep(0)  # Unlike a mask, a token is consumed with the GIL held.
+        yield
     if is_exact:
         matcher.compute_bitmask()
 
@@ -52,8 +55,8 @@ def check_grammar(tokenizer: LLTokenizer, grammar: str) -> None:
         raise SchemaError(f"the schemas are too complex: {_get_reason(matcher)}")
 
 
-def walk_grammar(tokenizer: LLTokenizer, grammar: str, fuel: int, mask_count: int) -> bool:
-    """Compute `mask_count` masks along one long text, and return whether the grammar matches any text."""
+def walk_grammar(tokenizer: LLTokenizer, grammar: str, fuel: int, mask_count: int, samples: Sequence[str]) -> bool:
+    """Compute `mask_count` masks along one long text, and some along `samples`. Return whether any text matches."""
     matcher = create_matcher(tokenizer, grammar, fuel)
     for index in range(mask_count):
         token_ids = np.flatnonzero(unpack_mask(matcher.compute_bitmask(), tokenizer.vocab_size))
@@ -68,7 +71,25 @@ def walk_grammar(tokenizer: LLTokenizer, grammar: str, fuel: int, mask_count: in
                 if is_consumed and matcher.is_accepting():
                     matcher.rollback(1)
                     break
+    if samples:
+        _walk_samples(tokenizer, grammar, samples)
     return True
+
+
+def _walk_samples(tokenizer: LLTokenizer, grammar: str, samples: Sequence[str]) -> None:
+    matcher = create_matcher(tokenizer, grammar, _STAGE_FUEL // 2)
+    for text in samples:
+        token_ids = tokenizer.greedy_tokenize(text)
+        stride = min(len(token_ids) // _MASKS_PER_SAMPLE + 1, _TOKENS_PER_MASK)
+        for index, token_id in enumerate(token_ids, 1 - len(token_ids)):  # The last token has the index 0.
+            if index % stride == 0:
+                matcher.compute_bitmask()
+            if not matcher.try_consume_tokens([token_id]):
+                matcher.compute_bitmask()  # It reports the error if the token exhausted the fuel.
+                break
+        if matcher.is_error():
+            raise UnsupportedKeywordError(_get_reason(matcher))
+        matcher.reset()
 
 
 def _get_reason(matcher: LLMatcher) -> str:

@@ -5,6 +5,7 @@ import functools
 import itertools
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from decimal import Decimal
+from fractions import Fraction
 from typing import Any, TypeVar
 
 from msgspec import UNSET
@@ -13,15 +14,16 @@ from stagewire.model.chat import JsonObject
 from stagewire.model.llama.schema.containers import MAX_EARLY_KEYS, MAX_TRACKED_KEYS, ContainerRules, ObjectMembers
 from stagewire.model.llama.schema.document import MAX_REPETITIONS, Node, Schema, SchemaDocument
 from stagewire.model.llama.schema.formats import FORMAT_PATTERNS, MAX_HOSTNAME_LENGTH
-from stagewire.model.llama.schema.numbers import NumberTerminals
+from stagewire.model.llama.schema.numbers import NumberTerminals, is_long_integer
 from stagewire.model.llama.schema.rules import RuleSet, SchemaError, UnsupportedKeywordError
-from stagewire.model.llama.schema.strings import StringTerminals
+from stagewire.model.llama.schema.strings import CHUNK_LENGTH, StringTerminals
 
 Branch = tuple[Node, ...]  # A value must satisfy each node, whose combining keywords have been expanded.
 T = TypeVar("T")
 
 MAX_REFERENCE_DEPTH = 256  # Of nested values or combined schemas, followed through `$ref`.
 _NODE_WORK = 30
+_MAX_UNCHUNKED_LENGTH = 256  # One terminal gives quicker masks, but its lexer states grow with the string.
 _NULL = Node(type="null")
 _OBJECT = {"type": "object"}
 
@@ -38,10 +40,17 @@ class SchemaCompiler:
         self._symbols: dict[frozenset[Node], str | None] = {}
         self._recursive_symbols: set[str | None] = set()
         self._unchecked_choices: list[list[list[Branch]]] = []
+        self._long_strings: dict[tuple[int, int | None], str] = {}  # The undefined rule for each pair of lengths.
+        self._competing_symbols: list[str] = []  # Alternatives that the lexer may follow at the same time as another.
         self._depth = 0
 
-    def compile_schema(self, schema: JsonObject, *, is_strict: bool, is_object: bool = False) -> str:
-        """Return the name of the schema's rule. Raises `SchemaError`."""
+    def compile_schema(
+        self, schema: JsonObject, *, is_strict: bool, is_object: bool = False, competing_texts: Iterable[str] = ()
+    ) -> str:
+        """Return the name of the schema's rule. Raises `SchemaError`.
+
+        `competing_texts` are the strings that the rest of the grammar may allow where the schema allows one.
+        """
         self._document, self._branches = SchemaDocument(schema, is_strict), {}
         symbol = self._compile_value([schema, _OBJECT] if is_object else [schema])
         if symbol is None and not is_strict:
@@ -52,8 +61,19 @@ class SchemaCompiler:
                     raise SchemaError("the alternatives of a `oneOf` overlap: use `anyOf`")
         if symbol is None:
             raise SchemaError("no output satisfies it")
+        if any(len(text) >= CHUNK_LENGTH for text in competing_texts):
+            self._competing_symbols.append(symbol)
+        self._define_long_strings()
         self._rules.check_rule_count(symbol)
         return symbol
+
+    def _define_long_strings(self) -> None:
+        """The lexer is greedy, so it would drop a string in chunks in favour of one that continues past the chunk."""
+        competing_names = self._rules.list_names(" ".join(self._competing_symbols)) if self._long_strings else []
+        for lengths, name in self._long_strings.items():
+            format_string = self._strings.define_length if name in competing_names else self._strings.format_chunks
+            self._rules.define_rule(name, [format_string(*lengths)])
+        self._long_strings, self._competing_symbols = {}, []
 
     @contextlib.contextmanager
     def _enter_level(self) -> Iterator[None]:
@@ -70,7 +90,11 @@ class SchemaCompiler:
 
     def _compile_value(self, schemas: Iterable[Schema]) -> str | None:
         branches = self._combine_branches(map(self._expand_schema, schemas))
-        symbols = list(dict.fromkeys(filter(None, map(self._compile_branch, branches))))
+        compiled = [(branch, symbol) for branch in branches if (symbol := self._compile_branch(branch))]
+        for type_name in ("string", "array", "object"):
+            if len(group := {symbol for branch, symbol in compiled if _allows_type(branch, type_name)}) > 1:
+                self._competing_symbols += group
+        symbols = list(dict.fromkeys(symbol for _, symbol in compiled))
         return self._rules.define_choice(symbols) if symbols else None
 
     def _combine_branches(self, factors: Iterable[list[Branch]]) -> list[Branch]:
@@ -134,17 +158,17 @@ class SchemaCompiler:
         return self._symbols[key]
 
     def _list_alternatives(self, branch: Branch) -> Iterable[str | None]:
-        type_lists = [[node.type] if isinstance(node.type, str) else node.type for node in branch if node.type]
-
-        def is_allowed(*type_names: str) -> bool:
-            return all(any(name in names for name in type_names) for names in type_lists)
-
+        is_allowed = functools.partial(_allows_type, branch)
         for type_name, value, text in (("null", None, "null"), ("boolean", True, "true"), ("boolean", False, "false")):
             enums = (node.enum for node in branch if node.enum is not None)
             if is_allowed(type_name) and all(any(item is value for item in enum) for enum in enums):
                 yield f'"{text}"'
         if is_allowed("number", "integer"):
-            yield self._compile_number(branch, not is_allowed("number"))
+            is_integer, values = not is_allowed("number"), self._intersect_enums(branch, (int, float))
+            yield self._compile_number(branch, is_integer, values and [*itertools.filterfalse(is_long_integer, values)])
+            for number in filter(is_long_integer, values or ()):
+                if all(_allows_integer(node, number) for node in branch):
+                    yield self._numbers.define_long_integer(Decimal(number), is_integer)
         if is_allowed("string"):
             yield self._compile_string(branch)
         if all(node.enum is None for node in branch):
@@ -153,8 +177,8 @@ class SchemaCompiler:
             if is_allowed("object"):
                 yield self._compile_object(branch)
 
-    def _compile_number(self, branch: Branch, is_integer: bool) -> str | None:
-        numbers, values = self._numbers, self._intersect_enums(branch, (int, float))
+    def _compile_number(self, branch: Branch, is_integer: bool, values: list[int | float] | None) -> str | None:
+        numbers = self._numbers
         if values == []:
             return None
         parts = [numbers.define_number(), *([numbers.define_integer()] if is_integer else [])]
@@ -162,14 +186,9 @@ class SchemaCompiler:
         if values:
             parts.append(numbers.define_literals(map(_convert_number, values)))
         for node in branch:
-            for is_upper, bound, exclusive in (
-                (False, node.minimum, node.exclusive_minimum),
-                (True, node.maximum, node.exclusive_maximum),
-            ):
-                for value, is_exclusive in ((bound, exclusive is True), (exclusive, True)):
-                    if value is not None and not isinstance(value, bool):
-                        limit = _convert_number(value)
-                        parts.append(numbers.define_bound(limit, is_upper=is_upper, is_exclusive=is_exclusive))
+            for value, is_upper, is_exclusive in node.list_bounds():
+                flags = {"is_upper": is_upper, "is_exclusive": is_exclusive, "is_integer": is_integer}
+                parts.append(numbers.define_bound(_convert_number(value), **flags))
             if node.multiple_of is not None:
                 parts += self._try_keyword(numbers.define_multiple, _convert_number(node.multiple_of))
         return self._intersect_parts(parts, parts[:plain_count], False)
@@ -190,9 +209,11 @@ class SchemaCompiler:
             if node.pattern is not None:
                 parts += self._try_keyword(functools.partial(self._define_pattern, max_length=max_length), node.pattern)
         plain_parts = parts[:plain_count] or [self._strings.define_length()]
-        if len(parts) == plain_count <= 1:
+        if len(parts) > plain_count or plain_count > 1:
+            return self._intersect_parts(parts, plain_parts, len(parts) > plain_count)
+        if texts or (max_length or min_length) <= _MAX_UNCHUNKED_LENGTH:
             return plain_parts[0]
-        return self._intersect_parts(parts, plain_parts, len(parts) > plain_count)
+        return self._long_strings.setdefault((min_length, max_length), self._rules.create_rule_name())
 
     def _define_pattern(self, pattern: str, max_length: int | None = None) -> str:
         """The check of a whole pattern follows one short text, which may not reach its expensive groups."""
@@ -210,11 +231,14 @@ class SchemaCompiler:
 
     def _intersect_parts(self, parts: list[str], plain_parts: list[str], has_pattern: bool) -> str | None:
         """If the intersection is too expensive and the schema is not strict, only `plain_parts` apply."""
-        result = self._try_keyword(functools.partial(self._rules.intersect_terminals, has_pattern=has_pattern), parts)
+        samples = [text for part in parts for text in self._strings.list_samples(part)]
+        intersect = functools.partial(self._rules.intersect_terminals, has_pattern=has_pattern, samples=samples)
+        result = self._try_keyword(intersect, parts)
         return result[0] if result else self._rules.intersect_terminals(plain_parts)
 
     def _define_key_pattern(self, pattern: str) -> str:
-        self._rules.intersect_terminals([terminal := self._define_pattern(pattern)], has_pattern=True)
+        terminal = self._define_pattern(pattern)
+        self._rules.intersect_terminals([terminal], has_pattern=True, samples=self._strings.list_samples(terminal))
         return terminal
 
     def _compile_array(self, branch: Branch) -> str | None:
@@ -289,6 +313,20 @@ class SchemaCompiler:
         except UnsupportedKeywordError as error:
             self._document.report_unsupported(error)
             return []
+
+
+def _allows_type(branch: Branch, *type_names: str) -> bool:
+    """Return whether each node allows one of `type_names`."""
+    type_lists = ([node.type] if isinstance(node.type, str) else node.type for node in branch if node.type)
+    return all(any(name in names for name in type_names) for names in type_lists)
+
+
+def _allows_integer(node: Node, number: int) -> bool:
+    for value, is_upper, is_exclusive in node.list_bounds():
+        bound = _convert_number(value)
+        if (number > bound if is_upper else number < bound) or (is_exclusive and number == bound):
+            return False
+    return not node.multiple_of or number % Fraction(_convert_number(node.multiple_of)) == 0
 
 
 def _list_member_schemas(branch: Branch, name: str | None, matches: dict[str, bool]) -> Iterable[Schema]:

@@ -57,6 +57,16 @@ class Node(msgspec.Struct, rename="camel", eq=False):
     min_properties: Annotated[int, Meta(ge=0, le=MAX_COUNTED_KEYS)] = 0
     max_properties: _Count | None = None
 
+    def list_bounds(self) -> list[tuple[int | float, bool, bool]]:
+        """Return each bound on a number, whether it is an upper one, and whether it is exclusive."""
+        sides = (False, self.minimum, self.exclusive_minimum), (True, self.maximum, self.exclusive_maximum)
+        return [
+            (value, is_upper, is_exclusive)
+            for is_upper, bound, exclusive in sides
+            for value, is_exclusive in ((bound, exclusive is True), (exclusive, True))
+            if value is not None and not isinstance(value, bool)
+        ]
+
     def list_item_schemas(self) -> list[Schema]:
         """The last one applies to all further items."""
         is_tuple = isinstance(self.items, list)

@@ -18,6 +18,7 @@ _NUMBER = rf"/-?(0|[1-9][0-9]{{0,{MAX_DIGITS - 1}}})(\.[0-9]{{1,{MAX_DIGITS}}})?
 _ZERO = rf"/0(\.0+)?({_EXPONENT})?/"
 _POSITIVE = rf"/[0.]*[1-9][0-9.]*({_EXPONENT})?/"
 _MANTISSA = r"/[1-9](\.[0-9]+)?/"
+_FORCED_EXPONENT = rf"/[0-9]\.[0-9]{{{MAX_DIGITS}}}{_EXPONENT}/"
 _NOTHING = "/[a&&b]/"
 
 
@@ -40,18 +41,25 @@ class NumberTerminals:
     def define_literals(self, values: Iterable[Decimal]) -> str:
         return self._rules.define_terminal(join_alternatives(map(self._format_literal, values)))
 
-    def define_bound(self, bound: Decimal, *, is_upper: bool, is_exclusive: bool) -> str:
+    def define_long_integer(self, value: Decimal, is_integer: bool) -> str:
+        """`value` has over `MAX_DIGITS` digits, which the other terminals exclude. `is_integer` is for the type."""
+        if value.adjusted() > _MAX_MULTIPLE_EXPONENT:
+            return self._rules.define_terminal(f'"{value}"')
+        return self._rules.define_terminal(self.define_literals([value]) + " & /[^.]*/" * is_integer)
+
+    def define_bound(self, bound: Decimal, *, is_upper: bool, is_exclusive: bool, is_integer: bool) -> str:
         """An upper bound is the lower bound of the negated number."""
+        format_bound = self._format_comparison if is_integer else self._format_magnitude_bound
         plus, minus = ('"-"', '""') if is_upper else ('""', '"-"')
         bound = bound.copy_negate() if is_upper else bound
         if bound > 0:
-            alternatives = [f"{plus} {self._format_comparison(bound, True, is_exclusive)}"]
+            alternatives = [f"{plus} {format_bound(bound, True, is_exclusive)}"]
         else:
             alternatives = [f"{plus} {_POSITIVE}"]
             if bound or not is_exclusive:
                 alternatives.append(f'"-"? {_ZERO}')
             if bound:
-                alternatives.append(f"{minus} {self._format_comparison(bound.copy_abs(), False, is_exclusive)}")
+                alternatives.append(f"{minus} {format_bound(bound.copy_abs(), False, is_exclusive)}")
         return self._rules.define_terminal(join_alternatives(alternatives))
 
     def define_multiple(self, factor: Decimal) -> str:
@@ -93,6 +101,19 @@ class NumberTerminals:
         plain = _format_decimal(*f"{value.copy_abs():f}".partition(".")[::2])
         return f'"{"-" * (value < 0)}" ({plain} | {_format_decimal(digits[0], digits[1:])} {exponent})'
 
+    def _format_magnitude_bound(self, bound: Decimal, is_above: bool, is_exclusive: bool) -> str:
+        """A model that prefers a mantissa beyond `bound` cannot end it, and adds digits until only an exponent is left.
+
+        It does not mean that exponent, so the only one allowed there gives the value that is nearest to the mantissa.
+        """
+        sign, digits, exponent = bound.as_tuple()
+        opposite_bound = Decimal((sign, digits, int(exponent) + (1 if is_above else -1)))
+        comparison = self._format_comparison(bound, is_above, is_exclusive)
+        if bound < 1 if is_above else bound >= 10:  # Every mantissa satisfies it.
+            return comparison
+        nearest = self._format_comparison(opposite_bound, not is_above, not is_exclusive)
+        return f"({comparison} & (~{_FORCED_EXPONENT} | {nearest}))"
+
     def _format_comparison(self, bound: Decimal, is_above: bool, is_exclusive: bool) -> str:
         """Match positive numbers by their power of ten, and at the bound's own power by their digits."""
         power = bound.adjusted()
@@ -124,6 +145,10 @@ class NumberTerminals:
             if first <= last
         ]
         return self._rules.define_terminal(f"/[eE]/ {join_alternatives(alternatives or [_NOTHING])}")
+
+
+def is_long_integer(value: int | float) -> bool:
+    return isinstance(value, int) and abs(value) >= 10**MAX_DIGITS
 
 
 def _get_digits(value: Decimal) -> str:

@@ -2,7 +2,7 @@
 
 import itertools
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 MAX_WORK = 4_000_000  # A unit is one character of a definition, or about a microsecond of other work.
 # Of one schema, with each group as a rule. llguidance recurses through them, and overflows its stack from 10,000.
@@ -25,7 +25,7 @@ class UnsupportedKeywordError(SchemaError):
 class RuleSet:
     """`walk_grammar` is the function of that name in `matcher`, bound to a tokenizer."""
 
-    def __init__(self, walk_grammar: Callable[[str, int, int], bool]) -> None:
+    def __init__(self, walk_grammar: Callable[[str, int, int, Sequence[str]], bool]) -> None:
         self._walk_grammar = walk_grammar
         self._definitions: dict[str, str] = {}
         self._terminal_names: dict[str, str] = {}
@@ -66,18 +66,23 @@ class RuleSet:
         self.charge_work(len(definition))
         return name
 
-    def intersect_terminals(self, expressions: list[str], has_pattern: bool = False) -> str | None:
-        """Return the terminal that matches what all `expressions` match, or None if there is no such text."""
+    def intersect_terminals(
+        self, expressions: list[str], has_pattern: bool = False, samples: Sequence[str] = ()
+    ) -> str | None:
+        """Return the terminal that matches what all `expressions` match, or None if there is no such text.
+
+        The check of its cost also follows each of `samples` as far as it matches.
+        """
         name = self.define_terminal(" & ".join(f"({expression})" for expression in expressions))
         if name not in self._is_satisfiable:
-            self._is_satisfiable[name] = self._check_terminal(name, _PATTERN_MASK_COUNT if has_pattern else 1)
+            self._is_satisfiable[name] = self._check_terminal(name, _PATTERN_MASK_COUNT if has_pattern else 1, samples)
         return name if self._is_satisfiable[name] else None
 
-    def _check_terminal(self, name: str, mask_count: int) -> bool:
+    def _check_terminal(self, name: str, mask_count: int, samples: Sequence[str]) -> bool:
         grammar = "\n".join([f"start: {name}", *self.list_definitions(name)])
         self.charge_work(mask_count * _MASK_WORK + len(grammar) // 8)
         try:
-            return self._walk_grammar(grammar, _CHECK_FUEL, mask_count)
+            return self._walk_grammar(grammar, _CHECK_FUEL, mask_count, samples)
         except UnsupportedKeywordError as error:
             reason = str(error)
         if mask_count > 1:
@@ -95,14 +100,18 @@ class RuleSet:
 
     def list_definitions(self, text: str) -> list[str]:
         """Return the definitions that `text` refers to, directly or not."""
-        definitions: dict[str, str] = {}
+        return [self._definitions[name] for name in self.list_names(text) if name in self._definitions]
+
+    def list_names(self, text: str) -> list[str]:
+        """Return the symbols that `text` refers to, directly or not, including undefined ones."""
+        names: dict[str, None] = {}
         pending = [text]
         while pending:
             for name in _NAME_PATTERN.findall(pending.pop()):
-                if name not in definitions and name in self._definitions:
-                    definitions[name] = self._definitions[name]
-                    pending.append(definitions[name])
-        return list(definitions.values())
+                if name not in names:
+                    names[name] = None
+                    pending.append(self._definitions.get(name, ""))
+        return list(names)
 
 
 def join_alternatives(alternatives: Iterable[str]) -> str:

@@ -1,5 +1,6 @@
 """Terminals for JSON strings, with their quotes. A constraint applies to the characters after unescaping."""
 
+import json
 import re
 from collections import deque
 from collections.abc import Iterable
@@ -15,7 +16,9 @@ from stagewire.model.llama.schema.characters import (
     is_ascii_class,
 )
 from stagewire.model.llama.schema.rules import RuleSet, UnsupportedKeywordError, format_repetition, join_alternatives
+from stagewire.model.llama.schema.samples import concatenate_samples, merge_samples, repeat_samples, select_character
 
+CHUNK_LENGTH = 32  # Each character takes about 25 lexer states, for UTF-8 and escapes.
 MAX_PATTERN_CHARACTERS = 4096
 _MAX_GROUP_DEPTH = 32
 _ASCII_CLASS_WORK = 200
@@ -60,10 +63,42 @@ class StringTerminals:
         self._patterns: dict[str, str] = {}
         self._pattern_repetitions: dict[str, list[str]] = {}
         self._repetitions: list[str] = []  # Of the pattern that is being parsed.
+        self._samples: dict[str, list[str]] = {}  # By the expression of a class or a repetition.
+        self._pattern_samples: dict[str, list[str]] = {}  # By terminal, as JSON.
         self._any_character = self._define_characters(ALL_CHARACTERS)
 
     def define_length(self, min_length: int = 0, max_length: int | None = None) -> str:
         return self._define_string(format_repetition(self._any_character, min_length, max_length))
+
+    def format_chunks(self, min_length: int, max_length: int | None) -> str:
+        """Return the body of a rule that equals `define_length`, for a `max_length` of at least `CHUNK_LENGTH`.
+
+        The lexer keeps states for each count of characters that it reaches, so here the parser counts whole chunks.
+        """
+
+        def define_part(opening: str, min_count: int, max_count: int, closing: str) -> str:
+            characters = format_repetition(self._any_character, min_count, max_count)
+            return self._rules.define_terminal(f"{opening} {characters} {closing}")
+
+        quote = r'"\""'
+        head, chunk = (define_part(opening, CHUNK_LENGTH, CHUNK_LENGTH, "") for opening in (quote, ""))
+
+        def format_alternative(min_chunks: int, max_chunks: int | None, min_rest: int, max_rest: int) -> str:
+            if max_chunks == 0:
+                return define_part(quote, min_rest, max_rest, quote)
+            chunks = format_repetition(chunk, min_chunks - 1, max_chunks and max_chunks - 1)
+            return f"{head} {chunks} {define_part('', min_rest, max_rest, quote)}"
+
+        first, min_rest = divmod(min_length, CHUNK_LENGTH)
+        last, max_rest = (None, 0) if max_length is None else divmod(max_length, CHUNK_LENGTH)
+        if first == last:
+            return format_alternative(first, last, min_rest, max_rest)
+        alternatives = [format_alternative(first, first, min_rest, CHUNK_LENGTH - 1)]
+        if last != first + 1:
+            alternatives.append(format_alternative(first + 1, last and last - 1, 0, CHUNK_LENGTH - 1))
+        if last is not None:
+            alternatives.append(format_alternative(last, last, 0, max_rest))
+        return " | ".join(alternatives)
 
     def define_literals(self, texts: Iterable[str], *, has_word_escapes: bool = False) -> str:
         """No encoder escapes most of printable ASCII. A model that prefers another word would, if it could."""
@@ -90,7 +125,18 @@ class StringTerminals:
             if tokens:
                 raise UnsupportedKeywordError("a `pattern` has an unmatched `)`")
             self._patterns[pattern] = self._define_string(self._format_group(group, True, True))
+            samples = [json.dumps(text, ensure_ascii=False) for text in self._build_samples(group)]
+            self._pattern_samples[self._patterns[pattern]] = samples
         return self._patterns[pattern]
+
+    def list_samples(self, terminal: str) -> list[str]:
+        """Return JSON texts that pass through the parts of the pattern, if `terminal` is one of `define_pattern`."""
+        return self._pattern_samples.get(terminal, [])
+
+    def _build_samples(self, item: _Group | str) -> list[str]:
+        if isinstance(item, str):
+            return self._samples.get(item, [""])
+        return merge_samples(concatenate_samples(list(map(self._build_samples, items))) for items in item.alternatives)
 
     def define_repeated_groups(self, pattern: str) -> list[str]:
         """Return a string terminal for each group with a repetition count. Call `define_pattern` first."""
@@ -100,7 +146,9 @@ class StringTerminals:
         return self._rules.define_terminal(rf'"\"" {expression} "\""')
 
     def _define_characters(self, ranges: Ranges) -> str:
-        return self._rules.define_terminal(format_characters(ranges))
+        name = self._rules.define_terminal(format_characters(ranges))
+        self._samples[name] = [select_character(ranges)]
+        return name
 
     def _define_class(self, expression: str, flags: str) -> str:
         """Without `flags`, a single character stands for itself."""
@@ -148,11 +196,15 @@ class StringTerminals:
             return _Group([[item], []])
         expression = self._format_sequence([item], False, False)
         if quantifier[1] is None:
-            return f"({expression}){quantifier[0][0]}"
+            repetition = f"({expression}){quantifier[0][0]}"
+            self._samples[repetition] = repeat_samples(self._build_samples(item), 1, None)
+            return repetition
         min_count, max_text = int(quantifier[1]), (quantifier[2] or quantifier[1]).lstrip(",")
         if max_text and int(max_text) < min_count:
             raise UnsupportedKeywordError(f"a `pattern` has the invalid quantifier `{quantifier[0]}`")
-        repetition = format_repetition(expression, min_count, int(max_text) if max_text else None)
+        counts = min_count, int(max_text) if max_text else None
+        repetition = format_repetition(expression, *counts)
+        self._samples[repetition] = repeat_samples(self._build_samples(item), *counts)
         if isinstance(item, _Group):
             self._repetitions.append(repetition)
         return repetition
