@@ -22,8 +22,9 @@ class Answer:
         """Yield the index and the deltas of each token below `token_count` that has not been parsed."""
         while (index := self._token_count) < token_count:
             self._token_count += 1
-            withheld_count = self._state.output_text.withheld_counts.get(index, 0)
-            yield index, self.parser.parse_token(self._state.token_ids[index], self._state.texts[index], withheld_count)
+            token_id, output = self._state.token_ids[index], self._state.output_text
+            withheld_count, is_omitted = output.withheld_counts.get(index, 0), index in output.omitted_indexes
+            yield index, self.parser.parse_token(token_id, self._state.texts[index], withheld_count, is_omitted)
 
     def parse_ending(self) -> list[Delta]:
         """Call this after all tokens are parsed. A second call returns nothing."""
