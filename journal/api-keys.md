@@ -57,3 +57,4 @@ read the RSS of a different entry node than the one that served the clients.
 
 The first drain cancelled handshakes in progress, and hung in one test run of three: a connection that is cancelled
 during its setup registers itself and is apparently never reported as lost. The drain now lets handshakes finish.
+A second cause is in [proxy-drain-unread-response.md](proxy-drain-unread-response.md).

@@ -14,7 +14,7 @@ READ_BUFFER_BYTES = 32 * 2**10
 MAX_HEAD_BYTES = 32 * 2**10
 HEAD_TIMEOUT_S = 10.0
 WRITE_BUFFER_BYTES = 32 * 2**10  # Above this, writing pauses.
-WRITE_TIMEOUT_S = 300.0  # Of one pause.
+WRITE_TIMEOUT_S = 300.0  # Of one pause, and of a close with unsent bytes.
 IDLE_TIMEOUT_S = 620.0  # Above the idle timeouts of load balancers and client pools, so that they close first.
 _HEAD_TERMINATOR = b"\r\n\r\n"
 
@@ -63,12 +63,18 @@ class HttpConnection(web.RequestHandler):
         self._unregister_connection()
         super().connection_lost(exc)
 
+    def force_close(self) -> None:
+        self._start_write_timer()  # The transport closes only after it has sent its buffer.
+        super().force_close()
+
     def pause_writing(self) -> None:
-        self._write_timer = asyncio.get_running_loop().call_later(WRITE_TIMEOUT_S, self.abort_connection)
+        self._start_write_timer()
         super().pause_writing()
 
     def resume_writing(self) -> None:
         self._stop_write_timer()
+        if self._open_transport is not None and self._open_transport.is_closing():
+            self._start_write_timer()
         super().resume_writing()
 
     def data_received(self, data: bytes) -> None:
@@ -124,9 +130,14 @@ class HttpConnection(web.RequestHandler):
             self._head_timer.cancel()
             self._head_timer = None
 
+    def _start_write_timer(self) -> None:
+        if self._write_timer is None and self._open_transport is not None:
+            self._write_timer = asyncio.get_running_loop().call_later(WRITE_TIMEOUT_S, self.abort_connection)
+
     def _stop_write_timer(self) -> None:
         if self._write_timer is not None:
             self._write_timer.cancel()
+            self._write_timer = None
 
 
 class BoundedReadProtocol(asyncio.BufferedProtocol):
