@@ -1,6 +1,6 @@
 import pytest
 
-from stagewire.api.api_keys import ApiKey, KeyPolicy, generate_api_key, load_api_keys
+from stagewire.api.api_keys import ApiKey, KeyPolicy, generate_api_key, load_api_keys, load_client_key
 from stagewire.errors import UsageError
 
 FIRST, SECOND = "first-0123456789", "second/+0123456789=="
@@ -113,3 +113,16 @@ def test_variable_refuses_the_text_or_the_path_of_a_key_file(value):
 
 def test_variable_accepts_base64_that_starts_with_a_slash():
     assert load_api_keys({"STAGEWIRE_API_KEYS": f"/{SECOND}\r\n{FIRST},"}) == [ApiKey(f"/{SECOND}"), ApiKey(FIRST)]
+
+
+@pytest.mark.parametrize("text", [FIRST, f"\ufeff# payments\r\n\r\n{FIRST}\r\n", f"{FIRST}  # payments\n"])
+def test_client_key_file_may_have_comments(tmp_path, text):
+    (path := tmp_path / "api.keys").write_bytes(text.encode())
+    assert load_client_key({"STAGEWIRE_API_KEY_FILE": str(path)}) == FIRST
+
+
+@pytest.mark.parametrize("text", [f"{FIRST}\n{SECOND}", "# payments", f"{FIRST}\x1b"])
+def test_client_key_that_is_not_one_key_is_refused_without_being_quoted(text):
+    with pytest.raises(UsageError, match="exactly one key") as raised:
+        load_client_key({"STAGEWIRE_API_KEY": text})
+    assert FIRST not in str(raised.value)

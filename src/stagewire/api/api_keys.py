@@ -18,6 +18,7 @@ from stagewire.errors import UsageError
 from stagewire.transport.keys import read_secret_text
 
 API_KEYS_VARIABLE = "STAGEWIRE_API_KEYS"
+CLIENT_KEY_VARIABLE = "STAGEWIRE_API_KEY"
 MIN_API_KEY_CHARACTERS = 16
 UNNAMED_KEY_NAME = "unnamed"
 
@@ -76,6 +77,20 @@ def load_api_keys(environ: Mapping[str, str] = os.environ) -> list[ApiKey]:
     if not api_keys:
         raise UsageError(f"{source} contains no key")
     return api_keys
+
+
+def load_client_key(environ: Mapping[str, str] = os.environ) -> str | None:
+    """Return the key that a command sends, without the comments that a key file may have. Raises `UsageError`."""
+    text = read_secret_text(CLIENT_KEY_VARIABLE, environ)
+    if text is None:
+        return None
+    tokens = _COMMENT_PATTERN.sub("", text).split()
+    if len(tokens) != 1 or not tokens[0].isprintable():
+        raise UsageError(
+            f"{CLIENT_KEY_VARIABLE} or the file in {CLIENT_KEY_VARIABLE}_FILE must hold exactly one key,"
+            " without spaces or control characters"
+        )
+    return tokens[0]
 
 
 def _parse_key_list(text: str) -> list[ApiKey]:

@@ -10,9 +10,9 @@ from typing import Annotated
 
 import typer
 
+from stagewire.api.api_keys import load_client_key
 from stagewire.client import Client, ClientError, GenerationOptions, StatusError
 from stagewire.errors import UsageError
-from stagewire.transport.keys import read_secret
 
 # Generated text must not send escape sequences to the terminal.
 _CONTROL_CHARACTERS = re.compile("[\x00-\x08\x0b-\x1f\x7f-\x9f]")
@@ -46,7 +46,7 @@ def run_chat(
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # The locale may lack a character of the answer.
     try:
-        with Client(entries, read_secret("STAGEWIRE_API_KEY")) as client:
+        with Client(entries, load_client_key()) as client:
             if prompt is None and sys.stdin.isatty():
                 _run_conversation(client, initial_messages, options)
             else:

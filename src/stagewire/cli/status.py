@@ -10,9 +10,9 @@ from rich.live import Live
 from rich.table import Column, Table
 from rich.text import Text
 
+from stagewire.api.api_keys import load_client_key
 from stagewire.client import Client, ClientError, StatusError
 from stagewire.errors import UsageError
-from stagewire.transport.keys import read_secret
 
 WATCH_INTERVAL_S = 1.0
 LISTED_EVENT_COUNT = 5
@@ -38,7 +38,7 @@ def run_status(
     console = Console(markup=False, emoji=False, highlight=False)
     if not console.is_terminal:
         console.width = 1000  # Keeps each row on one line.
-    with Client(entries, read_secret("STAGEWIRE_API_KEY")) as client:
+    with Client(entries, load_client_key()) as client:
         if watch and console.is_terminal and not as_json:
             with Live(console=console, auto_refresh=False) as live:
                 while True:
