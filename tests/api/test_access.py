@@ -166,8 +166,7 @@ async def test_client_that_never_reads_is_disconnected(api, monkeypatch):
         await wait_until(lambda: not state.subscribers)
 
 
-async def test_resumes_beyond_twice_the_stream_limit_get_their_tokens_but_no_priority(monkeypatch):
-    monkeypatch.setattr("stagewire.api.streaming.POLL_INTERVAL_S", 0.01)
+async def test_resumes_get_at_most_twice_the_stream_limit():
     async with serve_scripted_api([ApiKey(API_KEY, "editor", KeyPolicy(max_streams=1))]) as api:
         api.service.is_automatic, states = False, []
         for _ in range(3):
@@ -178,6 +177,6 @@ async def test_resumes_beyond_twice_the_stream_limit_get_their_tokens_but_no_pri
         resumes = [await api.session.get(f"/v1/requests/{state.record.request_id}/stream") for state in states]
         states[2].append_token(1)
         assert await resumes[2].content.readline() == b"id: 0\n"
-        assert [bool(state.subscribers) for state in states] == [True, True, False]
-        resumes[0].close()
-        await wait_until(lambda: states[2].subscribers)
+        assert b'"abandoned"' in await resumes[0].read()
+        assert [bool(state.subscribers) for state in states] == [False, True, True]
+        assert (await api.session.post("/v1/completions", json=BODY)).status == 429

@@ -227,7 +227,6 @@ async def test_lower_limit_does_not_charge_earlier_usage_again(idle_s):
         await cluster.submit_request(1)
 
 
-@pytest.mark.xfail(strict=True, reason="requests without a client exceed the token burst, and are charged afterwards")
 async def test_requests_without_a_client_stay_within_the_token_burst():
     cluster, states = QuotaCluster(max_tokens_per_minute=200), []
     with pytest.raises(OverloadedError):
@@ -235,3 +234,48 @@ async def test_requests_without_a_client_stay_within_the_token_burst():
             states.append(await cluster.submit_request(0))
             cluster.clients[states[-1]].close()
     assert sum(state.record.sampling.max_tokens for state in states if state.outcome is None) <= 2 * 200
+
+
+@pytest.mark.parametrize(("limits", "expected_count"), [({"max_streams": 2}, 4), ({"max_tokens_per_minute": 200}, 3)])
+async def test_submission_abandons_the_oldest_request_without_a_client_on_either_node(limits, expected_count):
+    cluster, states = QuotaCluster(**limits), []
+    for index in (0, 0, 0, 1, 1, 1, 0, 0):
+        states.append(await cluster.submit_request(index))
+        cluster.clients[states[-1]].close()
+    codes = [state.outcome and state.outcome.error_code for state in states]
+    assert codes == ["abandoned"] * (8 - expected_count) + [None] * expected_count
+
+
+async def test_request_above_the_token_limit_abandons_nothing_that_fits_within_the_limit():
+    cluster = QuotaCluster(max_tokens_per_minute=200)
+    state = await cluster.submit_request(0)
+    cluster.clients[state].close()
+    await cluster.submit_request(1, max_tokens=5000)
+    assert state.outcome is None
+
+
+@pytest.mark.parametrize("limits", [{"max_streams": 2}, {"max_tokens_per_minute": 200}])
+async def test_requests_that_a_fault_detached_are_not_abandoned_and_still_bound_the_key(limits):
+    cluster, states = QuotaCluster(**limits), []
+    for _ in range(4):
+        states.append(await cluster.submit_request(0))
+        cluster._nodes[0][0].orphaned_ids.add(states[-1].record.request_id)
+        cluster.clients[states[-1]].close()
+    with pytest.raises(OverloadedError):
+        await cluster.submit_request(1)
+    assert not any(state.outcome for state in states)
+
+
+def test_driver_abandons_a_request_whose_client_has_only_just_left():
+    with EntryCluster().start(entry_count=2) as cluster:
+        policies, states = {"team": KeyPolicy(max_streams=1)}, []
+        quotas = [
+            entry.process.run(Quotas, entry.node.service, entry.node.exchange, lambda: policies, entry.process.clock)
+            for entry in cluster.entries
+        ]
+        for number, index in enumerate((0, 0, 0, 1)):
+            record = replace(cluster.create_record(str(number), max_tokens=400), key_name="team")
+            call = quotas[index].submit_request(record, is_idempotent=False)
+            states.append(cluster.entries[index].process.run_until_complete(call))
+            cluster.world.run_for(0.05)
+        assert [state.outcome and state.outcome.error_code for state in states] == ["abandoned"] * 2 + [None] * 2

@@ -50,6 +50,7 @@ class ScriptedService:
     def __init__(self):
         self.states = {}
         self.erased_ids = set()
+        self.orphaned_ids = set()
         self.submissions = asyncio.Queue()
         self.is_automatic = True
         self.error = None
@@ -100,6 +101,13 @@ class ScriptedService:
 
     def list_active_states(self):
         return [state for state in self.states.values() if state.outcome is None]
+
+    def is_recently_orphaned(self, request_id):
+        return request_id in self.orphaned_ids
+
+    def abandon_request(self, request_id, message):
+        if (state := self.states.get(request_id)) and state.outcome is None:
+            state.set_outcome(Outcome("failed", None, "abandoned", message))
 
     def check_health(self):
         return self.health_reason

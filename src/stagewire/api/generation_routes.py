@@ -31,7 +31,7 @@ from stagewire.api.quotas import Quotas
 from stagewire.api.render_queue import RenderQueue
 from stagewire.api.rendering import create_format, describe_request, find_last_event_id, is_event_unknown
 from stagewire.api.sse import DIGEST_HEADER, FAILURE_SEQUENCE_NUMBER, parse_index, read_last_event_id
-from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, wait_for_outcome, wait_for_priority
+from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, wait_for_outcome
 from stagewire.api.submission import create_record
 from stagewire.entry.errors import EntryError, OverloadedError
 from stagewire.entry.records import RequestRecord
@@ -109,9 +109,8 @@ class GenerationRoutes:
             if is_streaming:
                 output_format = await self._create_stream_format(state, last_event_id)
                 stream = SseWriter(request, state, output_format, last_event_id, timer)
-                return await stream.send_response(self._flush_queue, self._quotas.acquire_priority)
+                return await stream.send_response(self._flush_queue)
             if not is_background:
-                await wait_for_priority(state, self._quotas.acquire_priority)
                 outcome = await wait_for_outcome(state, timer)
                 if outcome.status != "completed":
                     headers = {"X-Request-Id": request_id, "x-should-retry": "false"}
@@ -216,10 +215,9 @@ class GenerationRoutes:
             )
             raise InvalidRequestError("starting_after", message, "invalid_cursor")
         timer = RequestTimer(self._latency, state, None)
-        output_format = await self._create_stream_format(state, last_event_id, starting_after)
-        stream = SseWriter(request, state, output_format, last_event_id, timer)
         with self._quotas.attach_client(request_id):
-            return await stream.send_response(self._flush_queue, self._quotas.acquire_priority)
+            output_format = await self._create_stream_format(state, last_event_id, starting_after)
+            return await SseWriter(request, state, output_format, last_event_id, timer).send_response(self._flush_queue)
 
     async def _resume_request(
         self, request: web.Request, request_id: str, owner: str, last_event_id: int | None

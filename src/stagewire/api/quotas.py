@@ -13,16 +13,21 @@ from dataclasses import dataclass
 import msgspec
 
 from stagewire.api.api_keys import KeyPolicy
+from stagewire.api.detached_requests import (
+    ABANDONED_MESSAGE,
+    UNFINISHED_LIMIT_FACTOR,
+    DetachedRequest,
+    select_abandoned_ids,
+)
 from stagewire.api.peer_exchange import REPORT_TIMEOUT_S, PeerExchange
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.routing.detached import FAULT_RECONNECT_TIME_S
 from stagewire.entry.routing.stream_shares import KeyStreams, StreamShares
 from stagewire.entry.service import EntryService
 from stagewire.transport.interface import Clock, NodeId
 
-# After a fault, each of a name's streams may resume beside a new request that has replaced it.
-PRIORITY_STREAM_FACTOR = 2
 _MINUTE_S = 60.0
 
 
@@ -33,7 +38,8 @@ class UsageReport(msgspec.Struct, frozen=True):
     charged_token_counts: dict[str, int]  # Since the node started, less its refunds.
     unused_token_counts: dict[str, int] = {}  # Charged, and not yet generated.
     ended_ids: list[str] = []  # Of requests that it ended recently, which their driver may not know yet.
-    priority_ids: dict[str, set[str]] = {}  # See `Quotas.acquire_priority`.
+    detached_requests: dict[str, list[DetachedRequest]] = {}
+    abandoned_ids: list[str] = []  # For their drivers to end. If the report is lost, the next submission repeats them.
 
 
 @dataclass
@@ -81,7 +87,7 @@ class Quotas:
         self._buckets: dict[str, _TokenBucket] = {}
         self._charges: dict[str, _Charge] = {}  # By request id, for names that have a limit.
         self._client_counts: Counter[str] = Counter()  # By request id.
-        self._priority_ids: dict[str, set[str]] = {}  # By key name.
+        self._abandoned_ids: list[str] = []  # For the next report.
         self._charged_token_counts: Counter[str] = Counter()
         self._peer_reports: dict[NodeId, UsageReport] = {}  # Their charges are already in the buckets.
         self._end_times: dict[str, float] = {}  # By request id, for `UsageReport.ended_ids`.
@@ -98,34 +104,21 @@ class Quotas:
             self._client_counts[request_id] -= 1
             if not self._client_counts[request_id]:
                 del self._client_counts[request_id]
-                for request_ids in self._priority_ids.values():
-                    request_ids.discard(request_id)
                 self._report_change(request_id)
-
-    def acquire_priority(self, record: RequestRecord) -> bool:
-        """Return whether the attached client of `record` may give it priority over requests without a client.
-
-        A resume is never refused, so disconnecting and resuming could otherwise lift `max_streams`.
-        """
-        name = record.key_name
-        if (limit := self._get_policy(name).max_streams) is None or record.is_background:
-            return True
-        local_ids = self._priority_ids.setdefault(name, set())
-        request_ids = local_ids.union(
-            *(item.priority_ids.get(name, ()) for item in self._topic.get_peer_reports().values())
-        )
-        if record.request_id not in request_ids and len(request_ids) >= PRIORITY_STREAM_FACTOR * limit:
-            return False
-        local_ids.add(record.request_id)
-        return True
 
     async def submit_request(self, record: RequestRecord, *, is_idempotent: bool) -> RequestState:
         """Submit `record` to the service. If it is new and its key is at a limit, raise `OverloadedError`."""
-        state = None
+        state, is_new = None, False
+
+        def check_quota() -> None:
+            nonlocal is_new
+            self._admit_request(record)
+            is_new = True
+
         try:
-            state = await self._service.submit_request(
-                record, is_idempotent=is_idempotent, check_quota=lambda: self._admit_request(record)
-            )
+            state = await self._service.submit_request(record, is_idempotent=is_idempotent, check_quota=check_quota)
+            if is_new:
+                self._abandon_oldest(record)
             return state
         finally:
             if (charge := self._charges.get(record.request_id)) and charge.state is None:
@@ -133,24 +126,78 @@ class Quotas:
                 if state is None:
                     self._charge_tokens(record.key_name, -len(record.prompt_ids) - charge.output_count)
                     del self._charges[record.request_id]
+                if state is None or record.request_id not in self._client_counts:
                     self._topic.send_report()
 
     def _admit_request(self, record: RequestRecord) -> None:
         name, policy = record.key_name, self._get_policy(record.key_name)
         if not policy.has_limit or record.request_id in self._charges:
             return
-        stream_ids = set(self._update_charges().get(name, ()))
-        stream_ids.update(*(report.stream_ids.get(name, ()) for report in self._peer_reports.values()))
-        if policy.max_streams is not None and len(stream_ids - self._collect_ended_ids()) >= policy.max_streams:
-            message = f"the API key {name!r} is at its limit of {policy.max_streams} concurrent requests"
+        stream_count, detached = self._collect_other_requests(record)
+        exempt_counts = [item.remaining_count for item in detached if item.is_exempt]
+        if (limit := policy.max_streams) is not None and (
+            stream_count >= limit or stream_count + len(exempt_counts) >= UNFINISHED_LIMIT_FACTOR * limit
+        ):
+            message = f"the API key {name!r} is at its limit of {limit} concurrent requests"
             raise OverloadedError("stream_limit_exceeded", message)
         # Any remainder admits a request, so one that is larger than the limit delays later ones and still runs.
-        if (limit := policy.max_tokens_per_minute) and (excess_tokens := self._debit_bucket(name, 0) + 1 - limit) > 0:
-            message = f"the API key {name!r} is at its limit of {limit} tokens per minute"
-            raise OverloadedError("rate_limit_exceeded", message, excess_tokens * _MINUTE_S / limit)
+        if limit := policy.max_tokens_per_minute:
+            used_tokens, token_s = self._debit_bucket(name, 0) + 1, _MINUTE_S / limit
+            exempt_wait_s = (used_tokens + sum(exempt_counts) - UNFINISHED_LIMIT_FACTOR * limit) * token_s
+            if (wait_s := max((used_tokens - limit) * token_s, min(exempt_wait_s, FAULT_RECONNECT_TIME_S))) > 0:
+                message = f"the API key {name!r} is at its limit of {limit} tokens per minute"
+                raise OverloadedError("rate_limit_exceeded", message, wait_s)
         self._charge_tokens(name, len(record.prompt_ids))
         self._charges[record.request_id] = _Charge(record, 0)
         self._topic.send_report()
+
+    def _collect_other_requests(self, record: RequestRecord) -> tuple[int, list[DetachedRequest]]:
+        """Return the stream count and the requests without a client of the name of `record`, over all entry nodes."""
+        name = record.key_name
+        stream_ids = set(self._update_charges().get(name, ()))
+        stream_ids.update(*(report.stream_ids.get(name, ()) for report in self._peer_reports.values()))
+        excluded_ids = self._collect_ended_ids() | {record.request_id}
+        tables = [*(report.detached_requests for report in self._peer_reports.values()), self._list_detached_requests()]
+        detached = {
+            item.request_id: item
+            for table in tables
+            for item in table.get(name, ())
+            if item.request_id not in stream_ids and item.request_id not in excluded_ids
+        }
+        return len(stream_ids - excluded_ids), list(detached.values())
+
+    def _list_detached_requests(self) -> dict[str, list[DetachedRequest]]:
+        detached: dict[str, list[DetachedRequest]] = {}
+        for request_id, charge in self._charges.items():
+            record = charge.record
+            if charge.state is not None and not record.is_background and request_id not in self._client_counts:
+                remaining_count = record.sampling.max_tokens - charge.output_count
+                is_exempt = self._service.is_recently_orphaned(request_id)
+                item = DetachedRequest(record.created_at, request_id, remaining_count, is_exempt)
+                detached.setdefault(record.key_name, []).append(item)
+        return detached
+
+    def _abandon_oldest(self, record: RequestRecord) -> None:
+        """Make room for `record`, which has just been accepted."""
+        if not (policy := self._get_policy(record.key_name)).has_limit:
+            return
+        stream_count, detached = self._collect_other_requests(record)
+        # It counts its `max_tokens` even if its client has already left, but no more than the limit.
+        charge = self._charges.get(record.request_id)
+        used_tokens = self._debit_bucket(record.key_name, 0)
+        if charge is not None:
+            prompt_count = len(record.prompt_ids)
+            token_count = min(prompt_count + record.sampling.max_tokens, policy.max_tokens_per_minute or 0)
+            used_tokens += token_count - prompt_count - charge.output_count
+        if request_ids := select_abandoned_ids(detached, stream_count + 1, used_tokens, policy):
+            self._abandoned_ids = request_ids
+            self._topic.send_report()
+            self._abandon_requests(request_ids)
+
+    def _abandon_requests(self, request_ids: list[str]) -> None:
+        for request_id in request_ids:
+            if request_id not in self._client_counts:
+                self._service.abandon_request(request_id, ABANDONED_MESSAGE)
 
     def _record_end(self, state: RequestState) -> None:
         if self._get_policy(state.record.key_name).has_limit:
@@ -159,6 +206,7 @@ class Quotas:
 
     def _handle_peer_report(self, report: UsageReport) -> None:
         """Refund at once the accepted requests that the peer has ended."""
+        self._abandon_requests(report.abandoned_ids)
         if any(charge and charge.state for charge in map(self._charges.get, report.ended_ids)):
             self._topic.send_report()
 
@@ -229,8 +277,10 @@ class Quotas:
         unused_counts: Counter[str] = Counter()
         for charge in self._charges.values():
             unused_counts[charge.record.key_name] += charge.output_count - charge.generated_count
+        abandoned_ids, self._abandoned_ids = self._abandoned_ids, []
+        token_counts = dict(self._charged_token_counts), dict(unused_counts)
         return UsageReport(
-            stream_ids, dict(self._charged_token_counts), dict(unused_counts), list(self._end_times), self._priority_ids
+            stream_ids, *token_counts, list(self._end_times), self._list_detached_requests(), abandoned_ids
         )
 
     def _get_policy(self, name: str) -> KeyPolicy:

@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-from collections.abc import Callable
 from itertools import starmap
 from time import monotonic
 
@@ -12,12 +11,11 @@ from stagewire.api.errors import InvalidRequestError
 from stagewire.api.formats.interface import OutputFormat
 from stagewire.api.latency import RequestTimer
 from stagewire.api.sse import DIGEST_HEADER, KEEP_ALIVE_FRAME, KEEP_ALIVE_INTERVAL_S, SSE_HEADERS
-from stagewire.entry.records import Outcome, RequestRecord
+from stagewire.entry.records import Outcome
 from stagewire.entry.request_log.copies import compute_digest
 from stagewire.entry.requests.request_state import RequestState, StreamCursor
 
 MAX_TOKENS_PER_WRITE = 128
-POLL_INTERVAL_S = 0.25  # Of a client without priority. It does not subscribe, which is what gives a request priority.
 
 
 class RequestDetachedError(ConnectionError):
@@ -75,9 +73,7 @@ class SseWriter:
         self._wakeup = asyncio.Event()
         self._written_at = monotonic()
 
-    async def send_response(
-        self, flush_queue: FlushQueue, acquire_priority: Callable[[RequestRecord], bool]
-    ) -> web.StreamResponse:
+    async def send_response(self, flush_queue: FlushQueue) -> web.StreamResponse:
         record = self._state.record
         headers = {**SSE_HEADERS, "X-Request-Id": record.request_id, DIGEST_HEADER: compute_digest(record)}
         response = web.StreamResponse(headers=headers)
@@ -87,7 +83,6 @@ class SseWriter:
             response.force_close()
         await response.prepare(self._request)
         self._write_frames(self._format.render_opening(), monotonic())
-        await wait_for_priority(self._state, acquire_priority, self._write_progress)
         schedule_flush = functools.partial(flush_queue.add_stream, self)
         self._state.subscribe(schedule_flush)
         try:
@@ -128,11 +123,6 @@ class SseWriter:
         if self._state.outcome is not None or self._state.is_detached or self._has_unsent_tokens():
             self._wakeup.set()
 
-    def _write_progress(self) -> None:
-        self.flush_tokens()
-        if monotonic() - self._written_at >= KEEP_ALIVE_INTERVAL_S:
-            self._write_frames(KEEP_ALIVE_FRAME, monotonic())
-
     def _has_unsent_tokens(self) -> bool:
         return self._cursor.next_index < len(self._state.texts)
 
@@ -150,17 +140,6 @@ def check_stream_framing(request: web.Request) -> None:
             "In nginx, set `proxy_http_version 1.1;`."
         )
         raise InvalidRequestError("stream", message, "unsupported_http_version")
-
-
-async def wait_for_priority(
-    state: RequestState,
-    acquire_priority: Callable[[RequestRecord], bool],
-    write_progress: Callable[[], None] = lambda: None,
-) -> None:
-    """Also returns when the request ends or leaves this node."""
-    while state.outcome is None and not state.is_detached and not acquire_priority(state.record):
-        write_progress()
-        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 async def wait_for_outcome(state: RequestState, timer: RequestTimer) -> Outcome:

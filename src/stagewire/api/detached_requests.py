@@ -1,0 +1,36 @@
+"""Bounds a key name's unfinished requests without a client, each of which may resume beyond the name's limits."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from stagewire.api.api_keys import KeyPolicy
+
+# After a lost connection, each of a name's streams may resume beside a new request that has replaced it.
+UNFINISHED_LIMIT_FACTOR = 2
+ABANDONED_MESSAGE = (
+    "the request had no client, and a newer one took the unfinished requests of its API key beyond "
+    f"{UNFINISHED_LIMIT_FACTOR} times max_streams or max_tokens_per_minute"
+)
+
+
+class DetachedRequest(NamedTuple):
+    created_at: float
+    request_id: str
+    remaining_count: int  # The tokens that it may still generate.
+    is_exempt: bool  # From abandonment, because a fault may have cost it its client.
+
+
+def select_abandoned_ids(
+    detached: Sequence[DetachedRequest], stream_count: int, used_tokens: float, policy: KeyPolicy
+) -> list[str]:
+    """Return the oldest of `detached` that must end so that the others fit beside `stream_count` and `used_tokens`."""
+    excess_count = stream_count + len(detached) - UNFINISHED_LIMIT_FACTOR * (policy.max_streams or math.inf)
+    excess_tokens = used_tokens + sum(item.remaining_count for item in detached)
+    excess_tokens -= UNFINISHED_LIMIT_FACTOR * (policy.max_tokens_per_minute or math.inf)
+    request_ids = []
+    for item in sorted(detached):
+        if not item.is_exempt and max(excess_count, excess_tokens) > 0:
+            request_ids.append(item.request_id)
+            excess_count, excess_tokens = excess_count - 1, excess_tokens - item.remaining_count
+    return request_ids
