@@ -18,6 +18,7 @@ QUORUM_SIZE = 2
 TOKEN_MISMATCH = "token_mismatch"
 STAGE_UNAVAILABLE = "stage_unavailable"
 ABANDONED = "abandoned"
+REQUEST_EXPIRED = "request_expired"
 NO_BALLOT: Ballot = (-1, 0)
 INVALID_FINGERPRINT = "invalid"  # Of a stored record whose fields have the wrong types.
 MAX_TOKEN_ID_BYTES = 5  # In MessagePack.
@@ -73,6 +74,11 @@ class RequestCopy(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def has_decision(self) -> bool:
         """Whether writing the copy serves to end the request, and not to accept it."""
         return self.outcome is not None or self.ballot != NO_BALLOT
+
+    @property
+    def is_accepted(self) -> bool:
+        """Whether two stores are known to have recorded the request."""
+        return self.outcome is not None or len(self.recorded_on) >= QUORUM_SIZE
 
     @property
     def byte_count(self) -> int:
@@ -194,6 +200,12 @@ def _is_reused_id(tombstone: RequestCopy, copy: RequestCopy) -> bool:
     return msgspec.msgpack.decode(copy.record, type=_RecordOwner).created_at > tombstone.outcome.finished_at
 
 
+def create_attempt_tombstone(copy: RequestCopy) -> RequestCopy:
+    """Return a tombstone for a refused attempt of an expired request, which spares any later request with its id."""
+    created_at = msgspec.msgpack.decode(copy.record, type=_RecordOwner).created_at
+    return replace(create_tombstone(copy, "expired", created_at), recorded_on=())
+
+
 def are_copies_conflicting(copy: RequestCopy, other: RequestCopy) -> bool:
     if copy.is_tombstone or other.is_tombstone:
         return False
@@ -223,7 +235,8 @@ def merge_copies(copy: RequestCopy, other: RequestCopy) -> RequestCopy:
     is_mismatch = outcome is not None and outcome.error_code == TOKEN_MISMATCH
     has_conflict = is_mismatch or copy.has_conflict or other.has_conflict or are_copies_conflicting(copy, other)
     source = winner if has_conflict else max(copy, other, key=lambda candidate: len(candidate.token_ids))
-    has_tokens = not is_mismatch and (outcome is not None or not has_conflict)
+    is_expired = winner.outcome is not None and winner.outcome.error_code == REQUEST_EXPIRED  # It may have been erased.
+    has_tokens = not (is_mismatch or is_expired) and (outcome is not None or not has_conflict)
     return replace(
         winner,
         holders=holders,

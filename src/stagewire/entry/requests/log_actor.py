@@ -14,6 +14,7 @@ from stagewire.entry.request_log.agreement import Agreement
 from stagewire.entry.request_log.batching import MAX_MESSAGE_BYTES, Batcher, split_items
 from stagewire.entry.request_log.copies import (
     INVALID_FINGERPRINT,
+    REQUEST_EXPIRED,
     RequestCopy,
     compact_logprobs,
     compute_content_hash,
@@ -181,11 +182,16 @@ class LogActor(LargeCallActor):
         self, record: RequestRecord, copy: RequestCopy, outcome: Outcome | None = None
     ) -> RequestCopy:
         """Complete a pending decision, or else propose `outcome`, or the failure of a request that cannot run."""
-        outcome = outcome or self._find_failure(record, copy)
-        if copy.outcome is not None or (outcome is None and copy.proposal is None):
+        if copy.outcome is not None or not (outcome or copy.proposal or self._find_failure(record, copy)):
             return copy
-        agreement = Agreement(self.context, self.replicator, copy)
-        return await agreement.decide_outcome(lambda merged: outcome and self.register_outcome(record, merged, outcome))
+
+        def choose_outcome(merged: RequestCopy) -> Outcome | None:
+            chosen = outcome or self._find_failure(record, merged)  # Another holder's copy may not be dormant.
+            return chosen and self.register_outcome(record, merged, chosen)
+
+        return await Agreement(self.context, self.replicator, copy, asks_all=copy.is_dormant).decide_outcome(
+            choose_outcome
+        )
 
     def register_outcome(self, record: RequestRecord, copy: RequestCopy, outcome: Outcome) -> Outcome:
         """Return `outcome` with the id by which this node reports it, once it is final."""
@@ -213,7 +219,7 @@ class LogActor(LargeCallActor):
             return Outcome("failed", None, "generation_failed", message, unix_time)
         if copy.is_dormant:
             message = "the request's entry nodes were down for too long to tell whether it had ended; send it again"
-            return Outcome("failed", None, "request_expired", message, unix_time)
+            return Outcome("failed", None, REQUEST_EXPIRED, message, unix_time)
         return create_mismatch_outcome(unix_time) if copy.has_conflict else None
 
     def take_over_request(self, record: RequestRecord, result: LookupResult, reason: str) -> Driver:
