@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from stagewire.entry.errors import UnavailableError
-from stagewire.entry.request_log.copies import create_tombstone
+from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from stagewire.entry.request_log.copies import RequestCopy, create_tombstone, encode_record
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import UNIX_TIME, EntryCluster, create_copy
 
@@ -69,3 +69,25 @@ def test_repair_replaces_an_old_tombstone_with_the_later_request():
         cluster.wait_until(lambda: len(cluster.entries) == 3, 5)
         assert cluster.count_copies() == {"request": 3}
         cluster.verify_stored_request(other, "request")
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("isolation_s", [15, 40])
+def test_refused_attempt_on_a_clock_that_is_ahead_does_not_revive_an_expired_request(seed, isolation_s):
+    with EntryCluster(seed, retention_s=5).start() as cluster:
+        entry, other, _ = cluster.entries
+        record = replace(cluster.create_record("request", max_tokens=3), created_at=UNIX_TIME + 100)
+        holders = tuple(sorted(each.node.service.store_id for each in cluster.entries))
+        cluster.isolate_machines(entry)
+        attempt = RequestCopy("request", encode_record(record), holders)
+        entry.process.run_until_complete(entry.node.service.actor.replicator.store_local_copies([attempt]))
+        cluster.accept_request(other, "request", is_idempotent=True, max_tokens=3)
+        cluster.world.run_for(isolation_s)
+        cluster.network.heal()
+        cluster.world.run_for(20)
+        assert len(cluster.world.get_events("request_finished")) == 1
+        assert not entry.disk.query_durable_rows("SELECT 1 FROM requests WHERE length(record) > 0")
+        for each in cluster.entries:
+            with pytest.raises(RequestNotFoundError):
+                cluster.find_request(each, "request")

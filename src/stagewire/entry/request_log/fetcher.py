@@ -47,7 +47,7 @@ class Fetcher:
                 return FetchResult.FAILED
             if reply.copies is None:
                 return FetchResult.UNREADABLE
-            for copies in _split_copies(reply.copies):
+            for copies in _split_copies([copy for copy in reply.copies if not await self._may_revive_request(copy)]):
                 context.stores.mark_stale(self._peer.status.unsynced_stores)
                 await context.write_copies(
                     [replace(copy, holders=merge_store_sets(copy.holders, [context.log.store_id])) for copy in copies]
@@ -57,6 +57,12 @@ class Fetcher:
             damaged_ids += reply.damaged_ids
         self.damaged_ids = [each for each in damaged_ids if (await context.log.read_copies([each], 1)).copies]
         return FetchResult.COMPLETE
+
+    async def _may_revive_request(self, copy: RequestCopy) -> bool:
+        """Only an accepted request replaces a tombstone. Another copy may be a refused attempt of the erased one."""
+        if copy.is_accepted:
+            return False
+        return any(each.is_tombstone for each in (await self._context.log.read_copies([copy.request_id], 1)).copies)
 
     async def _call_peer(self, request_ids: list[str]) -> FetchReply | None:
         context, peer = self._context, self._peer

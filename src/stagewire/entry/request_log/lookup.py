@@ -15,6 +15,7 @@ from stagewire.entry.request_log.copies import (
     RequestCopy,
     StoreId,
     StoreSet,
+    create_attempt_tombstone,
     merge_copies,
 )
 from stagewire.entry.request_log.dormancy import is_outcome_confirmed, is_outcome_denied
@@ -204,6 +205,12 @@ class Lookup:
         checkpoint = self._choose_checkpoint(replies, len(copy.token_ids) if copy else 0)
         driver = replies[0].driver if replies else None
         is_unsynced = bool(copies) and all(self._is_unsynced(reply, len(copies)) for reply in replies if reply.copy)
+        if copy and not (copy.is_accepted or driver) and any(each.is_tombstone for each in copies):
+            # Only a wall clock says that the copy is a later request, and not a refused attempt of the expired one.
+            if not is_conclusive(self._roster, replies, max_silent_count=0):
+                is_unsynced = True
+            elif self._replies.keys() >= set(copy.holders):
+                copy = create_attempt_tombstone(copy)
         has_duplicate = len({each.record for each in copies}) > 1 or sum(bool(each.driver) for each in replies) > 1
         client_node_ids = {node_id for reply in replies for node_id in reply.client_node_ids}
         return LookupResult(

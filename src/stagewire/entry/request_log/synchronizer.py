@@ -7,6 +7,8 @@ import asyncio
 import math
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from stagewire.actor import ActorAddress, CallError
 from stagewire.entry.request_log.copies import StoreId
 from stagewire.entry.request_log.disk import DiskError
@@ -96,6 +98,10 @@ class Synchronizer:
         except DiskError:
             return FetchReply(None, request.request_ids, [])
         copies = [copy for copy in result.copies if not has_dormant_outcome(copy)]  # A lookup must confirm them first.
+        merge_progress = self._context.merge_unstored_progress
+        copies = [
+            copy if copy.is_accepted else replace(copy, recorded_on=merge_progress(copy).recorded_on) for copy in copies
+        ]
         return FetchReply(copies, result.unread_ids, result.damaged_ids)
 
     async def save_metadata(self) -> None:

@@ -14,6 +14,7 @@ from stagewire.entry.request_log.agreement import Agreement
 from stagewire.entry.request_log.batching import MAX_MESSAGE_BYTES, Batcher, split_items
 from stagewire.entry.request_log.copies import (
     INVALID_FINGERPRINT,
+    QUORUM_SIZE,
     REQUEST_EXPIRED,
     RequestCopy,
     compact_logprobs,
@@ -346,7 +347,8 @@ class LogActor(LargeCallActor):
         self.repairer.check_stores()
         if not self.stores.is_draining and self.replica_table.replicas:
             for replica in self.replica_table.find_orphans(elapsed_s, self.driver_table.can_advance_requests()):
-                if self.stores.responsive_peers or not replica.is_undecided:
+                is_confirmed = len(replica.recorded_on) >= QUORUM_SIZE and not replica.is_undecided
+                if self.stores.responsive_peers or is_confirmed:
                     replica.is_takeover_pending = True
                     self.spawn_task(self._recover_orphan(replica))
 

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.request_log.copies import (
-    QUORUM_SIZE,
     Proposal,
     RequestCopy,
     StoreSet,
@@ -55,7 +54,7 @@ class Replica:
     logprobs: list[bytes] = field(default_factory=list)  # One element for each token.
     checkpoint: Checkpoint = field(default_factory=Checkpoint)  # As received. `get_checkpoint` has the current timer.
     completion: Proposal | None = None  # A client may have received it, although no quorum has recorded it.
-    is_undecided: bool = False  # No two stores could record its acceptance or its outcome.
+    is_undecided: bool = False  # No two stores could record its outcome.
     driver_id: NodeId | None = None
     is_driver_lost: bool = False  # It reset its connection, or released the request.
     is_stalled: bool = False
@@ -116,7 +115,7 @@ class ReplicaTable:
 
     def add_released_request(self, driver: Driver) -> None:
         replica = self.replicas[driver.request_id] = self._create_replica(driver)
-        replica.is_undecided = driver.outcome is not None or len(driver.recorded_on) < QUORUM_SIZE
+        replica.is_undecided = driver.outcome is not None
 
     def handle_copy(self, copy: RequestCopy) -> None:
         if copy.outcome is not None:
