@@ -194,6 +194,13 @@ def test_blocked_link_is_reported_and_its_member_replaced(cluster):
     cluster.verify_completion()
 
 
+@pytest.mark.extended
+@pytest.mark.parametrize("seed", range(1, 21))
+def test_blocked_link_is_reported_before_the_planner_repairs_it(seed):
+    with SimulatedCluster(seed) as cluster:
+        test_blocked_link_is_reported_and_its_member_replaced(cluster)
+
+
 @pytest.mark.parametrize("placement", ["pinned", "free"])
 def test_rewiring_does_not_extend_the_retention_of_a_tombstone(cluster, placement):
     cluster.membership_settings = MembershipSettings(tombstone_retention_s=60)

@@ -18,6 +18,10 @@ class BlockedLinkDetector:
         self._responsive_ids: set[NodeId] = set()  # Since the latest failure.
         self._reset_count = 0
 
+    @property
+    def has_failure(self) -> bool:
+        return bool(self._responsive_ids)
+
     def get_blocked_link(self) -> Link | None:
         """An end that is a suspect, or that reports stalls, explains the failures."""
         records = map(self._membership.get_member, self._link or ())

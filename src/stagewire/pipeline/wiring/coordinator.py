@@ -29,6 +29,8 @@ MIN_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 2.0
 # Longer than a short lease, because a new epoch discards the sequences that a lapse only pauses.
 MIN_PROGRESS_TIMEOUT_S = 5.0
+# Of the progress timeout. After a failed epoch, a step of the handshake that takes this long counts as another failure.
+STALLED_STEP_FRACTION = 0.6
 
 
 @dataclass(slots=True)
@@ -41,6 +43,7 @@ class Proposal:
     endorsements: list[Endorsement] = field(default_factory=list)
     is_committed: bool = False
     has_completed_heartbeat: bool = False
+    is_stall_recorded: bool = False  # For the current step of the handshake.
 
     @property
     def is_waiting_for_leases(self) -> bool:
@@ -124,6 +127,13 @@ class WiringCoordinator:
             timeout_s = MAX_LEASE_DURATION_S
         if now - proposal.progress_at >= timeout_s:
             self._abort_failed_epoch(proposal, "lease_timeout", proposal.find_stalled_link())
+        elif now - proposal.progress_at >= STALLED_STEP_FRACTION * timeout_s:
+            self._record_stalled_step(proposal)
+
+    def _record_stalled_step(self, proposal: Proposal) -> None:
+        if self._links.has_failure and not proposal.is_stall_recorded and (link := proposal.find_stalled_link()):
+            proposal.is_stall_recorded = True
+            self._links.record_failure((holder.node_id for holder in proposal.holders), link)
 
     def handle_prepared(self, sender: ActorAddress, prepared: Prepared) -> None:
         """A stage repeats `Prepared` when it learns of a release."""
@@ -140,6 +150,9 @@ class WiringCoordinator:
             proposal.members[prepared.stage] = sender
             proposal.endorsements += prepared.endorsements
             proposal.progress_at = self._clock.now()
+            if proposal.is_stall_recorded:  # The step was only slow.
+                proposal.is_stall_recorded = False
+                self._links.clear_failures()
             if proposal.is_waiting_for_leases:
                 self._notify_replaced_members(proposal)
         self._commit_when_safe()
