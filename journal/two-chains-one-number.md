@@ -12,7 +12,8 @@ fills it, and stage 0 breaks a tie. The others regroup under a new number, and e
 sequence. The sequences differ if the entry nodes knew each other before the partition. It stays open for pinned nodes.
 A pinned node may serve under one number only, and no node can tell a partition from the loss of the other machines. A
 side must therefore either complete the pipeline under that number, or stay down after an ordinary loss of half of its
-members, which breaks the promise to resume.
+members, which breaks the promise to resume. A quorum of entry nodes does not decide it either: two of four must serve
+after the loss of the other two, and a pinned replacement claims its name with no planner at all.
 
 **Tests.** `test_sides_of_a_partition_share_no_pipeline_number`. Its pinned cases are expected to fail.
 

@@ -7,6 +7,9 @@ from tests.placement.clusters import get_hosts, open_cluster
 PINNED = pytest.param(
     "pinned", marks=pytest.mark.xfail(strict=True, reason="both sides complete a pinned pipeline under its number")
 )
+NEW_ADDRESS = pytest.param(
+    False, marks=pytest.mark.xfail(strict=True, reason="sides that know different entry nodes choose the same number")
+)
 
 
 def list_ready_pipelines(side):
@@ -27,4 +30,30 @@ def test_sides_of_a_partition_share_no_pipeline_number(placement, stage_count, c
         sides = side, [machine for machine in cluster.machines if machine not in side]
         cluster.network.partition(*map(get_hosts, sides))
         cluster.wait_until(lambda: all(len(list_ready_pipelines(side)) == pipeline_count for side in sides), 30)
+        assert list_ready_pipelines(sides[0]).isdisjoint(list_ready_pipelines(sides[1]))
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("is_same_address", [True, NEW_ADDRESS])
+def test_planner_that_starts_during_a_partition_chooses_no_number_of_the_other_side(is_same_address, seed):
+    with open_cluster(seed, stage_count=2) as cluster:
+        cluster.seeds = [f"entry-{index}:7000" for index in range(6)]
+        entries = cluster.start(1, entry_count=4, placement="free").entries
+        cluster.world.run_for(3)
+        new_hosts = [[f"{side}-{index}" for index in range(8)] for side in ("near", "far")]
+        cluster.network.partition(
+            [*get_hosts([*entries[:2], *cluster.stages]), *new_hosts[0]],
+            [*get_hosts(entries[2:]), "entry-4", "entry-5", *new_hosts[1]],
+        )
+        cluster.world.run_for(15)
+        for entry in entries[2:]:
+            entry.process.kill()
+            far_entry = cluster.start_entry(entry.disk, host=entry.host if is_same_address else None)
+            cluster.world.run_for(5)
+        sides = [
+            [entry, *(cluster.start_stage(host=host) for host in hosts)]
+            for entry, hosts in zip([entries[0], far_entry], new_hosts, strict=True)
+        ]
+        cluster.wait_until(lambda: all(len(list_ready_pipelines(side)) == 4 for side in sides), 30)
         assert list_ready_pipelines(sides[0]).isdisjoint(list_ready_pipelines(sides[1]))

@@ -40,7 +40,9 @@ class PartitionDetector:
                 return
             self._pinged_at.pop(record.node_id, None)
             has_gone = new is None or new.status is MemberStatus.LEFT
-            if has_gone and self._entry_ids.get(record.address) == record.node_id:
+            if not has_gone:  # A node that starts during a partition knows the other side only as dead.
+                self._entry_ids.setdefault(record.address, record.node_id)
+            elif self._entry_ids.get(record.address) == record.node_id:
                 del self._entry_ids[record.address]
         elif record.claims and record.status is MemberStatus.SUSPECT:
             for entry in map(self._membership.get_member, self._entry_ids.values()):
