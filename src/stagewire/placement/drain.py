@@ -27,6 +27,7 @@ CALL_TIMEOUT_S = 3.0  # Covers a connection handshake over a 400 ms link.
 GOSSIP_TIME_S = 5.0  # In which a record reaches every member, and that member's record returns.
 # A request whose model was chosen before the first `RetireModel` is counted only once it is parsed and accepted.
 QUIET_PERIOD_S = 1.0
+TAKEOVER_TIMEOUT_S = 10.0  # In which other or restarted entry nodes count the requests of one that has stopped.
 
 
 class DrainGate:
@@ -42,6 +43,8 @@ class DrainGate:
         self._is_dispensable = False
         self._started_at = math.inf
         self._request_seen_at: float | None = None
+        self._busy_entry_ids: set[NodeId] = set()  # Their last reply counted a request.
+        self._takeover_started_at: float | None = None
 
     async def wait_until_dispensable(
         self, get_served_name: Callable[[], StageName | None], report_delay: Callable[[str], None]
@@ -66,13 +69,29 @@ class DrainGate:
         is_overdue = clock.now() - self._started_at > DRAIN_TIMEOUT_S
         is_retiring = (has_two_models or is_overdue) and not peers.list_other_pipelines(name)
         request = RetireModel(self._fingerprint, duration_s=2 * CALL_TIMEOUT_S if is_retiring else 0)
-        request_count = sum(await asyncio.gather(*(self._count_requests(entry_id, request) for entry_id in entries)))
-        now = clock.now()
+        counts = await asyncio.gather(*(self._count_requests(entry_id, request) for entry_id in entries))
+        now, request_count = clock.now(), sum(1 if count < 0 else count for count in counts)
         if request_count or (has_two_models and self._request_seen_at is None):
             self._request_seen_at = now
+        if self._track_takeover(dict(zip(entries, counts, strict=True)), now) and not request_count:
+            return "waits for the requests of an entry node that has stopped"
         if self._request_seen_at is None or now - self._request_seen_at >= QUIET_PERIOD_S:
             return None
         return f"waits for {request_count} of that model's requests"
+
+    def _track_takeover(self, request_counts: dict[NodeId, int], now: float) -> bool:
+        """Return whether an entry node has stopped with requests that `request_counts` may not include yet."""
+        has_reply = any(count >= 0 for count in request_counts.values())
+        if self._busy_entry_ids - request_counts.keys() or (self._takeover_started_at is not None and not has_reply):
+            self._takeover_started_at = now
+        elif self._takeover_started_at is not None and now - self._takeover_started_at >= TAKEOVER_TIMEOUT_S:
+            self._takeover_started_at = None
+        self._busy_entry_ids = {
+            entry_id
+            for entry_id, count in request_counts.items()
+            if count > 0 or (count < 0 and entry_id in self._busy_entry_ids)
+        }
+        return self._takeover_started_at is not None
 
     async def _confirm_successor(self, name: StageName) -> bool:
         for node_id in self._peers.list_loaded_successors(name):
@@ -117,12 +136,12 @@ class DrainGate:
         return True
 
     async def _count_requests(self, entry_id: NodeId, request: RetireModel) -> int:
-        """Return the entry node's requests for this model, or 1 if it answers no direct and no relayed call."""
+        """Return the entry node's requests for this model, or -1 if it answers no direct and no relayed call."""
         count = await self._call_entry(entry_id, request)
         if count < 0 and (relay_ids := [node_id for node_id in self._peers.list_entries() if node_id != entry_id]):
             relay_id = self._actor.system.environment.random.choice(relay_ids)
             count = await self._call_entry(relay_id, RetireModel(request.fingerprint, request.duration_s, entry_id))
-        return 1 if count < 0 else count
+        return count
 
     async def _call_entry(self, entry_id: NodeId, request: RetireModel) -> int:
         address = ActorAddress(entry_id, MODEL_SELECTOR_ACTOR_ID)

@@ -69,7 +69,7 @@ class RetireModel(Message, tag="retire_model"):
 
 
 class RequestCount(Message, tag="request_count"):
-    count: int  # The model's unfinished requests that the entry node drives, or -1 if a relayed call failed.
+    count: int  # The model's requests that the entry node drives, plus its undriven ones. -1 if a relay failed.
 
 
 class CurrentRecord(Message, tag="current_record"):
