@@ -7,7 +7,7 @@ from urllib.parse import urlsplit
 
 import typer
 
-from stagewire.api.api_keys import load_api_keys
+from stagewire.api.api_keys import load_api_keys, load_client_key
 from stagewire.cli import load_options as options
 from stagewire.cli.cluster_options import interrupt_on_termination
 from stagewire.cli.options import ConfigOption
@@ -20,7 +20,6 @@ from stagewire.testing.load import LoadRun
 from stagewire.testing.report import build_report
 from stagewire.testing.roofline import measure_local_hardware
 from stagewire.testing.workloads import WorkloadSpec
-from stagewire.transport.keys import read_secret
 
 
 def run_bench(
@@ -85,7 +84,7 @@ def run_bench(
         workload,
         output_directory / (COMPACT_HISTORY_FILE_NAME if is_compact else HISTORY_FILE_NAME),
         config=config,
-        api_key=read_secret("STAGEWIRE_API_KEY") or next((key.token for key in load_api_keys()), None),
+        api_key=load_client_key() or next((key.token for key in load_api_keys()), None),
         warmup_s=warmup_s,
         worker_count=worker_count,
         hardware=_describe_hardware(config, entry_urls, core_count, link_mbit),
