@@ -78,9 +78,9 @@ async def serve_until_stopped(node: Node, **started_fields: object) -> int:
     follower = asyncio.create_task(follow_cluster_commit(node))
     await node.control.drain_requested.wait()
     _schedule_forced_exit(EXIT_TIMEOUT_S, 1)
-    if not follower.cancel() and (commit := follower.result()):
+    if not follower.cancel() and (restart := follower.result()):
         await node.stop()
-        raise CommitRestartError(node.backend.model_id, commit)
+        raise restart
     if failure.done():
         log.write_event("node_failed", detail=str(failure.exception()))
         await node.stop()

@@ -30,6 +30,7 @@ class Node(abc.ABC):
         self.config = config
         self.incomplete_drain_reason: str | None = None  # Set by `_hand_over_work`. It fails `stagewire drain`.
         self.backend = backend or create_backend(config.model)
+        self.previous_backend: ModelBackend | None = None  # That of `previous_model`, on an entry node.
         settings = membership_settings or MembershipSettings()
         tags = {VERSION_TAG: __version__}
         self.membership = Membership(environment, role=role, seeds=seeds, site=site, tags=tags, settings=settings)

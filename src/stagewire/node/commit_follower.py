@@ -10,9 +10,11 @@ from typing import NamedTuple, NoReturn
 from msgspec.structs import replace
 
 from stagewire.api.health import publish_tag
+from stagewire.config import ModelConfig
 from stagewire.errors import UsageError
 from stagewire.membership import MemberRecord
 from stagewire.model.backends import COMMIT_VARIABLE, create_backend
+from stagewire.model.interface import ModelBackend
 from stagewire.node.base import Node
 from stagewire.pipeline.names import STAGE_ROLE
 from stagewire.placement.advertisement import compute_model_digest, parse_advertisement
@@ -20,6 +22,7 @@ from stagewire.placement.advertisement import compute_model_digest, parse_advert
 # The digest of `model.name`, a space and the commit. A stage node publishes it only once it can no longer restart, so
 # that it and an entry node never exchange their commits.
 COMMIT_TAG = "commit"
+PREVIOUS_COMMIT_TAG = "previous_commit"  # The same for an entry node's `previous_model`.
 _POLL_INTERVAL_S = 1.0
 _RETRY_INTERVAL_S = 10.0
 
@@ -68,11 +71,46 @@ def select_commit(records: Iterable[MemberRecord], local_record: MemberRecord, l
     return max(served, default=None)
 
 
-async def follow_cluster_commit(node: Node) -> str | None:
-    """If `node` must restart with another commit, set `drain_requested` and return that commit.
+def select_previous_commit(records: Iterable[MemberRecord], name_digest: str, model_digest: str) -> ServedCommit | None:
+    """Return the commit of `name_digest` that the most nodes run, other than as the local `model_digest`."""
+    stage_counts, entry_counts = Counter[tuple[str, str]](), Counter[tuple[str, str]]()
+    for record in records:
+        if record.is_live and (peer := parse_advertisement(record.tags)):
+            for name, digest in ((COMMIT_TAG, peer.model_digest), (PREVIOUS_COMMIT_TAG, peer.previous_model_digest)):
+                if digest and digest != model_digest and (tag := record.tags.get(name, "")).startswith(name_digest):
+                    (stage_counts if record.role == STAGE_ROLE else entry_counts)[tag.partition(" ")[2], digest] += 1
+    served = (ServedCommit(stage_counts[key], entry_counts[key], *key) for key in stage_counts + entry_counts)
+    return max(served, default=None)
 
-    Returns None once the node's own commit is the cluster's and has a pipeline's nodes, so no serving node restarts.
-    """
+
+async def follow_cluster_commit(node: Node) -> CommitRestartError | None:
+    """If `node` must restart with another commit, set `drain_requested` and return the error that restarts it."""
+    if node.previous_backend and (restart := await _follow_previous_model(node, node.previous_backend)):
+        return restart
+    return await _follow_model(node)
+
+
+async def _follow_previous_model(node: Node, backend: ModelBackend) -> CommitRestartError | None:
+    """Decide once, and only before the first restart, because `COMMIT_VARIABLE` holds the commit of one model."""
+    config, membership = node.config.previous_model, node.membership
+    if config is None or (own_commit := getattr(backend, "hub_commit", None)) is None:
+        return None
+    name_digest, model_digest = map(compute_model_digest, (backend.model_id, node.backend.fingerprint))
+    if config.revision is None and COMMIT_VARIABLE not in os.environ:
+        await membership.wait_until_synced()
+        served = select_previous_commit(membership.get_members(), name_digest, model_digest)
+        if (
+            served
+            and served.commit != own_commit
+            and (restart := await _adopt_commit(node, config, served, own_commit))
+        ):
+            return restart
+    publish_tag(membership, PREVIOUS_COMMIT_TAG, f"{name_digest} {own_commit}")  # Only now, so that it wins no tie.
+    return None
+
+
+async def _follow_model(node: Node) -> CommitRestartError | None:
+    """Return None once the node's own commit is the cluster's and has a pipeline's nodes: no serving node restarts."""
     config, membership, model_name = node.config.model, node.membership, node.backend.model_id
     if (own_commit := getattr(node.backend, "hub_commit", None)) is None:
         return None
@@ -80,7 +118,7 @@ async def follow_cluster_commit(node: Node) -> str | None:
     if membership.local_record.role != STAGE_ROLE:
         publish_tag(membership, COMMIT_TAG, tag)
     await membership.wait_until_synced()
-    while config.revision is None:
+    while config.revision is None and not node.control.drain_requested.is_set():
         await asyncio.sleep(_POLL_INTERVAL_S)
         if (served := select_commit(membership.get_members(), membership.local_record, tag)) is None:
             continue
@@ -88,18 +126,26 @@ async def follow_cluster_commit(node: Node) -> str | None:
             if served.stage_node_count >= config.stage_count:
                 break
             continue
-        try:
-            backend = await asyncio.to_thread(create_backend, replace(config, revision=served.commit))
-            if compute_model_digest(backend.fingerprint) != served.model_digest:
-                raise UsageError("with that commit, this node's fingerprint still differs from the entry nodes'")
-        except UsageError as error:
-            node.environment.log.write_event("model_commit_failed", commit=served.commit, detail=str(error))
-            await asyncio.sleep(_RETRY_INTERVAL_S)
-            continue
-        if node.control.drain_requested.is_set():
-            break
-        node.environment.log.write_event("model_commit_adopted", commit=served.commit, previous_commit=own_commit)
-        node.control.drain_requested.set()
-        return served.commit
+        if restart := await _adopt_commit(node, config, served, own_commit):
+            return restart
+        await asyncio.sleep(_RETRY_INTERVAL_S)
     publish_tag(membership, COMMIT_TAG, tag)
     return None
+
+
+async def _adopt_commit(
+    node: Node, config: ModelConfig, served: ServedCommit, own_commit: str
+) -> CommitRestartError | None:
+    """Return None if `served.commit` does not load with `served.model_digest`, or if `node` is already stopping."""
+    try:
+        backend = await asyncio.to_thread(create_backend, replace(config, revision=served.commit))
+        if compute_model_digest(backend.fingerprint) != served.model_digest:
+            raise UsageError("with that commit, this node's fingerprint still differs from the entry nodes'")
+    except UsageError as error:
+        node.environment.log.write_event("model_commit_failed", commit=served.commit, detail=str(error))
+        return None
+    if node.control.drain_requested.is_set():
+        return None
+    node.environment.log.write_event("model_commit_adopted", commit=served.commit, previous_commit=own_commit)
+    node.control.drain_requested.set()
+    return CommitRestartError(backend.model_id, served.commit)

@@ -34,6 +34,7 @@ class EntryNode(Node):
     ) -> None:
         super().__init__(environment, config, ENTRY_ROLE, seeds, site, membership_settings, backend)
         self.models = load_models(config, self.backend)
+        self.previous_backend = self.models[1].backend if len(self.models) > 1 else None
         fingerprints = [model.backend.fingerprint for model in self.models]
         self.dispatcher = Dispatcher(self.system, self.registry, self.backend, config)
         self.dispatcher.fingerprints = fingerprints
