@@ -4,7 +4,7 @@ import pytest
 
 from stagewire.entry.errors import UnavailableError
 from stagewire.model.synthetic import SyntheticBackend, SyntheticTokenizer
-from tests.support.entry import EntryCluster
+from tests.support.entry import EntryCluster, create_record
 
 
 class OtherTokenizer(SyntheticTokenizer):
@@ -52,3 +52,17 @@ def test_request_that_no_entry_node_can_decode_ends_with_an_error():
         cluster.world.run_for(15)
         state = cluster.resume_request(entry, "request")
         assert (state.outcome.error_code, state.texts) == ("stage_unavailable", [])
+
+
+def test_paused_requests_of_another_model_do_not_prevent_a_takeover():
+    with EntryCluster().start() as cluster:
+        entry, *others = cluster.entries
+        for index, other in enumerate(others):
+            other.node.service.actor._state_factory.models[0].backend.shares_tokenizer = lambda fingerprint: True
+            record = create_record(f"paused-{index}", fingerprint="without-pipeline")
+            other.process.run_until_complete(other.node.service.submit_request(record, is_idempotent=False))
+        state = cluster.accept_request(entry, "request")
+        state.subscribe(lambda: None)
+        cluster.network.partition([entry.host], [stage.host for stage in cluster.stages])
+        cluster.wait_until(lambda: state.outcome, 10)
+        assert state.status == "completed"

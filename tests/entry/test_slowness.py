@@ -98,7 +98,7 @@ def test_requests_that_stall_at_every_entry_node_stay_with_their_drivers():
         hosts = [entry.host for entry in cluster.entries]
         cluster.network.partition(hosts, [stage.host for stage in cluster.stages])
         for entry in cluster.entries:
-            entry.node.dispatcher.has_usable_pipeline = lambda: True
+            entry.node.dispatcher.has_usable_pipeline = lambda fingerprint: True
         cluster.world.run_for(40)
         assert cluster.sum_statistic("num_requests_waiting") > 0
         assert count_takeovers(cluster) == 0

@@ -31,6 +31,7 @@ class DriverStatus(msgspec.Struct, array_like=True, gc=False):
     has_client: bool
     holders: StoreSet
     recorded_on: StoreSet
+    fingerprint: str = ""  # Empty if the driver's node lacks the request's model.
 
 
 class Progress(msgspec.Struct, array_like=True, gc=False):

@@ -221,7 +221,12 @@ class Driver:
 
     def get_status(self) -> DriverStatus:
         return DriverStatus(
-            self.state.status, self.is_node_stalled, self._has_local_client, self.holders, self.recorded_on
+            self.state.status,
+            self.is_node_stalled,
+            self._has_local_client,
+            self.holders,
+            self.recorded_on,
+            self.state.record.fingerprint,
         )
 
     def schedule_heartbeat(self, *, resend_tokens: bool = False) -> None:

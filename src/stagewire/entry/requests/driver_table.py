@@ -65,11 +65,10 @@ class DriverTable:
         if driver.final_copy is None:
             self._handle_release(driver)
 
-    def can_advance_requests(self) -> bool:
-        """Return whether a takeover by this node may help. A request that it cannot decode always stalls here."""
-        return self.dispatcher.has_usable_pipeline() and not any(
-            driver.state.record.fingerprint and driver.is_node_stalled for driver in self.drivers.values()
-        )
+    def list_advancing_models(self) -> set[str]:
+        """Return the fingerprints of the requests that a takeover by this node may help."""
+        stalled = {driver.state.record.fingerprint for driver in self.drivers.values() if driver.is_node_stalled}
+        return set(filter(self.dispatcher.has_usable_pipeline, self.dispatcher.fingerprints)) - stalled
 
     def release_requests(self, *, keep_streaming: bool) -> None:
         """Leave requests to their other holders. `keep_streaming` exempts those that send tokens to a client."""

@@ -346,7 +346,7 @@ class LogActor(LargeCallActor):
         self._ticked_at = now
         self.repairer.check_stores()
         if not self.stores.is_draining and self.replica_table.replicas:
-            for replica in self.replica_table.find_orphans(elapsed_s, self.driver_table.can_advance_requests()):
+            for replica in self.replica_table.find_orphans(elapsed_s, self.driver_table.list_advancing_models()):
                 is_confirmed = len(replica.recorded_on) >= QUORUM_SIZE and not replica.is_undecided
                 if self.stores.responsive_peers or is_confirmed:
                     replica.is_takeover_pending = True

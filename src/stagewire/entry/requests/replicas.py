@@ -57,6 +57,7 @@ class Replica:
     is_undecided: bool = False  # No two stores could record its outcome.
     driver_id: NodeId | None = None
     is_driver_lost: bool = False  # It reset its connection, or released the request.
+    fingerprint: str = ""  # Empty until a driver that has the model reports it.
     is_stalled: bool = False
     has_client: bool = False
     client_times: dict[NodeId, float] = field(default_factory=dict)  # When each driver last reported a client.
@@ -147,6 +148,7 @@ class ReplicaTable:
         if driver := progress.driver:
             replica = self._merge_stores(progress.request_id, driver.holders, driver.recorded_on)
             replica.is_stalled, replica.has_client = driver.is_stalled, driver.has_client
+            replica.fingerprint = driver.fingerprint or replica.fingerprint
             if driver.has_client:
                 replica.client_times[node_id] = self._context.clock.now()
         elif replica is None:
@@ -176,14 +178,15 @@ class ReplicaTable:
                 replica.is_driver_lost = True
                 replica.silence_s = max(replica.silence_s, SILENT_DRIVER_TIMEOUT_S - LOST_DRIVER_TIMEOUT_S)
 
-    def find_orphans(self, elapsed_s: float, can_advance_requests: bool) -> list[Replica]:
+    def find_orphans(self, elapsed_s: float, advancing_models: set[str]) -> list[Replica]:
         """Advance the timers by `elapsed_s`, and return the requests that this node should take over."""
-        is_cut_off = self._context.stores.is_isolated and not can_advance_requests
         for replica in self.replicas.values():
+            can_advance = replica.fingerprint in advancing_models if replica.fingerprint else bool(advancing_models)
+            is_cut_off = self._context.stores.is_isolated and not can_advance
             replica.stall_timer.record_interval(elapsed_s, replica.checkpoint.is_stalled or is_cut_off)
             replica.silence_s += elapsed_s
             if replica.is_stalled:
-                replica.avoidable_stall_s = replica.avoidable_stall_s + elapsed_s if can_advance_requests else 0.0
+                replica.avoidable_stall_s = replica.avoidable_stall_s + elapsed_s if can_advance else 0.0
         return [each for each in self.replicas.values() if not each.is_takeover_pending and self.is_orphan(each)]
 
     def is_orphan(self, replica: Replica) -> bool:

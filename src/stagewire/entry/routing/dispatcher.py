@@ -121,9 +121,9 @@ class Dispatcher(Actor):
             self._failover.route_stream(stream)
         return stream
 
-    def has_usable_pipeline(self) -> bool:
+    def has_usable_pipeline(self, fingerprint: str) -> bool:
         """Return whether a ready pipeline is neither silent nor draining."""
-        return any(map(self.router.list_usable, self.fingerprints))
+        return bool(self.router.list_usable(fingerprint))
 
     def has_ready_pipeline(self, fingerprint: str | None = None) -> bool:
         fingerprints = self.fingerprints if fingerprint is None else [fingerprint]
