@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Protocol, Self
 
@@ -75,10 +75,17 @@ class ModelSelector(Actor):
 
     message_types = (RetireModel,)
 
-    def __init__(self, system: ActorSystem, models: Sequence[ServedModel], load: ModelLoad) -> None:
+    def __init__(
+        self,
+        system: ActorSystem,
+        models: Sequence[ServedModel],
+        load: ModelLoad,
+        count_undriven_requests: Callable[[], int],
+    ) -> None:
         super().__init__(system, MODEL_SELECTOR_ACTOR_ID)
         self._models = models
         self._load = load
+        self._count_undriven_requests = count_undriven_requests  # Of any model.
         self._clock = system.environment.clock
         self._retiring_until: dict[str, float] = {}  # By fingerprint.
 
@@ -117,7 +124,7 @@ class ModelSelector(Actor):
                 return RequestCount(-1)
         if any(model.backend.fingerprint == message.fingerprint for model in self._models):
             self._retiring_until[message.fingerprint] = self._clock.now() + message.duration_s
-        return RequestCount(self._load.count_streams(message.fingerprint))
+        return RequestCount(self._load.count_streams(message.fingerprint) + self._count_undriven_requests())
 
     def _list_open_models(self) -> list[ServedModel]:
         now = self._clock.now()

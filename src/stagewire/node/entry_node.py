@@ -38,8 +38,10 @@ class EntryNode(Node):
         fingerprints = [model.backend.fingerprint for model in self.models]
         self.dispatcher = Dispatcher(self.system, self.registry, self.backend, config)
         self.dispatcher.fingerprints = fingerprints
-        self.model_selector = ModelSelector(self.system, self.models, self.dispatcher)
         self.service = EntryService(self.system, self.dispatcher, self.models, disk, config)
+        self.model_selector = ModelSelector(
+            self.system, self.models, self.dispatcher, self.service.actor.replica_table.count_undriven_requests
+        )
         self._drain = EntryDrain(self.service.actor)
         self.exchange = PeerExchange(self.system)
         self.planner = Planner(

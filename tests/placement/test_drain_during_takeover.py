@@ -1,0 +1,50 @@
+"""The drain of a last pipeline waits for requests that no entry node drives at the moment."""
+
+import pytest
+
+from stagewire.testing.simulation.links import LinkConditions
+from tests.placement.clusters import open_cluster
+from tests.support.entry import create_record
+
+pytestmark = pytest.mark.extended
+
+
+@pytest.fixture(params=[3, 5], ids="{}-entries".format)
+def cluster(request):
+    """The first entry node drives one request that has no client."""
+    with open_cluster() as cluster:
+        entry = cluster.start(entry_count=request.param).entries[0]
+        cluster.network.add_conditions(LinkConditions(delay_s=0.01))
+        record = create_record("request", fingerprint=entry.node.backend.fingerprint, max_tokens=300)
+        entry.process.run_until_complete(entry.node.service.submit_request(record, is_idempotent=False))
+        cluster.world.run_for(1)
+        yield cluster
+
+
+def start_stage_drain(cluster):
+    stage = cluster.find_holder(0, 1)
+    return stage.process.spawn(stage.node.prepare_drain(lambda reason: None))
+
+
+def verify_drain(cluster, drain):
+    cluster.wait_until(drain.done, 40)
+    assert [event["status"] for event in cluster.world.get_events("request_finished")] == ["completed"]
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.3])
+def test_drain_waits_for_the_request_that_a_draining_entry_node_has_released(cluster, delay_s):
+    cluster.entries[0].drain()
+    cluster.world.run_for(delay_s)
+    verify_drain(cluster, start_stage_drain(cluster))
+
+
+@pytest.mark.parametrize("is_graceful", [False, True])
+def test_drain_waits_while_all_entry_nodes_restart(cluster, is_graceful):
+    drain = start_stage_drain(cluster)
+    cluster.world.run_for(1)
+    for entry in (entries := cluster.entries):
+        entry.drain() if is_graceful else entry.process.kill()
+    assert not cluster.world.run_until(drain.done, 25)
+    for entry in entries:
+        cluster.start_entry(entry.disk, host=entry.host)
+    verify_drain(cluster, drain)
