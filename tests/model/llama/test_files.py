@@ -5,6 +5,7 @@ import http.server
 import json
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import threading
@@ -206,3 +207,13 @@ def test_no_weights_are_loaded_with_a_config_that_has_no_checksum(tmp_path):
     environment = os.environ | {"HF_HUB_CACHE": str(tmp_path), "HF_HUB_OFFLINE": "1"}
     result = subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, text=True)
     assert "config.json matches no checksum" in result.stderr
+
+
+def test_file_without_any_checksum_is_not_served_if_its_download_fails(tmp_path, hub_url):
+    fill_snapshot(tmp_path)
+    (tmp_path / f"models--owner--model/snapshots/{COMMIT}/generation_config.json").write_text("{}")
+    with socket.socket() as refusing_socket:
+        refusing_socket.bind(("127.0.0.1", 0))
+        for url in (f"http://127.0.0.1:{refusing_socket.getsockname()[1]}", hub_url):
+            result = read_cached_file(tmp_path, "generation_config.json", HF_ENDPOINT=url, NO_PROXY="127.0.0.1")
+            assert "matches no checksum" in result.stderr
