@@ -180,6 +180,10 @@ class OutputParser:
         self._append_text("reasoning", text if self.items else text.lstrip("\n"))
 
     def _parse_answer_start(self, text: str) -> None:
+        whitespace = " \n\t" if "{" in self._held_text else " \n"
+        if len(self._held_text) > 1 and not (self._held_text[-2:] + text).strip(whitespace):
+            self._held_text += text  # A longer run decides nothing, and scanning it for each token would be quadratic.
+            return
         text = self._take_held_text() + text
         text, start = text.lstrip("\n") if self._has_reasoned else text, text.lstrip(" \n")
         headers = self._syntax.call_headers

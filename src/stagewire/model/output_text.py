@@ -49,7 +49,7 @@ class OutputText:
 
     def _decode_token(self, token_id: int) -> str:
         text = self._detokenizer.decode_token(token_id)
-        if not text and isinstance(self._detokenizer, BufferingDetokenizer) and not self._get_pending_text():
+        if not text and getattr(self._detokenizer, "is_token_omitted", False):
             self.omitted_indexes.add(len(self.texts))
         return text
 
@@ -77,7 +77,7 @@ class OutputText:
     def _find_stop_prefix(self, text: str) -> int:
         """Return the index of the longest suffix of `text` that a later token may extend to a stop string."""
         if len(self.texts) < self._last_index:
-            for start in range(len(text)):
+            for start in range(max(0, len(text) - max(map(len, self._stop_strings))), len(text)):
                 suffix = text[start:]
                 if any(stop.startswith(suffix) and stop != suffix for stop in self._stop_strings):
                     return start

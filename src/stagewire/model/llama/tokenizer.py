@@ -1,5 +1,6 @@
 """The model's own tokenizer and chat templates."""
 
+import itertools
 import sys
 from collections.abc import Callable, Mapping, Sequence
 
@@ -22,6 +23,8 @@ from stagewire.model.llama.grammar_process import GrammarCompiler
 from stagewire.model.llama.vocabulary import load_encoder, read_eos_token_ids
 
 _REPLACEMENT_CHARACTER = "\ufffd"
+_MAX_CHARACTER_TOKENS = 4  # One for each byte.
+_MAX_REDECODED_TOKENS = 16
 
 
 class IncrementalDetokenizer:
@@ -32,20 +35,31 @@ class IncrementalDetokenizer:
         self._context_ids = context_ids
         self._context_length = len(decode_ids(context_ids))
         self._pending_ids: list[int] = []
-        self._pending_text = ""
+        self.is_token_omitted = False  # Of the latest token.
 
     def decode_token(self, token_id: int) -> str:
-        self._pending_ids.append(token_id)
-        text = self._decode_ids(self._context_ids + self._pending_ids)[self._context_length :]
-        if text.endswith(_REPLACEMENT_CHARACTER):  # A later token may complete the UTF-8 sequence.
-            self._pending_text = text
+        text = self._decode_text([token_id])
+        self.is_token_omitted = not text
+        if self.is_token_omitted:
             return ""
+        self._pending_ids.append(token_id)
+        if len(self._pending_ids) > _MAX_REDECODED_TOKENS:  # Decoding all of them each time would be quadratic.
+            suffixes = (self._decode_text(self._pending_ids[-count:]) for count in range(2, _MAX_CHARACTER_TOKENS + 1))
+            if all(suffix.endswith(_REPLACEMENT_CHARACTER) for suffix in itertools.chain([text], suffixes)):
+                return ""
+            text = self.get_pending_text()
+        else:
+            text = self.get_pending_text() if len(self._pending_ids) > 1 else text
+            if text.endswith(_REPLACEMENT_CHARACTER):  # A later token may complete the UTF-8 sequence.
+                return ""
         self._pending_ids.clear()
-        self._pending_text = ""
         return text
 
     def get_pending_text(self) -> str:
-        return self._pending_text
+        return self._decode_text(self._pending_ids) if self._pending_ids else ""
+
+    def _decode_text(self, token_ids: list[int]) -> str:
+        return self._decode_ids(self._context_ids + token_ids)[self._context_length :]
 
 
 class TransformersTokenizer:
