@@ -279,3 +279,16 @@ def test_driver_abandons_a_request_whose_client_has_only_just_left():
             states.append(cluster.entries[index].process.run_until_complete(call))
             cluster.world.run_for(0.05)
         assert [state.outcome and state.outcome.error_code for state in states] == ["abandoned"] * 2 + [None] * 2
+
+
+async def test_request_with_two_drivers_is_exempt_if_either_has_taken_it_over():
+    cluster = QuotaCluster(max_streams=1)
+    service, _ = cluster._nodes[1]
+    for _ in range(2):
+        state = await cluster.submit_request(0)
+        cluster.clients[state].close()
+        service.states[state.record.request_id] = state
+        service.orphaned_ids.add(state.record.request_id)
+        cluster.advance_time(0)
+    with pytest.raises(OverloadedError):
+        await cluster.submit_request(0)

@@ -223,7 +223,7 @@ class GenerationRoutes:
         self, request: web.Request, request_id: str, owner: str, last_event_id: int | None
     ) -> RequestState:
         digest = request.headers.get(DIGEST_HEADER)
-        return await _shield_call(self._service.resume_request(request_id, owner, last_event_id, digest))
+        return await _shield_call(self._quotas.resume_request(request_id, owner, last_event_id, digest))
 
     async def _create_stream_format(
         self, state: RequestState, last_event_id: int | None, starting_after: int = -1

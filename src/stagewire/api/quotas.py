@@ -29,6 +29,7 @@ from stagewire.entry.service import EntryService
 from stagewire.transport.interface import Clock, NodeId
 
 _MINUTE_S = 60.0
+_TAKEOVER_REPORT_DELAY_S = 0.01  # The resumes after the loss of an entry node share one report.
 
 
 class UsageReport(msgspec.Struct, frozen=True):
@@ -88,6 +89,7 @@ class Quotas:
         self._charges: dict[str, _Charge] = {}  # By request id, for names that have a limit.
         self._client_counts: Counter[str] = Counter()  # By request id.
         self._abandoned_ids: list[str] = []  # For the next report.
+        self._is_report_scheduled = False
         self._charged_token_counts: Counter[str] = Counter()
         self._peer_reports: dict[NodeId, UsageReport] = {}  # Their charges are already in the buckets.
         self._end_times: dict[str, float] = {}  # By request id, for `UsageReport.ended_ids`.
@@ -119,6 +121,8 @@ class Quotas:
             state = await self._service.submit_request(record, is_idempotent=is_idempotent, check_quota=check_quota)
             if is_new:
                 self._abandon_oldest(record)
+            else:
+                self._report_takeover(state)
             return state
         finally:
             if (charge := self._charges.get(record.request_id)) and charge.state is None:
@@ -128,6 +132,29 @@ class Quotas:
                     del self._charges[record.request_id]
                 if state is None or record.request_id not in self._client_counts:
                     self._topic.send_report()
+
+    async def resume_request(
+        self, request_id: str, owner: str, last_event_id: int | None, digest: str | None
+    ) -> RequestState:
+        """As `EntryService.resume_request`. No limit refuses it."""
+        state = await self._service.resume_request(request_id, owner, last_event_id, digest)
+        self._report_takeover(state)
+        return state
+
+    def _report_takeover(self, state: RequestState) -> None:
+        """The previous driver stops counting the request before this node's periodic report would."""
+
+        def send_report() -> None:
+            self._is_report_scheduled = False
+            self._topic.send_report()
+
+        if (
+            state.outcome is None
+            and self._get_policy(state.record.key_name).has_limit
+            and not self._is_report_scheduled
+        ):
+            self._is_report_scheduled = True
+            self._clock.call_later(_TAKEOVER_REPORT_DELAY_S, send_report)
 
     def _admit_request(self, record: RequestRecord) -> None:
         name, policy = record.key_name, self._get_policy(record.key_name)
@@ -158,10 +185,10 @@ class Quotas:
         stream_ids.update(*(report.stream_ids.get(name, ()) for report in self._peer_reports.values()))
         excluded_ids = self._collect_ended_ids() | {record.request_id}
         tables = [*(report.detached_requests for report in self._peer_reports.values()), self._list_detached_requests()]
+        items = (item for table in tables for item in table.get(name, ()))
         detached = {
             item.request_id: item
-            for table in tables
-            for item in table.get(name, ())
+            for item in sorted(items, key=lambda item: item.is_exempt)  # Of two drivers, one may have taken it over.
             if item.request_id not in stream_ids and item.request_id not in excluded_ids
         }
         return len(stream_ids - excluded_ids), list(detached.values())
