@@ -1,8 +1,8 @@
 # Ordinary grammars waited for expensive replays
 
 - **Found by:** An independent tester (a model).
-- **Symptom:** From the code: after the loss of a last stage, a stream with a small schema resumes only after every
-  earlier replay.
+- **Symptom:** After the loss of a last stage, a stream with a small schema waited 8.1 s for four expensive ones. It now
+  waits 2.2 s (one run each, on a loaded machine).
 - **Cause:** Replays ran to their end on one thread, also after a cancellation.
 - **Fix:** A replay queues again after 50 ms of CPU time, and a cancellation ends it there.
 - **Test:** `test_replay_does_not_wait_for_a_long_one_which_ends_when_it_is_cancelled`
