@@ -113,6 +113,39 @@ async def test_version_2_log_does_not_rely_on_the_tombstones_of_expiries(tmp_pat
         assert copy.is_dormant
 
 
+@pytest.mark.parametrize("version", [1, 2])
+async def test_downtime_counts_after_a_crash_that_follows_the_migration(tmp_path, monkeypatch, version):
+    if version == 1:
+        with closing(sqlite3.connect(tmp_path / DATABASE_NAME)) as connection:
+            connection.executescript((Path(__file__).parent / "request_log_v1.sql").read_text())
+    else:
+        await create_version_2_log(tmp_path)
+    run_transaction = SqliteDisk.run_transaction
+
+    async def crash_after_commit(self, function, *, durable, **options):
+        result = await run_transaction(self, function, durable=durable, **options)
+        if durable:
+            raise InterruptedError
+        return result
+
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(SqliteDisk, "run_transaction", crash_after_commit)
+        async with open_log(tmp_path, unix_time=UNIX_TIME + 100):
+            pass
+    async with open_log(tmp_path, unix_time=UNIX_TIME + 101) as log:
+        (copy,) = (await log.read_copies(["finished", "unfinished"], 2**20)).copies
+        assert copy.is_dormant
+
+
+@pytest.mark.xfail(strict=True, reason="an answer that expired on version 2 stores returns with one that was down")
+async def test_version_2_log_expires_an_answer_during_a_short_downtime(tmp_path):
+    async with open_log(tmp_path) as log:
+        await log.write_copies([create_copy("finished", outcome=COMPLETED, age_s=50.0)])
+    await create_version_2_log(tmp_path)
+    async with open_log(tmp_path, unix_time=UNIX_TIME + 20) as log:
+        assert not (await log.read_copies(["finished"], 2**20)).copies
+
+
 async def test_version_2_log_is_readable_if_its_migration_cannot_be_written(tmp_path, monkeypatch):
     await create_version_2_log(tmp_path)
     run_transaction = SqliteDisk.run_transaction

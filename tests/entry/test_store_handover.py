@@ -186,3 +186,38 @@ def test_drain_commands_of_all_stores_end_once_their_requests_have_expired():
         for entry in cluster.entries:
             entry.drain(is_command=True)
         cluster.wait_until(lambda: not cluster.entries, 6)
+
+
+@pytest.mark.extended
+def test_new_stores_do_not_deny_a_request_that_drains_left_on_one_silent_store():
+    with EntryCluster().start() as cluster:
+        (request_id,), (*drained, last) = cluster.complete_requests(1), cluster.entries
+        for entry in drained:
+            entry.drain(is_command=True)
+            cluster.wait_until(lambda entry=entry: not entry.process.is_alive, 5)
+        last.process.kill()
+        entries = [cluster.start_entry(host=entry.host) for entry in drained]
+        cluster.world.run_for(MEMBER_DEATH_S)
+        with pytest.raises(UnavailableError):
+            cluster.find_request(entries[0], request_id)
+
+
+def test_two_stores_that_drain_together_are_not_lost():
+    with EntryCluster().start() as cluster:
+        (request_id,), (*drained, last) = cluster.complete_requests(1), cluster.entries
+        for entry in drained:
+            entry.drain(is_command=True)
+        cluster.world.run_for(2)
+        cluster.verify_request(last, request_id)
+        assert cluster.entries == [last] and not last.node.service.actor.stores.list_lost_stores()
+
+
+@pytest.mark.extended
+def test_drain_commands_of_all_stores_let_a_request_without_a_client_finish():
+    with EntryCluster(retention_s=3).start() as cluster:
+        cluster.accept_request(cluster.entries[0], "request", max_tokens=200)
+        for entry in cluster.entries:
+            entry.drain(is_command=True)
+            cluster.world.run_for(0.2)
+        cluster.wait_until(lambda: not cluster.entries, 15)
+        assert [event["status"] for event in cluster.world.get_events("request_finished")] == ["completed"]

@@ -77,13 +77,9 @@ class EntryDrain:
             )
 
     def _leave_roster(self) -> None:
-        """The store is lost and not retired if only one other store may have some request, which prevents a 404.
-
-        That store may also be an unsynced one, if this store has lost the request with an old disk.
-        """
-        has_quorum = len(self._actor.repairer.find_replica_stores()) >= QUORUM_SIZE
-        if has_quorum or self._is_permanent:
-            is_retired = has_quorum and not self._stores.list_unsynced_stores(includes_stale=False)
+        """The store is lost and not retired if an unsynced store may have a request that it lost with an old disk."""
+        if self._is_permanent or len(self._actor.repairer.find_replica_stores()) >= QUORUM_SIZE:
+            is_retired = not self._stores.list_unsynced_stores(includes_stale=False)
             self._stores.roster.set_state(
                 self._actor.log.store_id, StoreState.RETIRED if is_retired else StoreState.LOST
             )
@@ -109,7 +105,12 @@ class EntryDrain:
         return bool(self._stores.list_writable_stores()) and not self._actor.repairer.find_replica_stores()
 
     def _describe_delay(self) -> str | None:
-        return self._describe_missing_copies() or self._describe_pending_work()
+        if reason := self._describe_missing_copies() or self._describe_pending_work():
+            return reason
+        remaining_count = sum(not peer.status.is_draining for peer in self._stores.responsive_peers.values())
+        if remaining_count < QUORUM_SIZE and self._actor.replica_table.replicas:
+            return "the last entry node needs it to record the outcomes of unfinished requests"
+        return None
 
     def _describe_missing_copies(self) -> str | None:
         if self._is_obsolete or self._actor.repairer.is_log_dispensable():

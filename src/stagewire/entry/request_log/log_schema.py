@@ -35,6 +35,7 @@ _MIGRATIONS = (
     (),  # Version 3 appends a ballot, a proposal and a conflict flag to `output`.
 )
 FORMAT_VERSION = len(_MIGRATIONS)
+TABLES_VERSION = max(version for version, statements in enumerate(_MIGRATIONS, 1) if statements)
 
 
 def read_version(connection: sqlite3.Connection) -> int:
@@ -48,16 +49,14 @@ def read_version(connection: sqlite3.Connection) -> int:
     return version
 
 
-def migrate_schema(connection: sqlite3.Connection, version: int, metadata: dict[str, bytes]) -> None:
-    for statements in _MIGRATIONS[version:]:
+def migrate_schema(
+    connection: sqlite3.Connection, version: int, metadata: dict[str, bytes], target_version: int = FORMAT_VERSION
+) -> None:
+    for statements in _MIGRATIONS[version:target_version]:
         for statement in statements:
             connection.execute(statement)
-    connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+    connection.execute(f"PRAGMA user_version = {target_version}")
     write_metadata(connection, metadata)
-
-
-def has_current_tables(version: int) -> bool:
-    return not any(_MIGRATIONS[version:])
 
 
 def check_columns(connection: sqlite3.Connection) -> None:

@@ -179,7 +179,11 @@ class Repairer:
         silent_stores = self._list_silent_stores()
         self._repaired_stores.intersection_update(silent_stores)
         unrepaired_stores = [store_id for store_id in silent_stores if store_id not in self._repaired_stores]
-        if len(unrepaired_stores) == 1 and self._is_repair_complete(unrepaired_stores[0]):
+        if (
+            len(unrepaired_stores) == 1
+            and not self._stores.may_have_last_copies(unrepaired_stores[0])
+            and self._is_repair_complete(unrepaired_stores[0])
+        ):
             self._repaired_stores.update(unrepaired_stores)
         for store_id in silent_stores:
             if store_id in self._repaired_stores:

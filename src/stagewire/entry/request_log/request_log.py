@@ -88,11 +88,14 @@ class RequestLog:
     async def _load_store(self) -> None:
         version = await self._read(log_schema.read_version)
         self.is_new = version == 0
-        if log_schema.has_current_tables(version):
-            self._format_version = version  # The first write updates it, so a full disk does not prevent the start.
-        else:
+        if self.is_new:
             new_id = msgspec.msgpack.encode(f"{self._environment.random.getrandbits(64):016x}")
-            await self._write(log_schema.migrate_schema, version, {"store_id": new_id} if self.is_new else {})
+            await self._write(log_schema.migrate_schema, version, {"store_id": new_id})
+        else:
+            if version < log_schema.TABLES_VERSION:
+                await self._write(log_schema.migrate_schema, version, {}, log_schema.TABLES_VERSION)
+            # The first write updates it together with the clock, so a full disk does not prevent the start.
+            self._format_version = max(version, log_schema.TABLES_VERSION)
         await self._read(log_schema.check_columns)
         self._initial_metadata = await self._read(log_schema.read_metadata)
         last_change_number = await self._read(queries.read_last_change_number)
@@ -399,9 +402,7 @@ class RequestLog:
         ]
 
     async def _write_metadata(self, values: dict[str, object]) -> None:
-        await self._write(
-            log_schema.write_metadata, {key: msgspec.msgpack.encode(value) for key, value in values.items()}
-        )
+        await self._write(log_schema.write_metadata, _encode_values(values))
 
     def _allocate_change_numbers(self, count: int) -> int:
         """Return the number before the allocated ones. The caller must start its transaction without yielding."""
@@ -425,10 +426,11 @@ class RequestLog:
         self, function: Callable[..., T], *arguments: Any, durable: bool = True, reserve_fraction: float = 0.0
     ) -> T:
         version = self._format_version
+        metadata = _encode_values(self._get_clock_metadata()) if version < log_schema.FORMAT_VERSION else {}
 
         def run_function(connection: sqlite3.Connection) -> T:
             if version < log_schema.FORMAT_VERSION:
-                log_schema.migrate_schema(connection, version, {})
+                log_schema.migrate_schema(connection, version, metadata)
             return function(connection, *arguments)
 
         with self._track_write():
@@ -456,6 +458,10 @@ class RequestLog:
         self.is_writable = False
         self._may_have_dropped_pages = True
         self._has_corrupt_index |= isinstance(error, CorruptionError)
+
+
+def _encode_values(values: dict[str, object]) -> dict[str, bytes]:
+    return {key: msgspec.msgpack.encode(value) for key, value in values.items()}
 
 
 def _bind_arguments(function: Callable[..., T], arguments: tuple[Any, ...]) -> Callable[[sqlite3.Connection], T]:

@@ -54,6 +54,7 @@ class StoreDirectory:
         self.stale_since: dict[StoreId, float] = {}  # This store may have missed their changes before that time.
         self.outlived_stores: set[StoreId] = set()  # From the peers whose feeds this run has read to the end.
         self.saved_outlived_stores: set[StoreId] = set()  # From the previous run. They have not answered since.
+        self.replicated_stores: set[StoreId] = set()  # See `record_replication`.
         self.sites: dict[StoreId, str] = {}
         self.has_moved = False  # This store has run at another address.
         self.started_at = membership.environment.clock.get_unix_time()
@@ -173,6 +174,17 @@ class StoreDirectory:
         if len(store_ids) < QUORUM_SIZE or all(set(store_ids).isdisjoint(holders) for holders in self._log.holder_sets):
             return []
         return [self.addresses.get(store_id, store_id) for store_id in store_ids if not self._is_replaced(store_id)]
+
+    def record_replication(self, peer: Peer) -> None:
+        """Note that each request of `peer` has had a second copy, or that its store was created while this one ran."""
+        status, uptime_s = peer.status, self._clock.now() - self.monotonic_started_at
+        is_later_store = status.saved_outlived_stores is None and status.uptime_s < uptime_s
+        if is_later_store or len(status.replicated_on) >= QUORUM_SIZE:
+            self.replicated_stores.add(peer.store_id)
+
+    def may_have_last_copies(self, store_id: StoreId) -> bool:
+        """Return whether drains before this run may have left requests on that store alone."""
+        return store_id not in self.replicated_stores and not self._is_replaced(store_id)
 
     def have_all_answered(self, answering_stores: StoreSet) -> bool:
         """Return whether every other active store is in `answering_stores`, or was replaced."""

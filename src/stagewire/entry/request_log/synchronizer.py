@@ -119,6 +119,7 @@ class Synchronizer:
                 del table[store_id]
         stores.outlived_stores.intersection_update(stores.roster.active_stores)
         stores.saved_outlived_stores.intersection_update(stores.roster.active_stores)
+        stores.replicated_stores.intersection_update(retained_stores)
         stores.sites = {key: site for key, site in stores.sites.items() if key in stores.roster.versions}
         values = {
             "roster": dict(stores.roster.versions),
@@ -272,6 +273,7 @@ class Synchronizer:
                 stores.addresses[peer.store_id] = record.address
             self._actor.send(peer.address, SyncNotice())
         stores.last_reply_times[peer.store_id] = clock.now()
+        stores.record_replication(peer)
         stores.outlived_stores.discard(peer.store_id)
         stores.saved_outlived_stores.discard(peer.store_id)
         self._merge_roster(reply.roster)

@@ -167,7 +167,7 @@ class FaultInjector:
         return lambda: [undo() for undo in undo_functions]
 
     def _inject_drain_command(self, target: EntryMachine) -> Undo | None:
-        """The operator discards the disk once `stagewire drain` has returned."""
+        """The operator discards the disk once `stagewire drain` has succeeded."""
         if target.process.is_paused or any(entry.is_draining for entry in self._cluster.entries):
             return None
         target.drain(is_command=True)
@@ -404,7 +404,10 @@ class FaultInjector:
                 self._cluster.start_stage(target.stage_index, target.pipeline, host=host, site=target.site)
             else:
                 target.disk.is_full, target.disk.failing_fsync_count = False, 0  # Either makes a start fail.
-                entry = self._cluster.start_entry(disk or target.disk, host=host, site=target.site)
+                if is_interrupted := target.disk in self._discarded_disks and not target.has_drained:
+                    self._discarded_disks.remove(target.disk)
+                next_disk = target.disk if disk is None or is_interrupted else disk
+                entry = self._cluster.start_entry(next_disk, host=host, site=target.site)
                 entry.process.clock.unix_offset_s += clock_offset_s
 
         return start_replacement

@@ -25,6 +25,7 @@ class _Machine(Generic[N]):
     site: str
     is_started: bool = False
     is_draining: bool = False
+    has_drained: bool = False
 
     @property
     def host(self) -> str:
@@ -49,6 +50,7 @@ class _Machine(Generic[N]):
         if is_command:
             await self.node.prepare_drain(lambda reason: None)
         await self.node.drain()
+        self.has_drained = True
         self.process.write_event("node_stopped")
         self.process.kill()
 
