@@ -17,3 +17,6 @@
   id could be theirs, so it gets 503 for 7 days (`test_unknown_id_is_denied_after_two_stores_were_replaced_at_new_addresses`).
   A refused connection is no proof of an exit, because a firewall also sends it. Prompts with an `Idempotency-Key` are
   accepted without delay meanwhile, as checked on real processes.
+- **Still open, resumes:** A tester (a model) found that a resume without `X-Request-Digest` is 503 for the same 7 days, if
+  one body can give two prompts or models. The client's tokens could come from those two stores, and nothing else in its
+  request tells (`test_prompt_with_a_date_resumes_without_a_digest_after_two_stores_were_replaced`).

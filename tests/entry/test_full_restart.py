@@ -1,6 +1,7 @@
 """Stores that had continued without two dead ones continue after they restart together."""
 
 import pytest
+from msgspec.structs import replace
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from tests.support.entry import MEMBER_DEATH_S, EntryCluster
@@ -86,3 +87,17 @@ def test_unknown_id_is_denied_after_two_stores_were_replaced_at_new_addresses():
         cluster.world.run_for(2 * MEMBER_DEATH_S)
         with pytest.raises(RequestNotFoundError):
             cluster.find_request(cluster.entries[0], "unknown")
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="after two stores died, a resume needs its digest")
+def test_prompt_with_a_date_resumes_without_a_digest_after_two_stores_were_replaced():
+    with EntryCluster().start() as cluster:
+        entry, *others = cluster.entries
+        for other in others:
+            other.process.kill()
+            cluster.start_entry()
+            cluster.world.run_for(MEMBER_DEATH_S)
+        service, record = entry.node.service, replace(cluster.create_record("request"), has_date=True)
+        state = entry.process.run_until_complete(service.submit_request(record, is_idempotent=True))
+        cluster.wait_until(lambda: state.texts)
+        assert entry.process.run_until_complete(service.resume_request("request", record.principal, 0)).texts

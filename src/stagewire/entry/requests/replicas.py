@@ -177,12 +177,12 @@ class ReplicaTable:
             if replica.driver_id == node_id:
                 replica.is_driver_lost = True
                 replica.silence_s = max(replica.silence_s, SILENT_DRIVER_TIMEOUT_S - LOST_DRIVER_TIMEOUT_S)
+
     def count_undriven_requests(self) -> int:
         return sum(
             replica.driver_id is None or replica.is_driver_lost or replica.silence_s > SILENT_DRIVER_TIMEOUT_S
             for replica in self.replicas.values()
         )
-
 
     def find_orphans(self, elapsed_s: float, advancing_models: set[str]) -> list[Replica]:
         """Advance the timers by `elapsed_s`, and return the requests that this node should take over."""
