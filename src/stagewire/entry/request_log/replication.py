@@ -195,7 +195,7 @@ class QuorumWrite:
         if reply is not None:
             self.acknowledging_stores.append(store_id)
             self.copy = replace(self.copy, recorded_on=merge_store_sets(self.copy.recorded_on, [store_id]))
-            if reply.superseding_copy is not None:
-                self.copy = merge_copies(self.copy, reply.superseding_copy)
+            if reply.superseding_copy is not None:  # In a tie, the stored record wins, and reveals a second acceptance.
+                self.copy = merge_copies(reply.superseding_copy, self.copy)
             self._context.handle_peer_copy(self.copy)
         self._has_changed.set()

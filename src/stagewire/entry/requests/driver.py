@@ -270,6 +270,8 @@ class Driver:
 
     def handle_copy(self, copy: RequestCopy) -> None:
         self._merge_stores(copy.holders, copy.recorded_on)
+        if copy.record != self._encoded_record:  # Another node has accepted the id too, and may skip the promises.
+            self.first_holders = ()
         if copy.outcome is not None:
             # After an expiry on another store, this node's client has still not received its answer.
             if copy.outcome.erasure_reason in (None, "deleted") or not self._has_local_client:
