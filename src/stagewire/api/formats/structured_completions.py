@@ -31,13 +31,21 @@ class StructuredCompletionFormat(CompletionFormat):
 
     def render_token(self, index: int, text: str) -> bytes:
         delta = self._parse_tokens(index + 1) or {"content": ""}
-        if index == 0:
+        role_frame = b""
+        if index == 0 and self._is_chat and self._state.record.sampling.top_logprobs is not None:
+            role_frame = self._render_role()  # OpenAI's Node SDK counts the logprobs of the first chunk twice.
+        elif index == 0:
             delta["role"] = "assistant"
         choice = {"index": 0, "logprobs": self._build_logprobs(range(index, index + 1)), "finish_reason": None}
         chunk = {**self._envelope, "choices": [choice | ({"delta": delta} if self._is_chat else {"text": text})]}
         if self._presentation.continuous_usage:
             chunk["usage"] = self._count_tokens(index + 1)
-        return b"id: %d\n%b" % (index, render_data_frame(chunk))
+        return b"%bid: %d\n%b" % (role_frame, index, render_data_frame(chunk))
+
+    def _render_role(self) -> bytes:
+        choice = {"index": 0, "logprobs": None, "finish_reason": None, "delta": {"role": "assistant"}}
+        usage = {"usage": self._count_tokens(0)} if self._presentation.continuous_usage else {}
+        return render_data_frame({**self._envelope, "choices": [choice], **usage})
 
     def build_result(self) -> dict[str, Any]:
         self._build_final_delta()
