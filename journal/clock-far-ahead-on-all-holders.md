@@ -12,6 +12,8 @@
 - **Cost:** After a real stop of the whole cluster, answers stay for the rest of their retention period, and each holder
   looks each of them up once. While a holder is missing, they are 503 instead of 404, and a drain waits. Backups of all
   holders restore their answers at any age.
+- **Wrong guesses:** The feeds first listed these rows, and the pass ignored their backlog. With 30,000 rows on saturated
+  cores, the nodes were then unhealthy for over 40 s. Now they are healthy after 7 s, and confirm about 180 rows a second.
 - **Still open:** Beyond 7 days, a holder that is gone may have passed the request to stores that deleted it. Its answer
   is kept but 503 (`test_answer_with_a_replaced_holder_survives`). The run that migrates format 1 or 2 still trusts the
   wall clock, as those releases did.

@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
-from tests.support.entry import MEMBER_DEATH_S, UNIX_TIME, EntryCluster
+from stagewire.entry.records import Outcome
+from tests.support.entry import MEMBER_DEATH_S, UNIX_TIME, EntryCluster, create_copy, open_log
 
 DAY_S = 24 * 3600
 YEAR_S = 365 * DAY_S
@@ -93,6 +94,13 @@ def test_retry_directly_after_the_boot_returns_the_stored_outcome():
         record = replace(cluster.create_record("request", max_tokens=400), created_at=UNIX_TIME + YEAR_S)
         retry = entry.node.service.submit_request(record, is_idempotent=True)
         assert entry.process.run_until_complete(retry).status == "cancelled"
+
+
+async def test_feed_omits_a_dormant_outcome(tmp_path):
+    async with open_log(tmp_path) as log:
+        await log.write_copies([create_copy("answer", outcome=Outcome("completed", "length")), create_copy("prompt")])
+    async with open_log(tmp_path, unix_time=UNIX_TIME + DAY_S) as log:
+        assert (await log.list_changes("a", 0))[0] == '[["prompt","a,b",0]]'
 
 
 REPLACED_HOLDER = pytest.mark.xfail(

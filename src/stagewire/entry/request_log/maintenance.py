@@ -88,6 +88,8 @@ class Maintenance:
                     rows = [DormantRow()]
                     while rows := await log.list_dormant_outcomes(kind, rows[-1], MAX_REPAIR_COUNT):
                         await asyncio.gather(*map(self._resolve_dormant_outcome, rows))
+                        while self._context.stores.has_backlog:  # This node's health depends on the feeds.
+                            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
                 await log.check_dormant_outcomes()
 
     async def _resolve_dormant_outcome(self, row: DormantRow) -> None:

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import msgspec
 
 from stagewire.entry.request_log.copies import (
+    TOMBSTONE_PRECEDENCE,
     RequestCopy,
     StoreId,
     StoreSet,
@@ -153,23 +154,27 @@ def list_changes(
     extra_holder_sets: Sequence[StoreSet],
     after_change_number: int,
     row_limit: int,
+    dormancy_cutoff: float,
 ) -> tuple[str, int | None]:
     """Summarize those of the next `row_limit` rows that `holder` must hold, as `[[id, holders, precedence]]`.
 
-    It must also hold the rows with `extra_holder_sets`, which do not name it.
+    It must also hold the rows with `extra_holder_sets`, which do not name it. Dormant outcomes are omitted.
     Also return the last change number that was read, or None at the end of the feed.
     """
     summaries, row_count, last_change_number = connection.execute(
         "SELECT json_group_array(json_array("
         "request_id, iif(instr(holders, :holder), holders, holders || ',' || :holder), precedence)) "
-        "FILTER (WHERE instr(holders, :holder) OR holders IN (SELECT value FROM json_each(:extra_holder_sets))), "
-        "count(*), max(change_number) FROM (SELECT change_number, request_id, holders, precedence FROM requests "
+        "FILTER (WHERE (instr(holders, :holder) OR holders IN (SELECT value FROM json_each(:extra_holder_sets))) "
+        f"AND NOT coalesce(finished_at < :dormancy_cutoff AND precedence < {TOMBSTONE_PRECEDENCE}, FALSE)), "
+        "count(*), max(change_number) FROM "
+        "(SELECT change_number, request_id, holders, precedence, finished_at FROM requests "
         "WHERE change_number > :after_change_number ORDER BY change_number LIMIT :row_limit)",
         {
             "holder": holder,
             "extra_holder_sets": msgspec.json.encode([",".join(holders) for holders in extra_holder_sets]).decode(),
             "after_change_number": after_change_number,
             "row_limit": row_limit,
+            "dormancy_cutoff": dormancy_cutoff,
         },
     ).fetchone()
     return summaries, last_change_number if row_count == row_limit else None

@@ -288,7 +288,12 @@ class RequestLog:
             return "[]", end, False
         extra_holder_sets = [holders for holders, added in self._unwritten_holders.items() if holder in added]
         summaries, change_number = await self._read(
-            queries.list_changes, holder, extra_holder_sets, after_change_number, PAGE_ROW_COUNT
+            queries.list_changes,
+            holder,
+            extra_holder_sets,
+            after_change_number,
+            PAGE_ROW_COUNT,
+            self._policy.dormancy_cutoff,
         )
         if change_number is None:
             return summaries, end, False
