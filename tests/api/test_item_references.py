@@ -63,7 +63,8 @@ async def test_unavailable_item_is_refused_with_the_remedy(cause):
             await api.session.delete(f"/v1/responses/{response_id}")
         headers = {"Authorization": f"Bearer {OTHER_API_KEY}"} if cause == "another key" else None
         status, body = await post_input(api, [QUESTION, create_reference(item_id), FOLLOW_UP], headers)
-    assert (status, body["error"]["code"], body["error"]["param"]) == (400, "item_not_found", "input")
+    expected = (503, "item_not_finished") if cause == "unfinished" else (400, "item_not_found")
+    assert (status, body["error"]["code"], body["error"]["param"]) == (*expected, "input")
     assert item_id in body["error"]["message"] and "store: false" in body["error"]["message"]
 
 

@@ -21,6 +21,12 @@ async def test_generation_survives_more_losses_than_there_are_entry_nodes():
     assert len({request.headers["Idempotency-Key"] for request in entries.requests}) == 1
 
 
+@pytest.mark.parametrize("status", [502, 504])
+async def test_generation_survives_the_loss_of_an_entry_node_behind_a_gateway(status):
+    async with serve_scripts(status, 503, [b"answer"], entry_count=1) as entries:
+        assert await generate_answer(entries.urls) == b"answer"
+
+
 async def test_interrupted_generation_ends_at_the_resume_timeout():
     async with serve_scripts(["reset"], *[503] * 100) as entries:
         with pytest.raises(UnreachableError, match="no entry node resumed"):

@@ -16,6 +16,7 @@ from stagewire.api.field_types import (
 from stagewire.api.fields import RequestFields
 from stagewire.model.chat import ChatMessage, Conversation, JsonObject, Tool, ToolCall, ToolChoice
 
+REFERENCE_REMEDY = "Send the item itself. The Vercel AI SDK does so with `providerOptions: {openai: {store: false}}`."
 _NO_PARAMETERS = {"type": "object", "properties": {}, "additionalProperties": False}
 
 
@@ -44,8 +45,7 @@ def read_response_schema(fields: RequestFields) -> JsonObject | None:
 
 
 def create_reference_error(reason: str, code: str = "invalid_value") -> InvalidRequestError:
-    remedy = "Send the item itself. The Vercel AI SDK does so with `providerOptions: {openai: {store: false}}`."
-    return InvalidRequestError("input", f"{reason} {remedy}", code)
+    return InvalidRequestError("input", f"{reason} {REFERENCE_REMEDY}", code)
 
 
 def _convert_items(items: list[InputItem]) -> list[ChatMessage]:

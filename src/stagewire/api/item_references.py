@@ -1,14 +1,14 @@
 """Replaces each `item_reference` in a Responses request by the output item of a stored response."""
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor
 
 import msgspec
 
 from stagewire.api.body_reader import MAX_BODY_BYTES
-from stagewire.api.conversation import create_reference_error
+from stagewire.api.conversation import REFERENCE_REMEDY, create_reference_error
+from stagewire.api.errors import RETRY_HEADERS, ApiError
 from stagewire.api.field_types import InputItem
 from stagewire.api.fields import RequestFields
 from stagewire.api.formats.responses import find_response_id
@@ -30,11 +30,14 @@ async def resolve_references(body: bytes, find_request: FindRequest, executor: E
     fields, item_ids = await loop.run_in_executor(executor, _read_references, body)
     if not item_ids:
         return body
-    response_ids = sorted(set(filter(None, map(find_response_id, item_ids.values()))))
+    references = {find_response_id(item_id): item_id for item_id in item_ids.values()}
+    response_ids = sorted(filter(None, references))
     items: dict[str | None, InputItem] = {}
     for start in range(0, len(response_ids), _MAX_CONCURRENT_LOOKUPS):
         batch = response_ids[start : start + _MAX_CONCURRENT_LOOKUPS]
-        outputs = await asyncio.gather(*(_fetch_output(find_request, response_id) for response_id in batch))
+        outputs = await asyncio.gather(
+            *(_fetch_output(find_request, response_id, references[response_id]) for response_id in batch)
+        )
         items |= {item.id: item for output in outputs for item in output}
     return await loop.run_in_executor(executor, _insert_items, fields, item_ids, items, len(body))
 
@@ -49,11 +52,16 @@ def _read_references(body: bytes) -> tuple[RequestFields, dict[int, str]]:
     return fields, item_ids
 
 
-async def _fetch_output(find_request: FindRequest, response_id: str) -> list[InputItem]:
-    """A response that is absent or unfinished has no items."""
-    with contextlib.suppress(RequestNotFoundError):
-        return msgspec.convert(create_format(await find_request(response_id)).build_result()["output"], list[InputItem])
-    return []
+async def _fetch_output(find_request: FindRequest, response_id: str, item_id: str) -> list[InputItem]:
+    """An absent response has no items. A stream can end before its outcome has reached the other entry nodes."""
+    try:
+        state = await find_request(response_id)
+    except RequestNotFoundError:
+        return []
+    if state.outcome is None:
+        message = f"`input` refers to {item_id[:64]!r}, whose response has not finished yet. {REFERENCE_REMEDY}"
+        raise ApiError(503, "item_not_finished", message, parameter="input", headers=RETRY_HEADERS)
+    return msgspec.convert(create_format(state).build_result()["output"], list[InputItem])
 
 
 def _insert_items(

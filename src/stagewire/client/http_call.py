@@ -15,6 +15,8 @@ from stagewire.client.errors import StatusError, UnreachableError
 from stagewire.client.liveness import renew_timeout
 from stagewire.client.retry import RetrySchedule
 
+_GATEWAY_STATUSES = (502, 504)  # A load balancer has lost the entry node, which may have accepted the request.
+
 
 class HttpCall:
     def __init__(
@@ -76,6 +78,7 @@ class HttpCall:
         if self._method == "DELETE" and ERASED_HEADER in error.headers and may_have_effect:
             return _create_deletion_response(self._route)
         self._has_server_error |= error.is_retryable
+        self._is_interrupted |= error.status in _GATEWAY_STATUSES
         raise error
 
     async def _observe_request(
