@@ -11,3 +11,5 @@
 - **Cost:** A request that ends a different stage each time can end three processes of every stage before the last one.
 - **What remains:** Four losses of one stage at one position fail the request (xfail in the first test). An entry node
   observes the same events as for a fatal request, and a higher limit would let that one end more processes.
+  In that test, each loss falls into the lost stage's pass over the request's last chunk, so exact positions from the
+  surviving stages would not clear it either. A stage that [only paused](uncounted-crashes.md) does not count.

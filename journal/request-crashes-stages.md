@@ -18,3 +18,7 @@
   pipelines, and after three, one of four. Each rule also stalled an ordinary prompt that had lost the other pipelines
   (`test_prompt_that_lost_all_other_pipelines_at_one_position_runs_on_the_last`), because the entry node observes the same
   events in both cases. With two pipelines, the retry that ends the last one is every request's first failover.
+- **Why no rule has both:** A SIGKILL for lack of memory, which a request can cause, and an operator's SIGKILL give every
+  other node the same messages. With P pipelines, a request that has lost P - 1 must run on the last within 30 s if it is
+  innocent, and must not if it is fatal. Likewise, any limit of K crashes fails an innocent request after K such losses. The
+  [order of retries](crash-retries-starve-others.md) limits the harm to other requests.

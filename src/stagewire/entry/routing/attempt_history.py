@@ -10,6 +10,7 @@ from stagewire.entry.checkpoint import AttemptSummary
 from stagewire.membership import Membership
 from stagewire.membership.records import MemberStatus
 from stagewire.pipeline.messages import Location, PositionRange, intersect_ranges
+from stagewire.transport.interface import NodeId
 
 ISOLATION_CRASH_COUNT = 2  # From then on, the request never runs beside another that has as many.
 MAX_CRASH_COUNT = 4  # Of one stage index.
@@ -42,7 +43,8 @@ class AttemptHistory:
     crashes: RecurringFault = field(default_factory=RecurringFault)
     losses: list[PipelineLoss] = field(default_factory=list)  # These may yet prove to be crashes.
     crashed_pipelines: set[int] = field(default_factory=set)
-    crashed_stages: list[int] = field(default_factory=list)  # The stage indexes of `crashes` since a takeover.
+    crashed_stages: dict[NodeId, int] = field(default_factory=dict)  # The stage indexes of `crashes` since a takeover.
+    is_deferred: bool = False  # An outage has just ended, and requests with fewer `crashes` run first.
 
     @classmethod
     def from_summary(cls, summary: AttemptSummary | None, token_count: int) -> Self:
@@ -58,7 +60,7 @@ class AttemptHistory:
     @property
     def stage_crash_count(self) -> int:
         """The most `crashes` that one stage index may have had."""
-        indexes = self.crashed_stages
+        indexes = list(self.crashed_stages.values())
         return self.crashes.fault_count - len(indexes) + max(map(indexes.count, indexes), default=0)
 
     @property
@@ -79,6 +81,12 @@ class AttemptHistory:
 
     def confirm_crashes(self, membership: Membership, now: float) -> None:
         """A request ends one process. If no member or several have gone, the cause was a link, a site or a host."""
+        for node_id in list(self.crashed_stages):
+            if (record := membership.get_member(node_id)) and record.status is MemberStatus.ALIVE:
+                del self.crashed_stages[
+                    node_id
+                ]  # A restarted process has another id, so this one was only unreachable.
+                self.crashes = self.crashes._replace(fault_count=self.crashes.fault_count - 1)
         while self.losses and now - self.losses[0].lost_at >= CRASH_DETECTION_TIME_S:
             loss = self.losses.pop(0)
             statuses = [
@@ -87,9 +95,9 @@ class AttemptHistory:
             indexes = [
                 index for index, item in enumerate(statuses) if item in (MemberStatus.SUSPECT, MemberStatus.DEAD)
             ]
-            if len(indexes) == 1:
+            if len(indexes) == 1 and (node_id := loss.location[indexes[0]]) not in self.crashed_stages:
                 self.crashes = self.crashes.add_fault(loss.positions)
                 if self.crashes.fault_count == 1:  # The earlier ones were at another position.
                     self.crashed_stages.clear()
-                self.crashed_stages.extend(indexes)
+                self.crashed_stages[node_id] = indexes[0]
                 self.crashed_pipelines.add(loss.pipeline)

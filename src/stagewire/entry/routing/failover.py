@@ -16,6 +16,19 @@ HEDGE_BURST = 3  # For each stream: its pipeline and both standbys can fail toge
 HEDGES_PER_TOKEN = 1 / 200  # A hedge that fails costs a few tokens' work, so hedges add at most 2%.
 OVERDUE_TOKEN_FACTOR = 3 / 2  # Of the token time without prefill.
 MIN_EVIDENCE_S = 1.0  # For which a pipeline is much slower before a move, to outlast noise.
+MIN_DEFERRAL_S = 0.5  # For each rank, in which the other entry nodes open their attempts.
+MAX_DEFERRAL_S = 2.0  # For each rank, while those attempts have no token.
+
+
+def _must_defer_attempt(stream: Stream, view: PipelineView, now: float) -> bool:
+    """After an outage, requests start in the order of their crashes, so that most get a token before the next one.
+
+    At an equal count a stream precedes a prompt, because the stages have already computed earlier positions of it.
+    """
+    if not (crash_count := stream.history.stage_crash_count):
+        return False
+    rank = 2 * crash_count - 1 - stream.is_replay
+    return now - view.ready_since < rank * (MAX_DEFERRAL_S if view.status.prefills else MIN_DEFERRAL_S)
 
 
 class FailoverPolicy:
@@ -32,7 +45,11 @@ class FailoverPolicy:
             self._table.promote_attempt(stream.hedge)
             return
         views = [] if stream.history.is_suspended else self._router.list_alternatives(stream)
-        view = target if target in views else self._router.choose_pipeline(stream, views, self._clock.now())
+        now = self._clock.now()
+        stream.history.is_deferred = bool(views) and all(_must_defer_attempt(stream, view, now) for view in views)
+        if stream.history.is_deferred:
+            return
+        view = target if target in views else self._router.choose_pipeline(stream, views, now)
         if view is None:
             return
         if stream.is_encodable:

@@ -36,6 +36,7 @@ class PipelineView:
     attempt_ids: dict[str, None] = field(default_factory=dict)  # Of this entry node.
     unreported: list[UnreportedAttempt] = field(default_factory=list)
     attempts_since: float = 0.0  # When `attempt_ids` last became non-empty.
+    ready_since: float = -math.inf
     standby_counter: int = 0
     stream_limit: int | None = None  # As admission computed it for the current costs.
     backlog_count: int = 0  # The positions of `status.prefills`.
@@ -123,6 +124,7 @@ class PipelineView:
                 self.record_attempt(attempt)
         if is_new:
             self.progress_at, self.is_late, self._peak_silence_s, self._peak_at = now, False, 0.0, now
+            self.ready_since = now
         elif status.is_advancing:
             self.record_progress(now)
 

@@ -174,7 +174,7 @@ class Stream:
     @property
     def is_withheld(self) -> bool:
         """Whether it gets no attempt at present, even if a pipeline is usable."""
-        return self.is_parked or self.history.is_suspended
+        return self.is_parked or self.history.is_suspended or self.history.is_deferred
 
     @property
     def is_encodable(self) -> bool:
@@ -330,6 +330,8 @@ class Stream:
                 timer.wasted_s += min(elapsed_s, now - self.waiting_since)
             else:
                 self.history.attempt_s += min(elapsed_s, now - self.waiting_since)
+        elif not is_stalled and self.history.is_suspended:  # This bounds the retries after losses that are no crashes.
+            self.history.attempt_s += elapsed_s
         if timer.has_expired:
             cause = "advanced the request" if timer.wasted_s > timer.recorded_s else "had all of its stages available"
             self.fail(STAGE_UNAVAILABLE, f"no pipeline {cause} for {timer.timeout_s:g} s")
