@@ -10,5 +10,9 @@
 - **Cost:** Stage 0 stores each open attempt's tokens and log probabilities, and those of a lost entry node for 120 s.
 - **Rejected:** Pausing a stream whose tokens reach no other entry node. It would stall every stream whenever the other
   entry nodes are down.
-- **What remains:** If stage 0 is lost too, the tokens are generated again (the case `with_stage_0`, expected to fail).
-  The client has only their text and sends only their count.
+- **If stage 0 was lost too,** the wait was still 49 s. The last stage now keeps the tokens that it has sent, for 120 s after
+  an unfinished attempt, and is asked too. The wait is 1.2 s on real processes.
+- **What remains:** If the first and the last stage are both lost with the entry node, the tokens are generated again (the
+  case `with_both_ends`, expected to fail). That exceeds 30 s from 300 tokens of 0.1 s. The client has only their text and
+  sends only their count. The stages in between lack the log probabilities, and asking them would connect each entry node to
+  every stage. A pipeline that is lost as a whole leaves nobody to ask.

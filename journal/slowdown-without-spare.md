@@ -6,4 +6,7 @@
   factor.
 - **Fix:** With a spare, the slow stage is [replaced](slow-nodes.md), and that case takes 27 s. With another pipeline,
   the prompts move. With neither, only failing requests that advance would meet the time.
+- **Calculation:** In the test, 9 s of a prompt's prefill remain when one stage becomes 5 times slower. Every position
+  must pass that stage, which takes 45 s in any order. Admission for a factor F would have to refuse, on an idle cluster,
+  every prompt of over 30 / F seconds.
 - **Test:** `test_first_token_is_in_time_after_the_only_pipeline_slows_down`, expected to fail.

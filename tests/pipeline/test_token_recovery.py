@@ -8,18 +8,24 @@ from msgspec.structs import replace
 from stagewire.config import ComputeConfig
 from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.head.attempt import HeadAttempt
-from stagewire.pipeline.head.token_archive import TokenArchive
 from stagewire.pipeline.kv_cache.block_manager import RETENTION_S
 from stagewire.pipeline.messages import FindTokens, SequenceSpec, TokensFound, compute_input_digest, pack_token_ids
+from stagewire.pipeline.token_archive import TokenArchive
 from stagewire.testing.checks import RESUME_DEADLINE_S
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from tests.support.pipelines import start_streams
 
-LOST_STAGE_MARK = pytest.mark.xfail(strict=True, reason="without stage 0, the tokens are generated again")
+LOST_STAGE_INDEXES = {"with_stage_0": [0], "before_stage_0": [0], "with_both_ends": [0, 2]}
+LOST_STAGE_MARK = pytest.mark.xfail(
+    strict=True, reason="without the first and the last stage, the tokens are generated again"
+)
 
 
 @pytest.mark.extended
-@pytest.mark.parametrize("fault", ["killed", "powered_off", pytest.param("with_stage_0", marks=LOST_STAGE_MARK)])
+@pytest.mark.parametrize(
+    "fault",
+    ["killed", "powered_off", "with_stage_0", "before_stage_0", pytest.param("with_both_ends", marks=LOST_STAGE_MARK)],
+)
 def test_client_does_not_wait_for_the_tokens_that_it_has(fault):
     with SimulatedCluster(config=replace(SMALL_CONFIG, compute=ComputeConfig(delay_ms=100))).start() as cluster:
         (client,) = start_streams(cluster, 1, max_tokens=200)
@@ -27,9 +33,11 @@ def test_client_does_not_wait_for_the_tokens_that_it_has(fault):
         cluster.network.partition(other_hosts, [client.entry.host, *(stage.host for stage in cluster.stages)])
         cluster.wait_until(lambda: len(client.stream.texts) >= 180)
         client.entry.process.kill(silent=fault == "powered_off")
-        if fault == "with_stage_0":
-            cluster.find_holder(0, 0).process.kill()
-            cluster.start_stage(0, 0)
+        if fault == "before_stage_0":  # Stage 0 closes the sequence on the other stages first.
+            cluster.world.run_for(0.2)
+        for stage_index in LOST_STAGE_INDEXES.get(fault, ()):
+            cluster.find_holder(0, stage_index).process.kill()
+            cluster.start_stage(stage_index, 0)
         cluster.network.heal()
         token_count = len(client.stream.texts)
         cluster.wait_until(lambda: len(client.stream.texts) > token_count, RESUME_DEADLINE_S)

@@ -55,7 +55,8 @@ def can_admit_blocks(cost: PipelineCost, free_count: int, block_count: int) -> b
     A stage evicts copies for its own blocks. So half of its capacity stays free, unless a replay would be in time.
     """
     used_count = cost.kv_capacity - free_count + block_count
-    replay_count = MAX_TOKEN_WAIT_S / (BLOCK_POSITIONS * cost.predict_position_time())
+    position_time_s = cost.predict_position_time(context_count=block_count * BLOCK_POSITIONS / 2)
+    replay_count = MAX_TOKEN_WAIT_S / (BLOCK_POSITIONS * position_time_s)
     return free_count >= cost.kv_capacity or used_count <= min(
         max(cost.kv_capacity / 2, replay_count), cost.kv_capacity
     )

@@ -184,6 +184,7 @@ class StageActor(Actor):
             stage_messages.OpenSequence: self.worker.open_sequence,
             stage_messages.CloseSequence: self.worker.close_sequence,
             stage_messages.SetCopyTargets: table.set_copy_targets,
+            messages.FindTokens: table.find_tokens,
             stage_messages.FindBlocks: table.finder.answer_query,
             stage_messages.BlocksFound: table.finder.handle_answer,
             stage_messages.FetchBlocks: table.sender.answer_fetch,

@@ -9,7 +9,7 @@ from stagewire.actor import Actor, ActorAddress, ActorSystem
 from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.routing.admission import AdmissionController
+from stagewire.entry.routing.admission import AdmissionController, create_refusal
 from stagewire.entry.routing.attempts import CREDIT_TOKENS, AttemptTable
 from stagewire.entry.routing.detached import RECONNECT_TIME_S, abandon_oldest, schedule_detached
 from stagewire.entry.routing.failover import FailoverPolicy
@@ -92,7 +92,7 @@ class Dispatcher(Actor):
                 await reserve_pipeline(stream, self.router, self._admission, self._table, self._clock)
             was_admitted = stream.is_isolated or stream.history.is_suspended  # And its attempt has already failed.
             if stream.attempt is None and not was_admitted:
-                self._check_outage(record, entry_count)
+                self._check_outage(record, stream.block_count, entry_count)
             self._reserved_streams[record.request_id] = stream
         finally:
             self._clock.call_soon(self._finish_reservation, stream)
@@ -187,13 +187,17 @@ class Dispatcher(Actor):
         tokens, stream.early_tokens = stream.early_tokens, []
         self._handle_tokens(tokens)
 
-    def _check_outage(self, record: RequestRecord, entry_count: int) -> None:
+    def _check_outage(self, record: RequestRecord, block_count: int, entry_count: int) -> None:
         """The pipeline that returns may be the slowest, and may have lost every block."""
         paused = [stream for stream in self.streams if stream.detached_since is None]
         position_count = entry_count * sum(stream.position_count for stream in paused) + len(record.prompt_ids)
         cost, stream_count = self._outage_costs.get_worst_cost(), entry_count * len(paused) + 1
         paused_s, token_s = position_count * cost.position_s, stream_count * cost.token_s
         self._admission.check_paused_request(record, paused_s, token_s, len(paused))
+        if not self._outage_costs.has_blocks(entry_count * sum(stream.block_count for stream in paused), block_count):
+            raise create_refusal(
+                f"no pipeline is ready, and the waiting requests leave no {block_count} free KV blocks"
+            )
 
     def _get_view(self, head: ActorAddress, pipeline: int) -> PipelineView:
         view = self.router.views.get(head)
@@ -234,14 +238,15 @@ class Dispatcher(Actor):
                 if attempt.move_target is not None:
                     self._migration.handle_token(attempt)
 
-    def _handle_found_tokens(self, head: ActorAddress, answer: TokensFound) -> None:
+    def _handle_found_tokens(self, stage: ActorAddress, answer: TokensFound) -> None:
         """The stream continues after them in a new attempt, preferably where their KV blocks are."""
         attempt = self.attempts.get(answer.attempt_id)
         if attempt is None or answer.start_index + len(answer.token_ids) <= len(attempt.stream.token_ids):
             return
         self._handle_tokens(list_found_tokens(answer))
         if answer.attempt_id in self.attempts:
-            self._failover.replace_attempts([attempt], AttemptReason.TAKEOVER, self.router.views.get(head))
+            views = (view for view in self.router.views.values() if view.is_ready and stage in view.wiring.members)
+            self._failover.replace_attempts([attempt], AttemptReason.TAKEOVER, next(views, None))
 
     def _handle_status(self, view: PipelineView, status: PipelineStatus) -> None:
         view.link.start_check(self, view.head.node_id)

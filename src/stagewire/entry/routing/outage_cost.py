@@ -5,6 +5,7 @@ from typing import NamedTuple
 from stagewire.config import ComputeConfig
 from stagewire.model.interface import ModelBackend
 from stagewire.pipeline.cost import PipelineCost
+from stagewire.pipeline.messages import can_admit_blocks
 
 
 class OutageCost(NamedTuple):
@@ -25,12 +26,21 @@ class OutageCostTable:
             max(minimum.position_s, link_s, compute.prefill_delay_ms / 1000),
             max(minimum.token_s, link_s, compute.delay_ms / 1000),
         )
-        self._measured: dict[int, OutageCost] = {}  # By pipeline, as it was last ready.
+        self._measured: dict[int, PipelineCost] = {}  # By pipeline, as it was last ready.
 
     def record_cost(self, pipeline: int, cost: PipelineCost) -> None:
-        token_s = max(cost.slowest.token_s, cost.slowest_link_s)
-        self._measured[pipeline] = OutageCost(cost.estimate_position_time(cost.stage_count), token_s)
+        self._measured[pipeline] = cost
 
     def get_worst_cost(self) -> OutageCost:
-        costs = self._measured.values() or [self._unmeasured]
-        return OutageCost(max(cost.position_s for cost in costs), max(cost.token_s for cost in costs))
+        if not (costs := self._measured.values()):
+            return self._unmeasured
+        return OutageCost(
+            max(cost.estimate_position_time(cost.stage_count) for cost in costs),
+            max(max(cost.slowest.token_s, cost.slowest_link_s) for cost in costs),
+        )
+
+    def has_blocks(self, used_count: int, block_count: int) -> bool:
+        """Return whether each pipeline would admit a request of `block_count` KV blocks beside `used_count` others."""
+        return all(
+            can_admit_blocks(cost, cost.kv_capacity - used_count, block_count) for cost in self._measured.values()
+        )

@@ -6,6 +6,7 @@ from stagewire.entry.routing.stream import Stream
 
 STANDBY_CANDIDATE_COUNT = 5  # Bounds each stage's connections, whatever the size of the cluster.
 MAX_COPY_COST_SHARE = 1 / 16  # A second copy is kept if it costs less than this share of a replay.
+LARGE_COPY_SHARE = 1 / 2 / STANDBY_CANDIDATE_COUNT  # Of the KV capacity. Too few such requests fit to spread evenly.
 
 
 def choose_standbys(
@@ -17,8 +18,11 @@ def choose_standbys(
     vary with the load, so they only filter the set: each new member would cost every stage a handshake (S8).
     """
     cost = primary.status.cost
+    is_large = stream.block_count > LARGE_COPY_SHARE * cost.kv_capacity
     # Second copies must not evict first ones. The lower threshold for a new copy keeps the count from oscillating.
-    has_room = primary.status.free_block_count >= cost.kv_capacity * (2 / 3 if len(kept) > 1 else 3 / 4)
+    has_room = not is_large and primary.status.free_block_count >= cost.kv_capacity * (
+        2 / 3 if len(kept) > 1 else 3 / 4
+    )
     copy_count = 2 if has_room and cost.row_copy_s < MAX_COPY_COST_SHARE * cost.predict_position_time() else 1
     if len(kept) >= copy_count:
         return kept[:copy_count]
@@ -29,12 +33,24 @@ def choose_standbys(
     groups = [_select_candidates(group, primary) for group in (local, remote, views)]
     times = {view: view.predict_token_time(1) for group in groups for view in group if not view.is_late}
     best_s = min(times.values(), default=0.0)
+    if is_large:
+        partner = _select_partner(views, primary)
+        if partner in (remote or views) and not (
+            partner.is_late or is_much_slower(partner.predict_token_time(1), best_s)
+        ):
+            return [partner]
     fast = [view for view, time_s in times.items() if not is_much_slower(time_s, best_s)]
     fast_groups = ([view for view in group if view in fast] for group in groups)
     candidates = next((group for group in fast_groups if len(group) > 1), fast)
     primary.standby_counter += 1
     start = (router.rotation_offset + primary.standby_counter) % max(1, len(candidates))
     return list(dict.fromkeys([*kept, *candidates[start:], *candidates[:start]]))[:copy_count]
+
+
+def _select_partner(views: list[PipelineView], primary: PipelineView) -> PipelineView:
+    """Each pipeline is the partner of exactly one, on every entry node, so its copies fit into half of its capacity."""
+    ordered = sorted([*views, primary], key=lambda view: (view.wiring.site, view.status.pipeline))
+    return ordered[(ordered.index(primary) + len(ordered) // 2) % len(ordered)]
 
 
 def _select_candidates(views: list[PipelineView], primary: PipelineView) -> list[PipelineView]:

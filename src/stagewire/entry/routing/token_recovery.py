@@ -17,7 +17,8 @@ def query_missing_tokens(actor: Actor, router: Router, attempt: Attempt) -> None
     query = FindTokens(stream.record.request_id, attempt.attempt_id, digest, len(stream.token_ids))
     for view in router.views.values():
         if view.wiring.fingerprint == stream.record.fingerprint:
-            actor.send(view.head, query)
+            for stage in dict.fromkeys((view.head, view.wiring.members[-1])):
+                actor.send(stage, query)
 
 
 def list_found_tokens(answer: TokensFound) -> list[Token]:

@@ -1,7 +1,8 @@
 """One attempt's state on one stage."""
 
+from array import array
 from concurrent.futures import Future
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from stagewire.model.interface import KvCache, Sample, SamplingState
 from stagewire.pipeline.kv_cache.block_chain import BlockChain
@@ -18,6 +19,8 @@ class Sequence:
     next_position: int = NOT_STARTED
     is_closed: bool = False
     late_sample: Future[Sample] | None = None  # Cancelled when the sequence closes.
+    token_ids: "array[int]" = field(default_factory=lambda: array("I"))  # That the last stage has sent.
+    logprobs: list[bytes] = field(default_factory=list)  # Of those tokens, if the request asks for them.
     # A forward pass owns the remaining fields, so the device's thread may change them.
     cache: KvCache | None = None
     sampling_state: SamplingState | None = None

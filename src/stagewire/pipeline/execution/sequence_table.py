@@ -17,12 +17,15 @@ from stagewire.pipeline.kv_cache.block_sender import BlockSender
 from stagewire.pipeline.kv_cache.budget import compute_capacities
 from stagewire.pipeline.kv_cache.standby_copies import StandbyCopies
 from stagewire.pipeline.links.bulk import BulkLinks
-from stagewire.pipeline.messages import NO_NODE_ID, Location
+from stagewire.pipeline.messages import NO_NODE_ID, FindTokens, Location
 from stagewire.pipeline.names import STAGE_ACTOR_ID
 from stagewire.pipeline.stage_messages import FetchProgress, OpenSequence, SequenceOpened, SetCopyTargets, StoreBlocks
+from stagewire.pipeline.token_archive import TokenArchive
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.transport.event_log import RateLimitedLog
 from stagewire.transport.interface import NodeId
+
+ARCHIVE_EVICTION_INTERVAL_S = 1.0
 
 
 class SequenceTable:
@@ -32,10 +35,12 @@ class SequenceTable:
         self.finder = BlockFinder(context.actor, self.manager)
         self.sender = BlockSender(context, self.manager, links)
         self.copies = StandbyCopies(context, links, self.finder, self.sender)
+        self.archive = TokenArchive(context.environment.clock)
         self._receiver = BlockReceiver(context.backend, self.manager)
         self._fetcher = BlockFetcher(context, self.manager, self.finder)
         self._context = context
         self._log = RateLimitedLog(context.environment)
+        context.actor.call_every(ARCHIVE_EVICTION_INTERVAL_S, self.archive.evict_outputs)
 
     def open_sequence(self, sender: ActorAddress, message: OpenSequence) -> None:
         """Pin the longest prefix that this stage has or can fetch, and report its length to the first stage."""
@@ -113,7 +118,13 @@ class SequenceTable:
             self.manager.unpin_blocks(chain.blocks, chain.request_id, chain.cache_lifetime_s)
             if is_finished:
                 self.manager.release_request(chain.request_id)
+            else:
+                self.archive.add_attempt(sequence)
         return sequence
+
+    def find_tokens(self, entry: ActorAddress, query: FindTokens) -> None:
+        if answer := self.archive.find_tokens(query, self.sequences.values()):
+            self._context.actor.send(entry, answer)
 
     def has_movable_sequences(self) -> bool:
         """Return whether any sequence has, or may yet get, a standby in another pipeline."""

@@ -18,6 +18,7 @@ from stagewire.pipeline.links.ring_links import RingLinks
 from stagewire.pipeline.messages import EndReason, PositionRange
 from stagewire.pipeline.speed import SpeedMeter
 from stagewire.pipeline.stage_messages import Batch, BatchFinished, CloseSequence, OpenSequence, SequenceFailed
+from stagewire.pipeline.token_archive import record_token
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.transport.event_log import RateLimitedLog
 
@@ -272,6 +273,9 @@ class Worker:
             if wiring.stage + 1 == len(wiring.members):
                 finished = BatchFinished(batch.pipeline, batch.epoch, batch.number, work.tokens or [])
                 self._actor.send(wiring.successor, finished)
+                for attempt_id, _, token_id, logprobs in finished.tokens:
+                    if sequence := self.sequences.get(attempt_id):
+                        record_token(sequence, token_id, logprobs)
                 if work.late_samples:
                     watch_late_samples(work, self._add_output, self.fail_sequence)
             else:

@@ -30,7 +30,7 @@ class HeadAttempt:
     started_at: float = 0.0  # When it got its KV capacity.
     fetched_at: float = -math.inf  # When a stage last reported that its fetch advances.
     setup_s: float = 0.0  # For its own fetch and input.
-    protected_until: float = math.inf  # Until then, it yields its KV capacity only if it has no client.
+    first_token_at: float = math.inf
     token_ids: "array[int]" = field(default_factory=lambda: array("I"))  # That it has produced.
     logprobs: list[bytes] = field(default_factory=list)  # Of those tokens, if the request asks for them.
 

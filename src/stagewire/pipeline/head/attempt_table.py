@@ -5,13 +5,13 @@ from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.head.attempt import HeadAttempt
 from stagewire.pipeline.head.batcher import DECODE_WINDOW_BYTES, MicroBatcher
-from stagewire.pipeline.head.token_archive import TokenArchive
 from stagewire.pipeline.head.token_outbox import TokenOutbox
 from stagewire.pipeline.kv_cache.block_fetcher import MAX_FETCH_SILENCE_S
 from stagewire.pipeline.messages import (
     MAX_QUEUE_TIME_S,
     MAX_RUNNING_ATTEMPTS,
     MAX_TOKEN_WAIT_S,
+    PROMISED_WAIT_S,
     AttemptEnded,
     CloseAttempt,
     Credits,
@@ -33,11 +33,14 @@ from stagewire.pipeline.stage_messages import (
     SequenceOpened,
     SetCopyTargets,
 )
+from stagewire.pipeline.token_archive import TokenArchive, record_token
 from stagewire.pipeline.wiring.fence import Wiring
 
 CREDIT_TIMEOUT_S = 5.0  # An attempt without credits then pauses. It ends later, as its entry node may only be slow.
 LOST_BATCH_FACTOR = 20  # Multiples of the time that all work in flight needs, after which a micro-batch is lost.
 MIN_DECODE_FACTOR = 2  # An attempt decodes for this multiple of its `setup_s` before another may preempt it.
+MIN_DUE_DECODE_FACTOR = 1 / 4  # Or for this multiple, if only that gives the other its token within `PROMISED_WAIT_S`.
+PREEMPTION_MARGIN_S = 2.0  # Before `PROMISED_WAIT_S`.
 
 
 class HeadAttemptTable:
@@ -162,12 +165,9 @@ class HeadAttemptTable:
             if (attempt := self.attempts.get(attempt_id)) is None:
                 continue
             self.outbox.add_token(attempt.entry, token)
-            if token_id is not None:
-                attempt.token_ids.append(token_id)
-                if attempt.spec.sampling.top_logprobs is not None:
-                    attempt.logprobs.append(logprobs)
+            record_token(attempt, token_id, logprobs)
             if not attempt.has_token:
-                attempt.has_token, attempt.protected_until = True, now + MIN_DECODE_FACTOR * attempt.setup_s
+                attempt.has_token, attempt.first_token_at = True, now
                 self.prefix_hashes += attempt.request.prefix_hashes
             if token_id is None or index + 1 >= attempt.spec.sampling.max_tokens:
                 self._remove_attempt(attempt, is_finished=True)
@@ -237,9 +237,17 @@ class HeadAttemptTable:
         return min(candidates, key=lambda item: (item.is_preemptible, item.waiting_since), default=None)
 
     def _has_room(self, attempt: HeadAttempt) -> bool:
-        used_count = self._running_block_count
-        has_blocks = not used_count or used_count + attempt.spec.max_block_count <= self.batcher.cost.kv_capacity
+        """No attempt without a client runs while the running attempts need the room of their copies."""
+        cost, block_count = self.batcher.cost, attempt.spec.max_block_count
+        free_count = cost.kv_capacity - self._running_block_count
+        has_blocks = can_admit_blocks(cost, free_count, block_count) or (
+            block_count <= free_count
+            and not any(item.is_preemptible for item in (attempt, *self._list_running_attempts()))
+        )
         return has_blocks and len(self.attempts) - len(self._waiting) < self._max_running_count
+
+    def _list_running_attempts(self) -> list[HeadAttempt]:
+        return [attempt for attempt in self.attempts.values() if attempt.unopened_count is not None]
 
     def _choose_victim(self, waiting: HeadAttempt) -> HeadAttempt | None:
         """Attempts without a client yield at once. Others take turns only to keep the promise of a token in 30 s.
@@ -248,10 +256,14 @@ class HeadAttemptTable:
         """
         if waiting.is_preemptible:
             return None
-        running = [attempt for attempt in self.attempts.values() if attempt.unopened_count is not None]
+        running, now = self._list_running_attempts(), self._clock.now()
         victims = [attempt for attempt in running if attempt.is_preemptible]
-        if not victims and self._clock.now() - waiting.waiting_since > MAX_QUEUE_TIME_S:
-            victims = [attempt for attempt in running if attempt.protected_until <= self._clock.now()]
+        if not victims and now - waiting.waiting_since > MAX_QUEUE_TIME_S:
+            position_time_s = self.batcher.cost.estimate_position_time(len(running) - 1, waiting.remaining_count / 2)
+            pause_s = now - waiting.waiting_since + waiting.remaining_count * position_time_s
+            is_due = PROMISED_WAIT_S - PREEMPTION_MARGIN_S <= pause_s < PROMISED_WAIT_S
+            factor = MIN_DUE_DECODE_FACTOR if is_due else MIN_DECODE_FACTOR
+            victims = [attempt for attempt in running if now - attempt.first_token_at >= factor * attempt.setup_s]
         return victims[0] if victims else None
 
     def _end_attempt(self, attempt: HeadAttempt, reason: EndReason, positions: PositionRange | None = None) -> None:

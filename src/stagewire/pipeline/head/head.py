@@ -12,7 +12,6 @@ from stagewire.pipeline.execution.stage_report import StageReporter
 from stagewire.pipeline.head.attempt_table import HeadAttemptTable
 from stagewire.pipeline.head.batcher import MicroBatcher
 from stagewire.pipeline.head.cost_tracker import CostTracker
-from stagewire.pipeline.head.token_archive import TokenArchive
 from stagewire.pipeline.messages import (
     AttemptEnded,
     CloseAttempt,
@@ -24,6 +23,7 @@ from stagewire.pipeline.messages import (
     WiringAnnouncement,
 )
 from stagewire.pipeline.stage_messages import StageFailed
+from stagewire.pipeline.token_archive import TokenArchive
 from stagewire.pipeline.wiring.coordinator import WiringCoordinator
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.pipeline.wiring.messages import Heartbeat

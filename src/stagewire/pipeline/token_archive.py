@@ -1,21 +1,27 @@
-"""Keeps the tokens of attempts that their entry nodes have not closed, because no other entry node may have them."""
+"""Keeps the tokens of unfinished attempts on the first and the last stage, because no live entry node may have them."""
 
 from array import array
 from collections.abc import Iterable
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
-from stagewire.pipeline.head.attempt import HeadAttempt
 from stagewire.pipeline.kv_cache.block_manager import RETENTION_S
 from stagewire.pipeline.messages import (
     MAX_RUNNING_ATTEMPTS,
     TOKEN_ID_BYTES,
     FindTokens,
+    SequenceSpec,
     TokensFound,
     compute_input_digest,
 )
 from stagewire.transport.interface import Clock
 
 MAX_FOUND_TOKENS = 4096  # In one message, which also holds their log probabilities.
+
+
+class TokenSource(Protocol):
+    spec: SequenceSpec
+    token_ids: "array[int]"  # That the attempt has produced.
+    logprobs: list[bytes]
 
 
 class _Output(NamedTuple):
@@ -27,13 +33,20 @@ class _Output(NamedTuple):
     expires_at: float
 
 
+def record_token(attempt: TokenSource, token_id: int | None, logprobs: bytes) -> None:
+    if token_id is not None:
+        attempt.token_ids.append(token_id)
+        if attempt.spec.sampling.top_logprobs is not None:
+            attempt.logprobs.append(logprobs)
+
+
 class TokenArchive:
     def __init__(self, clock: Clock) -> None:
         self.outputs: dict[str, _Output] = {}  # By attempt id, oldest first.
         self._clock = clock
 
-    def add_attempt(self, attempt: HeadAttempt) -> None:
-        if attempt.has_token:
+    def add_attempt(self, attempt: TokenSource) -> None:
+        if attempt.token_ids:
             self.outputs[attempt.spec.attempt_id] = self._create_output(attempt)
             self.evict_outputs()
 
@@ -47,7 +60,7 @@ class TokenArchive:
                 return
             del self.outputs[attempt_id]
 
-    def find_tokens(self, query: FindTokens, open_attempts: Iterable[HeadAttempt]) -> TokensFound | None:
+    def find_tokens(self, query: FindTokens, open_attempts: Iterable[TokenSource]) -> TokensFound | None:
         others = (item for item in open_attempts if item.spec.attempt_id != query.attempt_id)
         running = [self._create_output(item) for item in others if item.spec.request_id == query.request_id]
         outputs = [
@@ -64,7 +77,7 @@ class TokenArchive:
         logprobs = output.logprobs[offset : offset + MAX_FOUND_TOKENS] or [b""] * len(token_ids)
         return TokensFound(query.attempt_id, query.start_index, token_ids, logprobs)
 
-    def _create_output(self, attempt: HeadAttempt) -> _Output:
+    def _create_output(self, attempt: TokenSource) -> _Output:
         """The tokens of earlier attempts are included unless they need log probabilities, which the spec lacks."""
         spec, expires_at = attempt.spec, self._clock.now() + RETENTION_S
         prompt_bytes = spec.prompt_count * TOKEN_ID_BYTES

@@ -1,0 +1,82 @@
+"""Streams that fill the KV budget resume in time after one stage is lost. Durations are virtual."""
+
+import pytest
+from msgspec.structs import replace
+
+from stagewire.config import ComputeConfig, StageConfig
+from stagewire.model.interface import SamplingParams
+from stagewire.pipeline.cost import PassCost, PipelineCost
+from stagewire.pipeline.messages import can_admit_blocks
+from stagewire.testing.checks import MAX_STALL_S, RESUME_DEADLINE_S
+from stagewire.testing.simulation.cluster import SimulatedCluster
+from tests.pipeline.test_progress import CONFIG, ONE_SEQUENCE_CONFIG, restart_stages, wait_for_next_tokens
+from tests.support.pipelines import find_longest_gap, start_streams
+
+pytestmark = pytest.mark.extended
+
+# Each stage stores 2,096 positions, whose replay takes 126 s.
+SLOW_REPLAY_CONFIG = replace(
+    CONFIG,
+    model=replace(CONFIG.model, max_context_tokens=2048),
+    compute=ComputeConfig(delay_ms=2, prefill_delay_ms=60),
+    stage=StageConfig(kv_budget_mib=0.08),
+)
+
+
+def verify_late_stage_loss(cluster, clients, token_count, pipeline=0):
+    cluster.wait_until(lambda: any(len(client.stream.texts) >= token_count for client in clients))
+    restart_stages(cluster, [cluster.find_holder(pipeline, 1)])
+    cluster.wait_until(lambda: all(client.stream.outcome == "completed" for client in clients), 120)
+    assert find_longest_gap(clients) < MAX_STALL_S
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("lost_pipeline", range(4))
+def test_large_copies_do_not_share_a_standby(seed, lost_pipeline):
+    with SimulatedCluster(seed, SLOW_REPLAY_CONFIG).start(4) as cluster:
+        verify_late_stage_loss(cluster, start_streams(cluster, 4, 16, 1024), 1000, lost_pipeline)
+
+
+def test_requests_without_a_client_leave_room_for_copies():
+    with SimulatedCluster(config=SLOW_REPLAY_CONFIG).start() as cluster:
+        cluster.submit_request([1], SamplingParams(max_tokens=1040, ignore_eos=True))
+        cluster.world.run_for(0.2)
+        cluster.clients[0].disconnect()
+        cluster.world.run_for(0.3)
+        verify_late_stage_loss(cluster, start_streams(cluster, 1, 16, 1024), 880)
+
+
+def test_admission_during_an_outage_leaves_room_for_copies():
+    with SimulatedCluster(config=SLOW_REPLAY_CONFIG).start() as cluster:
+        cluster.find_holder(0, 1).process.kill()
+        for token_id in range(2):
+            cluster.world.run_for(0.5)
+            cluster.submit_request([token_id], SamplingParams(max_tokens=1000), entry=cluster.entries[0])
+        cluster.world.run_for(0.5)
+        assert [client.error_codes[:1] for client in cluster.clients] == [[], ["overloaded"]]
+
+
+@pytest.mark.parametrize(("context_s", "is_admitted"), [(0.0, True), (1e-6, False)])  # Replays of 17 s and of 85 s.
+def test_admission_includes_attention_in_the_time_of_a_replay(context_s, is_admitted):
+    cost = PipelineCost(slowest=PassCost(position_s=0.001, context_s=context_s), kv_capacity=1000)
+    assert can_admit_blocks(cost, 500, 500) == is_admitted
+
+
+@pytest.mark.xfail(strict=True, reason="a request that needs over half of the KV budget has an incomplete copy")
+def test_request_that_fills_the_budget_of_the_only_pipeline_resumes_in_time():
+    with SimulatedCluster(config=SLOW_REPLAY_CONFIG).start() as cluster:
+        client = cluster.submit_request(range(1900))
+        cluster.world.run_until(lambda: client.stream.texts, 200)
+        restart_stages(cluster, [cluster.find_holder(0, 1)])
+        cluster.world.run_for(1)
+        wait_for_next_tokens(cluster, [client], RESUME_DEADLINE_S)
+
+
+@pytest.mark.parametrize("prefill_delay_ms", [20, 25, 30])
+def test_two_streams_take_turns_in_time_if_their_replays_allow_it(prefill_delay_ms):
+    config = replace(ONE_SEQUENCE_CONFIG, compute=ComputeConfig(delay_ms=150, prefill_delay_ms=prefill_delay_ms))
+    with SimulatedCluster(config=config).start(2) as cluster:
+        clients = start_streams(cluster, 2, 320, 128)
+        cluster.find_holder(1, 1).process.kill()
+        cluster.verify_completion(200)
+        assert find_longest_gap(clients) < MAX_STALL_S
