@@ -8,10 +8,11 @@
 - **Test:** `test_streams_beyond_the_kv_capacity_complete`
 - **Cost:** A waiting stream's pause can be longer.
 - **Turns that could be in time were late:** A pause was four replays long, so it exceeded 30 s for replays of over 7.5 s.
-  An attempt now yields after a quarter of its replay time, if that is the last moment at which the other can be in time.
-  The longest pause fell from 32.6 to 28.9 s for replays of about 10 s, and from 39.9 to 29.5 s for about 12 s
-  (`test_two_streams_take_turns_in_time_if_their_replays_allow_it`). Such streams finish later, because they replay more often.
-  The first version left attention out of the replay time, and was 2 s late.
+  An attempt now yields after half of its replay time or more, at the last moment at which the other can be in time. That
+  covers two streams with replays of up to 11 s (`test_two_streams_take_turns_in_time_if_their_replays_allow_it`). They
+  finish later, because they replay more often.
+- **Rejected:** Yielding after a quarter. It kept pauses under 30 s for replays of 13 s (that test's last case, now expected to
+  fail), but left so little time for decoding that the two streams above needed 111 s.
 - **What remains:** With room for one of N streams whose replay takes R, each pause includes N replays, so no schedule is in
   time if N x R exceeds 30 s. That is so in `test_streams_beyond_the_kv_capacity_resume_in_time` (expected to fail), where R
   grows from 14 to 18 s. Only the longest wait is considered, so three or more streams can also be late below that bound.

@@ -14,6 +14,7 @@ from tests.support.pipelines import find_longest_gap, start_streams
 
 pytestmark = pytest.mark.extended
 
+SHORT_TURN_MARK = pytest.mark.xfail(strict=True, reason="two replays and the shortest turn take over 30 s")
 # Each stage stores 2,096 positions, whose replay takes 126 s.
 SLOW_REPLAY_CONFIG = replace(
     CONFIG,
@@ -72,7 +73,7 @@ def test_request_that_fills_the_budget_of_the_only_pipeline_resumes_in_time():
         wait_for_next_tokens(cluster, [client], RESUME_DEADLINE_S)
 
 
-@pytest.mark.parametrize("prefill_delay_ms", [20, 25, 30])
+@pytest.mark.parametrize("prefill_delay_ms", [20, 25, pytest.param(30, marks=SHORT_TURN_MARK)])
 def test_two_streams_take_turns_in_time_if_their_replays_allow_it(prefill_delay_ms):
     config = replace(ONE_SEQUENCE_CONFIG, compute=ComputeConfig(delay_ms=150, prefill_delay_ms=prefill_delay_ms))
     with SimulatedCluster(config=config).start(2) as cluster:

@@ -39,8 +39,15 @@ from stagewire.pipeline.wiring.fence import Wiring
 CREDIT_TIMEOUT_S = 5.0  # An attempt without credits then pauses. It ends later, as its entry node may only be slow.
 LOST_BATCH_FACTOR = 20  # Multiples of the time that all work in flight needs, after which a micro-batch is lost.
 MIN_DECODE_FACTOR = 2  # An attempt decodes for this multiple of its `setup_s` before another may preempt it.
-MIN_DUE_DECODE_FACTOR = 1 / 4  # Or for this multiple, if only that gives the other its token within `PROMISED_WAIT_S`.
+MIN_DUE_DECODE_FACTOR = 1 / 2  # Of its measured setup, if only that gives the other a token within `PROMISED_WAIT_S`.
 PREEMPTION_MARGIN_S = 2.0  # Before `PROMISED_WAIT_S`.
+
+
+def _has_finished_turn(attempt: HeadAttempt, now: float, is_other_due: bool) -> bool:
+    decode_s, measured_setup_s = now - attempt.first_token_at, attempt.first_token_at - attempt.started_at
+    if is_other_due and decode_s >= MIN_DUE_DECODE_FACTOR * measured_setup_s:
+        return True
+    return decode_s >= MIN_DECODE_FACTOR * attempt.setup_s
 
 
 class HeadAttemptTable:
@@ -262,8 +269,7 @@ class HeadAttemptTable:
             position_time_s = self.batcher.cost.estimate_position_time(len(running) - 1, waiting.remaining_count / 2)
             pause_s = now - waiting.waiting_since + waiting.remaining_count * position_time_s
             is_due = PROMISED_WAIT_S - PREEMPTION_MARGIN_S <= pause_s < PROMISED_WAIT_S
-            factor = MIN_DUE_DECODE_FACTOR if is_due else MIN_DECODE_FACTOR
-            victims = [attempt for attempt in running if now - attempt.first_token_at >= factor * attempt.setup_s]
+            victims = [attempt for attempt in running if _has_finished_turn(attempt, now, is_due)]
         return victims[0] if victims else None
 
     def _end_attempt(self, attempt: HeadAttempt, reason: EndReason, positions: PositionRange | None = None) -> None:
