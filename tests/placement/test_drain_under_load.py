@@ -46,3 +46,18 @@ def test_restart_with_sigterm_under_steady_load_refuses_no_prompt():
         assert count_accepting_entries(cluster) == len(cluster.entries)
         cluster.start_stage()
         cluster.verify_completion()
+
+
+@pytest.mark.parametrize("is_load_steady", [False, True])
+def test_sigterm_makes_a_drain_incomplete_only_if_requests_remain(is_load_steady):
+    with open_cluster() as cluster:
+        stage = cluster.start(1).find_holder(0, 1)
+        start_streams(cluster, 1, max_tokens=100)
+        stage.process.spawn(stage.node.prepare_drain(lambda reason: None))
+        cluster.world.run_for(0.1)
+        assert stage.node.check_health() == "draining"
+        stage.drain()
+        if is_load_steady:
+            run_load(cluster, lambda: not stage.process.is_alive, timeout_s=25)
+        cluster.wait_until(lambda: not stage.process.is_alive, 5)
+        assert (stage.node.incomplete_drain_reason is not None) == is_load_steady

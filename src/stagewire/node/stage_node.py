@@ -58,9 +58,13 @@ class StageNode(Node):
         return super().get_statistics() | self.claimant.get_statistics() | self.stage.get_statistics()
 
     async def _hand_over_work(self) -> None:
+        def record_delay(reason: str) -> None:
+            self.incomplete_drain_reason = reason
+
         self.claimant.begin_drain()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
-                await self.claimant.wait_until_dispensable()
+                await self.claimant.wait_until_dispensable(record_delay)
+                self.incomplete_drain_reason = None
                 await self.stage.drain()
         self.claimant.release_name()

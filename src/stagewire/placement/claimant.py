@@ -110,6 +110,8 @@ class Claimant(Actor):
     def check_health(self) -> str | None:
         """Return why this node could serve no name, or None."""
         advertisement = self._advertisement
+        if advertisement.unavailable_reason == "draining":
+            return "draining"
         if advertisement.loading_stage is not None and advertisement.failure is None:
             return f"loading the weights of stage {advertisement.loading_stage}"
         return advertisement.failure
