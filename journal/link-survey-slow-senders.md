@@ -17,3 +17,21 @@ and an earlier separation, were both worse.
 test is unchanged.
 
 **Cost.** More probes on noisy links.
+
+## A host was placed against its own votes
+
+On 2,000 further seeds, 17 surveys misplaced a host, so one in 500 had been too low. Two fast probes across groups merged
+a host, and its slow probes to that group's other members were ignored.
+
+Each new host's votes are now summed for each final group, over the probes whose sender has sent fast. If the sum for its
+group is negative and not its best, it moves or stays ungrouped. That takes no probe. Ungrouping on any negative sum left
+a small group without its second pipeline in 2 of 1,000 seeds.
+
+| Seeds | Misplaced a host: before; now | Failed in any way: before; now |
+|---|---|---|
+| 0 to 999, on which the rule was chosen | 2; 0 | 2; 0 |
+| 1,000 to 2,999 | 17; 7 | 22; 14 |
+
+The rest stays open, with seed 1882 as an expected failure. The measured rates inside and between groups overlap, so
+more probes can lower the error rate, and no bounded number removes it. The whole-cluster test with slow senders now
+runs seeds 0 to 22.

@@ -165,6 +165,12 @@ def test_groups_are_found_with_the_noise_of_rented_machines(monkeypatch, seed, s
         assert len(sizes) > 1 or cluster.world.get_events("name_released") == []
 
 
+@pytest.mark.extended
+@pytest.mark.parametrize("seed", range(3, 23))
+def test_whole_cluster_is_grouped_with_slow_senders(monkeypatch, seed):
+    test_groups_are_found_with_the_noise_of_rented_machines(monkeypatch, seed, [47, 31, 18], 0.2)
+
+
 def test_groups_found_under_load_are_regrouped_through_live_migration(seed=0):
     with open_cluster(seed, stage_count=4, activation_bytes=ACTIVATION_BYTES) as cluster:
         groups = split_links(cluster, [f"stage-{index}" for index in range(24)], 2)

@@ -50,6 +50,10 @@ def test_groups_are_found_with_slow_senders(monkeypatch):
         verify_survey(monkeypatch, seed)
 
 
-@pytest.mark.xfail(strict=True, reason="about one noisy survey in 500 misplaces a host, or leaves too many ungrouped")
 def test_groups_are_found_although_several_probes_mislead(monkeypatch):
     verify_survey(monkeypatch, seed=483)
+
+
+@pytest.mark.xfail(strict=True, reason="about one noisy survey in 300 misplaces a host")
+def test_groups_are_found_although_the_votes_for_a_host_mislead(monkeypatch):
+    verify_survey(monkeypatch, seed=1882)

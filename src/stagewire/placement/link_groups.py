@@ -66,8 +66,7 @@ class LinkClassifier:
         clusters, votes = self._merge_clusters(hosts)
         counts = Counter(host for probe in self.probes for host in probe[:2])
         limits = {host: MAX_HOST_PROBE_COUNT for probe in self.probes if probe[2] for host in probe[:2]}
-        scale = RateScale(self.list_rates())
-        fast_senders = {host for host, _, rate in self.probes if scale.get_vote(rate) > CLEAR_MERGE_VOTES}
+        fast_senders = self._find_fast_senders(RateScale(self.list_rates()))
         idle_hosts = {}  # Of the clusters that have probes left, largest first.
         for root, members in sorted(clusters.items(), key=lambda item: -len(item[1])):
             if members := [host for host in members if counts[host] < limits.get(host, MAX_FAILURE_COUNT)]:
@@ -101,7 +100,33 @@ class LinkClassifier:
         for root, members in self._merge_clusters(node_counts)[0].items():
             is_large = sum(node_counts[host] for host in members) >= min_node_count
             groups |= dict.fromkeys(members, self.known_groups.get(root, next(numbers) if is_large else None))
-        return groups
+        return groups | self._correct_groups(groups)
+
+    def _correct_groups(self, groups: Mapping[str, int | None]) -> dict[str, int | None]:
+        """Return a better group, or None, for each new host whose votes for its group are negative and not its best.
+
+        A merge counts only the votes between two clusters. The probes of a host that never sent fast prove nothing.
+        """
+        if len(set(groups.values()) - {None}) < 2:
+            return {}
+        scale, votes = RateScale(self.list_rates()), defaultdict[str, dict[int, float]](dict)
+        fast_senders = self._find_fast_senders(scale)
+        for sender, receiver, rate in self.probes:
+            for host, other in ((sender, receiver), (receiver, sender)):
+                if (
+                    sender in fast_senders
+                    and host not in self.known_groups
+                    and (group := groups.get(other)) is not None
+                ):
+                    votes[host][group] = votes[host].get(group, 0) + scale.get_vote(rate)
+        return {
+            host: max(sums, key=sums.__getitem__) if max(sums.values()) > MERGE_VOTES else None
+            for host, sums in votes.items()
+            if (group := groups.get(host)) is not None and sums.get(group, 0) < min(0, max(sums.values()))
+        }
+
+    def _find_fast_senders(self, scale: RateScale) -> set[str]:
+        return {host for host, _, rate in self.probes if scale.get_vote(rate) > CLEAR_MERGE_VOTES}
 
     def _merge_clusters(self, hosts: Collection[str]) -> tuple[dict[str, list[str]], dict[str, dict[str, float]]]:
         """Return the members of each cluster, and the votes between clusters. One member, the root, names each.
