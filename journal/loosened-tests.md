@@ -21,6 +21,9 @@
 `test_value_is_copied_if_and_only_if_the_schema_allows_it` is still narrowed: it adds `additionalProperties` to each object
 with required keys. Lifting the rule that this hides [gave wrong tool arguments](schema-changed-values.md).
 
+`test_links_that_turn_slow_are_regrouped_through_live_migration` is restored, and expected to fail. The survey that slow traffic
+used to start [created work on saturated cores](slowness-in-the-control-plane.md), which a probe cannot tell from slow links.
+
 ## Two tests passed only on their seed
 
 The token gap beside KV copies exceeded its 0.15 s on five of six seeds. A backlog of copies started with the window of a rate

@@ -13,4 +13,5 @@ reused.
 
 **Tests.** `test_stage_nodes_rejoin_restarted_entry_nodes_that_are_not_their_seeds`.
 
-**Cost.** A second cluster with the same key can be joined at a former entry node's address, as at a seed's.
+**Cost.** A second cluster with the same key can be joined at a former entry node's address, as at a seed's. Nothing
+but the key tells that cluster's first entry node from a replacement with an empty disk.

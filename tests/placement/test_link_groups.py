@@ -60,14 +60,16 @@ def test_480_noisy_hosts_are_grouped_with_a_few_probes_each(seed, group_count):
     assert probe_count <= 480 * (group_count / 2 + 2)
 
 
-def test_hosts_with_only_slow_links_do_not_restart_the_classification(seed=0):
+@pytest.mark.parametrize("known_host_count", [0, pytest.param(100, marks=pytest.mark.extended)])
+def test_hosts_with_only_slow_links_do_not_restart_the_classification(known_host_count, seed=0):
     random = Random(seed)
     true_groups = {f"host-{index}": index % 2 if index < 380 else index for index in range(480)}
 
     def measure_rate(host, member):
         return (3000 if true_groups[host] == true_groups[member] else 900) * random.uniform(0.75, 1.25)
 
-    groups = run_survey(LinkClassifier(), true_groups, measure_rate, random)
+    known_groups = run_survey(first := LinkClassifier(), list(true_groups)[:known_host_count], measure_rate, random)
+    groups = run_survey(LinkClassifier(known_groups, first.list_rates()), true_groups, measure_rate, random)
     assert len(groups) == 480
     assert [size for _, size in Counter(groups.values()).most_common(2)] == [190, 190]
 
@@ -185,6 +187,26 @@ def test_groups_found_under_load_are_regrouped_through_live_migration(seed=0):
             ready_counts.append(len(get_ready_pipelines(cluster)))
         cluster.verify_completion()
         assert any(event["reason"] == "locality" for event in cluster.world.get_events("placement_planned"))
+        assert min(ready_counts) >= 4
+        assert get_longest_gap(clients) < 0.2
+        assert_placement_is_stable(cluster)
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(strict=True, reason="links that turn slow after the survey regroup no pipeline")
+def test_links_that_turn_slow_are_regrouped_through_live_migration(seed=0):
+    with open_cluster(seed, stage_count=4, activation_bytes=ACTIVATION_BYTES) as cluster:
+        cluster.start(6, placement="free")
+        cluster.world.run_for(3)
+        groups = split_links(cluster, get_hosts(cluster.stages), 2)
+        clients, ready_counts = [], []
+        while count_local_pipelines(cluster, groups) < 6:
+            assert cluster.world.now < 40
+            if sum(not client.is_finished for client in clients) < 6:
+                clients += start_streams(cluster, 3)
+            cluster.world.run_for(0.02)
+            ready_counts.append(len(get_ready_pipelines(cluster)))
+        cluster.verify_completion()
         assert min(ready_counts) >= 4
         assert get_longest_gap(clients) < 0.2
         assert_placement_is_stable(cluster)
