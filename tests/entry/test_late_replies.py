@@ -163,3 +163,18 @@ def test_two_cut_off_holders_do_not_serve_a_deleted_request():
         cluster.delete_request(cluster.entries[0], request_id)
         with pytest.raises((UnavailableError, RequestNotFoundError)):
             cluster.find_request(others[0], request_id)
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("seed", range(4))
+def test_syncs_with_one_peer_do_not_let_a_resume_overlook_the_delete_of_another(seed):
+    with EntryCluster(seed).start() as cluster:
+        entry, other, holder = cluster.entries
+        cluster.accept_request(entry, "request", max_tokens=4000).subscribe(lambda: None)
+        cluster.world.run_for(3)
+        cluster.network.partition([entry.host], [other.host])
+        cluster.world.run_for(5)
+        cluster.network.add_conditions(LinkConditions(delay_s=0.3), [holder.host], [entry.host])
+        cluster.delete_request(other, "request")
+        with pytest.raises(RequestNotFoundError):
+            cluster.resume_request(entry, "request")

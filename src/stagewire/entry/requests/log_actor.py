@@ -138,7 +138,7 @@ class LogActor(LargeCallActor):
             case SyncRequest():
                 received_at = self._clock.now()
                 reply = await self.synchronizer.answer_sync(sender.node_id, message, self.repairer.get_status())
-                self._lease.record_sync(received_at)
+                self._lease.record_sync(sender.node_id, received_at)
                 return reply
             case _:
                 return await self.synchronizer.answer_fetch(message)
