@@ -1,8 +1,11 @@
 """I7: a request is accepted only after two distinct stores have fsynced it."""
 
+import asyncio
+
 import pytest
 
 from stagewire.entry.errors import OverloadedError, UnavailableError
+from stagewire.entry.routing.admission import create_refusal
 from tests.support.entry import EntryCluster, create_record
 
 
@@ -183,3 +186,16 @@ def test_lookup_during_acceptance_waits_for_two_stores():
         record = create_record("request", fingerprint=cluster.reference.backend.fingerprint)
         entry.process.spawn(entry.node.service.submit_request(record, is_idempotent=False))
         assert len(cluster.find_request(entry, "request").recorded_on) >= 2
+
+
+def test_node_that_is_cut_off_while_it_waits_for_admission_names_the_missing_stores():
+    with EntryCluster().start() as cluster:
+        entry = cluster.entries[0]
+
+        async def refuse_after_timeout(record, entry_count):
+            await asyncio.sleep(5)
+            raise create_refusal("stage 0 did not acknowledge the prompt")
+
+        entry.node.dispatcher.reserve_capacity = refuse_after_timeout
+        cluster.isolate_machines(entry)
+        assert_refused(cluster, entry, "request", 5.5)

@@ -11,7 +11,7 @@ from stagewire import VERSION_TAG
 from stagewire.actor import ActorSystem
 from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.errors import RequestErasedError, RequestNotFoundError, UnavailableError
+from stagewire.entry.errors import OverloadedError, RequestErasedError, RequestNotFoundError, UnavailableError
 from stagewire.entry.models import ServedModel, is_model_changing
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.request_log.copies import (
@@ -109,7 +109,11 @@ class EntryService:
         if record.request_id not in self._drivers:
             check_quota()
             await self._wait_for_writable_stores()
-            await self._dispatcher.reserve_capacity(record, len(self._stores.responsive_peers) + 1)
+            try:
+                await self._dispatcher.reserve_capacity(record, len(self._stores.responsive_peers) + 1)
+            except OverloadedError:
+                await self._wait_for_writable_stores()  # To a node that was just cut off, the stages seem busy.
+                raise
         if driver := self._drivers.get(record.request_id):
             return await self._attach_client(driver, record.principal)
         self._check_serving()
