@@ -184,6 +184,14 @@ def test_prompt_during_a_restart_of_the_only_pipeline_gets_the_model_that_return
     assert choose_model(cluster.entries[0]) == expected
 
 
+@pytest.mark.extended
+@pytest.mark.xfail(strict=True, reason="after 10 s with no node of the new model, a prompt is bound to the old one")
+def test_prompt_during_a_slow_model_change_of_the_only_pipeline_gets_the_new_model(cluster):
+    test_prompt_during_a_restart_of_the_only_pipeline_gets_the_model_that_returns(
+        cluster, NEW_MODEL, 30, NEW_FINGERPRINT, is_drained=True
+    )
+
+
 def test_prompt_is_refused_while_the_last_pipeline_drains_and_the_other_model_has_no_node(cluster):
     for _ in range(12):
         submit_request(cluster, 512)
