@@ -46,6 +46,8 @@ SILENT_TICK_INTERVAL_S = NOTICEABLE_DELAY_S / 10  # While a silent pipeline has 
 TICK_DELAY_WEIGHT = 1 / 8
 CREDIT_INTERVAL_S = 1.0
 STATUS_TIMEOUT_S = 5.0  # A pipeline whose first stage sends nothing for this long is no longer ready.
+# After a long suspension, membership briefly lacks live members. A first stage would not announce its wiring again.
+VIEW_RETENTION_S = 60.0
 
 _ATTEMPT_REASONS = {
     EndReason.NOT_READY: AttemptReason.PIPELINE_BROKEN,
@@ -351,7 +353,9 @@ class Dispatcher(Actor):
             if self._registry.resolve_name(str(StageName(view.status.pipeline, 0))) == view.head:
                 view.link.start_check(self, view.head.node_id)
             is_unused = not view.attempt_ids and now - view.received_at > STATUS_TIMEOUT_S
-            if is_unused and not self.system.membership.get_member(view.head.node_id):
+            is_absent = is_unused and not self.system.membership.get_member(view.head.node_id)
+            view.absent_s = view.absent_s + CREDIT_INTERVAL_S if is_absent else 0.0
+            if view.absent_s >= VIEW_RETENTION_S:
                 del self.router.views[view.head]
                 self.demonitor(view.head)
 

@@ -37,6 +37,7 @@ class PipelineView:
     unreported: list[UnreportedAttempt] = field(default_factory=list)
     attempts_since: float = 0.0  # When `attempt_ids` last became non-empty.
     ready_since: float = -math.inf
+    absent_s: float = 0.0  # With neither a status nor a member record. Counted in timer intervals.
     standby_counter: int = 0
     stream_limit: int | None = None  # As admission computed it for the current costs.
     backlog_count: int = 0  # The positions of `status.prefills`.

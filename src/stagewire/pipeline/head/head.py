@@ -103,6 +103,7 @@ class PipelineHead:
 
     def remove_entry(self, node_id: NodeId) -> None:
         self._attempt_numbers.pop(node_id, None)
+        self._announced.discard(node_id)
 
     def handle_stage_failure(self, sender: ActorAddress, message: StageFailed) -> None:
         if self._context.fence.check_epoch(message):
