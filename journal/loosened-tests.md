@@ -18,8 +18,8 @@
 `test_prompt_that_would_be_late_gets_a_larger_share` went with the share that grew with lateness, and fails without it (1.25 s against
 0.8 s). Its successor sets `token_interval_target_s` and has the same limit.
 
-`test_value_is_copied_if_and_only_if_the_schema_allows_it` is still narrowed: it adds `additionalProperties` to each object
-with required keys. Lifting the rule that this hides [gave wrong tool arguments](schema-changed-values.md).
+`test_value_is_copied_if_and_only_if_the_schema_allows_it` accepts any key order where an undeclared key precedes a
+required one. Lifting the rule behind that [gave wrong tool arguments](schema-changed-values.md).
 
 `test_links_that_turn_slow_are_regrouped_through_live_migration` is restored, and expected to fail. The survey that slow traffic
 used to start [created work on saturated cores](slowness-in-the-control-plane.md), which a probe cannot tell from slow links.

@@ -48,6 +48,7 @@ def submit_prompts(cluster, token_counts):
     ]
 
 
+@pytest.mark.extended
 def test_burst_on_every_entry_node_keeps_first_tokens_within_the_promise_and_links_busy(cluster):
     rates, token_counts = [350, 300, 250, 250, 60], [row.prompt_tokens for row in sample_trace(0)[:75]]
     start_cluster(cluster, rates, entry_count=5)

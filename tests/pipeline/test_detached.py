@@ -1,5 +1,6 @@
 """Requests without a client. All durations are virtual."""
 
+import pytest
 from msgspec.structs import replace
 
 from stagewire.config import ComputeConfig, StageConfig
@@ -40,6 +41,7 @@ def test_submission_past_the_limit_abandons_the_oldest_request_of_its_own_user()
         assert list_abandoned(cluster, clients) == [1]
 
 
+@pytest.mark.extended
 def test_requests_that_lost_their_entry_node_are_not_abandoned_within_120_s():
     config = replace(SLOW_CONFIG, compute=ComputeConfig(delay_ms=300))
     with SimulatedCluster(config=config).start() as cluster:

@@ -1,5 +1,6 @@
 """Recovery when many streams need another pipeline at once. All durations are virtual."""
 
+import pytest
 from msgspec.structs import replace
 
 from stagewire.config import ComputeConfig, EntryConfig, StageConfig
@@ -13,6 +14,7 @@ CONFIG = replace(
 )
 
 
+@pytest.mark.extended
 def test_first_pipeline_to_recover_does_not_receive_every_stream():
     with SimulatedCluster(config=CONFIG).start(pipeline_count=8) as cluster:
         clients = start_streams(cluster, 120, prompt_count=1000, max_tokens=512)
@@ -25,6 +27,7 @@ def test_first_pipeline_to_recover_does_not_receive_every_stream():
         assert not cluster.find_actor_failures()
 
 
+@pytest.mark.extended
 def test_replays_leave_a_standby_that_lost_the_same_stage():
     with SimulatedCluster(config=replace(CONFIG, compute=ComputeConfig(prefill_delay_ms=2.2))) as cluster:
         cluster.start(pipeline_count=5)

@@ -102,6 +102,7 @@ def test_prompt_that_failed_over_to_a_slow_pipeline_moves_again(cluster):
     cluster.verify_completion(timeout_s=20)
 
 
+@pytest.mark.extended
 def test_streams_of_full_pipelines_move_to_one_that_joins_later(cluster):
     start_streams(cluster.start(pipeline_count=2), 48)
     for stage_index in range(3):

@@ -65,6 +65,7 @@ def test_stage_that_receives_no_activations_is_replaced(cluster):
 
 
 @pytest.mark.parametrize("stage_index", range(3))
+@pytest.mark.extended
 def test_request_that_fails_everywhere_ejects_no_stage_however_often_it_is_retried(cluster, stage_index):
     start_streams(cluster.start(pipeline_count=2, spare_count=1), 12)
     epoch_count = len(cluster.world.get_events("epoch_started"))

@@ -55,6 +55,7 @@ def test_pinned_joiners_interrupt_no_stream_of_pipelines_that_spares_repaired(se
 
 @pytest.mark.parametrize("placement", ["pinned", "free"])
 @pytest.mark.parametrize("pipeline_count", [1, 2, 3])
+@pytest.mark.extended
 def test_rolling_replacement_is_hidden(placement, pipeline_count, seed=0):
     with open_cluster(seed, pipeline_count=pipeline_count) as cluster:
         cluster.start(pipeline_count, placement=placement)
@@ -71,6 +72,7 @@ def test_rolling_replacement_is_hidden(placement, pipeline_count, seed=0):
         assert get_longest_gap(clients) < MAX_GAP_S
 
 
+@pytest.mark.extended
 def test_drain_ends_in_time_although_the_only_spare_still_loads():
     with open_cluster() as cluster:
         cluster.start()

@@ -152,6 +152,7 @@ def imitate_measured_probes(monkeypatch, random, true_groups, slow_sender_share)
 
 @pytest.mark.parametrize(("sizes", "slow_sender_share"), [([47, 31, 18], 0), ([47, 31, 18], 0.2), ([96], 0.2)])
 @pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.extended) for seed in (1, 2))])
+@pytest.mark.extended
 def test_groups_are_found_with_the_noise_of_rented_machines(monkeypatch, seed, sizes, slow_sender_share):
     random = Random(seed)
     hosts = random.sample([f"stage-{index}" for index in range(96)], 96)
@@ -216,6 +217,7 @@ def count_probes(cluster):
     return sum(entry.node.planner.get_statistics()["planner_link_probes_total"] for entry in cluster.entries)
 
 
+@pytest.mark.extended
 def test_confirmed_groups_survive_slow_probes(seed=0):
     random, groups = Random(seed), {str(host): host % 2 for host in range(16)}
     classifier = LinkClassifier(groups, known_rates=[3000.0, 900.0] * 16)

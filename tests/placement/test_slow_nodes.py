@@ -194,6 +194,7 @@ def test_node_that_fails_and_recovers_repeatedly_is_the_last_resort(seed=0):
 
 
 @pytest.mark.parametrize("fault", ["slow everywhere", "slow pipeline", "slow stage index", "saturated"])
+@pytest.mark.extended
 def test_slowness_that_peers_share_ejects_nobody(fault, seed=0):
     with open_cluster(seed) as cluster:
         cluster.start(4, spare_count=2, placement="stage")
@@ -208,6 +209,7 @@ def test_slowness_that_peers_share_ejects_nobody(fault, seed=0):
         assert list_slow_ids(cluster) == []
 
 
+@pytest.mark.extended
 def test_ejections_are_bounded(seed=0):
     with open_cluster(seed, pipeline_count=4) as cluster:
         cluster.start(4, entry_count=2, placement="stage")

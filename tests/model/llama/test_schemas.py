@@ -421,6 +421,7 @@ def parse_satisfiable_schema(model, schema, **fields):
 @settings(max_examples=150, derandomize=True)
 @example({"required": ["a"]}, [{"a": 1, "ab": 2}, {"ab": 2, "a": 1}], 0)
 @given(SCHEMAS, st.lists(VALUES, min_size=6, max_size=6), st.integers())
+@pytest.mark.extended
 def test_value_is_copied_if_and_only_if_the_schema_allows_it(model, schema, values, seed):
     request, validator = parse_satisfiable_schema(model, schema), create_validator(schema)
     for value in values + schema.get("enum", []):
@@ -437,6 +438,7 @@ DECIMALS = st.builds(lambda digits, power: Decimal(digits).scaleb(power), st.int
 
 @settings(max_examples=100, derandomize=True)
 @given(DECIMALS, DECIMALS, st.booleans(), st.sampled_from([None, "1", "0.01", "100", "3", "0.25", "1.5"]), DECIMALS)
+@pytest.mark.extended
 def test_numbers_are_compared_exactly(model, first, second, is_exclusive, factor, other):
     low, high = sorted([first, second])
     names = ("exclusiveMinimum", "exclusiveMaximum") if is_exclusive else ("minimum", "maximum")
@@ -451,6 +453,7 @@ def test_numbers_are_compared_exactly(model, first, second, is_exclusive, factor
 
 @settings(max_examples=60, derandomize=True)
 @given(SCHEMAS, TYPE_NAMES, st.integers(0, 2**32))
+@pytest.mark.extended
 def test_any_logits_reach_no_dead_end_and_give_a_valid_value(model, schema, type_name, seed):
     request = parse_satisfiable_schema(model, schema | {"type": type_name}, seed=seed, max_tokens=150)
     assume(request is not None)
@@ -461,6 +464,7 @@ def test_any_logits_reach_no_dead_end_and_give_a_valid_value(model, schema, type
 
 @settings(max_examples=60, derandomize=True)
 @given(SCHEMAS, st.lists(VALUES, min_size=4, max_size=4), st.integers(0, 2**32))
+@pytest.mark.extended
 def test_answer_is_valid_whichever_value_the_model_prefers(model, schema, values, seed):
     """The keys of the preferred objects may repeat."""
     request = parse_satisfiable_schema(model, schema, seed=seed, max_tokens=100)
