@@ -149,12 +149,16 @@ class OutputParser:
 
     def _parse_marker(self, marker: Marker, span: _TokenSpan, released_length: int) -> None:
         self._parse_section(self._take_text(_get_marker_start(marker, span)))
-        if marker in self._list_expected_markers():
-            self._unassigned_spans.remove(span)
+        is_expected = marker in self._list_expected_markers()
+        # The content has already taken a span that begins with withheld text of the preceding tokens.
+        if is_expected or not marker.text:
+            if self.content_token_indexes[-1:] == [span.token_index]:
+                self.content_token_indexes.pop()
+            elif span in self._unassigned_spans:
+                self._unassigned_spans.remove(span)
+        if is_expected:
             self._enter_section(marker, span.token_index)
             self._take_text(min(span.end, released_length))
-        elif not marker.text:
-            self._unassigned_spans.remove(span)
 
     def _list_expected_markers(self) -> list[Marker | None]:
         """Any other marker is text of the current section."""

@@ -217,3 +217,14 @@ def test_file_without_any_checksum_is_not_served_if_its_download_fails(tmp_path,
         for url in (f"http://127.0.0.1:{refusing_socket.getsockname()[1]}", hub_url):
             result = read_cached_file(tmp_path, "generation_config.json", HF_ENDPOINT=url, NO_PROXY="127.0.0.1")
             assert "matches no checksum" in result.stderr
+
+
+def test_one_start_with_the_hub_makes_every_copied_file_verifiable_offline(tmp_path):
+    contents = dict.fromkeys(["config.json", "tokenizer.json", "model.safetensors"], b"intact")
+    (snapshot := tmp_path / "models--owner--model/snapshots" / COMMIT).mkdir(parents=True)
+    for file_name, content in (contents | {"model.safetensors": b"broken"}).items():
+        (snapshot / file_name).write_bytes(content)
+    with serve_hub({COMMIT: contents}) as variables:
+        read_cached_file(tmp_path, "config.json", **variables)
+    assert read_cached_file(tmp_path, "tokenizer.json").stdout == "intact\n"
+    assert "differs from the Hub's checksum" in read_cached_file(tmp_path, "model.safetensors").stderr

@@ -91,3 +91,12 @@ def test_logprobs_are_the_log_softmax_of_the_unmodified_logits(tmp_path):
 def test_weights_are_independent_of_the_instruction_set(variables):
     output = subprocess.check_output([sys.executable, "-c", DIGEST_SCRIPT], env=os.environ | variables, text=True)
     assert output.split() == ["9f5cddd6c00f2a7a", "0x1.bd34eb9ea8d20p+2"]
+
+
+@pytest.mark.parametrize("family", ["plain", "mistral"])
+def test_logprobs_have_the_bytes_of_all_256_byte_tokens(tmp_path, family):
+    model = tiny_models.TinyModel(tmp_path, family)
+    logits = np.zeros(model.encoder.get_vocab_size(), np.float32)
+    state = SamplingState(SamplingParams(1, ignore_eos=True, top_logprobs=len(logits)), [0], 1)
+    entries = decode_logprobs(model.sampler.sample_token(state, logits).logprobs)
+    assert {bytes([value]) for value in range(256)} <= {entry.token_bytes for entry in entries}

@@ -120,6 +120,18 @@ def test_system_message_survives_a_template_that_writes_it_only_in_a_final_user_
     assert "[INST] Be brief\n\nHello[/INST]" in prompt and prompt.count("Be brief") == 1
 
 
+def test_template_that_keeps_the_system_message_receives_the_messages_unchanged(tmp_path):
+    """Mistral's template compares each user message with the last one."""
+    template = (
+        "{% for m in messages if m.role != 'system' %}{% if m == messages[-1] %}!{% endif %}"
+        "{% if loop.last and m.role == 'user' and messages[0].role == 'system' %}{{ messages[0].content }}:{% endif %}"
+        "{{ m.content }};{% endfor %}"
+    )
+    model = tiny_models.TinyModel(tmp_path, "plain", chat_template=template)
+    messages = [{"role": "system", "content": "Be brief"}, *MESSAGES, {"role": "assistant", "content": "Hi"}, *MESSAGES]
+    assert model.decode_prompt(messages=messages) == "!Hello;Hi;!Be brief:Hello;"
+
+
 def test_generic_format_asks_for_the_answer_after_the_results(models):
     prompt = models["plain"].decode_prompt(messages=[*MESSAGES, *CALL_AND_RESULT, CALL_AND_RESULT[1]], tools=TOOLS)
     assert "noon\nAnswer the user" in prompt and prompt.count("Answer the user") == 1

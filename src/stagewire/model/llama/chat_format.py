@@ -48,12 +48,13 @@ class ChatFormat:
         endings: list[list[JsonObject]] = [[], [{"role": "assistant", "content": "answer"}], PROBE_CALL_MESSAGES]
         texts = (template.probe_chat([*opening, *ending]) for ending in endings)
         self._drops_system_message = any(text and "probe-text" not in text for text in texts)
+        self._keeps_system_in_dialogue = "probe-text" in template.probe_chat([*opening, *endings[1], question])
 
     def encode_conversation(self, conversation: Conversation) -> Prompt:
         messages, tools, choice = conversation.messages, conversation.tools, conversation.tool_choice
         if self._tool_syntax is GENERIC:
             messages, tools = inline_tools(messages, tools, self._has_system_role), ()
-        if self._drops_system_message:
+        if self._would_drop_system_message(messages):
             messages = _merge_system_messages(messages)
         text = self._chat_encoder.render_escaped(
             functools.partial(self._template.render_chat, created_at=conversation.created_at),
@@ -70,6 +71,12 @@ class ChatFormat:
         schema = None if choice.is_required else conversation.response_schema
         source = GrammarSource(schema, choice, syntax, self._tool_syntax, self._call_token_ids)
         return prompt.attach_grammar(self._grammar_compiler.prepare_grammar(source))
+
+    def _would_drop_system_message(self, messages: list[ChatMessage]) -> bool:
+        roles = [message.role for message in messages]
+        is_dialogue = roles[-1:] == ["user"] and "system" not in roles[1:]
+        is_kept = is_dialogue and self._has_system_role and self._keeps_system_in_dialogue
+        return self._drops_system_message and not is_kept
 
     def _describe_message(self, message: ChatMessage) -> JsonObject:
         description: JsonObject = message.flatten()

@@ -79,6 +79,7 @@ class HubFiles:
         self.identity = self._commit.sha
         self.digests = FileDigests()
         self._expected_digests: dict[str, str] = {}
+        self._fetched_names: set[str] = set()  # Of the files whose digest came from the Hub.
         self._config_error: UsageError | None = None
 
     def has_file(self, file_name: str) -> bool:
@@ -115,19 +116,36 @@ class HubFiles:
             self._expected_digests[file_name] = digest
             with contextlib.suppress(OSError):  # The cache may be read-only.
                 _replace_file(self._get_record_path(file_name), digest.encode())
+                if file_name in self._fetched_names:  # The Hub answers, and its ETags are digests.
+                    self._record_copied_digests()
         return is_intact
+
+    def _record_copied_digests(self) -> None:
+        """Record the digest of each cached file that is no link, because this node may serve any stage offline."""
+        snapshot = _get_cache_directory(self.name) / "snapshots" / self._commit.sha
+        with contextlib.suppress(Exception):  # As in `_translate_hub_errors`.
+            for file_name in self._commit.file_names:
+                path, record_path = snapshot / file_name, self._get_record_path(file_name)
+                needs_record = path.is_file() and not path.is_symlink() and not record_path.exists()
+                if needs_record and DIGEST_PATTERN.fullmatch(digest := self._fetch_digest(file_name)):
+                    _replace_file(record_path, digest.encode())
+
+    def _fetch_digest(self, file_name: str) -> str:
+        url = hf_hub_url(self.name, file_name, revision=self._commit.sha)
+        etag = get_hf_file_metadata(url, timeout=_HUB_TIMEOUT_S).etag
+        self._fetched_names.add(file_name)
+        return etag or ""
 
     def _get_record_path(self, file_name: str) -> Path:
         return _list_commit_paths(self.name, self._commit.sha)[0].with_name("digests") / file_name
 
     def _find_expected_digest(self, file_name: str, path: Path) -> str | None:
         """The Hub's ETag is the file's digest, and the cache links `path` to a blob of that name."""
-        url = hf_hub_url(self.name, file_name, revision=self._commit.sha)
         sources: list[Callable[[], str]] = [
             lambda: self._expected_digests[file_name],
             lambda: path.readlink().name,
             self._get_record_path(file_name).read_text,
-            lambda: get_hf_file_metadata(url, timeout=_HUB_TIMEOUT_S).etag,
+            lambda: self._fetch_digest(file_name),
             lambda: self._read_listed_digest(file_name),
             lambda: self._find_blob_name(path),
         ]

@@ -40,3 +40,10 @@ def create_grammar_tokenizer(encoder: Tokenizer, eos_token_ids: list[int]) -> LL
     except ValueError:
         return None
     return LLTokenizer(TokenizerWrapper(_LosslessEncoder(tokenizer)), eos_token=tokenizer.eos_tokens)
+
+
+def get_token_bytes(tokenizer: LLTokenizer, token_id: int) -> bytes:
+    """llguidance marks special tokens with the prefix 0xFF, so that byte's own token is a special one without text."""
+    if token_id >= tokenizer.vocab_size:  # The logits may be padded beyond the vocabulary.
+        return b""
+    return tokenizer.decode_bytes([token_id]) or (b"\xff" if tokenizer.is_special_token(token_id) else b"")

@@ -9,7 +9,7 @@ from xxhash import xxh3_64_intdigest
 
 from stagewire.model.interface import Sample, SamplingParams, SamplingState, wait_for_sample
 from stagewire.model.llama.files import TOKENIZER_FILE, ModelFiles
-from stagewire.model.llama.grammar_vocabulary import create_grammar_tokenizer
+from stagewire.model.llama.grammar_vocabulary import create_grammar_tokenizer, get_token_bytes
 from stagewire.model.llama.masks import MaskScheduler, SequenceMasks
 from stagewire.model.llama.matcher import unpack_mask
 from stagewire.model.llama.token_weights import (
@@ -137,9 +137,9 @@ class TokenSampler:
             token_ids += top_ids[np.argsort(-logits[top_ids], kind="stable")[:top_count]].tolist()
         return encode_logprobs(
             [
-                # The logits may be padded beyond the vocabulary. Adding 0.0 removes the sign of a zero.
+                # Adding 0.0 removes the sign of a zero.
                 TokenLogprob(
-                    tokenizer.decode_bytes([token_id]) if token_id < tokenizer.vocab_size else b"",
+                    get_token_bytes(tokenizer, token_id),
                     float(logits[token_id]) - max_logit - log_total + 0.0,
                 )
                 for token_id in token_ids
