@@ -6,19 +6,26 @@ import io
 import re
 import secrets
 import sys
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Annotated
 
 import typer
 
 from stagewire.api.api_keys import load_client_key
 from stagewire.client import Client, ClientError, GenerationOptions, StatusError
+from stagewire.client.sync_client import SyncTokenStream
 from stagewire.errors import UsageError
 
 # Generated text must not send escape sequences to the terminal.
 _CONTROL_CHARACTERS = re.compile("[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 _INVALID_INPUT_STATUSES = (400, 403, 404, 413)
+_CANCEL_TIMEOUT_S = 10.0  # A new prompt may wait 5 s for the acceptance that gives its id.
 
 Messages = list[dict[str, str]]
+
+
+class _UnconfirmedCancelInterrupt(KeyboardInterrupt):
+    """Ctrl-C, after which the request may still be running."""
 
 
 def run_chat(
@@ -75,6 +82,8 @@ def _run_conversation(client: Client, initial_messages: Messages, options: Gener
             messages = [*history, {"role": "user", "content": line}]
             try:
                 history = [*messages, {"role": "assistant", "content": _print_answer(client, messages, options)}]
+            except _UnconfirmedCancelInterrupt:
+                pass
             except KeyboardInterrupt:
                 print("Cancelled.", file=sys.stderr)
             except (ClientError, UnicodeError) as error:
@@ -92,15 +101,33 @@ def _read_line() -> str:
 def _print_answer(client: Client, messages: Messages, options: GenerationOptions) -> str:
     """Print the answer as it arrives, and return it."""
     texts = []
-    with client.stream_chat(messages, **options) as stream:
+    executor = ThreadPoolExecutor(1)  # Ctrl-C must not interrupt the submission, because a cancel needs its id.
+    submission = executor.submit(lambda: client.stream_chat(messages, **options))
+    try:
+        with submission.result() as stream:
+            try:
+                for text in stream:
+                    texts.append(text)
+                    print(_CONTROL_CHARACTERS.sub("", text) if sys.stdout.isatty() else text, end="", flush=True)
+            finally:
+                print()
+    except (KeyboardInterrupt, BrokenPipeError) as interrupt:
         try:
-            for text in stream:
-                texts.append(text)
-                print(_CONTROL_CHARACTERS.sub("", text) if sys.stdout.isatty() else text, end="", flush=True)
-        except (KeyboardInterrupt, BrokenPipeError):
-            with contextlib.suppress(ClientError):
-                client.cancel_request(stream.request_id or "")
-            raise
-        finally:
-            print()
+            executor.submit(_cancel_submission, client, submission).result(_CANCEL_TIMEOUT_S)
+        except (ClientError, TimeoutError, KeyboardInterrupt) as error:
+            reason = str(error) or "no entry node has answered yet"
+            print(f"error: the cancel is unconfirmed, so the request may still be running: {reason}", file=sys.stderr)
+            if isinstance(interrupt, KeyboardInterrupt):
+                raise _UnconfirmedCancelInterrupt from None
+        raise
+    finally:
+        executor.shutdown(wait=False)  # Closing `client` ends its thread.
     return "".join(texts)
+
+
+def _cancel_submission(client: Client, submission: Future[SyncTokenStream]) -> None:
+    error = submission.exception()
+    if isinstance(error, StatusError) and error.status < 500:  # A refusal leaves no request.
+        return
+    with submission.result() as stream:
+        client.cancel_request(stream.request_id or "")

@@ -94,6 +94,7 @@ class Entry:
     url: str
     health: Health = Health.HEALTHY
     heard_at: float = 0.0  # Of its last chunk, or of its first open request if that is later.
+    chunk_received_at: float = -math.inf
     probed_at: float = -math.inf  # When its last probe ended.
     probe_started_at: float = math.inf  # Of the probe that is outstanding.
     checked_at: float = 0.0  # When the last check of its silence ended.
@@ -111,11 +112,15 @@ class Entry:
         now = monotonic()
         if not is_first:
             self.intervals_s.append(now - self.heard_at)
-        self.heard_at = self.suspicion_callbacks[handle_suspicion] = now
+        self.heard_at = self.chunk_received_at = self.suspicion_callbacks[handle_suspicion] = now
 
     def record_round_trip(self, duration_s: float) -> None:
+        """The shortest round trip is no baseline by itself: on a saturated host it includes a stall too."""
         self.round_trips_s.append(duration_s)
-        now, stall_s = monotonic(), duration_s - min(self.round_trips_s)
+        self.record_stall(duration_s - min(*self.round_trips_s, MIN_PROBE_DEADLINE_S))
+
+    def record_stall(self, stall_s: float) -> None:
+        now = monotonic()
         while self.stalls and self.stalls[-1][1] <= stall_s:
             self.stalls.pop()
         self.stalls.append((now, stall_s))
@@ -123,7 +128,9 @@ class Entry:
             self.stalls.popleft()
 
     def get_longest_stall_s(self, since: float) -> float:
-        return next((stall_s for ended_at, stall_s in self.stalls if ended_at > since), 0.0)
+        """An outstanding probe counts up to the node's last chunk, which shows that the node was running."""
+        ended_s = next((stall_s for ended_at, stall_s in self.stalls if ended_at > since), 0.0)
+        return max(ended_s, self.chunk_received_at - self.probe_started_at)
 
     def list_silent_streams(self, now: float) -> list[Callable[[], object]]:
         return [callback for callback, heard_at in self.suspicion_callbacks.items() if now - heard_at > MAX_SILENCE_S]
@@ -207,6 +214,9 @@ class EntryMonitor:
                     await asyncio.wait([port_check], timeout=MIN_PROBE_DEADLINE_S)
                 if get_health() < required_health and port_check.done() and port_check.result():
                     await self._wait_for_stall_end(entry, probe, started_at)
+                    if probe.done() and get_health() == Health.UNREACHABLE:  # It may be older than the silence.
+                        probe = self.start_probe(entry)
+                        await self._wait_for_stall_end(entry, probe, started_at)
             finally:
                 port_check.cancel()
             if (health := get_health()) < required_health:
@@ -263,6 +273,8 @@ class EntryMonitor:
             entry.record_round_trip(monotonic() - started_at)
         except CONNECTION_ERRORS:
             entry.health = Health.UNREACHABLE
+            if entry.chunk_received_at > started_at:
+                entry.record_stall(entry.chunk_received_at - started_at)
         finally:
             timer.cancel()
         entry.probed_at, entry.probe_started_at = monotonic(), math.inf

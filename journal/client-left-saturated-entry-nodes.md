@@ -1,0 +1,13 @@
+# The client left entry nodes that were only short of CPU time
+
+- **Found by:** The project's own records.
+- **Symptom:** On a saturated host, 450 streams made 151 needless resumes, in bursts.
+- **Cause:** A probe that had failed early in a check made the open port count for nothing. A probe that timed out while
+  the node sent chunks recorded no stall. Neither did a slow first round trip, which was its own baseline.
+- **Fix:** With an open port, a failed probe is repeated once within the same timeout. A probe's wait up to the node's
+  last chunk is a stall. The baseline is at most 50 ms.
+- **Test:** `tests/client/test_saturated_entries.py`
+- **Cost:** A round trip beyond 50 ms counts as a stall, so a distant client waits up to four times that excess for a
+  frozen node.
+- **Open:** A node's first stall of over 0.2 s, while the others answer promptly, cannot be told from a freeze
+  (`test_first_stall_of_one_node_moves_no_stream`). A saturated node that answers `/health` with 503 is also left.
