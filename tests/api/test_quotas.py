@@ -44,7 +44,10 @@ class QuotaCluster:
 
             self._callbacks.append(send_report)
             return SimpleNamespace(
-                send_report=send_report, get_peer_reports=get_peer_reports, subscribers=self._subscribers[index]
+                send_report=send_report,
+                get_peer_reports=get_peer_reports,
+                subscribers=self._subscribers[index],
+                disconnected_ids=set(),
             )
 
         return SimpleNamespace(register_topic=register_topic)
@@ -292,3 +295,27 @@ async def test_request_with_two_drivers_is_exempt_if_either_has_taken_it_over():
         cluster.advance_time(0)
     with pytest.raises(OverloadedError):
         await cluster.submit_request(0)
+
+
+@pytest.mark.parametrize("limits", [{"max_streams": 1}, {"max_tokens_per_minute": 300}])
+def test_streams_of_a_dead_entry_node_stop_counting_before_its_report_expires(limits):
+    with EntryCluster().start(entry_count=3) as cluster:
+        policies = {"team": KeyPolicy(**limits)}
+        quotas = [
+            entry.process.run(Quotas, entry.node.service, entry.node.exchange, lambda: policies, entry.process.clock)
+            for entry in cluster.entries
+        ]
+
+        def submit_request(index):
+            record = replace(cluster.create_record(str(index), max_tokens=400), key_name="team")
+            quotas[index]._client_counts[record.request_id] = 1  # A killed process detaches no client.
+            call = quotas[index].submit_request(record, is_idempotent=False)
+            return cluster.entries[index].process.run_until_complete(call)
+
+        submit_request(0)
+        cluster.world.run_for(0.05)
+        with pytest.raises(OverloadedError):
+            submit_request(1)
+        cluster.entries[0].process.kill()
+        cluster.world.run_for(0.5)
+        assert submit_request(1).outcome is None

@@ -123,7 +123,11 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
         log=SimpleNamespace(write_event=lambda event, **fields: events.append({"event": event, **fields})),
     )
     topic = SimpleNamespace(
-        get_peer_reports=dict, send_report=lambda: None, deliver_report=lambda report: asyncio.sleep(0), subscribers=[]
+        disconnected_ids=set(),
+        get_peer_reports=dict,
+        send_report=lambda: None,
+        deliver_report=lambda report: asyncio.sleep(0),
+        subscribers=[],
     )
     service.ranked_models = models = models or [ServedModel(MODEL.backend, MODEL.tokenizer, CONFIG)]
     context = ApiContext(

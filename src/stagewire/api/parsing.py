@@ -24,7 +24,10 @@ __all__ = [
 ]
 
 _LIMIT_FIELDS = ("max_output_tokens", "max_completion_tokens", "max_tokens")  # In order of precedence.
-_ECHOED_FIELDS = ("tools", "tool_choice", "parallel_tool_calls", "text", "reasoning", "store", "top_logprobs")
+_ECHOED_FIELDS = (
+    *("tools", "tool_choice", "parallel_tool_calls", "text"),
+    *("reasoning", "store", "top_logprobs", "instructions"),
+)
 _LOGIT_FIELDS = ("top_k", "min_p", "repetition_penalty", "frequency_penalty", "presence_penalty", "logit_bias")
 _DEFAULT_SAMPLING = SamplingParams(max_tokens=1)
 

@@ -35,6 +35,7 @@ class _ReceivedReport(NamedTuple):
 class Topic(Generic[T]):
     def __init__(self, actor: Actor, name: str, report_type: type[T], build_report: Callable[[], T]) -> None:
         self.subscribers: list[Callable[[T], None]] = []  # Each is called with every report that arrives.
+        self.disconnected_ids: set[NodeId] = set()  # Of the peers whose connection failed after their latest report.
         self._actor = actor
         self._name = name
         self._build_report = build_report
@@ -66,12 +67,14 @@ class Topic(Generic[T]):
     def store_report(self, node_id: NodeId, body: msgspec.Raw) -> None:
         report = self._decoder.decode(body)
         self._reports[node_id] = _ReceivedReport(self._get_time(), report)
+        self.disconnected_ids.discard(node_id)
         for callback in self.subscribers:
             callback(report)
 
     def remove_expired_reports(self) -> None:
         oldest_time = self._get_time() - REPORT_TIMEOUT_S
         self._reports = {node_id: item for node_id, item in self._reports.items() if item.received_at > oldest_time}
+        self.disconnected_ids.intersection_update(self._reports)
 
     def _encode_report(self, report: T) -> PeerReport:
         return PeerReport(self._name, msgspec.Raw(msgspec.msgpack.encode(report)))
@@ -102,6 +105,7 @@ class PeerExchange(Actor):
 
     def receive(self, sender: ActorAddress, message: PeerReport, payload: memoryview | None) -> None:
         if topic := self._topics.get(message.topic):
+            self.monitor(sender)
             try:
                 topic.store_report(sender.node_id, message.body)
             except msgspec.ValidationError as error:  # The sender runs another release.
@@ -110,6 +114,11 @@ class PeerExchange(Actor):
     async def handle_call(self, sender: ActorAddress, message: PeerReport) -> Message:
         self.receive(sender, message, None)
         return ReportReceipt()
+
+    def handle_loss(self, address: ActorAddress, reason: str) -> None:
+        self.demonitor(address)
+        for topic in self._topics.values():
+            topic.disconnected_ids.add(address.node_id)
 
     def _send_reports(self) -> None:
         for topic in self._topics.values():

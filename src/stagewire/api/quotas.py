@@ -42,6 +42,13 @@ class UsageReport(msgspec.Struct, frozen=True):
     detached_requests: dict[str, list[DetachedRequest]] = {}
     abandoned_ids: list[str] = []  # For their drivers to end. If the report is lost, the next submission repeats them.
 
+    def release_streams(self) -> "UsageReport":
+        """Return the report without its streams, and with their unused tokens refunded."""
+        counts = {
+            name: count - self.unused_token_counts.get(name, 0) for name, count in self.charged_token_counts.items()
+        }
+        return msgspec.structs.replace(self, stream_ids={}, charged_token_counts=counts, unused_token_counts={})
+
 
 @dataclass
 class _TokenBucket:
@@ -285,6 +292,8 @@ class Quotas:
     def _apply_peer_reports(self) -> None:
         """Of a peer's first report, only the tokens that it may refund count. The age of the rest is unknown."""
         previous_reports, self._peer_reports = self._peer_reports, self._topic.get_peer_reports()
+        for node_id in self._topic.disconnected_ids:  # If it has crashed, its clients are retrying.
+            self._peer_reports[node_id] = self._peer_reports[node_id].release_streams()
         for node_id, report in self._peer_reports.items():
             if node_id not in previous_reports:
                 for name, token_count in report.unused_token_counts.items():

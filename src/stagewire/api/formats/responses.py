@@ -127,7 +127,8 @@ class ResponseFormat:
             if number > self._starting_after
         )
 
-    def _build_response(self, status: str) -> dict[str, object]:
+    def _build_response(self, status: str, default_names: Sequence[str] = ()) -> dict[str, object]:
+        """The fields in `default_names` have their defaults instead of the request's values."""
         record = self._state.record
         return {
             "id": record.request_id,
@@ -150,7 +151,7 @@ class ResponseFormat:
             "tool_choice": "auto",
             "parallel_tool_calls": True,
             "store": True,
-            **self._presentation.echoed_fields,
+            **{name: value for name, value in self._presentation.echoed_fields.items() if name not in default_names},
         }
 
 

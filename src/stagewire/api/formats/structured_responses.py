@@ -13,6 +13,7 @@ from stagewire.model.logprobs import describe_logprobs
 from stagewire.model.output_parser import Delta
 
 _ID_PREFIXES = {"reasoning": "rs_", "content": "msg_", "call": "fc_"}
+_LARGE_FIELDS = ("instructions", "tools", "tool_choice", "text")
 _EVENT_PREFIXES = {
     "reasoning": "response.reasoning_text",
     "content": "response.output_text",
@@ -78,9 +79,13 @@ class StructuredResponseFormat(ResponseFormat):
         for _, deltas in self._answer.parse_tokens(token_count):
             if self._open_count:
                 deltas = deltas or [(self._open_count - 1, "")]
-            events = self._list_delta_events(deltas) or self._list_creation_events()[1:]
+            events = self._list_delta_events(deltas) or [self._build_progress_event()]
             self._sequence_number += len(events)
         return events
+
+    def _build_progress_event(self) -> Event:
+        """Return the event of a token before the first item. Its size must not grow with the request's."""
+        return "response.in_progress", {"response": self._build_response("in_progress", _LARGE_FIELDS)}
 
     def _list_delta_events(self, deltas: list[Delta]) -> list[Event]:
         events: list[Event] = []
