@@ -14,6 +14,10 @@
   holders restore their answers at any age.
 - **Wrong guesses:** The feeds first listed these rows, and the pass ignored their backlog. With 30,000 rows on saturated
   cores, the nodes were then unhealthy for over 40 s. Now they are healthy after 7 s, and confirm about 180 rows a second.
+  A tester (a model) found that a retry, or a holder that had missed the outcome, replaced an unconfirmed one. Both now
+  get 503 (`test_outcome_that_waits_for_a_holder_is_not_replaced`).
 - **Still open:** Beyond 7 days, a holder that is gone may have passed the request to stores that deleted it. Its answer
   is kept but 503 (`test_answer_with_a_replaced_holder_survives`). The run that migrates format 1 or 2 still trusts the
-  wall clock, as those releases did.
+  wall clock, as those releases did. An answer with one copy is 503, backups of two holders can restore an expired one,
+  and a second long downtime before the confirmation counts the first as age
+  (`test_answer_survives_two_long_downtimes_in_a_row`).

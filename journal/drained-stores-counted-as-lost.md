@@ -8,3 +8,6 @@
   that 404.
 - **Test:** `test_two_stores_that_drain_together_are_not_lost`
 - **Cost:** None.
+- **Wrong guesses:** It first retired the store also while a third one was absent. A tester (a model) showed that this one
+  then denied or served requests alone, so the store stays lost in that case
+  (`test_store_that_missed_a_drain_and_a_delete_does_not_serve_alone`).

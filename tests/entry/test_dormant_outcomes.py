@@ -103,6 +103,15 @@ async def test_feed_omits_a_dormant_outcome(tmp_path):
         assert (await log.list_changes("a", 0))[0] == '[["prompt","a,b",0]]'
 
 
+@pytest.mark.xfail(strict=True, reason="a second long downtime erases an answer that is still unconfirmed")
+async def test_answer_survives_two_long_downtimes_in_a_row(tmp_path):
+    async with open_log(tmp_path) as log:
+        await log.write_copies([create_copy("answer", outcome=Outcome("completed", "length"))])
+    for day_count in (1, 2):
+        async with open_log(tmp_path, unix_time=UNIX_TIME + day_count * DAY_S) as log:
+            assert (await log.read_copies(["answer"], 1)).copies
+
+
 REPLACED_HOLDER = pytest.mark.xfail(
     strict=True, raises=UnavailableError, reason="with clocks over 7 days ahead, an answer needs its replaced holder"
 )
@@ -119,3 +128,21 @@ def test_answer_with_a_replaced_holder_survives(offset_s):
         stop_entries(cluster, entries := cluster.entries, offset_s)
         for entry in restart_entries(cluster, entries):
             cluster.verify_request(entry, request_id)
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("has_missed_outcome", [False, True])
+def test_outcome_that_waits_for_a_holder_is_not_replaced(has_missed_outcome):
+    with EntryCluster().start() as cluster:
+        entries = cluster.entries
+        cluster.accept_request(entries[0], "request", max_tokens=400)
+        stop_entries(cluster, entries[2:] * has_missed_outcome, DAY_S)
+        cluster.cancel_request(entries[0], "request")
+        stop_entries(cluster, entries, DAY_S)
+        entry, _ = restart_entries(cluster, entries[::2])
+        cluster.world.run_for(12)
+        record = replace(cluster.create_record("request", max_tokens=400), created_at=UNIX_TIME + DAY_S)
+        with pytest.raises(UnavailableError):
+            entry.process.run_until_complete(entry.node.service.submit_request(record, is_idempotent=True))
+        restart_entries(cluster, entries[1:2])
+        assert cluster.find_request(entry, "request").status == "cancelled"

@@ -221,3 +221,20 @@ def test_drain_commands_of_all_stores_let_a_request_without_a_client_finish():
             cluster.world.run_for(0.2)
         cluster.wait_until(lambda: not cluster.entries, 15)
         assert [event["status"] for event in cluster.world.get_events("request_finished")] == ["completed"]
+
+
+@pytest.mark.extended
+def test_store_that_missed_a_drain_and_a_delete_does_not_serve_alone():
+    with EntryCluster().start() as cluster:
+        (request_id,), (drained, holder, absent) = cluster.complete_requests(1), cluster.entries
+        cluster.world.run_for(1)
+        cluster.isolate_machines(absent)
+        cluster.delete_request(drained, request_id)
+        cluster.world.run_for(5)
+        drained.drain(is_command=True)
+        cluster.wait_until(lambda: not drained.process.is_alive, 5)
+        holder.process.kill()
+        cluster.network.heal()
+        cluster.world.run_for(10)
+        with pytest.raises(UnavailableError):
+            cluster.find_request(absent, request_id)

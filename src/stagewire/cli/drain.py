@@ -77,7 +77,7 @@ async def _drain_node(target: str, seeds: list[Address]) -> None:
     if reply.incomplete_reason is not None:
         raise SystemExit(
             f"error: node {reply.node_id} at {address} stopped before its drain was complete, "
-            f"so keep its data directory: {reply.incomplete_reason}"
+            f"so keep its data directory, if it has one: {reply.incomplete_reason}"
         )
     print(f"Node {reply.node_id} at {address} has drained and stopped.")
 

@@ -77,9 +77,15 @@ class EntryDrain:
             )
 
     def _leave_roster(self) -> None:
-        """The store is lost and not retired if an unsynced store may have a request that it lost with an old disk."""
-        if self._is_permanent or len(self._actor.repairer.find_replica_stores()) >= QUORUM_SIZE:
-            is_retired = not self._stores.list_unsynced_stores(includes_stale=False)
+        """The store is lost and not retired if it leaves single copies, of which an absent store knows nothing.
+
+        It is also lost if an unsynced store may have a request that it lost with an old disk.
+        """
+        roster, present_stores = self._stores.roster, {self._actor.log.store_id, *self._stores.responsive_peers}
+        has_quorum = len(self._actor.repairer.find_replica_stores()) >= QUORUM_SIZE
+        if has_quorum or self._is_permanent:
+            are_all_present = present_stores.issuperset((*roster.active_stores, *roster.lost_stores))
+            is_retired = (has_quorum or are_all_present) and not self._stores.list_unsynced_stores(includes_stale=False)
             self._stores.roster.set_state(
                 self._actor.log.store_id, StoreState.RETIRED if is_retired else StoreState.LOST
             )

@@ -175,6 +175,9 @@ class LogActor(LargeCallActor):
         is_unconfirmed = result.copy and not (result.copy.outcome or result.driver or result.is_conclusive)
         if result.is_unsynced or (is_starting and is_unconfirmed and self.stores.list_unsynced_stores()):
             raise UnavailableError("entry_node_syncing", "an entry node restarted and has not synced its request log")
+        if result.awaits_holder and not (result.copy and (result.copy.outcome or result.driver)):
+            message = f"after a long downtime, the outcome of request {request_id!r} needs another of its entry nodes"
+            raise UnavailableError("insufficient_entry_nodes", message)
         if result.copy is not None:
             self._handle_peer_copy(result.copy)
         return result
