@@ -80,12 +80,12 @@ class ModelSelector(Actor):
         system: ActorSystem,
         models: Sequence[ServedModel],
         load: ModelLoad,
-        count_undriven_requests: Callable[[], int],
+        count_undriven_requests: Callable[[str], int],
     ) -> None:
         super().__init__(system, MODEL_SELECTOR_ACTOR_ID)
         self._models = models
         self._load = load
-        self._count_undriven_requests = count_undriven_requests  # Of any model.
+        self._count_undriven_requests = count_undriven_requests  # By fingerprint.
         self._clock = system.environment.clock
         self._retiring_until: dict[str, float] = {}  # By fingerprint.
 
@@ -124,7 +124,8 @@ class ModelSelector(Actor):
                 return RequestCount(-1)
         if any(model.backend.fingerprint == message.fingerprint for model in self._models):
             self._retiring_until[message.fingerprint] = self._clock.now() + message.duration_s
-        return RequestCount(self._load.count_streams(message.fingerprint) + self._count_undriven_requests())
+        undriven_count = self._count_undriven_requests(message.fingerprint)
+        return RequestCount(self._load.count_streams(message.fingerprint) + undriven_count)
 
     def _list_open_models(self) -> list[ServedModel]:
         now = self._clock.now()

@@ -55,6 +55,7 @@ class Replica:
     checkpoint: Checkpoint = field(default_factory=Checkpoint)  # As received. `get_checkpoint` has the current timer.
     completion: Proposal | None = None  # A client may have received it, although no quorum has recorded it.
     is_undecided: bool = False  # No two stores could record its outcome.
+    is_new: bool = False  # Created for a request that was being accepted, whose driver reports within a tick.
     driver_id: NodeId | None = None
     is_driver_lost: bool = False  # It reset its connection, or released the request.
     fingerprint: str = ""  # Empty until a driver that has the model reports it.
@@ -122,7 +123,8 @@ class ReplicaTable:
         if copy.outcome is not None:
             self.replicas.pop(copy.request_id, None)
         else:
-            self._merge_stores(copy.request_id, copy.holders, copy.recorded_on)
+            is_new = copy.request_id not in self.replicas and not copy.is_accepted
+            self._merge_stores(copy.request_id, copy.holders, copy.recorded_on).is_new |= is_new
 
     def find_newer_progress(self, node_id: NodeId, progress: Progress) -> Progress | None:
         """Return what a stalled driver lacks of the progress of another one, which it may be unable to reach."""
@@ -178,10 +180,14 @@ class ReplicaTable:
                 replica.is_driver_lost = True
                 replica.silence_s = max(replica.silence_s, SILENT_DRIVER_TIMEOUT_S - LOST_DRIVER_TIMEOUT_S)
 
-    def count_undriven_requests(self) -> int:
+    def count_undriven_requests(self, fingerprint: str) -> int:
+        """Count the requests without a driver that may need a pipeline of the model with `fingerprint`."""
         return sum(
-            replica.driver_id is None or replica.is_driver_lost or replica.silence_s > SILENT_DRIVER_TIMEOUT_S
+            (replica.driver_id is None and not replica.is_new)
+            or replica.is_driver_lost
+            or replica.silence_s > SILENT_DRIVER_TIMEOUT_S
             for replica in self.replicas.values()
+            if replica.fingerprint in ("", fingerprint) and not replica.is_undecided
         )
 
     def find_orphans(self, elapsed_s: float, advancing_models: set[str]) -> list[Replica]:
