@@ -48,3 +48,14 @@ def test_drain_waits_while_all_entry_nodes_restart(cluster, is_graceful):
     for entry in entries:
         cluster.start_entry(entry.disk, host=entry.host)
     verify_drain(cluster, drain)
+
+
+def test_drain_ends_if_the_entry_nodes_stop_after_they_completed_a_released_request(cluster):
+    drain, (driver, *others) = start_stage_drain(cluster), cluster.entries
+    cluster.wait_until(lambda: all(len(stream.token_ids) >= 230 for stream in driver.node.dispatcher.streams))
+    driver.drain()
+    cluster.wait_until(lambda: cluster.world.get_events("request_finished"))
+    cluster.world.run_for(0.5)
+    for entry in others:
+        entry.drain()
+    verify_drain(cluster, drain)

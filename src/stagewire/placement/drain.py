@@ -44,7 +44,9 @@ class DrainGate:
         self._started_at = math.inf
         self._request_seen_at: float | None = None
         self._busy_entry_ids: set[NodeId] = set()  # Their last reply counted a request.
+        self._seen_entry_ids: set[NodeId] = set()
         self._takeover_started_at: float | None = None
+        self._needs_entry_reply = False  # `TAKEOVER_TIMEOUT_S` restarts while no entry node replies.
 
     async def wait_until_dispensable(
         self, get_served_name: Callable[[], StageName | None], report_delay: Callable[[str], None]
@@ -82,10 +84,14 @@ class DrainGate:
     def _track_takeover(self, request_counts: dict[NodeId, int], now: float) -> bool:
         """Return whether an entry node has stopped with requests that `request_counts` may not include yet."""
         has_reply = any(count >= 0 for count in request_counts.values())
-        if self._busy_entry_ids - request_counts.keys() or (self._takeover_started_at is not None and not has_reply):
-            self._takeover_started_at = now
+        if self._busy_entry_ids - request_counts.keys() or (self._needs_entry_reply and not has_reply):
+            self._takeover_started_at, self._needs_entry_reply = now, True
         elif self._takeover_started_at is not None and now - self._takeover_started_at >= TAKEOVER_TIMEOUT_S:
-            self._takeover_started_at = None
+            self._takeover_started_at, self._needs_entry_reply = None, False
+        self._seen_entry_ids.update(request_counts)
+        # Each request has two holders. So if only one entry node is missing, the others count its unfinished requests.
+        if has_reply and not any(request_counts.values()) and len(self._seen_entry_ids - request_counts.keys()) <= 1:
+            self._needs_entry_reply = False
         self._busy_entry_ids = {
             entry_id
             for entry_id, count in request_counts.items()
