@@ -47,6 +47,62 @@ def test_requests_without_a_client_leave_room_for_copies():
         verify_late_stage_loss(cluster, start_streams(cluster, 1, 16, 1024), 880)
 
 
+@pytest.mark.parametrize(
+    ("token_count", "max_tokens"), [(1, 400), (1060, 200)], ids=["few_filled_blocks", "replay_in_time"]
+)
+def test_large_request_without_a_client_causes_no_refusal(token_count, max_tokens):
+    config = replace(SLOW_REPLAY_CONFIG, compute=ComputeConfig(delay_ms=30, prefill_delay_ms=60))
+    with SimulatedCluster(config=config).start() as cluster:
+        large = cluster.submit_request([1], SamplingParams(max_tokens=1600, ignore_eos=True))
+        cluster.wait_until(lambda: len(large.stream.texts) >= token_count, 200)
+        large.disconnect()
+        cluster.world.run_for(3)
+        start_streams(cluster, 1, 16, max_tokens)
+        cluster.world.run_for(12)
+        client = cluster.submit_request([2], SamplingParams(max_tokens=4, ignore_eos=True))
+        cluster.world.run_for(2)
+        assert (client.error_codes, client.stream.outcome) == ([], "completed")
+
+
+def test_request_without_a_client_yields_once_it_grows_into_the_room_for_copies():
+    with SimulatedCluster(config=SLOW_REPLAY_CONFIG).start() as cluster:
+        large = cluster.submit_request([1], SamplingParams(max_tokens=1300, ignore_eos=True))
+        cluster.wait_until(lambda: len(large.stream.texts) >= 150)
+        large.disconnect()
+        cluster.world.run_for(0.3)
+        verify_late_stage_loss(cluster, start_streams(cluster, 1, 16, 760), 720)
+
+
+def test_replay_of_a_request_without_a_client_makes_no_stream_late():
+    with SimulatedCluster(config=SLOW_REPLAY_CONFIG).start() as cluster:
+        large = cluster.submit_request([1], SamplingParams(max_tokens=1800, ignore_eos=True))
+        cluster.wait_until(lambda: len(large.stream.texts) >= 1500)
+        large.disconnect()
+        cluster.world.run_for(0.3)
+        verify_late_stage_loss(cluster, start_streams(cluster, 1, 16, 200), 150)
+
+
+@pytest.mark.xfail(strict=True, reason="a resumed stream and one admitted in its absence evict each other's copies")
+def test_stream_whose_client_returned_resumes_in_time():
+    with SimulatedCluster(config=SLOW_REPLAY_CONFIG).start() as cluster:
+        (returning,) = start_streams(cluster, 1, 16, 1000)
+        returning.disconnect()
+        cluster.world.run_for(0.3)
+        (other,) = start_streams(cluster, 1, 16, 1000)
+        returning.connect(returning.entry)
+        verify_late_stage_loss(cluster, [returning, other], 950)
+
+
+def test_paused_stream_counts_once_in_an_outage():
+    with SimulatedCluster(config=SLOW_REPLAY_CONFIG).start() as cluster:
+        (paused,) = start_streams(cluster, 1, 4, 800)
+        cluster.find_holder(0, 1).process.kill()
+        cluster.world.run_for(0.5)
+        client = cluster.submit_request([2], SamplingParams(max_tokens=4), entry=paused.entry)
+        cluster.world.run_for(0.5)
+        assert client.error_codes == []
+
+
 def test_admission_during_an_outage_leaves_room_for_copies():
     with SimulatedCluster(config=SLOW_REPLAY_CONFIG).start() as cluster:
         cluster.find_holder(0, 1).process.kill()

@@ -44,6 +44,28 @@ def test_client_does_not_wait_for_the_tokens_that_it_has(fault):
         cluster.verify_completion()
 
 
+@pytest.mark.extended
+def test_last_stage_keeps_the_tokens_of_an_attempt_that_finishes_without_its_entry_node():
+    with SimulatedCluster(config=replace(SMALL_CONFIG, compute=ComputeConfig(delay_ms=100))).start() as cluster:
+        (client,) = start_streams(cluster, 1, max_tokens=200)
+        other_hosts = [entry.host for entry in cluster.entries if entry is not client.entry]
+        cluster.network.partition(other_hosts, [client.entry.host, *(stage.host for stage in cluster.stages)])
+        cluster.wait_until(lambda: len(client.stream.texts) >= 195, 120)
+        client.entry.process.kill(silent=True)
+        cluster.world.run_for(3)
+        cluster.find_holder(0, 0).process.kill()
+        cluster.start_stage(0, 0)
+        cluster.network.heal()
+        cluster.verify_completion(RESUME_DEADLINE_S)
+
+
+def test_last_stage_keeps_no_tokens_of_a_completed_request(cluster):
+    cluster.start().submit_request(sampling=SamplingParams(max_tokens=5))
+    cluster.verify_completion()
+    cluster.world.run_for(0.1)
+    assert not any(stage.node.stage.worker.table.archive.outputs for stage in cluster.stages)
+
+
 def test_stage_keeps_no_tokens_of_a_closed_attempt(cluster):
     cluster.start().submit_request(sampling=SamplingParams(max_tokens=5))
     cluster.verify_completion()

@@ -49,14 +49,19 @@ def count_blocks(position_count: int) -> int:
     return -(-position_count // BLOCK_POSITIONS)
 
 
+def count_replayable_blocks(cost: PipelineCost, block_count: int) -> float:
+    """Return how many blocks a pipeline replays within `MAX_TOKEN_WAIT_S`, in requests of `block_count` blocks."""
+    position_time_s = cost.predict_position_time(context_count=block_count * BLOCK_POSITIONS / 2)
+    return MAX_TOKEN_WAIT_S / (BLOCK_POSITIONS * position_time_s)
+
+
 def can_admit_blocks(cost: PipelineCost, free_count: int, block_count: int) -> bool:
     """Return whether a pipeline with `free_count` unreserved blocks may take a new request of `block_count`.
 
     A stage evicts copies for its own blocks. So half of its capacity stays free, unless a replay would be in time.
     """
     used_count = cost.kv_capacity - free_count + block_count
-    position_time_s = cost.predict_position_time(context_count=block_count * BLOCK_POSITIONS / 2)
-    replay_count = MAX_TOKEN_WAIT_S / (BLOCK_POSITIONS * position_time_s)
+    replay_count = count_replayable_blocks(cost, block_count)
     return free_count >= cost.kv_capacity or used_count <= min(
         max(cost.kv_capacity / 2, replay_count), cost.kv_capacity
     )

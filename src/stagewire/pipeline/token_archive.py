@@ -1,4 +1,4 @@
-"""Keeps the tokens of unfinished attempts on the first and the last stage, because no live entry node may have them."""
+"""Keeps the tokens of unconfirmed attempts on the first and the last stage, as no live entry node may have them."""
 
 from array import array
 from collections.abc import Iterable

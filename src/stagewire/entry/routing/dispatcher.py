@@ -196,7 +196,7 @@ class Dispatcher(Actor):
         cost, stream_count = self._outage_costs.get_worst_cost(), entry_count * len(paused) + 1
         paused_s, token_s = position_count * cost.position_s, stream_count * cost.token_s
         self._admission.check_paused_request(record, paused_s, token_s, len(paused))
-        if not self._outage_costs.has_blocks(entry_count * sum(stream.block_count for stream in paused), block_count):
+        if not self._outage_costs.has_blocks(self._outage_costs.estimate_used_blocks(paused, entry_count), block_count):
             raise create_refusal(
                 f"no pipeline is ready, and the waiting requests leave no {block_count} free KV blocks"
             )
@@ -259,7 +259,7 @@ class Dispatcher(Actor):
         view.record_status(status, self._clock.now())
         self._locations.record_prefixes(status.prefix_hashes, view.location)
         if view.is_ready:
-            self._outage_costs.record_cost(status.pipeline, status.cost)
+            self._outage_costs.record_status(status)
         if view.is_ready and not was_ready:
             self._failover.route_streams(self.streams)
 

@@ -1,11 +1,13 @@
 """The costs that admission assumes while no pipeline is ready: those of the slowest that may return (S3)."""
 
+from collections.abc import Collection
 from typing import NamedTuple
 
 from stagewire.config import ComputeConfig
+from stagewire.entry.routing.stream import Stream
 from stagewire.model.interface import ModelBackend
 from stagewire.pipeline.cost import PipelineCost
-from stagewire.pipeline.messages import can_admit_blocks
+from stagewire.pipeline.messages import PipelineStatus, can_admit_blocks
 
 
 class OutageCost(NamedTuple):
@@ -27,9 +29,11 @@ class OutageCostTable:
             max(minimum.token_s, link_s, compute.delay_ms / 1000),
         )
         self._measured: dict[int, PipelineCost] = {}  # By pipeline, as it was last ready.
+        self._reserved_counts: dict[int, int] = {}  # KV blocks of all entry nodes' requests, likewise.
 
-    def record_cost(self, pipeline: int, cost: PipelineCost) -> None:
-        self._measured[pipeline] = cost
+    def record_status(self, status: PipelineStatus) -> None:
+        self._measured[status.pipeline] = status.cost
+        self._reserved_counts[status.pipeline] = status.cost.kv_capacity - status.free_block_count
 
     def get_worst_cost(self) -> OutageCost:
         if not (costs := self._measured.values()):
@@ -38,6 +42,16 @@ class OutageCostTable:
             max(cost.estimate_position_time(cost.stage_count) for cost in costs),
             max(max(cost.slowest.token_s, cost.slowest_link_s) for cost in costs),
         )
+
+    def estimate_used_blocks(self, paused: Collection[Stream], entry_count: int) -> int:
+        """Return the KV blocks of the waiting requests of `entry_count` entry nodes, of which this one has `paused`.
+
+        Each node is assumed to have as many, but the requests that ran have no more than the pipelines last reported.
+        """
+        started_count = sum(stream.block_count for stream in paused if stream.pipeline is not None)
+        unstarted_count = sum(stream.block_count for stream in paused) - started_count
+        reported_count = max(started_count, sum(self._reserved_counts.values()))
+        return min(entry_count * started_count, reported_count) + entry_count * unstarted_count
 
     def has_blocks(self, used_count: int, block_count: int) -> bool:
         """Return whether each pipeline would admit a request of `block_count` KV blocks beside `used_count` others."""

@@ -118,8 +118,7 @@ class SequenceTable:
             self.manager.unpin_blocks(chain.blocks, chain.request_id, chain.cache_lifetime_s)
             if is_finished:
                 self.manager.release_request(chain.request_id)
-            else:
-                self.archive.add_attempt(sequence)
+            self.archive.add_attempt(sequence)
         return sequence
 
     def find_tokens(self, entry: ActorAddress, query: FindTokens) -> None:

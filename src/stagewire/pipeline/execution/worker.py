@@ -95,6 +95,8 @@ class Worker:
             self.fail_sequence(message.spec.attempt_id, EndReason.MODEL_ERROR)
 
     def close_sequence(self, sender: ActorAddress, message: CloseSequence) -> None:
+        if message.is_finished and message.attempt_id not in self.sequences:  # Its entry node has closed it too.
+            self.table.archive.remove_attempt(message.attempt_id)
         self._remove_sequence(message.attempt_id, is_finished=message.is_finished)
 
     def fail_sequence(self, attempt_id: str, reason: EndReason, positions: PositionRange | None = None) -> None:

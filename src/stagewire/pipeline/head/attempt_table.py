@@ -23,6 +23,8 @@ from stagewire.pipeline.messages import (
     PrefixReused,
     SetStandbys,
     can_admit_blocks,
+    count_blocks,
+    count_replayable_blocks,
 )
 from stagewire.pipeline.stage_messages import (
     BatchFinished,
@@ -130,6 +132,9 @@ class HeadAttemptTable:
         if attempt := self.attempts.get(message.attempt_id):
             self._remove_attempt(attempt, is_finished=message.is_finished)
             self._start_waiting_attempts()
+        if message.is_finished:  # A repeated `CloseSequence` makes the last stage discard the attempt's tokens.
+            wiring = self._wiring
+            self._actor.send(wiring.members[-1], CloseSequence(wiring.pipeline, wiring.epoch, message.attempt_id, True))
 
     def set_standbys(self, entry: ActorAddress, message: SetStandbys) -> None:
         if attempt := self.attempts.get(message.attempt_id):
@@ -200,6 +205,7 @@ class HeadAttemptTable:
                 batcher.finish_batch(number, now)
                 for attempt in oldest.attempts:
                     self._end_attempt(attempt, EndReason.STALLED)
+        self._preempt_for_copies()
         self._start_waiting_attempts()
 
     def end_attempts(self, entry: ActorAddress | None = None) -> None:
@@ -244,14 +250,31 @@ class HeadAttemptTable:
         return min(candidates, key=lambda item: (item.is_preemptible, item.waiting_since), default=None)
 
     def _has_room(self, attempt: HeadAttempt) -> bool:
-        """No attempt without a client runs while the running attempts need the room of their copies."""
         cost, block_count = self.batcher.cost, attempt.spec.max_block_count
         free_count = cost.kv_capacity - self._running_block_count
         has_blocks = can_admit_blocks(cost, free_count, block_count) or (
-            block_count <= free_count
-            and not any(item.is_preemptible for item in (attempt, *self._list_running_attempts()))
+            block_count <= free_count and not self._evicts_needed_copies([attempt, *self._list_running_attempts()])
         )
         return has_blocks and len(self.attempts) - len(self._waiting) < self._max_running_count
+
+    def _evicts_needed_copies(self, attempts: list[HeadAttempt]) -> bool:
+        """Return whether the preemptible `attempts` displace KV copies without which the others would resume late.
+
+        Only the blocks that they have filled count, so `_preempt_for_copies` repeats the check as they grow.
+        """
+        reserved_counts = [item.spec.max_block_count for item in attempts if not item.is_preemptible]
+        filled_count = sum(
+            count_blocks(item.spec.input_count + len(item.token_ids)) for item in attempts if item.is_preemptible
+        )
+        if not (reserved_counts and filled_count):
+            return False
+        cost, reserved_count = self.batcher.cost, sum(reserved_counts)
+        is_replay_late = reserved_count > count_replayable_blocks(cost, max(reserved_counts))
+        return is_replay_late and reserved_count + filled_count > cost.kv_capacity / 2
+
+    def _preempt_for_copies(self) -> None:
+        while self._evicts_needed_copies(running := self._list_running_attempts()):
+            self._end_attempt(next(item for item in reversed(running) if item.is_preemptible), EndReason.PREEMPTED)
 
     def _list_running_attempts(self) -> list[HeadAttempt]:
         return [attempt for attempt in self.attempts.values() if attempt.unopened_count is not None]
