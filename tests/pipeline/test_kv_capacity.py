@@ -38,6 +38,15 @@ def test_large_copies_do_not_share_a_standby(seed, lost_pipeline):
         verify_late_stage_loss(cluster, start_streams(cluster, 4, 16, 1024), 1000, lost_pipeline)
 
 
+@pytest.mark.parametrize("lost_pipeline", range(3))
+def test_large_copies_do_not_share_the_only_remote_standby(lost_pipeline):
+    with SimulatedCluster(config=SLOW_REPLAY_CONFIG).start(3) as cluster:
+        for stage_index in range(cluster.config.model.stage_count):
+            cluster.start_stage(stage_index, 3, site="remote")
+        cluster.wait_until(lambda: cluster.is_ready(4))
+        verify_late_stage_loss(cluster, start_streams(cluster, 4, 16, 1024), 1000, lost_pipeline)
+
+
 def test_requests_without_a_client_leave_room_for_copies():
     with SimulatedCluster(config=SLOW_REPLAY_CONFIG).start() as cluster:
         cluster.submit_request([1], SamplingParams(max_tokens=1040, ignore_eos=True))

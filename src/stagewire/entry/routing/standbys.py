@@ -33,9 +33,12 @@ def choose_standbys(
     groups = [_select_candidates(group, primary) for group in (local, remote, views)]
     times = {view: view.predict_token_time(1) for group in groups for view in group if not view.is_late}
     best_s = min(times.values(), default=0.0)
-    if is_large:
+    if is_large and views:
         partner = _select_partner(views, primary)
-        if partner in (remote or views) and not (
+        # The pipelines of a site share the other sites' room for copies. Beyond that, a partner at the site is better.
+        used_count = max(stream.block_count, cost.kv_capacity - primary.status.free_block_count)
+        has_remote_room = used_count * (len(views) + 1 - len(remote)) <= len(remote) * cost.kv_capacity / 2
+        if (partner in remote or not has_remote_room) and not (
             partner.is_late or is_much_slower(partner.predict_token_time(1), best_s)
         ):
             return [partner]
