@@ -23,7 +23,7 @@ class QuotaCluster:
         self.clients = {}  # By state. Closing one disconnects it.
         self._callbacks, self._reports, self._nodes = [], {}, []
         self._subscribers, self._request_numbers = [[], []], itertools.count()
-        clock = SimpleNamespace(now=lambda: self.now)
+        clock = SimpleNamespace(now=lambda: self.now, get_unix_time=lambda: self.now)
         for index in range(2):
             service = ScriptedService()
             service.is_automatic = False
@@ -319,3 +319,15 @@ def test_streams_of_a_dead_entry_node_stop_counting_before_its_report_expires(li
         cluster.entries[0].process.kill()
         cluster.world.run_for(0.5)
         assert submit_request(1).outcome is None
+
+
+async def test_request_whose_client_left_first_is_abandoned_before_an_older_one():
+    cluster = QuotaCluster(max_streams=2)
+    states = [await cluster.submit_request(0)]
+    for _ in range(3):
+        states.append(await cluster.submit_request(1))
+        cluster.clients[states[-1]].close()
+        cluster.advance_time(0.1)
+    cluster.clients[states[0]].close()
+    await cluster.submit_request(1)
+    assert [state.outcome and state.outcome.error_code for state in states] == [None, "abandoned", None, None]

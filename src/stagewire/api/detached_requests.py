@@ -15,7 +15,7 @@ ABANDONED_MESSAGE = (
 
 
 class DetachedRequest(NamedTuple):
-    created_at: float
+    detached_at: float  # Unix seconds at which its last client left, or else of its creation.
     request_id: str
     remaining_count: int  # The tokens that it may still generate.
     is_exempt: bool  # From abandonment, because a fault may have cost it its client.
@@ -24,7 +24,7 @@ class DetachedRequest(NamedTuple):
 def select_abandoned_ids(
     detached: Sequence[DetachedRequest], stream_count: int, used_tokens: float, policy: KeyPolicy
 ) -> list[str]:
-    """Return the oldest of `detached` that must end so that the others fit beside `stream_count` and `used_tokens`."""
+    """Return the earliest of `detached` that must end so that the rest fit beside `stream_count` and `used_tokens`."""
     excess_count = stream_count + len(detached) - UNFINISHED_LIMIT_FACTOR * (policy.max_streams or math.inf)
     excess_tokens = used_tokens + sum(item.remaining_count for item in detached)
     excess_tokens -= UNFINISHED_LIMIT_FACTOR * (policy.max_tokens_per_minute or math.inf)

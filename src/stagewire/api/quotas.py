@@ -69,6 +69,7 @@ class _Charge:
     record: RequestRecord
     output_count: int  # The output tokens that have been charged.
     state: RequestState | None = None  # None while the request waits for capacity.
+    detached_at: float | None = None  # Unix seconds at which its last client left this node.
 
     @property
     def generated_count(self) -> int:
@@ -113,6 +114,8 @@ class Quotas:
             self._client_counts[request_id] -= 1
             if not self._client_counts[request_id]:
                 del self._client_counts[request_id]
+                if charge := self._charges.get(request_id):
+                    charge.detached_at = self._clock.get_unix_time()
                 self._report_change(request_id)
 
     async def submit_request(self, record: RequestRecord, *, is_idempotent: bool) -> RequestState:
@@ -207,7 +210,7 @@ class Quotas:
             if charge.state is not None and not record.is_background and request_id not in self._client_counts:
                 remaining_count = record.sampling.max_tokens - charge.output_count
                 is_exempt = self._service.is_recently_orphaned(request_id)
-                item = DetachedRequest(record.created_at, request_id, remaining_count, is_exempt)
+                item = DetachedRequest(charge.detached_at or record.created_at, request_id, remaining_count, is_exempt)
                 detached.setdefault(record.key_name, []).append(item)
         return detached
 
