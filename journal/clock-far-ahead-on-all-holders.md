@@ -16,8 +16,9 @@
   cores, the nodes were then unhealthy for over 40 s. Now they are healthy after 7 s, and confirm about 180 rows a second.
   A tester (a model) found that a retry, or a holder that had missed the outcome, replaced an unconfirmed one. Both now
   get 503 (`test_outcome_that_waits_for_a_holder_is_not_replaced`).
+  A second long downtime made the first count as age, which erased answers. They now add up while an outcome is
+  unconfirmed (`test_answer_survives_two_long_downtimes_in_a_row`).
 - **Still open:** Beyond 7 days, a holder that is gone may have passed the request to stores that deleted it. Its answer
   is kept but 503 (`test_answer_with_a_replaced_holder_survives`). The run that migrates format 1 or 2 still trusts the
-  wall clock, as those releases did. An answer with one copy is 503, backups of two holders can restore an expired one,
-  and a second long downtime before the confirmation counts the first as age
-  (`test_answer_survives_two_long_downtimes_in_a_row`).
+  wall clock, as those releases did. An answer with one copy is 503, and backups of two holders can restore an
+  expired one if a repair had added the third. Both have a test that is expected to fail.

@@ -8,5 +8,7 @@
 - **Fix:** `PRAGMA application_id`, which each durable commit already set, counts the checkpoints. A node compares the two
   files before SQLite opens them, and refuses to start if the log is more than one checkpoint ahead.
 - **Test:** `test_database_that_was_copied_before_a_checkpoint_is_refused_beside_the_later_wal`
+- **Wrong guesses:** A tester (a model) noted that an older log passed, and that one damaged frame could prevent the start.
+  Both orders are now refused, and a generation needs two frames.
 - **Cost:** The log is read once more at the start. Copies from earlier releases, and a database file that changed while
   it was copied but precedes no later log, are not detected.

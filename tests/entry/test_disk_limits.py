@@ -67,3 +67,29 @@ async def test_database_that_was_copied_before_a_checkpoint_is_refused_beside_th
         with pytest.raises(UsageError, match="newer than the database") if checkpoint_count else nullcontext():
             async with open_log(backup) as log:
                 assert len(await log.list_unfinished_requests()) == 2
+
+
+async def test_wal_that_was_copied_two_checkpoints_before_its_database_is_refused(tmp_path):
+    data, backup = tmp_path / "data", tmp_path / "backup"
+    async with open_log(data) as log:
+        shutil.copytree(data, backup)
+        for index in range(2):
+            await log.write_copies([create_copy(str(index))])
+            await log.truncate_wal()
+        shutil.copy(data / DATABASE_NAME, backup)
+    with pytest.raises(UsageError, match="older than the database"):
+        async with open_log(backup):
+            pass
+
+
+async def test_damaged_generation_in_the_last_frame_does_not_prevent_the_start(tmp_path):
+    data, backup = tmp_path / "data", tmp_path / "backup"
+    async with open_log(data) as log:
+        await log.write_copies([create_copy("request")])
+        await log.save_clock()
+        shutil.copytree(data, backup)
+    content = bytearray((wal_path := backup / f"{DATABASE_NAME}-wal").read_bytes())
+    content[content.rindex(b"SQLite format 3") + 69] ^= 1
+    wal_path.write_bytes(content)
+    async with open_log(backup) as log:
+        assert len(await log.list_unfinished_requests()) == 1

@@ -103,7 +103,6 @@ async def test_feed_omits_a_dormant_outcome(tmp_path):
         assert (await log.list_changes("a", 0))[0] == '[["prompt","a,b",0]]'
 
 
-@pytest.mark.xfail(strict=True, reason="a second long downtime erases an answer that is still unconfirmed")
 async def test_answer_survives_two_long_downtimes_in_a_row(tmp_path):
     async with open_log(tmp_path) as log:
         await log.write_copies([create_copy("answer", outcome=Outcome("completed", "length"))])
@@ -146,3 +145,30 @@ def test_outcome_that_waits_for_a_holder_is_not_replaced(has_missed_outcome):
             entry.process.run_until_complete(entry.node.service.submit_request(record, is_idempotent=True))
         restart_entries(cluster, entries[1:2])
         assert cluster.find_request(entry, "request").status == "cancelled"
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="after a long downtime, an answer with one copy is 503")
+def test_answer_that_a_drain_left_on_one_store_survives():
+    with EntryCluster().start(entry_count=2) as cluster:
+        (request_id,) = cluster.complete_requests(1)
+        cluster.entries[1].drain(is_command=True)
+        stop_entries(cluster, entries := cluster.entries[:1], DAY_S)
+        cluster.start_entry()
+        cluster.verify_request(restart_entries(cluster, entries)[0], request_id)
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="backups of two holders bring an expired answer back")
+def test_backups_of_the_first_two_holders_do_not_restore_an_expired_answer():
+    with EntryCluster(retention_s=10).start(entry_count=2) as cluster:
+        cluster.complete_requests(1)
+        cluster.start_entry()
+        cluster.world.run_for(2)
+        disks = [*(entry.disk.create_snapshot() for entry in cluster.entries[:2]), None]
+        cluster.world.run_for(10)
+        stop_entries(cluster, entries := cluster.entries, DAY_S)
+        for entry, disk in zip(entries, disks, strict=True):
+            cluster.restart_entry(entry, disk)
+        cluster.world.run_for(4)
+        assert not cluster.count_copies()

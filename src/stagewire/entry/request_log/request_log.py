@@ -110,18 +110,22 @@ class RequestLog:
         max_downtime_s = self._policy.retention_s if version < EXPIRY_TOMBSTONE_VERSION else self._policy.max_downtime_s
         self._clock = StoreClock(self._environment.clock, clock_state, last_write_time, max_downtime_s)
         self.has_long_downtime = self._clock.has_long_downtime
-        resumed_at = self._clock.now() if self.has_long_downtime else self.pop_metadata("resumed_at", float)
-        long_downtime_s = self.pop_metadata("long_downtime_s", float)
-        if self.has_long_downtime and version >= EXPIRY_TOMBSTONE_VERSION:
-            long_downtime_s = self._clock.downtime_s
-        self._policy = RetentionPolicy(
-            self._policy.retention_s, resumed_at, self._clock.now(), self._clock.skipped_s, long_downtime_s
-        )
-        await self.check_dormant_outcomes()
+        await self._load_policy(version)
         runs = self.pop_metadata("runs", list[ChangeCursor])[-MAX_RUN_COUNT:]
         self.last_change_number = max([last_change_number, *(run.change_number for run in runs)])
         self._runs = [*runs, self.get_cursor()]
         self.store_id = store_id
+
+    async def _load_policy(self, version: int) -> None:
+        resumed_at, downtime_s = (self.pop_metadata(key, float) for key in ("resumed_at", "long_downtime_s"))
+        clock = self._clock
+        self._policy = RetentionPolicy(self._policy.retention_s, resumed_at, clock.now(), clock.skipped_s, downtime_s)
+        await self.check_dormant_outcomes()
+        if self.has_long_downtime:
+            if version >= EXPIRY_TOMBSTONE_VERSION:  # An outcome that is still dormant has aged in neither downtime.
+                downtime_s = clock.downtime_s + (downtime_s if self.has_dormant_outcomes else 0.0)
+            self._policy = dataclasses.replace(self._policy, resumed_at=clock.now(), long_downtime_s=downtime_s)
+            await self.check_dormant_outcomes()
 
     async def probe_disk(self) -> None:
         """Record this run, and enable writes if that succeeds.

@@ -7,6 +7,7 @@ pages when it moved the row. The offsets are those of https://www.sqlite.org/fil
 import os
 import sqlite3
 import struct
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -64,16 +65,21 @@ class WriteAheadLog:
 
 
 def check_wal_generation(database_descriptor: int, path: Path) -> None:
-    """Raise `UsageError` if the log at `path` follows a checkpoint that the database file lacks.
+    """Raise `UsageError` if the log at `path` and the database file are a checkpoint apart.
 
     SQLite would combine the two without an error, even if it only opened and closed them.
     """
     if not path.exists() or not (page_bytes := int.from_bytes(os.pread(database_descriptor, 2, 16))):
         return
-    max_generation = _read_generation(database_descriptor) + 1
-    if any(number == 1 and _get_generation(page) > max_generation for number, page in _read_frames(path, page_bytes)):
+    generation = _read_generation(database_descriptor)
+    values = [_get_generation(page) for number, page in _read_frames(path, page_bytes) if number == 1]
+    # SQLite discards a damaged frame, so a generation counts only if a second frame, if any, has it too.
+    wal_generation = max((value for value, count in Counter(values).items() if count >= min(len(values), 2)), default=0)
+    is_newer = wal_generation > generation + 1
+    if is_newer or (wal_generation and max(values) < generation):
         raise UsageError(
-            f"{path} is newer than the database beside it, as in a file-by-file copy of a running node; "
+            f"{path} is {'newer' if is_newer else 'older'} than the database beside it, "
+            "as in a file-by-file copy of a running node; "
             "restore a consistent backup, or use an empty --data-dir, which other entry nodes fill"
         )
 
