@@ -1,36 +1,14 @@
 """A cluster without `model.revision` survives a commit on the Hub."""
 
-import json
-
-import numpy as np
 import pytest
 
 from stagewire.config import Config, ModelConfig
 from stagewire.launcher.event_logs import select_events
 from stagewire.launcher.local_cluster import LocalCluster
 from tests.support.hub import serve_hub
-from tests.support.models import CONFIG_JSON
 
 pytestmark = pytest.mark.extended
-tiny_models = pytest.importorskip("tests.support.tiny_models")
-safetensors_numpy = pytest.importorskip("safetensors.numpy")
-
-SIZE = CONFIG_JSON["hidden_size"]
-PROJECTIONS = [*(f"self_attn.{name}" for name in "qkvo"), "mlp.gate", "mlp.up", "mlp.down"]
-SHAPES = {
-    "embed_tokens": (CONFIG_JSON["vocab_size"], SIZE),
-    **dict.fromkeys(["norm", "layers.0.input_layernorm", "layers.0.post_attention_layernorm"], (SIZE,)),
-    **{f"layers.0.{name}_proj": (SIZE, SIZE) for name in PROJECTIONS},
-}
-
-
-def create_model_files(directory):
-    tiny_models.TinyModel(directory, "plain")
-    changes = {"num_hidden_layers": 1, "intermediate_size": SIZE, "num_key_value_heads": 4, "tie_word_embeddings": True}
-    tensors = {f"model.{name}.weight": np.ones(shape, np.float32) for name, shape in SHAPES.items()}
-    (directory / "config.json").write_text(json.dumps(CONFIG_JSON | changes))
-    safetensors_numpy.save_file(tensors, directory / "model.safetensors")
-    return {path.name: path.read_bytes() for path in directory.iterdir()}
+create_model_files = pytest.importorskip("tests.support.hub_models").create_model_files
 
 
 def list_fingerprints(node):

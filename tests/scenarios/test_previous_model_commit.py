@@ -5,10 +5,10 @@ import pytest
 from stagewire.config import Config, ModelConfig
 from stagewire.launcher.event_logs import select_events
 from stagewire.launcher.local_cluster import LocalCluster
-from tests.scenarios.test_hub_commit import create_model_files
 from tests.support.hub import serve_hub
 
 pytestmark = pytest.mark.extended
+create_model_files = pytest.importorskip("tests.support.hub_models").create_model_files
 
 OLD_MODEL = ModelConfig(backend="transformers", name="owner/model", stage_count=1)
 NEW_CONFIG = Config(model=ModelConfig(stage_count=1), previous_model=OLD_MODEL)
