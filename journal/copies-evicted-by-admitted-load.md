@@ -14,6 +14,8 @@
 | Prompts accepted during an outage | Their `max_tokens` had no limit. | The same limit applies, for the smallest known pipeline. |
 | Long contexts | A replay of 85 s counted as 17 s. | Its estimate includes attention. |
 
+- **Later:** The first fix [was narrowed](refusals-after-a-large-request-lost-its-client.md), and the second
+  [extended to unequal sites](large-copies-at-a-small-site.md).
 - **Test:** `tests/pipeline/test_kv_capacity.py`
 - **Cost:** Near the KV limit, more 429s in an outage and for long contexts, and fewer requests without a client at once.
   A large request has no second copy.

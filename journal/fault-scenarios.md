@@ -37,7 +37,8 @@ plain SWIM after 6.2 to 6.9 s (load 150).
 - **The light run has that change, and still failed `resume` for 2 of 126 requests.** Both are prompts of about 4,080
   tokens, which were moved for `backlog` in the first 1.5 s after the links turned slow. Their first tokens came after 46
   and 57 s, and both then moved back to their first pipeline as the faster one. Probably the target's rate was not yet
-  measured. Nothing moved them again during the prefill. This is open.
+  measured. Nothing moved them again during the prefill. Rule S9 now moves a queued prompt that would be late.
+  No repetition of this run is recorded here.
 - The first run reported 24% of repeated work. That figure counted all the work for abandoned streams, so the benchmark now
   gives none in that case.
 

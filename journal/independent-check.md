@@ -49,8 +49,9 @@ of one stage index for 40, 70 and 75 s. 8,445 requests were accepted: 7,778 comp
 36 clients resumed on another entry node after both sides of a partition had driven their requests. Each had its next token
 within 6.5 s of the heal, which confirms 7e46395. No live node was declared dead over the slow links.
 
-One finding is open. An entry node's disk was replaced 18 s before a power loss, and its old store was not yet marked lost.
+One finding stayed open then. An entry node's disk was replaced 18 s before a power loss, and its old store was not yet marked lost.
 Restarted nodes cannot sync with that store, so it stays active: unknown ids still got 503 at the end of the run.
+A store now counts as replaced once a new one answers at its address. That was not checked again at this size.
 
 ## The third check
 

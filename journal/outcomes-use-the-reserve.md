@@ -1,6 +1,6 @@
 # Outcomes used the whole reserve of a full disk, and deletes then failed
 
-- **Found by:** The project's own records, from a lead of an independent tester (a model).
+- **Found by:** The project's own records, from a hint by an independent tester (a model).
 - **Symptom:** Another program filled the filesystem while requests ran. After their outcomes, the store refused 199 of
   200 tombstones, and kept the content. On two such nodes, DELETE got 503.
 - **Cause:** Outcomes and tombstones could grow the database to the same limit. A tombstone goes to the table's last
@@ -8,4 +8,4 @@
 - **Fix:** Outcomes use half of the reserve, and erasures up to three quarters.
 - **Test:** `test_deletes_succeed_after_outcomes_have_used_their_part_of_the_reserve`
 - **Cost:** None measured. The reserve is still finite.
-- **Wrong guesses:** The lead blamed the tombstones of expiries. 3,000 of them prevented no delete.
+- **Wrong guesses:** That hint blamed the tombstones of expiries. 3,000 of them prevented no delete.

@@ -11,7 +11,8 @@
 - **Rejected:** Pausing a stream whose tokens reach no other entry node. It would stall every stream whenever the other
   entry nodes are down.
 - **If stage 0 was lost too,** the wait was still 49 s. The last stage now keeps the tokens that it has sent, for 120 s after
-  an unfinished attempt, and is asked too. The wait is 1.2 s on real processes.
+  an unfinished attempt, and is asked too. The wait is 1.2 s on real processes. It also keeps those of
+  [an attempt that finishes without its entry node](tokens-of-a-finished-attempt-discarded.md).
 - **What remains:** If the first and the last stage are both lost with the entry node, the tokens are generated again (the
   case `with_both_ends`, expected to fail). That exceeds 30 s from 300 tokens of 0.1 s. The client has only their text and
   sends only their count. The stages in between lack the log probabilities, and asking them would connect each entry node to

@@ -17,7 +17,7 @@ A template that reads the date, and entry nodes of two releases, need that looku
   the streams mixed. A lost store now counts as silent.
 - No lookup is needed if the stores that lack the request are fewer than a quorum, so the last of three nodes resumes.
 
-Left open: an entry node of 0.3.0 makes no such check.
+An entry node of 0.3.0 makes no such check, but it can no longer join a cluster of this release.
 
 # A retry whose body is now refused
 

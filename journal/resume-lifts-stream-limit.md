@@ -8,6 +8,7 @@
 - **Fix:** All unfinished requests of a name must fit within twice its limits, over all entry nodes. An accepted
   submission ends the oldest ones without a client with `abandoned`. Those that were taken over in the last 120 s are
   exempt but counted, because a client can cause a takeover by resuming on another node. That node reports it at once.
+- **Later:** They end [in the order in which their clients left](abandoned-during-a-reconnect.md).
 - **Test:** `test_requests_without_a_client_stay_within_the_token_burst` and the tests after it, and
   `test_resumes_get_at_most_twice_the_stream_limit`
 - **Cost:** A request without a client can end with `abandoned`, but only where 0.3.0 refused the new one. After the loss

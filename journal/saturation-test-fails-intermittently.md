@@ -26,4 +26,5 @@ A run with 30 pipelines, 4 entry nodes and 450 streams on 8 shared cores had 151
 Runs with 10 and 16 pipelines had none. The Python client had suspected a live entry node four times, in the first 22 s of
 the load, and each suspicion moves all of that client's streams on the node. Twice a probe had just failed, which skips
 the wait that an open port earns. Twice that wait was under 2 s, because the client had recorded almost no stall: it
-measures stalls against its fastest probe. All streams completed with the right text.
+measures stalls against its fastest probe. All streams completed with the right text. Both causes
+[are fixed](client-left-saturated-entry-nodes.md).
