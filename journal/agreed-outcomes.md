@@ -24,7 +24,9 @@ is one, and a proposer counts only direct replies that show its own ballot.
 
 `benchmarks/targets.py chat kill` ran three times on commit acb7bc2, alternating with 0.3.0, on 32 idle cores. The medians
 were 1,506 against 1,432 tokens/s, and 178 against 233 ms for a kill's gap. Before this release's fixes for correctness they
-were 1,505 and 179, so at 120 streams those fixes together cost nothing measurable.
+were 1,505 and 179, so at 120 streams those fixes together cost nothing measurable. The same comparison on commit
+6f129b2, with the fixes of 0.4.1, gave 1,511 (1,499-1,519) against 1,442 (1,414-1,452) tokens/s, and 197 (185-242) against
+255 (197-264) ms.
 
 ## Wrong guesses
 

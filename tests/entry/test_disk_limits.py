@@ -93,3 +93,19 @@ async def test_damaged_generation_in_the_last_frame_does_not_prevent_the_start(t
     wal_path.write_bytes(content)
     async with open_log(backup) as log:
         assert len(await log.list_unfinished_requests()) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a log from one checkpoint before its database loses rows"
+)
+async def test_wal_that_was_copied_one_checkpoint_before_its_database_is_refused_or_loses_nothing(tmp_path):
+    data, backup = tmp_path / "data", tmp_path / "backup"
+    async with open_log(data) as log:
+        await log.write_copies([create_copy("first")])
+        shutil.copytree(data, backup)
+        await log.write_copies([create_copy("second")])
+        await log.truncate_wal()
+        shutil.copy(data / DATABASE_NAME, backup)
+    with suppress(UsageError):
+        async with open_log(backup) as log:
+            assert len(await log.list_unfinished_requests()) == 2
