@@ -95,9 +95,6 @@ async def test_damaged_generation_in_the_last_frame_does_not_prevent_the_start(t
         assert len(await log.list_unfinished_requests()) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a log from one checkpoint before its database loses rows"
-)
 async def test_wal_that_was_copied_one_checkpoint_before_its_database_is_refused_or_loses_nothing(tmp_path):
     data, backup = tmp_path / "data", tmp_path / "backup"
     async with open_log(data) as log:

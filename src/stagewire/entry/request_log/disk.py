@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION, SizeLimiter
-from stagewire.entry.request_log.wal import WriteAheadLog, check_wal_generation
+from stagewire.entry.request_log.wal import WriteAheadLog, check_wal_continuity
 from stagewire.errors import UsageError
 
 DATABASE_NAME = "requests.sqlite3"
@@ -144,10 +144,16 @@ class SqliteDisk:
             return [None] * len(group)
         is_durable = any(transaction.is_durable for transaction in group)
         # SQLite skips the fsync of a commit that changed no page. Setting application_id always changes one.
-        script = f"BEGIN; PRAGMA application_id = {self._wal.generation}" if is_durable else "BEGIN"
-        self._connection.executescript(script)
+        pragma = f"PRAGMA application_id = {self._wal.next_commit_number}"
+        change_count = self._connection.total_changes
+        self._connection.executescript(f"BEGIN; {pragma}" if is_durable else "BEGIN")
         results = [transaction.function(self._connection) for transaction in group]
+        has_changes = self._connection.total_changes != change_count
+        if has_changes and not is_durable:
+            self._connection.execute(pragma)
         self._connection.commit()
+        if has_changes or is_durable:
+            self._wal.record_commit()
         return results
 
 
@@ -200,7 +206,7 @@ def open_disk(data_directory: Path) -> Disk:
             database_descriptor = os.open(database_path, os.O_RDWR | os.O_CREAT, 0o600)
             resources.callback(os.close, database_descriptor)
             wal_path = Path(f"{database_path}-wal")
-            check_wal_generation(database_descriptor, wal_path)
+            check_wal_continuity(database_descriptor, wal_path)
             for path in (database_path, wal_path):  # A restored file has the mode of its backup.
                 with suppress(FileNotFoundError, PermissionError):
                     path.chmod(0o600)

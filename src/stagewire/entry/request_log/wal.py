@@ -7,16 +7,16 @@ pages when it moved the row. The offsets are those of https://www.sqlite.org/fil
 import os
 import sqlite3
 import struct
-from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
 from stagewire.errors import UsageError
 
-_WAL_HEADER_BYTES = 32
-_FRAME_HEADER_BYTES = 24  # It starts with the page number.
+_WAL_HEADER = struct.Struct(">I4xI4xQII")  # Magic number, page size, salt, checksum.
+_FRAME_HEADER = struct.Struct(">IIQII")  # Page number, page count in a commit's last frame, salt, checksum.
+_DATABASE_MAGIC = b"SQLite format 3\0"
 _APPLICATION_ID = slice(68, 72)  # In the first page.
-_LEGACY_APPLICATION_ID = 0x53574C47
+_LEGACY_APPLICATION_ID = 0x53574C47  # Of releases that did not number their commits.
 _LEAF_HEADER = struct.Struct(">BxxHHx")  # Page type, cell count, offset of the cell content.
 _TABLE_LEAF_TYPE = 0x0D
 # Overflow and freelist pages start with a page number, which in a larger database could look like that type.
@@ -26,16 +26,19 @@ MAX_PAGE_COUNT = (_TABLE_LEAF_TYPE << 24) - 1
 class WriteAheadLog:
     """Every checkpoint must go through `truncate`, which learns from the log which pages have changed.
 
-    Each durable commit records `generation`, which is one more than that of the database file that it builds on.
+    Each commit must write `next_commit_number` to `PRAGMA application_id`, and then call `record_commit`.
     """
 
     def __init__(self, connection: sqlite3.Connection, database_descriptor: int, path: Path) -> None:
         self._connection = connection
         self._database_descriptor = database_descriptor
         self._path = path
-        (self.generation,) = connection.execute("PRAGMA application_id").fetchone()
+        self.next_commit_number = _get_next_number(connection.execute("PRAGMA application_id").fetchone()[0])
         (self._page_bytes,) = connection.execute("PRAGMA page_size").fetchone()
         connection.executescript(f"PRAGMA wal_autocheckpoint = 0; PRAGMA max_page_count = {MAX_PAGE_COUNT}")
+
+    def record_commit(self) -> None:
+        self.next_commit_number = _get_next_number(self.next_commit_number)
 
     def get_size_bytes(self) -> int:
         try:
@@ -45,11 +48,8 @@ class WriteAheadLog:
 
     def truncate(self) -> None:
         """Call this between transactions. After a crash at any point, the next call repeats the work."""
-        if self.get_size_bytes():
-            self._run_checkpoint()
-        self.generation = _read_generation(self._database_descriptor) + 1
-
-    def _run_checkpoint(self) -> None:
+        if not self.get_size_bytes():
+            return
         self._connection.execute("PRAGMA wal_checkpoint(FULL)").fetchall()
         if page_numbers := self._find_pages_with_residue():
             for page_number in page_numbers:
@@ -61,22 +61,24 @@ class WriteAheadLog:
         self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
 
     def _find_pages_with_residue(self) -> set[int]:
-        return {number for number, page in _read_frames(self._path, self._page_bytes) if _find_residue(page)} - {0}
+        frames = _split_frames(memoryview(self._path.read_bytes()), self._page_bytes)
+        return {_FRAME_HEADER.unpack(header)[0] for header, page in frames if _find_residue(page)} - {0}
 
 
-def check_wal_generation(database_descriptor: int, path: Path) -> None:
-    """Raise `UsageError` if the log at `path` and the database file are a checkpoint apart.
+def check_wal_continuity(database_descriptor: int, path: Path) -> None:
+    """Raise `UsageError` unless the log at `path` has the database file's last commit, its successor, or no commit.
 
     SQLite would combine the two without an error, even if it only opened and closed them.
     """
-    if not path.exists() or not (page_bytes := int.from_bytes(os.pread(database_descriptor, 2, 16))):
+    header = os.pread(database_descriptor, _APPLICATION_ID.stop, 0)
+    if not path.exists() or not header.startswith(_DATABASE_MAGIC):  # SQLite restores a torn page from the log.
         return
-    generation = _read_generation(database_descriptor)
-    values = [_get_generation(page) for number, page in _read_frames(path, page_bytes) if number == 1]
-    # SQLite discards a damaged frame, so a generation counts only if a second frame, if any, has it too.
-    wal_generation = max((value for value, count in Counter(values).items() if count >= min(len(values), 2)), default=0)
-    is_newer = wal_generation > generation + 1
-    if is_newer or (wal_generation and max(values) < generation):
+    database_number, wal_number = int.from_bytes(header[_APPLICATION_ID]), None
+    for wal_number in _read_commit_numbers(memoryview(path.read_bytes())):
+        if wal_number in (database_number, _get_next_number(database_number), _LEGACY_APPLICATION_ID):
+            return
+    if wal_number is not None:
+        is_newer = wal_number > _get_next_number(database_number)
         raise UsageError(
             f"{path} is {'newer' if is_newer else 'older'} than the database beside it, "
             "as in a file-by-file copy of a running node; "
@@ -84,20 +86,44 @@ def check_wal_generation(database_descriptor: int, path: Path) -> None:
         )
 
 
-def _read_generation(database_descriptor: int) -> int:
-    return _get_generation(os.pread(database_descriptor, _APPLICATION_ID.stop, 0))
+def _get_next_number(commit_number: int) -> int:
+    """The numbers wrap before they reach `_LEGACY_APPLICATION_ID`, which counts as 0."""
+    return (commit_number + 1) % _LEGACY_APPLICATION_ID
 
 
-def _get_generation(first_page: bytes | memoryview) -> int:
-    """Return 0 for the constant that releases without generations wrote."""
-    return int.from_bytes(first_page[_APPLICATION_ID]) % _LEGACY_APPLICATION_ID
+def _read_commit_numbers(data: memoryview) -> Iterator[int]:
+    """Yield the numbers of the commits that SQLite recovers: those that end before the first invalid frame."""
+    if len(data) < _WAL_HEADER.size:
+        return
+    magic, page_bytes, salt, *expected = _WAL_HEADER.unpack_from(data)
+    word_format = ">II" if magic & 1 else "<II"
+    if (checksum := _extend_checksum([0, 0], data[: _WAL_HEADER.size - 8], word_format)) != expected:
+        return
+    commit_number = None
+    for header, page in _split_frames(data, page_bytes):
+        page_number, committed_page_count, frame_salt, *expected = _FRAME_HEADER.unpack(header)
+        checksum = _extend_checksum(_extend_checksum(checksum, header[:8], word_format), page, word_format)
+        if (frame_salt, checksum) != (salt, expected):
+            return
+        if page_number == 1:
+            commit_number = int.from_bytes(page[_APPLICATION_ID])
+        if committed_page_count and commit_number is not None:
+            yield commit_number
 
 
-def _read_frames(path: Path, page_bytes: int) -> Iterator[tuple[int, memoryview]]:
-    """Yield the page number and the page of each frame."""
-    data, frame_bytes = memoryview(path.read_bytes()), _FRAME_HEADER_BYTES + page_bytes
-    for offset in range(_WAL_HEADER_BYTES, len(data) - frame_bytes + 1, frame_bytes):
-        yield int.from_bytes(data[offset : offset + 4]), data[offset + _FRAME_HEADER_BYTES : offset + frame_bytes]
+def _extend_checksum(checksum: list[int], data: memoryview, word_format: str) -> list[int]:
+    first, second = checksum
+    for even_word, odd_word in struct.iter_unpack(word_format, data):
+        first = (first + even_word + second) & 0xFFFFFFFF
+        second = (second + odd_word + first) & 0xFFFFFFFF
+    return [first, second]
+
+
+def _split_frames(data: memoryview, page_bytes: int) -> Iterator[tuple[memoryview, memoryview]]:
+    """Yield the header and the page of each frame of a log."""
+    frame_bytes = _FRAME_HEADER.size + page_bytes
+    for offset in range(_WAL_HEADER.size, len(data) - frame_bytes + 1, frame_bytes):
+        yield data[offset : offset + _FRAME_HEADER.size], data[offset + _FRAME_HEADER.size : offset + frame_bytes]
 
 
 def _find_residue(page: memoryview) -> range:
