@@ -192,3 +192,31 @@ async def test_takeover_by_a_resume_is_reported_before_the_periodic_report():
         api.context.exchange.register_topic().send_report = has_reported.set
         async with api.session.get(f"/v1/requests/{record.request_id}/stream"):
             await wait_until(has_reported.is_set)
+
+
+@pytest.mark.parametrize("query", ["stream=true", "stream=true&starting_after=0"])
+async def test_request_is_not_abandoned_during_the_lookup_of_its_resume(query):
+    async with serve_scripted_api([ApiKey(API_KEY, "editor", KeyPolicy(max_streams=2))]) as api:
+        api.service.is_automatic, find_request = False, api.service.find_request
+        lookup_started, lookup_ended = asyncio.Event(), asyncio.Event()
+
+        async def submit_and_leave():
+            async with api.session.post("/v1/responses", json={"input": "Hello", "stream": True}) as response:
+                state = api.service.states[response.headers["X-Request-Id"]]
+                await wait_until(lambda: state.subscribers)
+            await wait_until(lambda: not state.subscribers)
+            return state
+
+        async def find_request_slowly(*arguments, **options):
+            lookup_started.set()
+            await lookup_ended.wait()
+            return await find_request(*arguments, **options)
+
+        states = [await submit_and_leave() for _ in range(4)]
+        api.service.find_request = find_request_slowly
+        resume = asyncio.ensure_future(api.session.get(f"/v1/responses/{states[0].record.request_id}?{query}"))
+        await lookup_started.wait()
+        await submit_and_leave()
+        lookup_ended.set()
+        (await resume).close()
+        assert [state.outcome and state.outcome.error_code for state in states] == [None, "abandoned", None, None]

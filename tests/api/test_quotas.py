@@ -331,3 +331,43 @@ async def test_request_whose_client_left_first_is_abandoned_before_an_older_one(
     cluster.clients[states[0]].close()
     await cluster.submit_request(1)
     assert [state.outcome and state.outcome.error_code for state in states] == [None, "abandoned", None, None]
+
+
+@pytest.mark.parametrize(
+    ("limits", "expected_codes"),
+    [({"max_streams": 1}, ["abandoned", None]), ({"max_tokens_per_minute": 100}, ["abandoned", "abandoned"])],
+)
+async def test_requests_whose_clients_left_before_their_acceptance_fit_within_twice_each_limit(limits, expected_codes):
+    """An abandoned request's prompt stays charged, so 205 tokens would remain after the first."""
+    cluster, is_admitted = QuotaCluster(**limits), asyncio.Event()
+    service, quotas = cluster._nodes[0]
+    submit_request = service.submit_request
+
+    async def submit_after_admission(record, **options):
+        options["check_quota"]()
+        await is_admitted.wait()
+        return await submit_request(record, **options)
+
+    service.submit_request, submissions = submit_after_admission, []
+    for request_id in ("first", "second"):
+        record = RequestRecord(request_id, "", "", 0.0, "", [1] * 5, SamplingParams(max_tokens=95), key_name="team")
+        with quotas.attach_client(request_id):
+            submissions.append(asyncio.create_task(quotas.submit_request(record, is_idempotent=True)))
+            await asyncio.sleep(0)
+    with pytest.raises(OverloadedError):
+        await cluster.submit_request(1)
+    is_admitted.set()
+    states = await asyncio.gather(*submissions)
+    await cluster.submit_request(1)
+    assert [state.outcome and state.outcome.error_code for state in states] == expected_codes
+
+
+async def test_request_of_a_peer_is_not_abandoned_before_its_resume_has_taken_it_over():
+    cluster, states = QuotaCluster(max_streams=2), []
+    for _ in range(4):
+        states.append(await cluster.submit_request(0))
+        cluster.clients[states[-1]].close()
+        cluster.advance_time(0.1)
+    with cluster._nodes[1][1].attach_client(states[0].record.request_id):
+        await cluster.submit_request(1)
+    assert [state.outcome and state.outcome.error_code for state in states] == [None, "abandoned", None, None]

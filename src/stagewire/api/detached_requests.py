@@ -18,7 +18,7 @@ class DetachedRequest(NamedTuple):
     detached_at: float  # Unix seconds at which its last client left, or else of its creation.
     request_id: str
     remaining_count: int  # The tokens that it may still generate.
-    is_exempt: bool  # From abandonment, because a fault may have cost it its client.
+    is_exempt: bool  # From abandonment, because it is not accepted yet, or a fault may have cost it its client.
 
 
 def select_abandoned_ids(

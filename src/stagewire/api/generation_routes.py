@@ -195,6 +195,10 @@ class GenerationRoutes:
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
         request_id, owner = self._identify_request(request)
         check_stream_framing(request)
+        with self._quotas.attach_client(request_id):  # Before the lookups, during which a new request could abandon it.
+            return await self._send_resumed_stream(request, request_id, owner)
+
+    async def _send_resumed_stream(self, request: web.Request, request_id: str, owner: str) -> web.StreamResponse:
         token_index = last_event_id = read_last_event_id(request.headers)
         starting_after = -1
         if request_id.startswith(REQUEST_ID_PREFIXES["responses"]):
@@ -215,9 +219,8 @@ class GenerationRoutes:
             )
             raise InvalidRequestError("starting_after", message, "invalid_cursor")
         timer = RequestTimer(self._latency, state, None)
-        with self._quotas.attach_client(request_id):
-            output_format = await self._create_stream_format(state, last_event_id, starting_after)
-            return await SseWriter(request, state, output_format, last_event_id, timer).send_response(self._flush_queue)
+        output_format = await self._create_stream_format(state, last_event_id, starting_after)
+        return await SseWriter(request, state, output_format, last_event_id, timer).send_response(self._flush_queue)
 
     async def _resume_request(
         self, request: web.Request, request_id: str, owner: str, last_event_id: int | None

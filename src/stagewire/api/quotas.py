@@ -140,8 +140,8 @@ class Quotas:
                 if state is None:
                     self._charge_tokens(record.key_name, -len(record.prompt_ids) - charge.output_count)
                     del self._charges[record.request_id]
-                if state is None or record.request_id not in self._client_counts:
-                    self._topic.send_report()
+            if charge and (state is None or record.request_id not in self._client_counts):
+                self._topic.send_report()
 
     async def resume_request(
         self, request_id: str, owner: str, last_event_id: int | None, digest: str | None
@@ -195,7 +195,9 @@ class Quotas:
         stream_ids.update(*(report.stream_ids.get(name, ()) for report in self._peer_reports.values()))
         excluded_ids = self._collect_ended_ids() | {record.request_id}
         tables = [*(report.detached_requests for report in self._peer_reports.values()), self._list_detached_requests()]
-        items = (item for table in tables for item in table.get(name, ()))
+        items = [item for table in tables for item in table.get(name, ())]
+        # A peer reports a request as detached until its resume here has taken it over.
+        stream_ids.update(item.request_id for item in items if item.request_id in self._client_counts)
         detached = {
             item.request_id: item
             for item in sorted(items, key=lambda item: item.is_exempt)  # Of two drivers, one may have taken it over.
@@ -207,9 +209,9 @@ class Quotas:
         detached: dict[str, list[DetachedRequest]] = {}
         for request_id, charge in self._charges.items():
             record = charge.record
-            if charge.state is not None and not record.is_background and request_id not in self._client_counts:
+            if not record.is_background and request_id not in self._client_counts:
                 remaining_count = record.sampling.max_tokens - charge.output_count
-                is_exempt = self._service.is_recently_orphaned(request_id)
+                is_exempt = charge.state is None or self._service.is_recently_orphaned(request_id)
                 item = DetachedRequest(charge.detached_at or record.created_at, request_id, remaining_count, is_exempt)
                 detached.setdefault(record.key_name, []).append(item)
         return detached
