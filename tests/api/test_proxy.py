@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import io
 import json
 import socket
 import subprocess
@@ -188,3 +189,17 @@ async def test_client_resumes_a_response(api):
     async with AsyncClient(api.url, API_KEY) as client, client.resume_stream(result["id"]) as stream:
         assert await stream.read_text() == result["output"][0]["content"][0]["text"]
     assert (stream.finish_reason, stream.usage.completion_tokens) == ("length", 3)
+
+
+@pytest.mark.extended
+async def test_proxy_keeps_the_bodies_of_900_full_contexts(api):
+    """They have about 130 KB each. The same bytes in 20 bodies need fewer file descriptors."""
+    api.service.is_automatic, body = False, b'{"prompt": "Hello"}'.ljust(900 * 130_000 // 20)
+    async with open_proxy_session(api.url) as session:
+        calls = []
+        for _ in range(20):
+            calls.append(asyncio.ensure_future(session.post("/v1/completions", data=io.BytesIO(body))))
+            await wait_until(lambda: len(api.service.states) == len(calls) or calls[-1].done(), timeout_s=30)
+        for state in api.service.states.values():
+            state.set_outcome(Outcome("completed", "stop"))
+        assert [response.status for response in await asyncio.gather(*calls)] == [200] * 20

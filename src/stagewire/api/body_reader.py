@@ -12,7 +12,8 @@ from stagewire.api.errors import RETRY_HEADERS, ApiError, InvalidRequestError
 MAX_BODY_BYTES = 8 * 2**20
 SMALL_BODY_BYTES = 16 * 2**10
 BODY_BUDGET_BYTES = 64 * 2**20
-BUDGET_MESSAGE = f"Concurrent request bodies exceed this node's budget of {BODY_BUDGET_BYTES} bytes."
+_BUDGET_TEMPLATE = "Concurrent request bodies exceed this node's budget of {} bytes."
+BUDGET_MESSAGE = _BUDGET_TEMPLATE.format(BODY_BUDGET_BYTES)
 BODY_IDLE_TIMEOUT_S = 10.0
 BODY_TOTAL_TIMEOUT_S = 30.0
 DISCARD_TIMEOUT_S = 5.0
@@ -42,7 +43,10 @@ class ReadPacer:
 class BodyReader:
     """When the budget is exceeded, the largest unfinished upload is refused, so stalled uploads cannot exhaust it."""
 
-    def __init__(self, record_refusal: Callable[[ApiError], None] = lambda error: None) -> None:
+    def __init__(
+        self, record_refusal: Callable[[ApiError], None] = lambda error: None, budget_bytes: int | None = None
+    ) -> None:
+        self._budget_bytes = budget_bytes
         self._record_refusal = record_refusal
         self._buffered_bytes = 0
         self._uploads: dict[asyncio.Timeout, bytearray] = {}  # Expiring the timeout interrupts the upload.
@@ -81,7 +85,8 @@ class BodyReader:
                         timeout.reschedule(min(deadline, loop.time() + BODY_IDLE_TIMEOUT_S))
                         self._append_chunk(timeout, await self._pacer.read_chunk(content))
             if timeout not in self._uploads:
-                error = ApiError(429, "body_budget_exceeded", BUDGET_MESSAGE, headers=RETRY_HEADERS)
+                message = _BUDGET_TEMPLATE.format(self._get_budget_bytes())
+                error = ApiError(429, "body_budget_exceeded", message, headers=RETRY_HEADERS)
                 self._record_refusal(error)
                 raise error
             if timeout.expired():
@@ -97,11 +102,14 @@ class BodyReader:
         _check_body_size(len(buffer) + len(chunk))
         buffer += chunk
         self._buffered_bytes += len(chunk)
-        while self._buffered_bytes > BODY_BUDGET_BYTES and self._uploads:
+        while self._buffered_bytes > self._get_budget_bytes() and self._uploads:
             largest = max(self._uploads, key=lambda key: len(self._uploads[key]))
             self._release_upload(largest)
             if not largest.expired():
                 largest.reschedule(0)
+
+    def _get_budget_bytes(self) -> int:
+        return self._budget_bytes or BODY_BUDGET_BYTES
 
     def _release_upload(self, timeout: asyncio.Timeout) -> None:
         if buffer := self._uploads.pop(timeout, None):

@@ -31,6 +31,8 @@ _FORWARDED_HEADERS = (
     *("Retry-After", "x-should-retry", "WWW-Authenticate", "Allow"),
 )
 _KEY_CHECK_INTERVAL_S = 5.0
+# A non-streaming request's body is kept until its answer. This fits 1,024 prompts of 32,768 tokens at 8 bytes a token.
+_BODY_BUDGET_BYTES = 256 * 2**20
 
 
 class _StreamFlag(msgspec.Struct):
@@ -40,7 +42,7 @@ class _StreamFlag(msgspec.Struct):
 class _Proxy:
     def __init__(self, client: AsyncClient) -> None:
         self._client = client
-        self._body_reader = BodyReader()
+        self._body_reader = BodyReader(budget_bytes=_BODY_BUDGET_BYTES)
         self._key_check_expires_at = 0.0
 
     async def forward_request(self, request: web.Request) -> web.StreamResponse:
