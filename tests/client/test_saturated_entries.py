@@ -3,10 +3,12 @@
 import asyncio
 from time import monotonic
 
+import aiohttp
 import pytest
 
 from stagewire.client import entry_monitor
 from stagewire.client.entry_monitor import Entry, EntryMonitor, Health
+from tests.support.scripted_entry import serve_scripts
 
 
 def test_slow_first_round_trip_is_a_stall():
@@ -64,4 +66,16 @@ async def test_first_stall_of_one_node_moves_no_stream(monkeypatch):
     entry.suspicion_callbacks[lambda: suspicions.append(entry)] = 0.0
     await monitor._check_silent_entry(entry)
     entry.probe_task.cancel()
+    assert not suspicions
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a starved node's 503 from /health looks like a partition, so its silent streams are hedged"
+)
+async def test_one_unhealthy_probe_moves_no_stream():
+    async with serve_scripts() as entries, aiohttp.ClientSession() as session:
+        (entry, other), suspicions = map(Entry, entries.urls), []
+        entries.host_states[entry.url.removeprefix("http://")] = "unhealthy"
+        entry.suspicion_callbacks[lambda: suspicions.append(entry)] = monotonic() - 1.0
+        await EntryMonitor([entry, other], session).start_probe(entry)
     assert not suspicions

@@ -4,13 +4,18 @@ import asyncio
 
 import pytest
 
-from stagewire.client import AsyncClient, UnreachableError, event_stream, liveness
+from stagewire.client import AsyncClient, StatusError, UnreachableError, event_stream, liveness
+from stagewire.client.entry_monitor import EntryMonitor
 from tests.support.scripted_entry import ALL_FRAMES, TEXTS, serve_scripts
 from tests.support.transport import wait_until
 
 
-async def read_answer(urls):
-    async with AsyncClient(urls) as client, asyncio.timeout(30), client.stream_completion("prompt") as stream:
+async def read_answer(urls, **options):
+    async with (
+        AsyncClient(urls, **options) as client,
+        asyncio.timeout(30),
+        client.stream_completion("prompt") as stream,
+    ):
         return await stream.read_text()
 
 
@@ -43,3 +48,39 @@ async def test_stream_and_resume_leave_a_silent_connection_to_a_live_node(monkey
     ):
         monkeypatch.setattr(event_stream, "READ_TIMEOUT_S", 0.2)
         assert await asyncio.wait_for(stream.read_text(), 30) == "".join(TEXTS)
+
+
+@pytest.mark.parametrize("first_script", [502, 504, ["reset"]])
+async def test_new_stream_survives_the_loss_of_an_entry_node_behind_a_gateway(first_script):
+    async with serve_scripts(first_script, 503, entry_count=1) as entries:
+        assert await read_answer(entries.urls) == "".join(TEXTS)
+    assert len({request.headers["Idempotency-Key"] for request in entries.requests}) == 1
+
+
+@pytest.mark.parametrize("scripts", [[503], [502, 429]])
+async def test_refusal_of_a_new_stream_is_not_repeated(scripts):
+    async with serve_scripts(*scripts, entry_count=1) as entries:
+        with pytest.raises(StatusError, match=str(scripts[-1])):
+            await read_answer(entries.urls)
+
+
+async def test_interrupted_new_stream_ends_at_the_resume_timeout():
+    async with serve_scripts(*[502] * 100, entry_count=1) as entries:
+        with pytest.raises(UnreachableError, match="no entry node resumed"):
+            await read_answer(entries.urls, resume_timeout_s=0.05)
+
+
+async def test_stream_leaves_a_live_node_only_after_its_second_read_timeout(monkeypatch):
+    results = [b"".join(ALL_FRAMES[:3]), None, None, b"".join(ALL_FRAMES[3:])]
+
+    async def read_chunk(connection):
+        if (chunk := results.pop(0)) is None:
+            raise TimeoutError
+        return chunk
+
+    monkeypatch.setattr(event_stream._Connection, "read_chunk", read_chunk)
+    monkeypatch.setattr(EntryMonitor, "_monitor_entries", lambda monitor: asyncio.sleep(0))
+    async with serve_scripts() as entries:
+        assert await read_answer(entries.urls) == "".join(TEXTS)
+    first_host, second_host, third_host = (request.host for request in entries.requests)
+    assert first_host == second_host != third_host

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import time
 from collections import deque
 from collections.abc import Mapping
@@ -19,6 +20,7 @@ from stagewire.client.errors import ClientError, StatusError, UnreachableError
 from stagewire.client.events import EventOrder, EventParser, ServerEvent
 from stagewire.client.liveness import renew_timeout
 from stagewire.client.retry import RetrySchedule
+from stagewire.client.submission_retry import SubmissionRetry
 
 # An entry node sends a keep-alive every 5 s, so this timeout finds a single dead connection to a live node.
 READ_TIMEOUT_S = 12.0
@@ -38,6 +40,7 @@ class _Connection:
     record: ConnectionRecord
     parser: EventParser = field(default_factory=EventParser)
     unread_chunk: bytes = b""
+    has_chunks: bool = False
     has_events: bool = False
 
     async def read_chunk(self) -> bytes:
@@ -69,6 +72,7 @@ class EventStream:
         self._body = body
         self._headers = headers
         self._retries = RetrySchedule(resume_timeout_s)
+        self._submission = SubmissionRetry(resume_timeout_s)
         self._connection: _Connection | None = None
         self._hedge: asyncio.Task[_Connection | None] | None = None
         self._last_entry: Entry | None = None
@@ -119,18 +123,20 @@ class EventStream:
         return []
 
     async def _read_chunk(self, connection: _Connection) -> list[ServerEvent]:
+        has_timed_out = False
         try:
             chunk, connection.unread_chunk = connection.unread_chunk or await connection.read_chunk(), b""
             connection.record.is_truncated = not chunk
         except CONNECTION_ERRORS as error:
             release_frames(error)
-            chunk = b""
+            chunk, has_timed_out = b"", isinstance(error, TimeoutError)
         if self._is_finished:  # Another task closed the stream.
             return []
         if not chunk:
-            self._handle_connection_loss(connection)
+            # A timeout may be a stall of this process or of all nodes, so the same node gets one more connection.
+            self._handle_connection_loss(connection, is_entry_lost=not (has_timed_out and connection.has_chunks))
             return []
-        entry = connection.entry
+        entry, connection.has_chunks = connection.entry, True
         entry.record_chunk(self._start_hedge, is_first=not connection.has_events)
         events = self._order.accept_events(connection.parser.parse_chunk(chunk))
         if events or chunk.startswith(b":"):
@@ -145,7 +151,9 @@ class EventStream:
         return events
 
     async def _connect(self) -> None:
-        self._adopt_connection(await self._pool.try_entries(self._open_connection, self._last_entry))
+        try_entries = functools.partial(self._pool.try_entries, self._open_connection, self._last_entry)
+        is_submission = self._body is not None and not self.connections
+        self._adopt_connection(await (self._submission.repeat_call(try_entries) if is_submission else try_entries()))
 
     async def _open_connection(self, entry: Entry) -> _Connection:
         path, body, headers = self._path, self._body, dict(self._headers)
@@ -155,13 +163,19 @@ class EventStream:
                 headers[DIGEST_HEADER] = digest
         timeout = asyncio.timeout(READ_TIMEOUT_S)
         # No keep-alive precedes the 200, and a new prompt may queue for the parser and the schema compiler.
-        renewal = (
-            contextlib.nullcontext() if body is None else renew_timeout(self._pool, entry, timeout, READ_TIMEOUT_S)
-        )
-        async with asyncio.timeout(2 * CALL_TIMEOUT_S), timeout, renewal:
-            response = await self._pool.session.request(
-                "GET" if body is None else "POST", entry.url + path, data=body, headers=headers
-            )
+        renewal = renew_timeout(self._pool, entry, timeout, READ_TIMEOUT_S)
+        total_timeout = asyncio.timeout(2 * CALL_TIMEOUT_S)
+        try:
+            async with total_timeout, timeout, contextlib.nullcontext() if body is None else renewal:
+                response = await self._pool.session.request(
+                    "GET" if body is None else "POST",
+                    entry.url + path,
+                    data=body,
+                    headers=headers,
+                    middlewares=[self._submission.observe_request],
+                )
+        finally:
+            self._submission.has_timed_out |= timeout.expired() or total_timeout.expired()
         self._pool.stream_responses.add(response)
         if response.status != 200:
             async with response, asyncio.timeout(READ_TIMEOUT_S):
@@ -191,12 +205,12 @@ class EventStream:
             del connection.entry.suspicion_callbacks[self._start_hedge]
             connection.response.release()
 
-    def _handle_connection_loss(self, connection: _Connection) -> None:
+    def _handle_connection_loss(self, connection: _Connection, *, is_entry_lost: bool) -> None:
         connection.record.lost_at = time.time()
         self._disconnect()
         if replacement := self._pop_hedge():
             self._adopt_connection(replacement)
-        else:
+        elif is_entry_lost:
             connection.entry.health = Health.UNREACHABLE
             self._pool.monitor.record_takeover()
 
