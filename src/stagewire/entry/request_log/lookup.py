@@ -46,7 +46,7 @@ class LookupResult:
     is_unsynced: bool  # Each copy is on a restarted store that may have missed the request's end.
     answering_stores: StoreSet
     may_be_stale: bool  # Two stores have not answered, and one of them is only late, or no other has answered.
-    has_duplicate: bool  # Two nodes have accepted the request, or drive it.
+    has_duplicate: bool  # Two nodes have accepted the request, or another node drives it or proposes its outcome.
     has_remote_client: bool  # A client is attached to another entry node.
     awaits_holder: bool  # `copy` omits a dormant outcome that the holders have neither confirmed nor denied.
 
@@ -178,6 +178,7 @@ class Lookup:
             self._reply_times[store_id] = max(self._context.clock.now() - latency_s, self._started_at)
         elif self._context.clock.now() - self._started_at >= CALL_TIMEOUT_S:
             self._timed_out_stores.append(store_id)
+        self._confirm_outcomes()
         self._pending_stores.remove(store_id)
         self._has_changed.set()
 
@@ -187,10 +188,14 @@ class Lookup:
             self._unconfirmed_copies[store_id] = reply.copy
             reply = replace(reply, copy=None)
         self._replies[store_id] = reply
+
+    def _confirm_outcomes(self) -> None:
+        """A damaged row counts like a lost store: the tombstone of a delete would be on a second store."""
         log = self._context.log
         has_tombstones = log.store_id in self._unconfirmed_copies and log.long_downtime_s < MAX_ABSENCE_S
         for holder, copy in list(self._unconfirmed_copies.items()):
-            if is_outcome_confirmed(copy, self._copies, self._roster if has_tombstones else None):
+            active_stores = set(self._roster) - self._damaged_stores if has_tombstones else None
+            if is_outcome_confirmed(copy, self._copies, active_stores):
                 self._replies[holder].copy = replace(self._unconfirmed_copies.pop(holder), is_dormant=False)
 
     def _awaits_holder(self) -> bool:
@@ -211,7 +216,11 @@ class Lookup:
                 is_unsynced = True
             elif self._replies.keys() >= set(copy.holders):
                 copy = create_attempt_tombstone(copy)
-        has_duplicate = len({each.record for each in copies}) > 1 or sum(bool(each.driver) for each in replies) > 1
+        has_duplicate = len({each.record for each in copies}) > 1 or any(
+            each.driver or (each.copy and each.copy.proposal)
+            for each in replies
+            if each.store_id != self._context.log.store_id
+        )
         client_node_ids = {node_id for reply in replies for node_id in reply.client_node_ids}
         return LookupResult(
             copy,

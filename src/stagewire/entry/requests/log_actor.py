@@ -348,7 +348,7 @@ class LogActor(LargeCallActor):
             self._stalled_at = now
         self._ticked_at = now
         self.repairer.check_stores()
-        if not self.stores.is_draining and self.replica_table.replicas:
+        if self.replica_table.replicas:
             for replica in self.replica_table.find_orphans(elapsed_s, self.driver_table.list_advancing_models()):
                 is_confirmed = len(replica.recorded_on) >= QUORUM_SIZE and not replica.is_undecided
                 if self.stores.responsive_peers or is_confirmed:
@@ -371,11 +371,13 @@ class LogActor(LargeCallActor):
         if not self.replica_table.is_orphan(replica):  # Its driver was only late, or this node is cut off.
             return
         is_stalled, replica.silence_s, replica.avoidable_stall_s = replica.avoidable_stall_s > 0, 0.0, 0.0
-        if self.replica_table.replicas.get(replica.request_id) is not replica or self.stores.is_draining:
+        if self.replica_table.replicas.get(replica.request_id) is not replica:
             return
         if result.copy is None:
             if result.is_conclusive:
                 del self.replica_table.replicas[replica.request_id]
+            return
+        if self.stores.is_draining:
             return
         record = load_record(result.copy.record)
         copy = await self.decide_outcome(record, self._merge_unstored_progress(result.copy))

@@ -1,0 +1,49 @@
+"""A stale replica or a damaged row blocks neither a drain nor a read."""
+
+import pytest
+
+from stagewire.testing.simulation.links import LinkConditions
+from tests.entry.test_dormant_outcomes import DAY_S, restart_entries, stop_entries
+from tests.entry.test_drain_with_damage import ZERO_OUTPUT, damage_rows
+from tests.support.entry import EntryCluster
+
+pytestmark = pytest.mark.extended
+
+
+def test_heartbeat_that_follows_a_cancel_does_not_block_a_drain():
+    with EntryCluster().start() as cluster:
+        driver, *drained = cluster.entries
+        for index in range(4):
+            cluster.accept_request(driver, str(index), max_tokens=400)
+        cluster.stages[1].process.pause()
+        cluster.network.add_conditions(LinkConditions(delay_s=0.2), driver.host)
+        for entry in drained:
+            entry.drain(is_command=True)
+        for index in range(4):
+            cluster.cancel_request(drained[0], str(index))
+            cluster.world.run_for(0.12)
+        cluster.wait_until(lambda: cluster.entries == [driver], 10)
+
+
+def test_damaged_row_is_restored_from_two_dormant_copies():
+    with EntryCluster().start() as cluster:
+        (request_id,), entries = cluster.complete_requests(1), cluster.entries
+        damage_rows(cluster, entries[2], ZERO_OUTPUT)
+        stop_entries(cluster, entries, DAY_S)
+        for entry in restart_entries(cluster, entries):
+            cluster.verify_stored_request(entry, request_id)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_identical_records_of_one_id_reach_one_outcome(seed):
+    with EntryCluster(seed).start() as cluster:
+        for entry in cluster.entries:
+            entry.disk.fsync_latency_s = 0.05
+        cluster.entries[1].process.clock.unix_offset_s = -1
+        for index in range(25):
+            record = cluster.create_record(str(index), max_tokens=1)
+            for entry in cluster.entries[:2]:
+                entry.process.spawn(entry.node.service.submit_request(record, is_idempotent=True))
+                cluster.world.run_for(0.0001 * index)
+            cluster.world.run_for(1)
+        assert len(cluster.world.get_events("request_finished")) == 25
