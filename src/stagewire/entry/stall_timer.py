@@ -38,6 +38,10 @@ class StallTimer:
     def has_expired(self) -> bool:
         return self.recorded_s + self.wasted_s >= self.timeout_s + STALL_MARGIN_S
 
+    def is_exceeded_by(self, checkpoint: Checkpoint) -> bool:
+        """Return whether another node has counted a stall that this timer has not, as during a partition."""
+        return checkpoint.stalled_s > self.stalled_s + STALL_MARGIN_S
+
     def restore(self, checkpoint: Checkpoint) -> None:
         self.recorded_s, self.is_running = checkpoint.stalled_s, checkpoint.is_stalled
         self.wasted_s, self._recorded_at = 0.0, self._clock.now()

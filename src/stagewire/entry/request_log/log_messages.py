@@ -71,6 +71,7 @@ class LookupReply(msgspec.Struct, array_like=True, gc=False):
     driver: DriverStatus | None = None  # Set if the sender drives the request.
     is_damaged: bool = False  # The sender has a row that it cannot read, so this is no denial.
     client_node_ids: list[NodeId] = []  # The entry nodes at which the sender knows of an attached client.
+    advancing_node_id: NodeId = ""  # The driver that `checkpoint` is from, if it is recent and reaches a pipeline.
 
 
 class LookupReplies(Message, tag="lookup_replies"):

@@ -49,6 +49,7 @@ class LookupResult:
     has_duplicate: bool  # Two nodes have accepted the request, or another node drives it or proposes its outcome.
     has_remote_client: bool  # A client is attached to another entry node.
     awaits_holder: bool  # `copy` omits a dormant outcome that the holders have neither confirmed nor denied.
+    has_advancing_driver: bool  # A driver reaches a pipeline, although possibly only another holder reaches it.
 
 
 def is_conclusive(roster: StoreSet, replies: Collection[LookupReply], max_silent_count: int = QUORUM_SIZE - 1) -> bool:
@@ -202,13 +203,13 @@ class Lookup:
         return not all(is_outcome_denied(copy, self._copies) for copy in self._unconfirmed_copies.values())
 
     def _merge_replies(self, may_be_stale: bool) -> LookupResult:
-        replies = sorted(self._replies.values(), key=_get_progress, reverse=True)
+        replies = sorted(self._replies.values(), key=self._get_progress, reverse=True)
         copies = [reply.copy for reply in replies if reply.copy]
         copy = reduce(merge_copies, copies) if copies else None
         if copy is not None and copy.is_expiry_tombstone:  # Two silent stores may hold a later request with its id.
             may_be_stale = self._may_miss_change(False)
         checkpoint = self._choose_checkpoint(replies, len(copy.token_ids) if copy else 0)
-        driver = replies[0].driver if replies else None
+        driver = next((reply.driver for reply in replies if reply.driver), None)
         is_unsynced = bool(copies) and all(self._is_unsynced(reply, len(copies)) for reply in replies if reply.copy)
         if copy and not (copy.is_accepted or driver) and any(each.is_tombstone for each in copies):
             # Only a wall clock says that the copy is a later request, and not a refused attempt of the expired one.
@@ -234,6 +235,7 @@ class Lookup:
             has_duplicate,
             bool(client_node_ids - {self._context.environment.node_id}),
             self._awaits_holder(),
+            any(map(self._shows_advancing_driver, replies)),
         )
 
     def _is_unsynced(self, reply: LookupReply, copy_count: int) -> bool:
@@ -261,9 +263,16 @@ class Lookup:
                 return replace(first, stalled_s=checkpoint.stalled_s, is_stalled=checkpoint.is_stalled)
         return replace(first, stalled_s=0.0, is_stalled=False)
 
+    def _shows_advancing_driver(self, reply: LookupReply) -> bool:
+        """A holder's report of a driver counts only if that driver has not answered."""
+        if reply.driver is not None:
+            return not reply.driver.is_stalled
+        peer = self._context.stores.peers.get(reply.advancing_node_id)
+        is_remote = reply.advancing_node_id not in ("", self._context.environment.node_id)
+        return is_remote and (peer is None or peer.store_id not in self._replies)
 
-def _get_progress(reply: LookupReply) -> tuple[int, int, float]:
-    driver_rank = 0 if reply.driver is None else 1 if reply.driver.is_stalled else 2
-    stalled_s = reply.checkpoint.stalled_s if reply.checkpoint else 0.0
-    # Of two drivers that reach a pipeline, the one with the longer stall may only just have regained it.
-    return driver_rank, len(reply.copy.token_ids) if reply.copy else 0, -stalled_s if driver_rank == 2 else stalled_s
+    def _get_progress(self, reply: LookupReply) -> tuple[int, int, float]:
+        rank = 2 if self._shows_advancing_driver(reply) else int(reply.driver is not None)
+        stalled_s = reply.checkpoint.stalled_s if reply.checkpoint else 0.0
+        # Of two drivers that reach a pipeline, the one with the longer stall may only just have regained it.
+        return rank, len(reply.copy.token_ids) if reply.copy else 0, -stalled_s if rank == 2 else stalled_s

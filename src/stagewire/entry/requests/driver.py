@@ -302,7 +302,8 @@ class Driver:
                 self._remote_client_until = self._context.clock.now() + 2 * SUBSCRIBE_TIMEOUT_S
             status, local_id = self.get_status(), self._context.environment.node_id
             is_outranked = (not status.is_stalled, False, local_id) < (not other.is_stalled, other.has_client, node_id)
-            if is_outranked and not status.has_client and token_lag >= -MAX_TOKEN_LAG:
+            has_newer_timer = token_lag <= 0 and not status.is_stalled and self._stall_timer.is_exceeded_by(checkpoint)
+            if is_outranked and not (status.has_client or has_newer_timer) and token_lag >= -MAX_TOKEN_LAG:
                 self.release_request()
                 return True
         if not self._is_stalled() and token_lag <= MAX_TOKEN_LAG:
@@ -384,7 +385,7 @@ class Driver:
         """Return the checkpoint of another driver that reaches a pipeline, and whose stall timer has not expired."""
         result = await self._table.look_up_request(self.request_id)
         has_time_left = result.checkpoint.stalled_s < self._table.dispatcher.stall_timeout_s
-        return result.checkpoint if result.driver and not result.driver.is_stalled and has_time_left else None
+        return result.checkpoint if result.has_advancing_driver and has_time_left else None
 
     async def _find_resumed_client(self) -> Checkpoint | None:
         """Return the checkpoint to continue from if a client has resumed, possibly since the last heartbeat."""

@@ -339,6 +339,7 @@ class LogActor(LargeCallActor):
         elif copy and (replica := self.replica_table.replicas.get(request_id)):
             reply.checkpoint = replica.get_checkpoint()
             reply.client_node_ids = replica.list_client_nodes(self._clock.now())
+            reply.advancing_node_id = replica.get_advancing_driver(self._clock.now()) or ""
         return reply
 
     def _handle_tick(self) -> None:

@@ -71,6 +71,10 @@ class Replica:
     def list_client_nodes(self, now: float) -> list[NodeId]:
         return [node_id for node_id, time in self.client_times.items() if now - time < SILENT_DRIVER_TIMEOUT_S]
 
+    def get_advancing_driver(self, now: float) -> NodeId | None:
+        is_recent = now - self.progress_at < SILENT_DRIVER_TIMEOUT_S
+        return self.driver_id if is_recent and not (self.is_stalled or self.is_driver_lost) else None
+
     def get_checkpoint(self) -> Checkpoint:
         return replace(self.checkpoint, stalled_s=self.stall_timer.stalled_s)
 
@@ -127,17 +131,16 @@ class ReplicaTable:
             self._merge_stores(copy.request_id, copy.holders, copy.recorded_on).is_new |= is_new
 
     def find_newer_progress(self, node_id: NodeId, progress: Progress) -> Progress | None:
-        """Return what a stalled driver lacks of the progress of another one, which it may be unable to reach."""
+        """Return what a driver that is or was stalled lacks of the progress of another, which it may not reach."""
         replica, index = self.replicas.get(progress.request_id), progress.start_index + len(progress.token_ids)
         if (
             replica is None
-            or replica.driver_id in (None, node_id)
-            or not (progress.driver and progress.driver.is_stalled)
+            or progress.driver is None
+            or replica.get_advancing_driver(self._context.clock.now()) in (None, node_id)
+            or not (progress.driver.is_stalled or replica.stall_timer.is_exceeded_by(progress.checkpoint))
+            or progress.content_hash != replica.content_hash
+            or index > len(replica.token_ids)
         ):
-            return None
-        is_recent = self._context.clock.now() - replica.progress_at < SILENT_DRIVER_TIMEOUT_S
-        is_advancing = is_recent and not (replica.is_stalled or replica.is_driver_lost)
-        if not is_advancing or progress.content_hash != replica.content_hash or index > len(replica.token_ids):
             return None
         token_ids, logprobs = replica.token_ids[index:], compact_logprobs(replica.logprobs[index:])
         return Progress(
