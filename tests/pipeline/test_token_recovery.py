@@ -59,6 +59,24 @@ def test_last_stage_keeps_the_tokens_of_an_attempt_that_finishes_without_its_ent
         cluster.verify_completion(RESUME_DEADLINE_S)
 
 
+@pytest.mark.extended
+def test_last_stage_keeps_its_tokens_when_it_becomes_stage_0():
+    model = replace(SMALL_CONFIG.model, stage_count=2)
+    config = replace(SMALL_CONFIG, model=model, compute=ComputeConfig(delay_ms=150))
+    with SimulatedCluster(config=config).start(2, placement="free") as cluster:
+        entry, *others = cluster.entries
+        clients = [cluster.submit_request(None, SamplingParams(200, ignore_eos=True), entry=entry) for _ in range(2)]
+        cluster.wait_until(lambda: all(client.stream.texts for client in clients))
+        pipelines = {event["pipeline"] for event in cluster.world.get_events("attempt_started")}
+        assert len(pipelines) == 2
+        cluster.network.partition([item.host for item in others], [item.host for item in (entry, *cluster.stages)])
+        cluster.wait_until(lambda: len(clients[0].stream.texts) >= 180)
+        for machine in (entry, *(cluster.find_holder(pipeline, 0) for pipeline in pipelines)):
+            machine.process.kill()
+        cluster.network.heal()
+        cluster.verify_completion(RESUME_DEADLINE_S)
+
+
 def test_last_stage_keeps_no_tokens_of_a_completed_request(cluster):
     cluster.start().submit_request(sampling=SamplingParams(max_tokens=5))
     cluster.verify_completion()

@@ -23,7 +23,6 @@ from stagewire.pipeline.messages import (
     WiringAnnouncement,
 )
 from stagewire.pipeline.stage_messages import StageFailed
-from stagewire.pipeline.token_archive import TokenArchive
 from stagewire.pipeline.wiring.coordinator import WiringCoordinator
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.pipeline.wiring.messages import Heartbeat
@@ -46,7 +45,7 @@ class PipelineHead:
     ) -> None:
         self.coordinator = WiringCoordinator(context, participant, pipeline, self._start_epoch)
         self.table: HeadAttemptTable | None = None  # From the first heartbeat of an epoch that returns.
-        self.archive = TokenArchive(context.environment.clock)
+        self.archive = reporter.worker.table.archive  # It outlasts a change of this node's stage index.
         self._context = context
         self._clock = context.environment.clock
         self._reporter = reporter
@@ -174,7 +173,6 @@ class PipelineHead:
         self._timer.cancel()
         self._timer = self._context.actor.call_later(self._interval_s, self._handle_timer)
         self.coordinator.check_progress()
-        self.archive.evict_outputs()
         if self.table is not None:
             self.table.check_deadlines()
         if wiring := self._context.fence.wiring:
