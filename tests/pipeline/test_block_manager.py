@@ -122,3 +122,13 @@ def test_expired_blocks_are_found_only_by_the_unfinished_request_that_retains_th
     manager.retain_blocks("unfinished", [(b"key", b"data")], lifetime_s=0.0)
     assert manager.find_prefix([b"key"], "unfinished")
     assert not manager.find_prefix([b"key"], "other")
+
+
+def test_requests_that_wait_longer_than_the_retention_still_find_their_expired_blocks():
+    manager, clock = create_manager(8, 8)
+    for request_id in ("first", "second"):
+        manager.retain_blocks(request_id, [(b"shared", b""), (request_id.encode(), b"")], lifetime_s=60.0)
+    clock.now = lambda: RETENTION_S + 1
+    manager.retain_blocks("other", [])
+    counts = [len(manager.find_prefix([b"shared", b"first"], name)) for name in ("first", "second", "other")]
+    assert counts == [2, 1, 0]

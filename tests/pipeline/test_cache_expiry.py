@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from stagewire.entry.errors import RequestNotFoundError
 from tests.support.entry import EntryCluster
 
 PROMPT_IDS = list(range(65))
@@ -40,3 +41,33 @@ def test_standby_copy_expires_with_its_request(retention_s, expected_count):
             cluster.find_holder(state.pipeline, stage_index).process.kill()
         cluster.world.run_for(3)
         assert count_cached_tokens(cluster, "guess") == expected_count
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize(("retention_s", "expected_count"), [(10, 0), (60, 64)])
+def test_block_expires_while_its_pipeline_is_paused(retention_s, expected_count):
+    with EntryCluster(retention_s=retention_s, stall_timeout_s=3).start() as cluster:
+        state = start_request(cluster, "first", max_tokens=400)
+        cluster.wait_until(lambda: state.texts)
+        for stage in cluster.stages:
+            stage.process.pause()
+        cluster.wait_until(lambda: state.outcome)
+        cluster.world.run_for(11)
+        for stage in cluster.stages:
+            stage.process.resume()
+        assert count_cached_tokens(cluster, "guess") == expected_count
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a lowered `retention_s` does not apply to cached prefixes"
+)
+def test_block_expires_with_its_request_after_the_retention_is_lowered():
+    with EntryCluster(retention_s=60).start() as cluster:
+        count_cached_tokens(cluster, "first")
+        cluster.config = replace(cluster.config, entry=replace(cluster.config.entry, retention_s=2))
+        cluster.restart_entry(cluster.entries[-1])
+        cluster.world.run_for(20)
+        with pytest.raises(RequestNotFoundError):
+            cluster.find_request(cluster.entries[0], "first")
+        assert count_cached_tokens(cluster, "guess") == 0

@@ -119,7 +119,7 @@ class SequenceSpec(msgspec.Struct, array_like=True):
     copy_targets: list[Location] = msgspec.field(default_factory=list)
     block_sources: list[Location] = msgspec.field(default_factory=list)
     is_isolated: bool = False  # It shares no forward pass until its first token.
-    cache_lifetime_s: float = 0.0  # For which other requests find its KV blocks after the sequence has closed.
+    cache_lifetime_s: float = 0.0  # For which other requests find its KV blocks after its last position.
 
     @property
     def max_block_count(self) -> int:

@@ -53,6 +53,7 @@ class SequenceTable:
         keys = chain.compute_keys(spec.input_count - 1)  # The last position is never reused: its output is needed.
         source_ids = self._select_peers(wiring, spec.block_sources)
         sequence = self.sequences[spec.attempt_id] = Sequence(spec, spec.input_count, chain)
+        sequence.active_at = self._context.environment.clock.now()
         self.manager.reserve_blocks(spec.max_block_count)
         self.copies.add_chain(chain, source_ids)
         chain.blocks += self.manager.pin_prefix(keys, chain.request_id)
@@ -115,7 +116,9 @@ class SequenceTable:
             self._fetcher.cancel_fetch(chain)
             self.copies.remove_chain(chain, is_finished=is_finished)
             self.manager.cancel_reservation(sequence.spec.max_block_count)
-            self.manager.unpin_blocks(chain.blocks, chain.request_id, chain.cache_lifetime_s)
+            # A stage that was paused or cut off learns late that the request has ended.
+            idle_s = self._context.environment.clock.now() - sequence.active_at
+            self.manager.unpin_blocks(chain.blocks, chain.request_id, chain.cache_lifetime_s - idle_s)
             if is_finished:
                 self.manager.release_request(chain.request_id)
             self.archive.add_attempt(sequence)

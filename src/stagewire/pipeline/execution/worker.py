@@ -272,6 +272,9 @@ class Worker:
                 return
             outputs.popleft()
             self.processed_count += position_count
+            released_at = self._clock.now()
+            for active_sequence in work.sequences:
+                active_sequence.active_at = released_at
             if wiring.stage + 1 == len(wiring.members):
                 finished = BatchFinished(batch.pipeline, batch.epoch, batch.number, work.tokens or [])
                 self._actor.send(wiring.successor, finished)
@@ -281,10 +284,9 @@ class Worker:
                 if work.late_samples:
                     watch_late_samples(work, self._add_output, self.fail_sequence)
             else:
-                started_at = self._clock.now()
                 self._links.send_batch(wiring, batch, work.payload)
                 if work.position_count:
-                    sample_s = (self._clock.now() - started_at) / work.position_count
+                    sample_s = (self._clock.now() - released_at) / work.position_count
                     self._queue.sending_s = average_overhead(self._queue.sending_s, sample_s)
             for update in work.updates or ():
                 if not update.sequence.is_closed:

@@ -14,6 +14,7 @@ from stagewire.pipeline.messages import TOKEN_ID_BYTES
 from stagewire.transport.interface import Clock
 
 RETENTION_S = 120.0
+MAX_IDLE_REQUEST_COUNT = 128  # For each block, which many requests with a common prefix may share.
 
 
 def compute_root_key(fingerprint: str, stage_index: int, cache_namespace: str) -> bytes:
@@ -31,6 +32,7 @@ class Block:
     pin_count: int = 0
     request_id: str | None = None  # The live request for which the block is retained.
     expires_at: float = -math.inf  # Then only a request that retains the block finds it, unless it is pinned.
+    idle_request_ids: tuple[str, ...] = ()  # The latest unfinished requests whose retention of the block timed out.
 
 
 class RowCopy(NamedTuple):
@@ -76,12 +78,14 @@ class BlockManager:
         return [self.pin_block(block.key, block.data) for block in self.find_prefix(keys, request_id)]
 
     def find_prefix(self, keys: Iterable[bytes], request_id: str = "") -> list[Block]:
-        """Return the blocks of `keys`, up to the first that is absent, or expired and not retained for `request_id`."""
+        """Return the blocks of `keys`, up to the first that is absent, or expired and not used by `request_id`."""
         now, (_, retained_keys) = self._clock.now(), self._retentions.get(request_id, (0.0, {}))
 
         def is_available(key: bytes) -> bool:
-            block = self.blocks.get(key)
-            return block is not None and (block.pin_count > 0 or now < block.expires_at or key in retained_keys)
+            if (block := self.blocks.get(key)) is None:
+                return False
+            is_own = key in retained_keys or request_id in block.idle_request_ids
+            return is_own or block.pin_count > 0 or now < block.expires_at
 
         return [self.blocks[key] for key in itertools.takewhile(is_available, keys)]
 
@@ -116,7 +120,7 @@ class BlockManager:
             self._assign_block(block, request_id)
             keys[key] = None
         while self._retentions[oldest_id := next(iter(self._retentions))][0] < now:
-            self.release_request(oldest_id)
+            self._expire_retention(oldest_id)
         self._evict_blocks()
 
     def release_request(self, request_id: str, *, is_copy: bool = False) -> None:
@@ -133,6 +137,13 @@ class BlockManager:
                 if is_copy and key in self._cached:
                     self._cached.move_to_end(key, last=False)
         self._evict_blocks()
+
+    def _expire_retention(self, request_id: str) -> None:
+        """The request may only be waiting for its turn, so it finds its blocks until they are evicted."""
+        for key in self._retentions[request_id][1]:
+            if block := self.blocks.get(key):
+                block.idle_request_ids = (*block.idle_request_ids, request_id)[-MAX_IDLE_REQUEST_COUNT:]
+        self.release_request(request_id)
 
     def _insert_block(self, key: bytes, data: KvBlock) -> Block:
         block = self.blocks.get(key)
