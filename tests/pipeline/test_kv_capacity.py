@@ -91,6 +91,50 @@ def test_replay_of_a_request_without_a_client_makes_no_stream_late():
         verify_late_stage_loss(cluster, start_streams(cluster, 1, 16, 200), 150)
 
 
+@pytest.mark.parametrize("prefill_delay_ms", [8, 8.5])  # A replay is late only with the longer context's attention.
+def test_preempted_request_does_not_start_again_at_each_heartbeat(prefill_delay_ms):
+    config = replace(SLOW_REPLAY_CONFIG, compute=ComputeConfig(delay_ms=50, prefill_delay_ms=prefill_delay_ms))
+    with SimulatedCluster(config=config).start() as cluster:
+        start_streams(cluster, 1, 1, 150)[0].disconnect()
+        cluster.world.run_for(0.3)
+        start_streams(cluster, 1, 1, 1830)
+        cluster.world.run_for(5)
+        assert [event["reason"] for event in cluster.world.get_events("attempt_started")].count("preempted") == 1
+
+
+@pytest.mark.parametrize("token_count", range(900, 904))
+@pytest.mark.parametrize("delay_s", [0.0, 0.008])  # Decides which request had the last token.
+def test_replay_without_a_client_follows_that_of_a_stream(token_count, delay_s):
+    config = replace(SLOW_REPLAY_CONFIG, compute=ComputeConfig(delay_ms=8, prefill_delay_ms=60))
+    with SimulatedCluster(config=config).start() as cluster:
+        start_streams(cluster, 1, 1, 1030)[0].disconnect()
+        cluster.world.run_for(0.3)
+        (client,) = start_streams(cluster, 1, 1, 1030)
+        cluster.wait_until(lambda: len(client.stream.texts) >= token_count)
+        cluster.world.run_for(delay_s)
+        verify_late_stage_loss(cluster, [client], token_count)
+
+
+@pytest.mark.xfail(strict=True, reason="the oldest request without a client evicts the KV copy of a stream")
+def test_stream_beside_the_oldest_request_without_a_client_resumes_in_time():
+    config = replace(SLOW_REPLAY_CONFIG, compute=ComputeConfig(delay_ms=25, prefill_delay_ms=60))
+    with SimulatedCluster(config=config).start() as cluster:
+        start_streams(cluster, 1, 1, 1030)[0].disconnect()
+        cluster.world.run_for(0.3)
+        verify_late_stage_loss(cluster, start_streams(cluster, 1, 1, 1030), 1000)
+
+
+@pytest.mark.parametrize("lost_pipeline", range(3))
+def test_large_copies_do_not_share_a_standby_after_a_pipeline_is_added(lost_pipeline):
+    config = replace(SLOW_REPLAY_CONFIG, compute=ComputeConfig(delay_ms=25, prefill_delay_ms=120))
+    with SimulatedCluster(config=config).start(2) as cluster:
+        clients = start_streams(cluster, 2, 16, 1024)
+        for stage_index in range(config.model.stage_count):
+            cluster.start_stage(stage_index, 2)
+        cluster.wait_until(lambda: cluster.is_ready(3))
+        verify_late_stage_loss(cluster, clients + start_streams(cluster, 1, 16, 1024), 1000, lost_pipeline)
+
+
 @pytest.mark.xfail(strict=True, reason="a resumed stream and one admitted in its absence evict each other's copies")
 def test_stream_whose_client_returned_resumes_in_time():
     with SimulatedCluster(config=SLOW_REPLAY_CONFIG).start() as cluster:

@@ -103,7 +103,9 @@ class AttemptTable:
         )
         stream.fail("generation_failed", f"processing the request raised {error_type}")
 
-    def update_standbys(self, attempt: Attempt, first: PipelineView | None = None) -> None:
+    def update_standbys(
+        self, attempt: Attempt, first: PipelineView | None = None, *, is_rebalancing: bool = False
+    ) -> None:
         """Replace lost standbys. After a failover, the stream keeps whichever of its former ones survive."""
         stream, view, now = attempt.stream, attempt.view, self._environment.clock.now()
         previous, is_unset = attempt.standbys, attempt.standbys_since < attempt.opened_at
@@ -112,7 +114,7 @@ class AttemptTable:
             previous = {other: other.location for other in others if stream.locations.get(other.location)}
         kept = [other for other, location in previous.items() if _is_valid_standby(other, location, now)]
         kept = list(dict.fromkeys([first, *kept])) if first else kept
-        standbys = choose_standbys(self._router, self._site, stream, view, kept)
+        standbys = choose_standbys(self._router, self._site, stream, view, kept, is_rebalancing=is_rebalancing)
         if is_unset or list(attempt.standbys.items()) != [(other, other.location) for other in standbys]:
             self._actor.send(view.head, SetStandbys(attempt.attempt_id, self._record_standbys(attempt, standbys)))
         elif attempt.standbys_since > attempt.checked_standbys_since and attempt.has_complete_copies:

@@ -48,6 +48,8 @@ CREDIT_INTERVAL_S = 1.0
 STATUS_TIMEOUT_S = 5.0  # A pipeline whose first stage sends nothing for this long is no longer ready.
 # After a long suspension, membership briefly lacks live members. A first stage would not announce its wiring again.
 VIEW_RETENTION_S = 60.0
+# Large KV copies move to their new partners once no further pipeline has become ready for this long (S8).
+REBALANCE_DELAY_S = 5.0
 
 _ATTEMPT_REASONS = {
     EndReason.NOT_READY: AttemptReason.PIPELINE_BROKEN,
@@ -77,10 +79,11 @@ class Dispatcher(Actor):
         self.stream_shares = self._admission.stream_shares
         self._locations = LocationIndex(registry, self._stage_count)
         self._reserved_streams: dict[str, Stream] = {}  # By request id, until `start_stream`.
-        self._outage_costs = OutageCostTable(backend, config.compute)
+        self._outage_costs = defaultdict[str, OutageCostTable](lambda: OutageCostTable(backend, config.compute))
         self._failover = FailoverPolicy(self.router, self._table, self._clock)
         self._migration = MigrationPolicy(self.router, self._table, self._failover)
         self._unchecked_s = 0.0
+        self._rebalance_at = math.inf
         self._ticked_at = self._tick_due_at = self._clock.now()
         self.call_later(0, self._handle_tick)
         self.call_every(CREDIT_INTERVAL_S, self._renew_attempts)
@@ -191,12 +194,14 @@ class Dispatcher(Actor):
 
     def _check_outage(self, record: RequestRecord, block_count: int, entry_count: int) -> None:
         """The pipeline that returns may be the slowest, and may have lost every block."""
-        paused = [stream for stream in self.streams if stream.detached_since is None]
+        streams = (stream for stream in self.streams if stream.record.fingerprint == record.fingerprint)
+        paused = [stream for stream in streams if stream.detached_since is None]
+        costs = self._outage_costs[record.fingerprint]
         position_count = entry_count * sum(stream.position_count for stream in paused) + len(record.prompt_ids)
-        cost, stream_count = self._outage_costs.get_worst_cost(), entry_count * len(paused) + 1
+        cost, stream_count = costs.get_worst_cost(), entry_count * len(paused) + 1
         paused_s, token_s = position_count * cost.position_s, stream_count * cost.token_s
         self._admission.check_paused_request(record, paused_s, token_s, len(paused))
-        if not self._outage_costs.has_blocks(self._outage_costs.estimate_used_blocks(paused, entry_count), block_count):
+        if not costs.has_blocks(costs.estimate_used_blocks(paused, entry_count), block_count):
             raise create_refusal(
                 f"no pipeline is ready, and the waiting requests leave no {block_count} free KV blocks"
             )
@@ -259,8 +264,9 @@ class Dispatcher(Actor):
         view.record_status(status, self._clock.now())
         self._locations.record_prefixes(status.prefix_hashes, view.location)
         if view.is_ready:
-            self._outage_costs.record_status(status)
+            self._outage_costs[view.wiring.fingerprint].record_status(status, view.received_at)
         if view.is_ready and not was_ready:
+            self._rebalance_at = view.received_at + REBALANCE_DELAY_S
             self._failover.route_streams(self.streams)
 
     def _handle_attempt_end(self, message: AttemptEnded) -> None:
@@ -312,6 +318,8 @@ class Dispatcher(Actor):
 
     def _check_streams(self, now: float, elapsed_s: float) -> None:
         detached: defaultdict[str, list[Stream]] = defaultdict(list)
+        if is_rebalancing := now >= self._rebalance_at:
+            self._rebalance_at = math.inf
         for stream in list(self.streams):
             if stream.history.losses:
                 stream.check_crashes(self.system.membership, now)
@@ -325,7 +333,7 @@ class Dispatcher(Actor):
                 stream.orphaned_at = -math.inf  # Its client has resumed.
             if (attempt := stream.attempt) and not attempt.view.is_late:
                 if attempt.has_token or not stream.token_ids:
-                    self._table.update_standbys(attempt)
+                    self._table.update_standbys(attempt, is_rebalancing=is_rebalancing and not attempt.move_target)
                 if stream.missing_token_count:
                     query_missing_tokens(self, self.router, attempt)
                 if stream.hedge is not None:

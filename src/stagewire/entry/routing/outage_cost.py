@@ -18,9 +18,18 @@ class OutageCost(NamedTuple):
 # For a model that no pipeline has measured. A blocking one has real weights, which a CPU multiplies.
 MIN_UNMEASURED_COST = OutageCost(0.004, 0.02)
 MIN_UNMEASURED_BLOCKING_COST = OutageCost(0.02, 0.1)
+RETIREMENT_TIME_S = 60.0  # A pipeline that was unready for this long while another served is not expected to return.
+
+
+class _Measurement(NamedTuple):
+    cost: PipelineCost
+    reserved_count: int  # KV blocks of all entry nodes' requests.
+    ready_s: float  # `OutageCostTable._ready_s` at that time.
 
 
 class OutageCostTable:
+    """It describes the pipelines of one model."""
+
     def __init__(self, backend: ModelBackend, compute: ComputeConfig) -> None:
         link_s = 1 / PipelineCost(activation_bytes=backend.activation_bytes).get_assumed_rate()
         minimum = MIN_UNMEASURED_BLOCKING_COST if backend.is_blocking else MIN_UNMEASURED_COST
@@ -28,15 +37,21 @@ class OutageCostTable:
             max(minimum.position_s, link_s, compute.prefill_delay_ms / 1000),
             max(minimum.token_s, link_s, compute.delay_ms / 1000),
         )
-        self._measured: dict[int, PipelineCost] = {}  # By pipeline, as it was last ready.
-        self._reserved_counts: dict[int, int] = {}  # KV blocks of all entry nodes' requests, likewise.
+        self._measured: dict[int, _Measurement] = {}  # By pipeline, as it was last ready. The oldest is first.
+        self._ready_s = 0.0  # The total time for which a pipeline was ready.
+        self._recorded_at = 0.0
 
-    def record_status(self, status: PipelineStatus) -> None:
-        self._measured[status.pipeline] = status.cost
-        self._reserved_counts[status.pipeline] = status.cost.kv_capacity - status.free_block_count
+    def record_status(self, status: PipelineStatus, now: float) -> None:
+        self._ready_s += min(now - self._recorded_at, status.interval_s + status.ring_time_s)
+        measured, self._recorded_at = self._measured, now
+        reserved_count = status.cost.kv_capacity - status.free_block_count
+        measured.pop(status.pipeline, None)
+        measured[status.pipeline] = _Measurement(status.cost, reserved_count, self._ready_s)
+        while self._ready_s - measured[oldest := next(iter(measured))].ready_s > RETIREMENT_TIME_S:
+            del measured[oldest]
 
     def get_worst_cost(self) -> OutageCost:
-        if not (costs := self._measured.values()):
+        if not (costs := [item.cost for item in self._measured.values()]):
             return self._unmeasured
         return OutageCost(
             max(cost.estimate_position_time(cost.stage_count) for cost in costs),
@@ -50,11 +65,10 @@ class OutageCostTable:
         """
         started_count = sum(stream.block_count for stream in paused if stream.pipeline is not None)
         unstarted_count = sum(stream.block_count for stream in paused) - started_count
-        reported_count = max(started_count, sum(self._reserved_counts.values()))
+        reported_count = max(started_count, sum(item.reserved_count for item in self._measured.values()))
         return min(entry_count * started_count, reported_count) + entry_count * unstarted_count
 
     def has_blocks(self, used_count: int, block_count: int) -> bool:
         """Return whether each pipeline would admit a request of `block_count` KV blocks beside `used_count` others."""
-        return all(
-            can_admit_blocks(cost, cost.kv_capacity - used_count, block_count) for cost in self._measured.values()
-        )
+        costs = (item.cost for item in self._measured.values())
+        return all(can_admit_blocks(cost, cost.kv_capacity - used_count, block_count) for cost in costs)

@@ -10,12 +10,19 @@ LARGE_COPY_SHARE = 1 / 2 / STANDBY_CANDIDATE_COUNT  # Of the KV capacity. Too fe
 
 
 def choose_standbys(
-    router: Router, site: str, stream: Stream, primary: PipelineView, kept: list[PipelineView]
+    router: Router,
+    site: str,
+    stream: Stream,
+    primary: PipelineView,
+    kept: list[PipelineView],
+    *,
+    is_rebalancing: bool = False,
 ) -> list[PipelineView]:
     """Extend `kept` from a fixed set of pipelines, at another site than `primary` if there is one.
 
     The entry node's `site` comes first, because it is the one that remains reachable in a partition. Speed and silence
-    vary with the load, so they only filter the set: each new member would cost every stage a handshake (S8).
+    vary with the load, so they only filter the set: each new member would cost every stage a handshake (S8). If
+    `is_rebalancing`, the partner of `primary` replaces the `kept` standby of a large request.
     """
     cost = primary.status.cost
     is_large = stream.block_count > LARGE_COPY_SHARE * cost.kv_capacity
@@ -24,7 +31,7 @@ def choose_standbys(
         2 / 3 if len(kept) > 1 else 3 / 4
     )
     copy_count = 2 if has_room and cost.row_copy_s < MAX_COPY_COST_SHARE * cost.predict_position_time() else 1
-    if len(kept) >= copy_count:
+    if len(kept) >= copy_count and not (is_large and is_rebalancing):
         return kept[:copy_count]
     fingerprint, fields = primary.wiring.fingerprint, stream.sampling_fields
     views = [view for view in router.views.values() if view is not primary and view.accepts(fingerprint, fields)]

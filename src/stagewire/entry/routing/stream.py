@@ -20,6 +20,7 @@ from stagewire.model.interface import BLOCK_POSITIONS, FinishReason, SamplingPar
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.messages import (
     MAX_SEQUENCE_POSITIONS,
+    MAX_TOKEN_WAIT_S,
     EndReason,
     Location,
     PositionRange,
@@ -205,6 +206,8 @@ class Stream:
     @property
     def due_at(self) -> float:
         """Its position in a queue, before `compute_queue_offset` is added."""
+        if self.is_replay and self.detached_since is not None:  # This cancels the offset, so it overtakes nothing.
+            return self._checked_at + MAX_TOKEN_WAIT_S
         return self.waiting_since + NOTICEABLE_DELAY_S + (0.0 if self.token_ids else self.postponement_s)
 
     @property

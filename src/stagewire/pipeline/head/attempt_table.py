@@ -250,10 +250,10 @@ class HeadAttemptTable:
         return min(candidates, key=lambda item: (item.is_preemptible, item.waiting_since), default=None)
 
     def _has_room(self, attempt: HeadAttempt) -> bool:
-        cost, block_count = self.batcher.cost, attempt.spec.max_block_count
-        free_count = cost.kv_capacity - self._running_block_count
-        has_blocks = can_admit_blocks(cost, free_count, block_count) or (
-            block_count <= free_count and not self._evicts_needed_copies([attempt, *self._list_running_attempts()])
+        """No attempt starts that `_preempt_for_copies` would end (S8)."""
+        has_blocks = not self._running_block_count or (
+            self._running_block_count + attempt.spec.max_block_count <= self.batcher.cost.kv_capacity
+            and not self._evicts_needed_copies([attempt, *self._list_running_attempts()])
         )
         return has_blocks and len(self.attempts) - len(self._waiting) < self._max_running_count
 
