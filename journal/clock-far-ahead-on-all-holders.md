@@ -20,5 +20,5 @@
   unconfirmed (`test_answer_survives_two_long_downtimes_in_a_row`).
 - **Still open:** Beyond 7 days, a holder that is gone may have passed the request to stores that deleted it. Its answer
   is kept but 503 (`test_answer_with_a_replaced_holder_survives`). The run that migrates format 1 or 2 still trusts the
-  wall clock, as those releases did. An answer with one copy is 503, and backups of two holders can restore an
-  expired one if a repair had added the third. Both have a test that is expected to fail.
+  wall clock, as those releases did. Later fixes cover [one copy](last-store-after-a-long-downtime.md) and
+  [backups of two holders](backups-of-two-holders.md).

@@ -9,3 +9,5 @@
 - **Cost:** After a long downtime of all holders, the partial text of an unfinished request is no longer readable.
 - **Why the status stays:** The other holders deny a request in the same way if they were restored from backups that precede
   it. Dropping the copy on their denial would then end an accepted request in silence.
+  [Saved acknowledgements](backups-of-two-holders.md) do not help: they show that a peer once had the request, and not
+  whether it erased it or was restored too.

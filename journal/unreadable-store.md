@@ -9,6 +9,7 @@
 - **Still open:** Structural damage prevents the start, with an error that names the remedy
   (`test_log_with_a_damaged_page_opens`). Renaming the file and starting a new store was tried and undone. A tester (a
   model) showed that SQLite reports one transient EIO as corruption, so intact copies were discarded, and that the
-  renamed file kept deleted prompts for ever.
+  renamed file kept deleted prompts for ever. A repair in place failed too: zeroing 87 of a log's 118 pages, one at a time,
+  prevented the start, and neither `REINDEX` nor `VACUUM` repaired any of them.
 - **Test:** `test_unreadable_store_does_not_keep_a_new_store_unhealthy`
 - **Cost:** None.

@@ -106,3 +106,33 @@ async def test_wal_that_was_copied_one_checkpoint_before_its_database_is_refused
     with suppress(UsageError):
         async with open_log(backup) as log:
             assert len(await log.list_unfinished_requests()) == 2
+
+
+def create_expiry_tombstones(count):
+    """Each is 1 s older than the previous one, and older than a full store keeps it."""
+    copies = [create_copy(f"{index:0200}") for index in range(count)]
+    return [
+        replace(create_tombstone(copy, "expired", UNIX_TIME), age_s=61 + index) for index, copy in enumerate(copies)
+    ]
+
+
+async def test_failed_write_drops_no_tombstone(tmp_path):
+    async with open_log(tmp_path) as log:
+        (tombstone,) = await log.write_copies(create_expiry_tombstones(1))
+        log.is_writable = False
+        await log.delete_expired_requests()
+        assert (await log.read_copies([tombstone.request_id], 1)).copies
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize(
+    "index",
+    [0, pytest.param(-1, marks=pytest.mark.xfail(strict=True, reason="a full store cannot correct a recent backup"))],
+)
+async def test_full_store_keeps_its_newest_tombstones(tmp_path, monkeypatch, index):
+    async with open_log(tmp_path) as log:
+        tombstones = await log.write_copies(create_expiry_tombstones(2000))
+        monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(total=2**30, free=0))
+        monkeypatch.setattr(disk_space, "UPDATE_INTERVAL_S", 0)
+        await log.delete_expired_requests()
+        assert (await log.read_copies([tombstones[index].request_id], 1)).copies

@@ -148,7 +148,6 @@ def test_outcome_that_waits_for_a_holder_is_not_replaced(has_missed_outcome):
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="after a long downtime, an answer with one copy is 503")
 def test_answer_that_a_drain_left_on_one_store_survives():
     with EntryCluster().start(entry_count=2) as cluster:
         (request_id,) = cluster.complete_requests(1)
@@ -159,7 +158,16 @@ def test_answer_that_a_drain_left_on_one_store_survives():
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="backups of two holders bring an expired answer back")
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="after a long downtime, an answer with one copy is 503")
+def test_answer_survives_the_loss_of_its_other_holder_during_a_downtime():
+    with EntryCluster().start(entry_count=2) as cluster:
+        (request_id,) = cluster.complete_requests(1)
+        stop_entries(cluster, entries := cluster.entries, DAY_S)
+        cluster.start_entry(host=entries[1].host)
+        cluster.verify_request(restart_entries(cluster, entries[:1])[0], request_id)
+
+
+@pytest.mark.extended
 def test_backups_of_the_first_two_holders_do_not_restore_an_expired_answer():
     with EntryCluster(retention_s=10).start(entry_count=2) as cluster:
         cluster.complete_requests(1)

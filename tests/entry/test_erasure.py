@@ -1,14 +1,17 @@
 """A deleted request, or one with `store: false`, leaves every store and never returns."""
 
 import re
+import shutil
 from contextlib import suppress
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.records import Outcome
+from stagewire.entry.request_log import disk_space
 from stagewire.entry.request_log.copies import create_tombstone
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.retention import MAX_ABSENCE_S, MAX_DOWNTIME_S
@@ -256,16 +259,18 @@ async def test_short_downtime_ages_a_tombstone(tmp_path):
         assert not (await log.read_copies(["request"], 2**20)).copies
 
 
-@pytest.mark.parametrize("is_writable", [False, True])
-async def test_full_store_drops_the_long_tombstones_of_expiries_early(tmp_path, is_writable):
+@pytest.mark.parametrize("has_room", [False, True])
+async def test_full_store_drops_the_long_tombstones_of_expiries_early(tmp_path, monkeypatch, has_room):
     reasons = {"deleted": 2 * MAX_DOWNTIME_S, "expired_with_absent_holder": 2 * MAX_DOWNTIME_S, "expired": 61}
     async with open_log(tmp_path) as log:
         for reason, age_s in reasons.items():
             await log.write_copies([replace(create_tombstone(create_copy(reason), reason, UNIX_TIME), age_s=age_s)])
-        log.is_writable = is_writable
+        await log.write_copies([create_copy("large", token_ids=[1] * 2**19)])
+        monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(total=2**30, free=2**29 * has_room))
+        monkeypatch.setattr(disk_space, "UPDATE_INTERVAL_S", 0)
         await log.delete_expired_requests()
         summaries, _, _ = await log.list_changes("a", 0)
-        assert [f'"{reason}"' in summaries for reason in reasons] == [True, is_writable, is_writable]
+        assert [f'"{reason}"' in summaries for reason in reasons] == [True, has_room, has_room]
 
 
 def test_expiry_tombstone_on_one_store_does_not_erase_a_later_request_with_its_id():

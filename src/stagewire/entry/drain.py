@@ -115,14 +115,17 @@ class EntryDrain:
             return reason
         remaining_count = sum(not peer.status.is_draining for peer in self._stores.responsive_peers.values())
         if remaining_count < QUORUM_SIZE and self._actor.replica_table.replicas:
-            return "the last entry node needs it to record the outcomes of unfinished requests"
+            return "the last entry node needs it to record the outcomes of unfinished requests; wait, or start another"
         return None
 
     def _describe_missing_copies(self) -> str | None:
         if self._is_obsolete or self._actor.repairer.is_log_dispensable():
             return None
         if not self._actor.log.is_readable:
-            return "it cannot read its request log, so it cannot tell whether other entry nodes have its requests"
+            return (
+                "it cannot read its request log, so it waits for the repair on every other entry node; "
+                "restart those that are down, and keep two of them writable"
+            )
         if self._actor.log.has_dormant_outcomes:
             return "its answers from before a long downtime wait for their other entry nodes, or for their expiry"
         if self._can_hand_over_copies():

@@ -3,6 +3,7 @@
 The disk thread waits for the GIL after each SQLite call, so a batch uses one statement and not one for each row.
 """
 
+import dataclasses
 import math
 import sqlite3
 from collections.abc import Iterator, Sequence
@@ -18,6 +19,7 @@ from stagewire.entry.request_log.copies import (
     merge_copies,
     merge_store_sets,
 )
+from stagewire.entry.request_log.disk_space import is_nearly_full
 from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
 from stagewire.entry.request_log.rows import Row, compute_checksum, encode_row, has_dormant_outcome, parse_store_set
 
@@ -255,11 +257,12 @@ def replace_holders(
 def delete_expired_tombstones(
     connection: sqlite3.Connection, policy: RetentionPolicy, now: float, row_limit: int
 ) -> int:
-    """Delete at most `row_limit` tombstones of each kind. Return the row count."""
+    """Delete at most `row_limit` tombstones of each kind, the oldest first. Return the row count."""
+    policy = dataclasses.replace(policy, is_full=is_nearly_full(connection))
     return sum(
         connection.execute(
             "DELETE FROM requests WHERE change_number IN "
-            "(SELECT change_number FROM requests WHERE kind = ? AND finished_at <= ? LIMIT ?)",
+            "(SELECT change_number FROM requests WHERE kind = ? AND finished_at <= ? ORDER BY finished_at LIMIT ?)",
             (int(kind), policy.get_tombstone_cutoff(kind, now), row_limit),
         ).rowcount
         for kind in (RowKind.DELETED_TOMBSTONE, RowKind.NOT_STORED_TOMBSTONE, RowKind.ABSENT_HOLDER_TOMBSTONE)

@@ -29,6 +29,7 @@ class Repairer:
         self._log, self._stores = context.log, context.stores
         self._retirement_timeout_s = retirement_timeout_s
         self._repaired_stores: set[StoreId] = set()
+        self._covered_stores: set[StoreId] = set()  # Lost stores since whose loss each row has had another copy.
         self._status, self._status_expires_at = StoreStatus(), 0.0
         self._task: asyncio.Task[None] | None = None
 
@@ -45,6 +46,8 @@ class Repairer:
     def get_status(self) -> StoreStatus:
         is_repairing = bool(self._plan_repairs(delay_s=0))
         replica_stores = self.find_replica_stores()
+        lost_stores = set(self._stores.roster.lost_stores).difference(replica_stores)
+        self._covered_stores = lost_stores if len(replica_stores) >= QUORUM_SIZE else lost_stores & self._covered_stores
         replicated_on = () if self._stores.list_unsynced_stores(includes_stale=False) else replica_stores
         writable_stores = tuple(self._stores.list_writable_stores())
         awaits_syncs = not replica_stores and len(set(self._list_silent_stores()) - self._repaired_stores) == 1
@@ -97,9 +100,9 @@ class Repairer:
     def _have_peers_repaired(self) -> bool:
         """Each request was recorded on another store too, so the repairs of all other stores cover this one's."""
         stores = self._stores
-        if self._list_silent_stores() or stores.roster.lost_stores or not stores.responsive_peers:
+        if self._list_silent_stores() or not stores.responsive_peers:
             return False
-        return all(
+        return self._covered_stores.issuperset(stores.roster.lost_stores) and all(
             peer.status_requested_at >= stores.drain_started_at
             and len(peer.status.replicated_on) >= QUORUM_SIZE
             and self._log.store_id not in peer.status.replicated_on
@@ -107,7 +110,10 @@ class Repairer:
         )
 
     def _have_enough_copies(self, store_ids: Collection[StoreId]) -> bool:
-        """Return whether each row is on `REPLICA_COUNT` of `store_ids` at two sites, as far as there are that many."""
+        """Return whether each row is on `REPLICA_COUNT` of `store_ids` at two sites, as far as there are that many.
+
+        A row that is at one site, even with this store, needs a second one only if a store there is writable.
+        """
         stores, log = self._stores, self._log
         # Under load the peers always trail the feed, so only the rows that name another store must be acknowledged.
         is_available = set(store_ids).issuperset
@@ -123,9 +129,10 @@ class Repairer:
         }
         current_stores.intersection_update(store_ids)
         copy_count = min(max(len(store_ids), 1), REPLICA_COUNT)
-        has_sites = self._spans_sites(store_ids)
+        has_sites, candidates = self._spans_sites(store_ids), {log.store_id, *stores.list_writable_stores()}
         return all(
-            len(holders) >= copy_count and (not has_sites or self._spans_sites(holders))
+            len(holders) >= copy_count
+            and (self._spans_sites(holders) or not (has_sites and self._spans_sites(holders | candidates)))
             for holders in map(current_stores.intersection, map(log.get_all_holders, log.holder_sets))
         )
 
@@ -199,13 +206,16 @@ class Repairer:
     def _retire_stores(self) -> None:
         """A stopped store stays lost while another store may be alive, and hold a request that the two accepted.
 
-        Two silent stores may go on accepting requests across a partition, so they stay lost for `MAX_ABSENCE_S`.
+        A drained store has handed such requests over. Two silent stores may go on accepting requests across a
+        partition, so they stay lost for `MAX_ABSENCE_S`.
         """
         roster = self._stores.roster
         store_ids = [*self._list_silent_stores(), *roster.lost_stores]
         have_all_stopped = all(map(self._stores.has_store_stopped, store_ids))
+        self._stores.drained_stores.intersection_update(roster.lost_stores)
         for store_id in store_ids:
-            if have_all_stopped and store_id in roster.lost_stores and self._is_repair_complete(store_id):
+            can_retire = have_all_stopped or store_id in self._stores.drained_stores
+            if can_retire and store_id in roster.lost_stores and self._is_repair_complete(store_id):
                 reason = "stopped"
             elif self._get_silence_s(store_id) > self._retirement_timeout_s:
                 reason = "retention_elapsed"

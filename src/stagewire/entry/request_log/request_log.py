@@ -13,10 +13,11 @@ import msgspec
 from stagewire.entry.request_log import log_schema, queries
 from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet, merge_copies, merge_store_sets
 from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError
-from stagewire.entry.request_log.disk_space import DECISION_RESERVE_FRACTION, ERASURE_RESERVE_FRACTION, is_nearly_full
+from stagewire.entry.request_log.disk_space import DECISION_RESERVE_FRACTION, ERASURE_RESERVE_FRACTION
 from stagewire.entry.request_log.disk_timeout import DISK_TIMEOUT_S, DiskWatchdog
 from stagewire.entry.request_log.log_messages import ChangeCursor
-from stagewire.entry.request_log.retention import REQUEST_KINDS, RetentionPolicy, RowKind
+from stagewire.entry.request_log.retention import MAX_ABSENCE_S, REQUEST_KINDS, RetentionPolicy, RowKind
+from stagewire.entry.request_log.roster import Roster
 from stagewire.entry.request_log.store_clock import ClockState, StoreClock
 from stagewire.errors import UsageError
 from stagewire.transport.interface import Environment
@@ -53,6 +54,7 @@ class RequestLog:
         self.pending_write_count = 0
         self.holder_sets: dict[StoreSet, int] = {}  # The holders of every row, with a bound on their change numbers.
         self.unwritten_tombstones: dict[str, RequestCopy] = {}  # They hide their rows until a write succeeds.
+        self.acknowledged_cursors: dict[StoreId, ChangeCursor] = {}  # The peers' saved positions in this log's feed.
         self.watchdog = DiskWatchdog(disk)
         self._disk = disk
         self._environment = environment
@@ -106,20 +108,34 @@ class RequestLog:
         if store_id is None:
             raise CorruptionError("the store id is damaged")
         clock_state = self.pop_metadata("clock", ClockState)
-        # Earlier versions left no tombstone at an expiry.
-        max_downtime_s = self._policy.retention_s if version < EXPIRY_TOMBSTONE_VERSION else self._policy.max_downtime_s
+        max_downtime_s = self._get_max_downtime_s(version, store_id)
         self._clock = StoreClock(self._environment.clock, clock_state, last_write_time, max_downtime_s)
         self.has_long_downtime = self._clock.has_long_downtime
-        await self._load_policy(version)
         runs = self.pop_metadata("runs", list[ChangeCursor])[-MAX_RUN_COUNT:]
         self.last_change_number = max([last_change_number, *(run.change_number for run in runs)])
         self._runs = [*runs, self.get_cursor()]
+        await self._load_policy(version)
         self.store_id = store_id
+
+    def _get_max_downtime_s(self, version: int, store_id: StoreId) -> float:
+        """Return the downtime within which no other store can have erased and forgotten one of this log's requests."""
+        if version < EXPIRY_TOMBSTONE_VERSION:  # Those versions left no tombstone at an expiry.
+            return self._policy.retention_s
+        roster = Roster()
+        roster.merge_versions({holder: 0 for holders in self.holder_sets for holder in holders})
+        with suppress(ValueError):
+            roster.merge_versions(self._decode_metadata("roster", dict[StoreId, int]))
+        was_last_store = roster.active_stores == (store_id,)
+        return max(self._policy.max_downtime_s, MAX_ABSENCE_S if was_last_store else 0.0)
 
     async def _load_policy(self, version: int) -> None:
         resumed_at, downtime_s = (self.pop_metadata(key, float) for key in ("resumed_at", "long_downtime_s"))
         clock = self._clock
-        self._policy = RetentionPolicy(self._policy.retention_s, resumed_at, clock.now(), clock.skipped_s, downtime_s)
+        self.acknowledged_cursors = self.pop_metadata("acknowledged_cursors", dict[StoreId, ChangeCursor])
+        numbers = {holder: self.resolve_cursor(cursor) for holder, cursor in self.acknowledged_cursors.items()}
+        self._policy = RetentionPolicy(
+            self._policy.retention_s, resumed_at, clock.now(), clock.skipped_s, downtime_s, numbers
+        )
         await self.check_dormant_outcomes()
         if self.has_long_downtime:
             if version >= EXPIRY_TOMBSTONE_VERSION:  # An outcome that is still dormant has aged in neither downtime.
@@ -178,10 +194,15 @@ class RequestLog:
         """Return the value that `key` had at start-up, or an empty `value_type` if it was missing or damaged."""
         if key in self._initial_metadata:
             try:
-                return msgspec.msgpack.decode(self._initial_metadata.pop(key) or b"", type=value_type)
+                return self._decode_metadata(key, value_type)
             except ValueError:
                 self._environment.log.write_event("request_log_metadata_damaged", key=key)
+            finally:
+                del self._initial_metadata[key]
         return value_type()
+
+    def _decode_metadata(self, key: str, value_type: type[T]) -> T:
+        return msgspec.msgpack.decode(self._initial_metadata.get(key) or b"", type=value_type)
 
     async def write_metadata(self, key: str, value: object) -> None:
         self._check_writable()
@@ -383,8 +404,7 @@ class RequestLog:
 
     async def delete_expired_requests(self, present_stores: Sequence[StoreId] = ()) -> None:
         """Runs also while the disk is full, because deleted rows make room for new ones."""
-        is_full = not self.is_writable or await self._read(is_nearly_full)
-        self._policy = dataclasses.replace(self._policy, is_full=is_full, present_stores=frozenset(present_stores))
+        self._policy = dataclasses.replace(self._policy, present_stores=frozenset(present_stores))
         arguments = self._policy, self._clock.now(), PAGE_ROW_COUNT
         while await self._write(
             queries.delete_expired_tombstones, *arguments, durable=False, reserve_fraction=ERASURE_RESERVE_FRACTION

@@ -2,7 +2,8 @@
 
 import enum
 import math
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 
 ERASURE_DELAY_S = 60.0  # From the outcome of a request with `store: false`.
 # A tombstone is kept for `retention_s` plus one of these times, so that a store that returns within it erases its copy.
@@ -30,6 +31,8 @@ class RetentionPolicy:
     opened_at: float = 0.0
     skipped_s: float = 0.0  # The downtime before `opened_at` that the clock did not count.
     long_downtime_s: float = 0.0  # The duration of the downtime that ended at `resumed_at`.
+    # Before `opened_at`, each of these stores had fsynced its copies of the rows up to this change number.
+    acknowledged_numbers: Mapping[str, int] = field(default_factory=dict)
     is_full: bool = False
     present_stores: frozenset[str] = frozenset()
 

@@ -16,6 +16,7 @@ from stagewire.entry.request_log.copies import (
     RequestCopy,
     StoreSet,
     create_tombstone,
+    merge_store_sets,
 )
 from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
 
@@ -109,7 +110,11 @@ class Row(NamedTuple):
             return copy if now - age_s > policy.get_tombstone_cutoff(self.kind, now) else None
         if self.finished_at is not None and self.finished_at < policy.dormancy_cutoff:
             age_s = policy.get_dormant_age_s(self.finished_at, now)
-            return replace(copy, age_s=age_s, is_dormant=True) if age_s < policy.get_lifetime_s(self.kind) else None
+            numbers = policy.acknowledged_numbers  # `recorded_on` lacks the holders that a repair added.
+            store_ids = [holder for holder in copy.holders if numbers.get(holder, 0) >= self.change_number]
+            recorded_on = merge_store_sets(copy.recorded_on, store_ids)
+            dormant_copy = replace(copy, recorded_on=recorded_on, age_s=age_s, is_dormant=True)
+            return dormant_copy if age_s < policy.get_lifetime_s(self.kind) else None
         if age_s < policy.get_lifetime_s(self.kind):
             return copy
         # Only a wall clock has measured these ages, and that must erase no copy on another store.

@@ -55,6 +55,8 @@ class StoreDirectory:
         self.outlived_stores: set[StoreId] = set()  # From the peers whose feeds this run has read to the end.
         self.saved_outlived_stores: set[StoreId] = set()  # From the previous run. They have not answered since.
         self.replicated_stores: set[StoreId] = set()  # See `record_replication`.
+        self.drained_stores: set[StoreId] = set()  # Synced, and lost only because their drain left single copies.
+        self.forgotten_stores: set[StoreId] = set()  # Membership has dropped the record of one of their processes.
         self.sites: dict[StoreId, str] = {}
         self.has_moved = False  # This store has run at another address.
         self.started_at = membership.environment.clock.get_unix_time()
@@ -204,15 +206,21 @@ class StoreDirectory:
         }
         return merge_store_sets(self.roster.lost_stores, addresses)
 
+    def list_lost_addresses(self) -> list[str]:
+        """Return the last addresses of the stores that may be alive, if enough are lost to make unknown ids 503."""
+        if len(store_ids := self.list_lost_stores()) < QUORUM_SIZE:
+            return []
+        return [self.addresses.get(each, each) for each in store_ids if not self.has_store_stopped(each)]
+
     def has_store_stopped(self, store_id: StoreId) -> bool:
         """Return whether every known process of the store has exited. A timeout is no evidence of that."""
         records = self._list_records(store_id)
         return all(map(self._has_process_exited, records)) if records else self._is_replaced(store_id)
 
     def is_store_dead(self, store_id: StoreId) -> bool:
-        """Return whether membership has recently declared the store's process dead, so that no member reaches it."""
+        """Return whether membership has declared the store's process dead, so that no member reaches it."""
         records = self._list_records(store_id)
-        return bool(records) and not any(record.is_live for record in records)
+        return (bool(records) or store_id in self.forgotten_stores) and not any(record.is_live for record in records)
 
     def _list_records(self, store_id: StoreId) -> list[MemberRecord]:
         return [record for record in self.entry_records.values() if record.tags.get(STORE_TAG, "").startswith(store_id)]

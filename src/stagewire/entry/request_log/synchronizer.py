@@ -108,8 +108,13 @@ class Synchronizer:
         """Persist the roster, cursors and addresses if they changed, and forget the stores that were retired."""
         stores = self._stores
         retained_stores = stores.roster.get_versions()
+        if not self._log.has_dormant_outcomes:  # The feed omits those, so a later cursor says nothing about them.
+            for peer in stores.responsive_peers.values():
+                if peer.acknowledged_cursor.run_id:
+                    self._log.acknowledged_cursors[peer.store_id] = peer.acknowledged_cursor
         for table in (
             self._cursors,
+            self._log.acknowledged_cursors,
             stores.synced_stores,
             stores.stale_since,
             stores.last_reply_times,
@@ -120,10 +125,12 @@ class Synchronizer:
         stores.outlived_stores.intersection_update(stores.roster.active_stores)
         stores.saved_outlived_stores.intersection_update(stores.roster.active_stores)
         stores.replicated_stores.intersection_update(retained_stores)
+        stores.forgotten_stores.intersection_update(retained_stores)
         stores.sites = {key: site for key, site in stores.sites.items() if key in stores.roster.versions}
         values = {
             "roster": dict(stores.roster.versions),
             "cursors": dict(self._cursors),
+            "acknowledged_cursors": dict(self._log.acknowledged_cursors),
             "addresses": dict(stores.addresses),
             "has_moved": stores.has_moved,
             "outlived_stores": stores.list_outlived_stores_to_save(),
@@ -172,6 +179,8 @@ class Synchronizer:
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
         if old is not None:
             self._stores.entry_records.pop(old.node_id, None)
+            if new is None and STORE_TAG in old.tags:
+                self._stores.forgotten_stores.add(old.tags[STORE_TAG].partition(":")[0])
         if new is None or new.role != ENTRY_ROLE:
             return
         self._stores.entry_records[new.node_id] = new
@@ -186,6 +195,10 @@ class Synchronizer:
             self._merge_roster({store_id: int(version)})
         if is_witness and store_id not in self._stores.roster.active_stores:
             self._actor.spawn_task(self._save_roster())
+        peer = self._stores.peers.get(new.node_id)
+        is_drained = peer and peer.status.is_draining and not peer.status.unsynced_stores
+        if is_drained and get_store_state(int(version)) is StoreState.LOST:
+            self._stores.drained_stores.add(store_id)
         is_clone = store_id == self._log.store_id and new.node_id != self._context.environment.node_id
         if is_clone and new.is_live and new.node_id not in self._clone_ids:
             self._clone_ids.add(new.node_id)

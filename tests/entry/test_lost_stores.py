@@ -1,0 +1,103 @@
+"""A lost or full store delays a drain, a 404 or a refusal only while it can affect a request."""
+
+import pytest
+
+from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from stagewire.membership import MembershipSettings
+from tests.entry.test_store_handover import add_entries, fill_disks
+from tests.support.entry import MEMBER_DEATH_S, EntryCluster
+
+pytestmark = pytest.mark.extended
+
+
+def lose_entry(cluster, entry):
+    cluster.world.run_for(1)
+    entry.process.kill()
+    roster = cluster.entries[0].node.service.actor.stores.roster
+    cluster.wait_until(lambda: entry.node.service.store_id in roster.lost_stores, MEMBER_DEATH_S)
+    cluster.world.run_for(2)
+
+
+@pytest.mark.parametrize("site", ["", "west"])
+def test_drain_beside_a_full_store_at_the_second_site_waits_only_at_that_site(site):
+    with EntryCluster().start() as cluster:
+        (entry,) = add_entries(cluster, 1, site)
+        fill_disks(cluster, add_entries(cluster, 1, "west"))
+        cluster.world.run_for(1)
+        request_ids = cluster.complete_requests(4)
+        entry.drain(is_command=True)
+        cluster.world.run_for(5)
+        assert entry.process.is_alive == (site == "west")
+        assert cluster.count_copies(cluster.entries[:3]) == dict.fromkeys(request_ids, 3)
+
+
+def test_unreadable_store_drains_beside_a_store_that_was_lost_earlier():
+    with EntryCluster().start(entry_count=5) as cluster:
+        request_ids, entry = cluster.complete_requests(10), cluster.entries[3]
+        lose_entry(cluster, cluster.entries[4])
+        request_ids += cluster.complete_requests(4, "later")
+        entry.disk.is_hung = True
+        cluster.world.run_for(8)
+        entry.drain(is_command=True)
+        cluster.wait_until(lambda: not entry.process.is_alive, 5)
+        assert cluster.count_copies() == dict.fromkeys(request_ids, 3)
+
+
+def test_unreadable_store_does_not_drain_with_the_last_copy_of_a_dead_store():
+    with EntryCluster().start(entry_count=4) as cluster:
+        entry, other = cluster.entries[2:]
+        cluster.isolate_machines(entry, other)
+        cluster.world.run_for(4)
+        cluster.accept_request(entry, "request")
+        entry.disk.is_hung = True
+        other.process.kill()
+        cluster.world.run_for(8)
+        cluster.network.heal()
+        entry.drain(is_command=True)
+        cluster.world.run_for(MEMBER_DEATH_S)
+        assert cluster.list_holders("request") == [entry]
+
+
+def test_store_that_drained_beside_a_lost_one_is_retired_once_its_requests_are_replicated():
+    with EntryCluster().start() as cluster:
+        cluster.complete_requests(1)
+        lose_entry(cluster, cluster.entries[2])
+        cluster.entries[1].drain(is_command=True)
+        cluster.wait_until(lambda: len(cluster.entries) == 1, 5)
+        cluster.world.run_for(3)
+        stores = cluster.entries[0].node.service.actor.stores
+        assert len(stores.list_lost_stores()) == 2
+        add_entries(cluster, 1)
+        cluster.wait_until(lambda: len(stores.list_lost_stores()) == 1, 5)
+
+
+def test_addresses_of_lost_stores_are_listed_while_unknown_ids_are_unavailable():
+    with EntryCluster().start() as cluster:
+        entry, lost_entries = cluster.entries[0], add_entries(cluster, 2)
+        stores = entry.node.service.actor.stores
+        for lost_entry in lost_entries:
+            assert not stores.list_lost_addresses()
+            lose_entry(cluster, lost_entry)
+        assert sorted(stores.list_lost_addresses()) == [each.process.address for each in lost_entries]
+        with pytest.raises(UnavailableError):
+            cluster.find_request(entry, "unknown")
+        for lost_entry in lost_entries:
+            cluster.start_entry(host=lost_entry.host)
+        cluster.world.run_for(8)
+        assert not stores.list_lost_addresses()
+        with pytest.raises(RequestNotFoundError):
+            cluster.find_request(entry, "unknown")
+
+
+def test_unread_request_is_refused_after_membership_has_forgotten_its_first_driver():
+    with EntryCluster(stall_timeout_s=5) as cluster:
+        cluster.membership_settings = MembershipSettings(tombstone_retention_s=10)
+        cluster.start()
+        cluster.accept_request(cluster.entries[2], "request", max_tokens=4000)
+        cluster.world.run_for(1)
+        cluster.entries[2].process.kill(silent=True)
+        stores = [entry.node.service.actor.stores for entry in cluster.entries]
+        cluster.wait_until(lambda: all(len(each.entry_records) == 2 for each in stores))
+        cluster.find_holder(0, 1).process.kill()
+        cluster.world.run_for(10)
+        assert [event["error_code"] for event in cluster.world.get_events("request_finished")] == ["stage_unavailable"]
