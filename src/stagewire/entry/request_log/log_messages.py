@@ -60,6 +60,14 @@ class LookupRequests(Message, tag="lookup_requests"):
     request_ids: list[str]
 
 
+class Downtime(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A store's last long downtime, in Unix seconds. For a restored backup, it starts when the backup was made."""
+
+    started_at: float
+    ended_at: float
+    min_lifetime_s: float  # A stored answer that was younger at `started_at` still has its row or its tombstone.
+
+
 class LookupReply(msgspec.Struct, array_like=True, gc=False):
     store_id: StoreId
     roster: StoreSet
@@ -72,6 +80,7 @@ class LookupReply(msgspec.Struct, array_like=True, gc=False):
     is_damaged: bool = False  # The sender has a row that it cannot read, so this is no denial.
     client_node_ids: list[NodeId] = []  # The entry nodes at which the sender knows of an attached client.
     advancing_node_id: NodeId = ""  # The driver that `checkpoint` is from, if it is recent and reaches a pipeline.
+    downtime: Downtime | None = None
 
 
 class LookupReplies(Message, tag="lookup_replies"):

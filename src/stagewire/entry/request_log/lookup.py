@@ -20,7 +20,7 @@ from stagewire.entry.request_log.copies import (
 )
 from stagewire.entry.request_log.dormancy import is_outcome_confirmed, is_outcome_denied
 from stagewire.entry.request_log.log_context import LogContext
-from stagewire.entry.request_log.log_messages import DriverStatus, LookupReply
+from stagewire.entry.request_log.log_messages import Downtime, DriverStatus, LookupReply
 from stagewire.entry.request_log.retention import MAX_ABSENCE_S
 from stagewire.entry.request_log.rows import has_dormant_outcome
 from stagewire.entry.request_log.stores import CALL_TIMEOUT_S
@@ -68,7 +68,7 @@ class Lookup:
         self._context = context
         self._roster = context.stores.roster.active_stores
         self._replies: dict[StoreId, LookupReply] = {}
-        self._copies: dict[StoreId, RequestCopy | None] = {}  # As received.
+        self._copies: dict[StoreId, RequestCopy | Downtime | None] = {}  # As received.
         self._unconfirmed_copies: dict[StoreId, RequestCopy] = {}  # The dormant outcomes that `_replies` omits.
         self._started_at = context.clock.now()
         self._reply_times: dict[StoreId, float] = {}  # When each store created its reply.
@@ -184,7 +184,7 @@ class Lookup:
         self._has_changed.set()
 
     def _add_reply(self, store_id: StoreId, reply: LookupReply) -> None:
-        self._copies[store_id] = reply.copy
+        self._copies[store_id] = reply.copy or reply.downtime
         if reply.copy and has_dormant_outcome(reply.copy):
             self._unconfirmed_copies[store_id] = reply.copy
             reply = replace(reply, copy=None)

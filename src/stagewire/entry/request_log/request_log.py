@@ -15,7 +15,7 @@ from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet, m
 from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError
 from stagewire.entry.request_log.disk_space import DECISION_RESERVE_FRACTION, ERASURE_RESERVE_FRACTION
 from stagewire.entry.request_log.disk_timeout import DISK_TIMEOUT_S, DiskWatchdog
-from stagewire.entry.request_log.log_messages import ChangeCursor
+from stagewire.entry.request_log.log_messages import ChangeCursor, Downtime
 from stagewire.entry.request_log.retention import MAX_ABSENCE_S, REQUEST_KINDS, RetentionPolicy, RowKind
 from stagewire.entry.request_log.roster import Roster
 from stagewire.entry.request_log.store_clock import ClockState, StoreClock
@@ -60,6 +60,7 @@ class RequestLog:
         self._environment = environment
         self._clock = StoreClock(environment.clock, ClockState())
         self._policy = RetentionPolicy(retention_s)
+        self._downtime_started_at = 0.0  # Unix seconds.
         self._has_corrupt_index = False
         self._rebuild_at = 0.0
         self._may_have_dropped_pages = True  # See `probe_disk`.
@@ -76,6 +77,13 @@ class RequestLog:
     @property
     def long_downtime_s(self) -> float:
         return self._policy.long_downtime_s
+
+    def get_downtime(self) -> Downtime | None:
+        if not self._downtime_started_at:
+            return None
+        uptime_s, retention_s = self._clock.now() - self._policy.resumed_at, self._policy.retention_s
+        ended_at = self._environment.clock.get_unix_time() - uptime_s
+        return Downtime(self._downtime_started_at, ended_at, retention_s if uptime_s < retention_s else 0.0)
 
     async def open(self) -> None:
         try:
@@ -137,7 +145,11 @@ class RequestLog:
             self._policy.retention_s, resumed_at, clock.now(), clock.skipped_s, downtime_s, numbers
         )
         await self.check_dormant_outcomes()
+        self._downtime_started_at = self.pop_metadata("downtime_started_at", float)
         if self.has_long_downtime:
+            uptime_s = clock.now() - clock.downtime_s - resumed_at
+            if not self._downtime_started_at or uptime_s > self._policy.retention_s:  # Else the two count as one.
+                self._downtime_started_at = self._environment.clock.get_unix_time() - clock.downtime_s
             if version >= EXPIRY_TOMBSTONE_VERSION:  # An outcome that is still dormant has aged in neither downtime.
                 downtime_s = clock.downtime_s + (downtime_s if self.has_dormant_outcomes else 0.0)
             self._policy = dataclasses.replace(self._policy, resumed_at=clock.now(), long_downtime_s=downtime_s)
@@ -187,6 +199,7 @@ class RequestLog:
         return {
             "clock": self._clock.get_state(),
             "resumed_at": self._policy.resumed_at,
+            "downtime_started_at": self._downtime_started_at,
             "long_downtime_s": self.long_downtime_s,
         }
 
