@@ -7,7 +7,7 @@
 **Cause.** The drain waits until the model has no unfinished request, and entry nodes with one model kept accepting more.
 
 **Fix.** Once a drain has lasted longer than SIGTERM's 22 s, the only model retires as one of two does: new prompts get
-503 `model_retiring` with `Retry-After`, and the accepted ones complete. The model reopens as soon as it has a whole
+503 `model_retiring` with `Retry-After`, and the accepted ones complete. The model reopens as soon as it has a ready
 pipeline with no draining member, and otherwise within 6 s of the drain's end.
 
 Two other rules were rejected. Waiting only for the requests that preceded the drain fails the later ones after their

@@ -8,8 +8,4 @@
   [resume-identity.md](resume-identity.md).
 - **Test:** `test_prompt_during_a_restart_of_the_only_pipeline_gets_the_model_that_returns`
 - **Cost:** Its acceptance takes up to 10 s longer.
-- **What remains:** An independent tester (a model) showed that a prompt fails if the stage returns with the new model
-  only after those 10 s. Until it returns, an entry node cannot tell that from a slow restart with the old model, so
-  preferring `[model]` only moves the failure. A longer wait would delay the response's headers past clients' timeouts,
-  and a 503 would refuse prompts that complete today.
-  `test_prompt_during_a_slow_model_change_of_the_only_pipeline_gets_the_new_model` is expected to fail.
+- **A later return:** See [slow-model-change.md](slow-model-change.md).

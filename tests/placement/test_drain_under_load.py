@@ -61,3 +61,39 @@ def test_sigterm_makes_a_drain_incomplete_only_if_requests_remain(is_load_steady
             run_load(cluster, lambda: not stage.process.is_alive, timeout_s=25)
         cluster.wait_until(lambda: not stage.process.is_alive, 5)
         assert (stage.node.incomplete_drain_reason is not None) == is_load_steady
+
+
+def test_drain_ends_under_steady_load_beside_a_whole_pipeline_that_is_not_ready():
+    with open_cluster() as cluster:
+        cluster.start(2)
+        cluster.network.cut_links(cluster.find_holder(1, 1).host, udp=False)
+        wait_for_pipelines(cluster, 1, 10)
+        stage = cluster.find_holder(0, 1)
+        drain = stage.process.spawn(stage.node.prepare_drain(lambda reason: None))
+        assert run_load(cluster, drain.done, timeout_s=30) > 22
+        cluster.verify_completion(timeout_s=1)
+
+
+def start_retirement(cluster):
+    """Drain stage 0 of the only pipeline until its model is closed. Its requests then run for over 5 s more."""
+    stage = cluster.start(1).find_holder(0, 0)
+    start_streams(cluster, 12, max_tokens=512)
+    stage.process.spawn(stage.node.prepare_drain(lambda reason: None))
+    cluster.wait_until(lambda: not count_accepting_entries(cluster), 23)
+
+
+def test_second_drain_does_not_reopen_a_retiring_model():
+    with open_cluster() as cluster:
+        start_retirement(cluster)
+        stage = cluster.find_holder(0, 1)
+        stage.process.spawn(stage.node.prepare_drain(lambda reason: None))
+        assert not cluster.world.run_until(lambda: count_accepting_entries(cluster), 2, interval_s=0)
+
+
+def test_new_ready_pipeline_reopens_a_retiring_model_at_once():
+    with open_cluster() as cluster:
+        start_retirement(cluster)
+        for stage_index in range(3):
+            cluster.start_stage(stage_index, 1)
+        cluster.wait_until(lambda: cluster.is_ready(2), 3)
+        assert count_accepting_entries(cluster) == len(cluster.entries)

@@ -185,11 +185,18 @@ def test_prompt_during_a_restart_of_the_only_pipeline_gets_the_model_that_return
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(strict=True, reason="after 10 s with no node of the new model, a prompt is bound to the old one")
 def test_prompt_during_a_slow_model_change_of_the_only_pipeline_gets_the_new_model(cluster):
     test_prompt_during_a_restart_of_the_only_pipeline_gets_the_model_that_returns(
         cluster, NEW_MODEL, 30, NEW_FINGERPRINT, is_drained=True
     )
+
+
+@pytest.mark.extended
+def test_prompt_is_refused_within_60_s_if_the_drained_stage_of_the_only_pipeline_does_not_return(cluster):
+    drain_node(cluster, cluster.find_holder(0, 1))
+    started_at = cluster.world.now
+    assert choose_model(cluster.entries[0]) is None
+    assert cluster.world.now - started_at < 60
 
 
 def test_prompt_is_refused_while_the_last_pipeline_drains_and_the_other_model_has_no_node(cluster):

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Protocol, Self
 
@@ -11,10 +11,11 @@ from msgspec.structs import replace
 from stagewire.actor import Actor, ActorAddress, ActorSystem, CallError
 from stagewire.config import Config
 from stagewire.errors import UsageError
-from stagewire.membership import MemberRecord
+from stagewire.membership import MemberRecord, MemberStatus
 from stagewire.model.backends import create_backend
 from stagewire.model.interface import ModelBackend, Tokenizer
-from stagewire.pipeline.names import STAGE_ROLE
+from stagewire.pipeline.names import STAGE_ROLE, StageName
+from stagewire.pipeline.summary import PipelineSummary
 from stagewire.placement.advertisement import compute_model_digest, parse_advertisement
 from stagewire.placement.messages import MODEL_SELECTOR_ACTOR_ID, RequestCount, RetireModel
 from stagewire.placement.peers import has_whole_pipeline, iterate_stages
@@ -22,6 +23,7 @@ from stagewire.placement.peers import has_whole_pipeline, iterate_stages
 # `[model]` has capacity until its first token would take this many times as long as that of `[previous_model]`.
 MAX_FIRST_TOKEN_RATIO = 2.0
 STAGE_RESTART_TIMEOUT_S = 10.0
+FIRST_REPLACEMENT_TIMEOUT_S = 45.0  # Below the 60 s for which clients and load balancers wait for a response's headers.
 POLL_INTERVAL_S = 0.1
 RELAY_TIMEOUT_S = 2.0  # Below the timeout of the draining node's own call.
 
@@ -69,6 +71,8 @@ class ModelLoad(Protocol):
 
     def count_streams(self, fingerprint: str) -> int: ...
 
+    def describe_pipelines(self) -> list[PipelineSummary]: ...
+
 
 class ModelSelector(Actor):
     """A request keeps the model that it was accepted for, because its record holds that model's fingerprint."""
@@ -90,18 +94,19 @@ class ModelSelector(Actor):
         self._retiring_until: dict[str, float] = {}  # By fingerprint.
 
     async def wait_for_stage_nodes(self) -> None:
-        """Wait briefly while neither model can form a pipeline, because a stopped stage may return with either one."""
-        deadline = self._clock.now() + STAGE_RESTART_TIMEOUT_S
-        while len(self._models) > 1 and self._clock.now() < deadline:
-            if any(map(self._can_form_pipeline, self._list_open_models())):
+        """Wait while neither model can form a pipeline, because a stopped stage may return with either one."""
+        started_at = self._clock.now()
+        while len(self._models) > 1 and not any(map(self._can_form_pipeline, self._list_open_models())):
+            timeout_s = FIRST_REPLACEMENT_TIMEOUT_S if self._is_first_replacement_pending() else STAGE_RESTART_TIMEOUT_S
+            if self._clock.now() - started_at >= timeout_s:
                 return
             await asyncio.sleep(POLL_INTERVAL_S)
 
     def rank_models(self, position_count: int) -> Sequence[ServedModel]:
         """Return the models that take a new prompt of about `position_count`, the preferred one first."""
         models = self._list_open_models()
-        if len(self._models) == 1:  # A whole pipeline with no draining member ends the retirement at once.
-            return self._models if models or self._rate_stage_nodes(self._models[0])[0] else []
+        if len(self._models) == 1:  # Another ready pipeline ends the retirement at once.
+            return self._models if models or self._has_ready_pipeline(self._models[0]) else []
         if len(models) == 1:  # Stage nodes are restarted with `[model]`, so one of them is evidence of more to come.
             is_expected = models[0] is self._models[0] and self._has_stage_node(models[0])
             return models if is_expected or self._can_form_pipeline(models[0]) else []
@@ -109,6 +114,8 @@ class ModelSelector(Actor):
             return self._models
         current_s, previous_s = (self._estimate_first_token(model, position_count) for model in models)
         if current_s == previous_s == math.inf:  # This node has just started, or both models have an outage.
+            if self._is_first_replacement_pending():
+                return []
             return sorted(
                 models, key=lambda model: (*self._rate_stage_nodes(model), self._has_stage_node(model)), reverse=True
             )
@@ -122,7 +129,7 @@ class ModelSelector(Actor):
                 return await self.call(address, request, RequestCount, RELAY_TIMEOUT_S)
             except CallError:
                 return RequestCount(-1)
-        if any(model.backend.fingerprint == message.fingerprint for model in self._models):
+        if message.duration_s and any(model.backend.fingerprint == message.fingerprint for model in self._models):
             self._retiring_until[message.fingerprint] = self._clock.now() + message.duration_s
         undriven_count = self._count_undriven_requests(message.fingerprint)
         return RequestCount(self._load.count_streams(message.fingerprint) + undriven_count)
@@ -131,19 +138,43 @@ class ModelSelector(Actor):
         now = self._clock.now()
         return [model for model in self._models if now >= self._retiring_until.get(model.backend.fingerprint, now)]
 
+    def _has_ready_pipeline(self, model: ServedModel) -> bool:
+        """A pipeline with a draining member does not count."""
+        ready_pipelines = {summary.pipeline for summary in self._load.describe_pipelines() if summary.ready}
+        names = [name for name in self._list_stage_names(model) if name and name.pipeline in ready_pipelines]
+        return has_whole_pipeline(names, model.config.model.stage_count)
+
+    def _is_first_replacement_pending(self) -> bool:
+        """Return whether a stage has left the only pipeline, and no node shows yet with which model it will return."""
+        model, previous_model = self._models
+        return (
+            not self._has_stage_node(model)
+            and not self._can_form_pipeline(previous_model)
+            and any(record.status is MemberStatus.LEFT for record in self._iterate_stage_records(previous_model))
+        )
+
     def _can_form_pipeline(self, model: ServedModel) -> bool:
         return self._estimate_first_token(model, 1) < math.inf or any(self._rate_stage_nodes(model))
 
     def _has_stage_node(self, model: ServedModel) -> bool:
         """A node that has recently stopped counts, because it may restart."""
-        digest, records = compute_model_digest(model.backend.fingerprint), self.system.membership.get_members()
-        stages = (parse_advertisement(record.tags) for record in records if record.role == STAGE_ROLE)
-        return any(stage and stage.model_digest == digest for stage in stages)
+        return any(self._iterate_stage_records(model))
+
+    def _iterate_stage_records(self, model: ServedModel) -> Iterator[MemberRecord]:
+        digest = compute_model_digest(model.backend.fingerprint)
+        for record in self.system.membership.get_members():
+            stage = parse_advertisement(record.tags) if record.role == STAGE_ROLE else None
+            if stage and stage.model_digest == digest:
+                yield record
+
+    def _list_stage_names(self, model: ServedModel) -> list[StageName | None]:
+        """Return the name of each stage node of `model` that is not leaving, or None for a spare."""
+        stages = iterate_stages(self.system.membership, compute_model_digest(model.backend.fingerprint))
+        return [name for peer, name in stages if not peer.is_leaving]
 
     def _rate_stage_nodes(self, model: ServedModel) -> tuple[bool, bool]:
         """Return whether the stage nodes of `model` hold every name of a pipeline, and whether they could."""
-        digest, stage_count = compute_model_digest(model.backend.fingerprint), model.config.model.stage_count
-        names = [name for peer, name in iterate_stages(self.system.membership, digest) if not peer.is_leaving]
+        names, stage_count = self._list_stage_names(model), model.config.model.stage_count
         return has_whole_pipeline(names, stage_count), len(names) >= stage_count
 
     def _estimate_first_token(self, model: ServedModel, position_count: int) -> float:

@@ -65,11 +65,11 @@ class DrainGate:
         is_planning = clock.now() - self._started_at < PLANNING_TIMEOUT_S and peers.has_spare(name)
         if entries and (is_planning or peers.list_successors(name)):
             return "its successor has not loaded yet"
-        # A pipeline that is whole, but not ready yet, keeps the model open. A cluster's only model also stays open
-        # for `DRAIN_TIMEOUT_S`, so that a restart with SIGTERM refuses no prompt.
+        # A model stays open for `DRAIN_TIMEOUT_S` if it is the cluster's only one, or has another pipeline that is
+        # whole but not ready, so that a restart with SIGTERM refuses no prompt.
         has_two_models = any(entry.previous_model_digest for entry in entries.values())
         is_overdue = clock.now() - self._started_at > DRAIN_TIMEOUT_S
-        is_retiring = (has_two_models or is_overdue) and not peers.list_other_pipelines(name)
+        is_retiring = is_overdue or (has_two_models and not peers.list_other_pipelines(name))
         request = RetireModel(self._fingerprint, duration_s=2 * CALL_TIMEOUT_S if is_retiring else 0)
         counts = await asyncio.gather(*(self._count_requests(entry_id, request) for entry_id in entries))
         now, request_count = clock.now(), sum(1 if count < 0 else count for count in counts)

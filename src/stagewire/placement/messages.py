@@ -64,7 +64,7 @@ class RetireModel(Message, tag="retire_model"):
     """Asks an entry node to accept no request for a model whose last pipeline drains. The reply is a `RequestCount`."""
 
     fingerprint: str
-    duration_s: float
+    duration_s: float  # 0 only counts the requests, and does not end the retirement that another stage began.
     target_id: str | None = None  # If set, the recipient relays the call to that entry node.
 
 
