@@ -329,6 +329,7 @@ class LogActor(LargeCallActor):
             stores.is_roster_complete(),
             copy and self._merge_unstored_progress(copy),
             is_damaged=is_damaged,
+            downtime=self.log.get_downtime(),
         )
         if driver := self._drivers.get(request_id):
             reply.copy = reply.copy or driver.build_copy()

@@ -1,0 +1,45 @@
+"""After a long downtime, a backup that lacks an answer does not erase it on the other holders."""
+
+import pytest
+
+from stagewire.entry.request_log import retention
+from tests.entry.test_dormant_outcomes import DAY_S, YEAR_S, restart_entries, stop_entries
+from tests.support.entry import UNIX_TIME, EntryCluster, open_log
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("offset_s", [DAY_S, YEAR_S])
+@pytest.mark.parametrize(("entry_count", "restored_count"), [(2, 1), (3, 1), (3, 2), (5, 2)])
+def test_answers_that_are_later_than_a_backup_survive(entry_count, restored_count, offset_s):
+    with EntryCluster().start(entry_count=entry_count) as cluster:
+        cluster.world.run_for(2)
+        backups = {entry: entry.disk.create_snapshot() for entry in cluster.entries[:restored_count]}
+        request_ids = cluster.complete_requests(entry_count)
+        stop_entries(cluster, entries := cluster.entries, offset_s)
+        for entry, disk in backups.items():
+            cluster.restart_entry(entry, disk)
+        restart_entries(cluster, entries[restored_count:])
+        for entry, request_id in zip(cluster.entries, request_ids, strict=True):
+            cluster.verify_request(entry, request_id)
+            assert cluster.count_copies()[request_id] >= min(entry_count, 3)
+
+
+@pytest.mark.extended
+def test_backup_from_before_an_outage_does_not_restore_an_answer_that_expired_after_it(monkeypatch):
+    monkeypatch.setattr(retention, "MAX_DOWNTIME_S", 1)
+    with EntryCluster(retention_s=8).start() as cluster:
+        cluster.complete_requests(1)
+        stop_entries(cluster, entries := cluster.entries, DAY_S)
+        backup = entries[0].disk.create_snapshot()
+        entries = restart_entries(cluster, entries)
+        cluster.world.run_for(20)
+        cluster.restart_entry(entries[0], backup)
+        cluster.world.run_for(3)
+        assert not cluster.count_copies()
+
+
+async def test_two_long_downtimes_in_a_row_count_as_one(tmp_path):
+    for day_count in range(3):
+        async with open_log(tmp_path, unix_time=UNIX_TIME + day_count * DAY_S) as log:
+            downtime = log.get_downtime()
+    assert (downtime.started_at, downtime.ended_at) == (UNIX_TIME, UNIX_TIME + 2 * DAY_S)
