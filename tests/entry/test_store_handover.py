@@ -56,7 +56,7 @@ def test_drain_command_waits_until_the_other_stores_have_room(is_interrupted):
             cluster.wait_until(entry.node.control.drain_requested.is_set, 5)
         entry.drain()
         cluster.wait_until(command.done, 2)
-        assert bool(command.result().incomplete_reason) == is_interrupted
+        assert bool(command.result().message.incomplete_reason) == is_interrupted
         assert len(cluster.world.get_events("request_log_drain_incomplete")) == is_interrupted
         assert cluster.count_copies() == dict.fromkeys(request_ids, 1 if is_interrupted else 2)
 

@@ -1,5 +1,6 @@
 """`stagewire drain`: drains a node from any machine that has the cluster key."""
 
+import asyncio
 import contextlib
 import socket
 import sys
@@ -14,7 +15,7 @@ from stagewire.membership.records import MemberRecord
 from stagewire.node.control import ControlError, DrainFinished, FindMember, FoundMember, StartDrain, call_node
 from stagewire.transport.address import format_address, parse_address
 from stagewire.transport.environment import open_environment, run_event_loop
-from stagewire.transport.interface import Address, Network
+from stagewire.transport.interface import Address, Network, NodeId
 from stagewire.transport.resolver import look_up_host
 
 LOOKUP_TIMEOUT_S = 5.0
@@ -67,10 +68,12 @@ async def _drain_node(target: str, seeds: list[Address]) -> None:
 
     async with open_environment("127.0.0.1:0", log=_NullEventLog()) as environment:
         address, node_id = target, None
-        if not _is_address(target):
+        if _is_address(target):
+            await _check_single_node(environment.network, target)
+        else:
             member = await _find_member(environment.network, target, seeds)
             address, node_id = member.address, member.node_id
-        reply = await call_node(
+        _, reply = await call_node(
             environment.network, await _resolve_address(address), node_id, StartDrain(), EXIT_TIMEOUT_S, print_delay
         )
     assert isinstance(reply, DrainFinished)
@@ -82,11 +85,31 @@ async def _drain_node(target: str, seeds: list[Address]) -> None:
     print(f"Node {reply.node_id} at {address} has drained and stopped.")
 
 
+async def _check_single_node(network: Network, address: Address) -> None:
+    """Raise `UsageError` if different nodes answer at the IP addresses of the host in `address`."""
+    host, port = parse_address(address)
+    node_addresses: dict[NodeId | None, Address] = {}
+
+    async def identify_node(candidate: Address) -> None:
+        with contextlib.suppress(ControlError):
+            reply = await call_node(network, candidate, None, FindMember(""), LOOKUP_TIMEOUT_S)
+            node_addresses[reply.sender_id] = candidate
+
+    with contextlib.suppress(OSError):
+        if len(ip_addresses := await look_up_host(host, socket.AF_UNSPEC)) > 1:
+            await asyncio.gather(*(identify_node(format_address(ip_address, port)) for ip_address in ip_addresses))
+    if len(node_addresses) > 1:
+        choices = ", ".join(sorted(node_addresses.values()))
+        raise UsageError(f"{address} resolves to {len(node_addresses)} nodes: give one of {choices}")
+
+
 async def _find_member(network: Network, target: str, seeds: list[Address]) -> MemberRecord:
     errors = []
     for seed in seeds:
         try:
-            reply = await call_node(network, await _resolve_address(seed), None, FindMember(target), LOOKUP_TIMEOUT_S)
+            _, reply = await call_node(
+                network, await _resolve_address(seed), None, FindMember(target), LOOKUP_TIMEOUT_S
+            )
         except ControlError as error:
             errors.append(error)
             continue

@@ -79,7 +79,13 @@ async def serve_until_stopped(node: Node, **started_fields: object) -> int:
     await node.control.drain_requested.wait()
     _schedule_forced_exit(EXIT_TIMEOUT_S, 1)
     if not follower.cancel() and (restart := follower.result()):
-        await node.stop()
+        node.control.drain_requested.clear()  # A signal during the stop sets it again, which cancels the restart.
+        with contextlib.suppress(TimeoutError):  # A node with two models may have streams of the other one.
+            await asyncio.wait_for(
+                node.stop_after_handover() if node.previous_backend else node.stop(), DRAIN_TIMEOUT_S
+            )
+        if node.control.drain_requested.is_set():
+            return 0
         raise restart
     if failure.done():
         log.write_event("node_failed", detail=str(failure.exception()))

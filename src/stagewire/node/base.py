@@ -46,13 +46,16 @@ class Node(abc.ABC):
         """Wait, with no time limit, until `drain` would fail no request. Call `report_delay(reason)` meanwhile."""
 
     async def drain(self) -> None:
+        await self.stop_after_handover()
+        self.control.report_drain_finished(self.incomplete_drain_reason)
+
+    async def stop_after_handover(self) -> None:
         """Hand over this node's work, leave the cluster and stop every actor."""
         self.control.cancel_drain_preparation()
         try:
             await self._hand_over_work()
         finally:
             await self.stop()
-        self.control.report_drain_finished(self.incomplete_drain_reason)
 
     async def stop(self) -> None:
         """Leave the cluster and stop every actor, without a handover."""

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 import msgspec
 
@@ -39,6 +40,11 @@ class DrainFinished(msgspec.Struct, tag=True):
 
 ControlMessage = FindMember | FoundMember | StartDrain | DrainDelayed | DrainFinished
 _decoder: msgspec.msgpack.Decoder[ControlMessage] = msgspec.msgpack.Decoder(ControlMessage)
+
+
+class ControlReply(NamedTuple):
+    sender_id: NodeId | None
+    message: ControlMessage
 
 
 class ControlError(Exception):
@@ -114,7 +120,7 @@ async def call_node(
     request: ControlMessage,
     timeout_s: float,
     handle_delay: Callable[[str], None] = lambda reason: None,
-) -> ControlMessage:
+) -> ControlReply:
     """Send `request`, and return the reply once the node has closed the connection. Raises `ControlError`.
 
     Each `DrainDelayed` restarts `timeout_s`, and its reason is passed to `handle_delay`.
@@ -137,7 +143,7 @@ async def call_node(
         connection.abort()
     if handler.reply is None:
         raise ControlError(address, reason)
-    return handler.reply
+    return ControlReply(connection.peer_id, handler.reply)
 
 
 class _RequestHandler:
