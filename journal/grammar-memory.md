@@ -12,3 +12,4 @@
 - **Open:** Beside a `pattern` or `format`, and within competing alternatives, the string stays one terminal. Only
   terminals can be intersected, and the greedy lexer would drop a chunk in favour of a longer alternative, which loses
   valid values. The first test has an `xfail` case for each.
+- **Later:** [A limit for each stream](grammar-memory-limit.md).

@@ -7,3 +7,4 @@
   failure it repeats every mask.
 - **Test:** `test_replay_that_runs_out_of_fuel_is_repeated_with_every_mask`
 - **Cost:** Such a replay repeats the stream's grammar work.
+- **Later:** The first replay [computes no masks](grammar-memory-limit.md).

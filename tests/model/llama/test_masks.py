@@ -42,9 +42,9 @@ def test_pass_does_not_wait_for_a_compilation(model, monkeypatch):
 def test_cancelled_sample_costs_no_compilation(model, monkeypatch):
     may_compile, grammars, create_matcher = threading.Event(), [], masks.create_matcher
 
-    def create_late(tokenizer, grammar):
+    def create_late(tokenizer, grammar, is_replay):
         grammars.append(grammar)
-        return may_compile.wait(60) and create_matcher(tokenizer, grammar)
+        return may_compile.wait(60) and create_matcher(tokenizer, grammar, is_replay)
 
     monkeypatch.setattr(masks, "create_matcher", create_late)
     samples = [start_sample(model, f'start: "{text}"') for text in "abc"]
@@ -144,6 +144,44 @@ def test_replay_does_not_wait_for_a_long_one_which_ends_when_it_is_cancelled(mod
         assert endless.next_mask.cancel() and is_closed.wait(60)
     finally:
         is_closed.set()
+
+
+def compute_masks_with_fixed_cost(model, monkeypatch, token_count, *, mask_s=0.0, token_s=0.0):
+    """Return the number of masks that each matcher of one sequence computed."""
+    clock, mask_counts, create_matcher = SimpleNamespace(now=0.0), [], masks.create_matcher
+
+    class TimedMatcher:
+        def __init__(self, *arguments):
+            self._matcher = create_matcher(*arguments)
+            mask_counts.append(0)
+
+        def __getattr__(self, name):
+            mask_counts[-1] += name == "compute_bitmask"
+            clock.now += {"compute_bitmask": mask_s, "consume_token": token_s, "consume_tokens": token_s}.get(name, 0)
+            return getattr(self._matcher, name)
+
+    monkeypatch.setattr(masks, "create_matcher", TimedMatcher)
+    monkeypatch.setattr(masks, "time", SimpleNamespace(thread_time=lambda: clock.now))
+    scheduler = masks.MaskScheduler(model.sampler._tokenizer)
+    sequence = scheduler.open_sequence("start: /a+/", [])
+    for _ in range(token_count):
+        assert any(sequence.next_mask.result(60))
+        scheduler.append_token(sequence, model.encoder.token_to_id("a"))
+    sequence.next_mask.result(60)
+    return mask_counts
+
+
+@pytest.mark.extended
+def test_states_of_quick_masks_are_freed(model, monkeypatch):
+    mask_counts = compute_masks_with_fixed_cost(model, monkeypatch, 2100, mask_s=2**-9)
+    assert mask_counts == [masks.MAX_MATCHER_WORK_S * 2**9 + 1, 52]
+
+
+def test_sequence_fails_if_its_rebuilt_matcher_exceeds_the_limit(model, monkeypatch):
+    with pytest.raises(ValueError, match="the schema is too expensive") as raised:
+        compute_masks_with_fixed_cost(model, monkeypatch, 100, token_s=masks.MAX_MATCHER_WORK_S / 50)
+    values = (value for entry in raised.traceback for value in entry.locals.values())
+    assert not any(isinstance(value, masks.create_matcher) for value in values), "the error retains the matcher"
 
 
 BOUNDED_STRING = {"type": "string", "maxLength": 65535}

@@ -1,6 +1,7 @@
 """Computes the token masks of a stage's sequences on other threads, so that no forward pass waits for a grammar.
 
-Measured times choose a thread and evict caches. A mask depends only on the grammar and the tokens.
+A mask depends only on the grammar and the tokens. llguidance frees no states and does not report their size, so CPU
+time limits a matcher's memory. It also chooses the thread.
 """
 
 import threading
@@ -18,6 +19,7 @@ SLOW_MASK_S = 0.003  # Above the cost of visiting a vocabulary, a mask's time go
 SLOWEST_MASK_S = 0.1  # Only ambiguous patterns take longer.
 REPLAY_SLICE_S = 0.05  # After this much CPU time, a replay queues behind the others.
 MAX_CACHED_WORK_S = 1.0  # Of all sequences together. A second of slow masks leaves up to about 100 MiB of states.
+MAX_MATCHER_WORK_S = 4.0  # Of a matcher's masks before it is rebuilt, and of its replay before the sequence fails.
 _THREAD_STACK_BYTES = 2 * STACK_BYTES  # The entry node compiled the grammar within `STACK_BYTES`.
 
 
@@ -32,7 +34,8 @@ class SequenceMasks:
         self.matcher: LLMatcher | None = None  # It has consumed all tokens before the latest one.
         self.replay: tuple[LLMatcher, Iterator[None]] | None = None  # The next `matcher`, and its remaining steps.
         self.is_replay_exact = False
-        self.cached_work_s = 0.0
+        self.work_s = 0.0  # Of `replay`, or else of the masks of `matcher`.
+        self.cached_work_s = 0.0  # Of the slow masks of `matcher`.
         self.last_work_s = 0.0
 
 
@@ -76,20 +79,14 @@ class MaskScheduler:
                 result.set_result(mask)
         except BaseException as error:  # A panic in llguidance is no `Exception`.
             if result.set_running_or_notify_cancel():
-                result.set_exception(error)
+                result.set_exception(error.with_traceback(None))  # Its frames would retain the matcher.
 
     def _compute_mask(self, masks: SequenceMasks) -> bytes | None:
         """Return None if a replay needs another slice."""
         matcher, token_ids = masks.matcher, masks.token_ids
         is_new = matcher is None
-        if matcher is None:
-            if masks.replay is None:
-                matcher = create_matcher(self._tokenizer, masks.grammar)
-                masks.replay = matcher, replay_tokens(matcher, token_ids[:-1], masks.is_replay_exact)
-            (matcher, steps), deadline = masks.replay, time.thread_time() + REPLAY_SLICE_S
-            if any(time.thread_time() > deadline for _ in steps):
-                return None
-            masks.matcher, masks.replay, masks.cached_work_s = matcher, None, 0.0
+        if matcher is None and (matcher := self._advance_replay(masks)) is None:
+            return None
         started_at = time.thread_time()
         matcher.consume_tokens(token_ids[-1:])
         mask: bytes = matcher.compute_bitmask()
@@ -103,8 +100,30 @@ class MaskScheduler:
         masks.is_replay_exact = is_new
         return None
 
+    def _advance_replay(self, masks: SequenceMasks) -> LLMatcher | None:
+        """Run one slice. Return the matcher once it has consumed all tokens before the latest one."""
+        if masks.replay is None:
+            matcher = create_matcher(self._tokenizer, masks.grammar, bool(masks.token_ids))
+            masks.replay = matcher, replay_tokens(matcher, masks.token_ids[:-1], masks.is_replay_exact)
+            masks.work_s = 0.0
+        (matcher, steps), started_at = masks.replay, time.thread_time()
+        if all(time.thread_time() <= started_at + REPLAY_SLICE_S for _ in steps):
+            masks.matcher, masks.replay, masks.work_s, masks.cached_work_s = matcher, None, 0.0, 0.0
+            return matcher
+        masks.work_s += time.thread_time() - started_at
+        if masks.work_s > MAX_MATCHER_WORK_S:
+            masks.replay = None
+            raise ValueError(
+                f"the schema is too expensive: its state after {len(masks.token_ids)} tokens needs over "
+                f"{MAX_MATCHER_WORK_S:g} s of CPU time"
+            )
+        return None
+
     def _record_work(self, masks: SequenceMasks, work_s: float) -> None:
         masks.last_work_s = work_s
+        masks.work_s += work_s
+        if masks.work_s > MAX_MATCHER_WORK_S:
+            masks.matcher = None
         if work_s > SLOW_MASK_S:
             with self._lock:
                 masks.cached_work_s += work_s

@@ -13,17 +13,24 @@ from stagewire.model.llama.schema.rules import SchemaError, UnsupportedKeywordEr
 
 # A check visits only some states of a terminal, so the stage allows at least twice the fuel of any check.
 _STAGE_FUEL = 16_000_000
+_UNLIMITED_FUEL = 2**62
 _MAX_ITEMS_IN_ROW = 100_000  # More than the alternatives in the largest grammar.
 _MAX_ITEMS_IN_STEP = 5_000_000
 _TOKENS_PER_MASK = 16  # Tokens consume the fuel that the preceding mask has left.
+_MAX_GIL_HOLD_S = 0.001  # Unlike a mask, a token is consumed with the GIL held.
 _MASKS_PER_SAMPLE = 4
 _TOKEN_STRIDE = 7919  # A prime, which spreads the choices over the vocabulary.
 
 
-def create_matcher(tokenizer: LLTokenizer, grammar: str, fuel: int = _STAGE_FUEL) -> LLMatcher:
-    """`fuel` limits the compilation and each mask. `get_error` reports every error, and includes no output."""
+def create_matcher(
+    tokenizer: LLTokenizer, grammar: str, is_replay: bool = False, *, fuel: int = _STAGE_FUEL
+) -> LLMatcher:
+    """`fuel` limits the compilation and each mask. `get_error` reports every error, and includes no output.
+
+    If `is_replay`, any number of tokens may precede the first mask, so the caller must limit their work.
+    """
     limits = LLParserLimits(
-        initial_lexer_fuel=fuel,
+        initial_lexer_fuel=_UNLIMITED_FUEL if is_replay else fuel,
         step_lexer_fuel=fuel,
         max_items_in_row=_MAX_ITEMS_IN_ROW,
         step_max_items=_MAX_ITEMS_IN_STEP,
@@ -34,11 +41,14 @@ def create_matcher(tokenizer: LLTokenizer, grammar: str, fuel: int = _STAGE_FUEL
 
 def replay_tokens(matcher: LLMatcher, token_ids: list[int], is_exact: bool) -> Iterator[None]:
     """Yield after each token. If `is_exact`, repeat each mask, so that no step needs more fuel than it did at first."""
-    for index, token_id in enumerate(token_ids):
-        if is_exact or index % _TOKENS_PER_MASK == 0:
+    released_at = time.perf_counter()
+    for token_id in token_ids:
+        if is_exact:
             matcher.compute_bitmask()
         matcher.consume_token(token_id)
-        time.sleep(0)  # Unlike a mask, a token is consumed with the GIL held.
+        if time.perf_counter() > released_at + _MAX_GIL_HOLD_S:
+            time.sleep(0)
+            released_at = time.perf_counter()
         yield
     if is_exact:
         matcher.compute_bitmask()
@@ -49,7 +59,7 @@ def unpack_mask(bitmask: bytes, token_count: int) -> np.ndarray:
 
 
 def check_grammar(tokenizer: LLTokenizer, grammar: str) -> None:
-    matcher = create_matcher(tokenizer, grammar, _STAGE_FUEL // 4)
+    matcher = create_matcher(tokenizer, grammar, fuel=_STAGE_FUEL // 4)
     matcher.compute_bitmask()
     if matcher.is_error():
         raise SchemaError(f"the schemas are too complex: {_get_reason(matcher)}")
@@ -57,7 +67,7 @@ def check_grammar(tokenizer: LLTokenizer, grammar: str) -> None:
 
 def walk_grammar(tokenizer: LLTokenizer, grammar: str, fuel: int, mask_count: int, samples: Sequence[str]) -> bool:
     """Compute `mask_count` masks along one long text, and some along `samples`. Return whether any text matches."""
-    matcher = create_matcher(tokenizer, grammar, fuel)
+    matcher = create_matcher(tokenizer, grammar, fuel=fuel)
     for index in range(mask_count):
         token_ids = np.flatnonzero(unpack_mask(matcher.compute_bitmask(), tokenizer.vocab_size))
         if not index and matcher.get_error().startswith("NoExtension"):
@@ -77,7 +87,7 @@ def walk_grammar(tokenizer: LLTokenizer, grammar: str, fuel: int, mask_count: in
 
 
 def _walk_samples(tokenizer: LLTokenizer, grammar: str, samples: Sequence[str]) -> None:
-    matcher = create_matcher(tokenizer, grammar, _STAGE_FUEL // 2)
+    matcher = create_matcher(tokenizer, grammar, fuel=_STAGE_FUEL // 2)
     for text in samples:
         token_ids = tokenizer.greedy_tokenize(text)
         stride = min(len(token_ids) // _MASKS_PER_SAMPLE + 1, _TOKENS_PER_MASK)
