@@ -14,7 +14,7 @@ import pytest
 
 from stagewire.config import ModelConfig
 from stagewire.model.backends import create_backend
-from tests.support.hub import serve_hub
+from tests.support.hub import HubHandler, serve_hub
 from tests.support.models import CONFIG_JSON
 
 pytestmark = pytest.mark.extended
@@ -228,3 +228,37 @@ def test_one_start_with_the_hub_makes_every_copied_file_verifiable_offline(tmp_p
         read_cached_file(tmp_path, "config.json", **variables)
     assert read_cached_file(tmp_path, "tokenizer.json").stdout == "intact\n"
     assert "differs from the Hub's checksum" in read_cached_file(tmp_path, "model.safetensors").stderr
+
+
+RETURNING_HUB_SCRIPT = f"""
+from stagewire.model.llama.files import *
+files = open_model_files("owner/model", {COMMIT!r})
+files.find_file(CONFIG_FILE)
+constants.HF_HUB_OFFLINE = False
+print(files.find_file(WEIGHTS_FILE).read_text())
+"""
+
+
+@pytest.mark.parametrize(("cached_config", "expected_output"), [("{}", "intact\n"), ("{ }", "")])
+def test_config_without_a_checksum_is_verified_when_the_hub_returns(tmp_path, cached_config, expected_output):
+    with serve_hub({COMMIT: {"config.json": b"{}", "model.safetensors": b"intact"}}) as variables:
+        read_cached_file(tmp_path, "model.safetensors", **variables)
+        (tmp_path / f"models--owner--model/snapshots/{COMMIT}/config.json").write_text(cached_config)
+        environment = os.environ | variables | {"HF_HUB_CACHE": str(tmp_path), "HF_HUB_OFFLINE": "1"}
+        command = [sys.executable, "-c", RETURNING_HUB_SCRIPT]
+        result = subprocess.run(command, env=environment, capture_output=True, text=True)
+    assert (result.stdout, "was damaged" in result.stderr) == (expected_output, not expected_output), result.stderr
+
+
+def test_mirror_without_digests_replaces_a_damaged_copy_which_then_works_offline(tmp_path, monkeypatch):
+    send_header = HubHandler.send_header
+    monkeypatch.setattr(
+        HubHandler,
+        "send_header",
+        lambda self, name, value: send_header(self, name, '"v1"' if name == "ETag" else value),
+    )
+    fill_snapshot(tmp_path)
+    (tmp_path / f"models--owner--model/snapshots/{COMMIT}/model.safetensors").write_text("broken")
+    with serve_hub({COMMIT: {"model.safetensors": b"intact"}}) as variables:
+        assert read_cached_file(tmp_path, "model.safetensors", **variables).stdout == "intact\n"
+    assert read_cached_file(tmp_path, "model.safetensors").stdout == "intact\n"

@@ -80,7 +80,7 @@ class HubFiles:
         self.digests = FileDigests()
         self._expected_digests: dict[str, str] = {}
         self._fetched_names: set[str] = set()  # Of the files whose digest came from the Hub.
-        self._config_error: UsageError | None = None
+        self._unverified_config_digest: str | None = None
 
     def has_file(self, file_name: str) -> bool:
         return file_name in self._commit.file_names
@@ -89,8 +89,14 @@ class HubFiles:
         """A config.json without a checksum gives a fingerprint, but no weights or tokenizer are loaded with it."""
         if not self.has_file(file_name):
             return None
-        if self._config_error is not None:
-            raise self._config_error
+        if digest := self._unverified_config_digest:
+            path = self._download_verified_file(CONFIG_FILE)
+            if not self.digests.has_digest(path, digest):
+                raise UsageError(f"{path} was damaged when this process read it: restart the process")
+            self._unverified_config_digest = None
+        return self._download_verified_file(file_name, may_lack_checksum=file_name == CONFIG_FILE)
+
+    def _download_verified_file(self, file_name: str, *, may_lack_checksum: bool = False) -> Path:
         download_file = functools.partial(hf_hub_download, self.name, file_name, revision=self._commit.sha)
         with _translate_hub_errors(f"cannot download {file_name} of the model {self.name!r}"):
             digest = self._find_expected_digest(file_name, path := Path(download_file()))
@@ -104,10 +110,11 @@ class HubFiles:
                 digest = digest or self._find_expected_digest(file_name, path) or self.digests.compute_digest(path)
                 if not self._verify_file(file_name, path, digest):
                     raise ValueError("its checksum differs too")
-        except UsageError as error:
-            if digest or file_name != CONFIG_FILE:
+        except UsageError:
+            if digest or not may_lack_checksum:
                 raise
-            self._config_error = error
+            with _translate_hub_errors(f"cannot read {path}"):
+                self._unverified_config_digest = self.digests.compute_digest(path)
         return path
 
     def _verify_file(self, file_name: str, path: Path, digest: str) -> bool:
