@@ -13,6 +13,7 @@ tiny_models = pytest.importorskip("tests.support.tiny_models")
 MESSAGES = [{"role": "user", "content": "Hello"}, {"role": "assistant", "content": "there "}] * 2
 TEMPLATE = "{% for m in messages %}<|turn|> {{ m.content }}{{ eos_token }} {{ eot_token }}{% endfor %}<|im_end|>x"
 MAP_FILE = "special_tokens_map.json"
+STRIPPING_TOKEN = {"content": "<|turn|>", "rstrip": True}
 
 
 def reload_tokenizer(model, *arguments):
@@ -35,6 +36,8 @@ def assert_prompts_agree(model, tools=None):
         ({"extra_special_tokens": {"eot_token": "<|turn|>"}}, {}),
         ({"eot_token": "<|im_start|>", "pad_token": "<|turn|>", "add_bos_token": True}, {}),
         ({}, {MAP_FILE: {"eos_token": {"content": "<|im_start|>"}}}),
+        ({}, {MAP_FILE: {"eos_token": STRIPPING_TOKEN, "pad_token": "<|turn|>"}}),
+        ({}, {MAP_FILE: {"bos_token": "<|turn|>", "eos_token": STRIPPING_TOKEN, "pad_token": "<|turn|>"}}),
         ({}, {MAP_FILE: {"additional_special_tokens": ["<|turn|>"]}}),
         ({"added_tokens_decoder": {}}, {MAP_FILE: {"eos_token": "<|im_start|>"}}),
         ({"added_tokens_decoder": {"9000": {"content": "<|im_end|>", "special": True, "rstrip": True}}}, {}),

@@ -46,10 +46,10 @@ def list_declared_tokens(files: ModelFiles, known_tokens: dict[int, str]) -> lis
     tokens = {token["content"]: token for _, token in sorted(numbered.items())}
     for text in tokens.keys() & {token["content"] for token in named_tokens}:
         tokens[text] |= {"special": True}
-    known_texts = set(known_tokens.values())
-    for token in special_tokens:
-        if token["content"] not in known_texts:
-            tokens.setdefault(token["content"], token)
+    known_texts = {*known_tokens.values(), *tokens}
+    for index, token in enumerate(special_tokens):
+        if token["content"] not in known_texts and token not in special_tokens[:index]:
+            tokens[token["content"]] = token
     return list(tokens.values())
 
 
