@@ -12,3 +12,7 @@
 - **Open:** A model that begins the exponent earlier still chooses it, as SmolLM2-360M did wrongly in 1 of those 24
   answers. That text is also the prefix of a valid value that a model may mean, so no mask fixes both. See
   `test_number_above_its_maximum_is_masked_at_its_first_digit`.
+- **Second attempt:** No exponent under the bound, which masks the 8. With SmolLM2-135M and 360M, 15 of 16 copies of valid
+  values then changed (`2.5e-05` became 0 or 0.0000025), and 8 became 0 in 3 of 4 answers. The digit is streamed before any
+  token shows which number the model means, so the rule that keeps valid values stays. No valid answer is right for 8.
+- **Later:** [The same under `multipleOf`](multiple-with-exponent.md).

@@ -17,3 +17,18 @@
   answered 10 prompts, each as a format and as a call. Four asked it to copy an object that begins with an undeclared key.
   The required values were right in 20 answers with today's rule, in 12 with any four early keys, and in 19 with only the
   keys that the prompt quotes: `{"x": 3, "y": 5}` then gave a call with `a` = 1 and `b` = 2. The rule stays.
+- **Third attempt:** Let the logits decide: allow an early key if the declared keys have under `exp(-T)` of the
+  probability. SmolLM2-135M and 360M each answered 20 prompts, greedily, as a format and as a call. The table counts the
+  answers whose required values were right, of 40.
+
+  | Early undeclared keys | Copy an object with one | Other prompts |
+  |---|---|---|
+  | None (today) | 33 | 33 |
+  | `T` = 8, 5, 3 | 33, 34, 36 | 32, 28, 19 |
+  | Any four | 37 | 15 |
+  | Any four, and a second run with none if the mask overruled the model | 37 | 33 |
+
+  No threshold gains more than it loses: a model that does not know the required key is at least as sure of its own.
+- **Why no mask fixes it:** `{"x": 3` begins both a valid object that the model means, and one in which it will never
+  write `a`, so that the grammar must invent a value. Only later tokens differ. The last row uses those, but it discards
+  tokens, and each token is streamed, stored and final once it is sampled. It would have to withhold every open object.

@@ -21,6 +21,8 @@ create_matcher = pytest.importorskip("stagewire.model.llama.matcher").create_mat
 STRING, INTEGER = {"type": "string"}, {"type": "integer"}
 WEATHER = {"type": "object", "properties": {"unit": STRING, "city": STRING}, "required": ["city"]}
 OPEN_WEATHER = {**WEATHER, "additionalProperties": True}
+EMPTY_REFERENCE = {"$ref": "#/$defs/empty"}
+EMPTY_RECURSION = {"type": "array", "items": EMPTY_REFERENCE, "minItems": 1, "maxItems": 0}
 WORDS = r"^(\S+\s+){0,99}\S+$"
 
 
@@ -105,6 +107,12 @@ def create_wide_schema(count, is_required):
         ({"format": "ipv6"}, ['"::"', '"1::2:3"', '"::ffff:1.2.3.4"'], ['"1::2::3"', '"1:2:3:4:5:6:7"']),
         ({"exclusiveMinimum": 0}, ["1e-05", "0.10", "25E-7"], ["0", "-0.0", "0e5", "-1e-05"]),
         ({"minimum": 1, "exclusiveMinimum": True}, ["1.01"], ["1.0"]),
+        ({"multipleOf": 1024}, ["1e10"], ["1e9"]),
+        (
+            {"properties": {"a": EMPTY_REFERENCE}, "items": EMPTY_REFERENCE, "$defs": {"empty": EMPTY_RECURSION}},
+            ["{}", "[]"],
+            ['{"a": []}', "[[]]"],
+        ),
         ({"multipleOf": 0.25}, ["1.5", "2.0", "1.750", "1.75e1"], ["1.1", "1.25e-1"]),
         (INTEGER, ["18", "1e6", "-" + "9" * 40], ["18.0", "1.5", "1e-1", "9" * 41, "9e308"]),
         ({"type": "number"}, ["0." + "3" * 40], ["0." + "3" * 41, "1e1000"]),
@@ -230,6 +238,23 @@ def test_integer_that_the_model_would_write_with_a_point_keeps_its_digits(model,
     assert matcher.is_accepting()
 
 
+SHORT_MANTISSA = pytest.mark.xfail(strict=True, reason="three digits that are no multiple get a positive exponent")
+
+
+@pytest.mark.parametrize(
+    ("factor", "text", "expected"),
+    [
+        (0.01, "3.14159", "3.14"),
+        (0.0001, "-2.49999", "-2.4999"),
+        pytest.param(0.1, "4.25", "4.2", marks=SHORT_MANTISSA),
+    ],
+)
+def test_decimal_beyond_those_of_the_factor_is_masked(model, factor, text, expected):
+    matcher = create_matcher(model.sampler._tokenizer, parse_schema(model, {"multipleOf": factor}).sampling.grammar)
+    assert matcher.try_consume_tokens(model.encoder.encode(text, add_special_tokens=False).ids) == len(expected)
+    assert matcher.is_accepting()
+
+
 @pytest.mark.extended
 @pytest.mark.parametrize(
     ("bounds", "mantissa", "nearest_exponent", "other_exponent"),
@@ -240,6 +265,9 @@ def test_integer_that_the_model_would_write_with_a_point_keeps_its_digits(model,
         ({"minimum": -1}, "-3.0", -1, -2),
         ({"minimum": 100}, "5.5", 2, 6),
         ({"exclusiveMaximum": -550}, "-5.5", 3, 4),
+        ({"minimum": 100, "multipleOf": 1000}, "5.5", 4, 8),
+        ({"minimum": 100, "exclusiveMinimum": 1000}, "5.5", 3, 8),
+        ({"multipleOf": 0.5}, "-4.3", 1, 4),
     ],
 )
 def test_forced_exponent_gives_the_nearest_value(model, bounds, mantissa, nearest_exponent, other_exponent):

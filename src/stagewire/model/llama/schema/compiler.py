@@ -154,7 +154,9 @@ class SchemaCompiler:
         elif alternatives:
             self._rules.define_rule(name, alternatives)
         else:
-            raise SchemaError("no output satisfies a recursive `$ref`")
+            while key in self._symbols:  # The later entries may refer to `name`.
+                self._symbols.popitem()
+            self._symbols[key] = None
         return self._symbols[key]
 
     def _list_alternatives(self, branch: Branch) -> Iterable[str | None]:
@@ -185,12 +187,16 @@ class SchemaCompiler:
         plain_count = len(parts)
         if values:
             parts.append(numbers.define_literals(map(_convert_number, values)))
-        for node in branch:
-            for value, is_upper, is_exclusive in node.list_bounds():
-                flags = {"is_upper": is_upper, "is_exclusive": is_exclusive, "is_integer": is_integer}
-                parts.append(numbers.define_bound(_convert_number(value), **flags))
-            if node.multiple_of is not None:
-                parts += self._try_keyword(numbers.define_multiple, _convert_number(node.multiple_of))
+        bounds = [(_convert_number(item[0]), *item[1:]) for node in branch for item in node.list_bounds()]
+        parts += itertools.starmap(numbers.define_bound, bounds)
+        multiples = {
+            factor: terminal
+            for factor in (_convert_number(node.multiple_of) for node in branch if node.multiple_of is not None)
+            for terminal in self._try_keyword(numbers.define_multiple, factor)
+        }
+        parts += multiples.values()
+        if not is_integer and (terminal := numbers.define_nearest_exponent(bounds, list(multiples))):
+            parts.append(terminal)
         return self._intersect_parts(parts, parts[:plain_count], False)
 
     def _compile_string(self, branch: Branch) -> str | None:

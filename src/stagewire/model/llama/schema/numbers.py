@@ -18,7 +18,7 @@ _NUMBER = rf"/-?(0|[1-9][0-9]{{0,{MAX_DIGITS - 1}}})(\.[0-9]{{1,{MAX_DIGITS}}})?
 _ZERO = rf"/0(\.0+)?({_EXPONENT})?/"
 _POSITIVE = rf"/[0.]*[1-9][0-9.]*({_EXPONENT})?/"
 _MANTISSA = r"/[1-9](\.[0-9]+)?/"
-_FORCED_EXPONENT = rf"/[0-9]\.[0-9]{{{MAX_DIGITS}}}{_EXPONENT}/"
+_FORCED_EXPONENT = rf"/-?[0-9]\.[0-9]{{{MAX_DIGITS}}}{_EXPONENT}/"
 _NOTHING = "/[a&&b]/"
 
 
@@ -47,52 +47,75 @@ class NumberTerminals:
             return self._rules.define_terminal(f'"{value}"')
         return self._rules.define_terminal(self.define_literals([value]) + " & /[^.]*/" * is_integer)
 
-    def define_bound(self, bound: Decimal, *, is_upper: bool, is_exclusive: bool, is_integer: bool) -> str:
+    def define_bound(self, bound: Decimal, is_upper: bool, is_exclusive: bool) -> str:
         """An upper bound is the lower bound of the negated number."""
-        format_bound = self._format_comparison if is_integer else self._format_magnitude_bound
         plus, minus = ('"-"', '""') if is_upper else ('""', '"-"')
         bound = bound.copy_negate() if is_upper else bound
         if bound > 0:
-            alternatives = [f"{plus} {format_bound(bound, True, is_exclusive)}"]
+            alternatives = [f"{plus} {self._format_comparison(bound, True, is_exclusive)}"]
         else:
             alternatives = [f"{plus} {_POSITIVE}"]
             if bound or not is_exclusive:
                 alternatives.append(f'"-"? {_ZERO}')
             if bound:
-                alternatives.append(f"{minus} {format_bound(bound.copy_abs(), False, is_exclusive)}")
+                alternatives.append(f"{minus} {self._format_comparison(bound.copy_abs(), False, is_exclusive)}")
         return self._rules.define_terminal(join_alternatives(alternatives))
 
     def define_multiple(self, factor: Decimal) -> str:
-        digits = _get_digits(factor)
-        power = factor.adjusted() - len(digits) + 1
-        if factor <= 0 or (digits != "1" and len(digits) + abs(power) > _MAX_FACTOR_DIGITS):
-            raise UnsupportedKeywordError(f"`multipleOf` {factor} is not supported")
-        if digits == "1":
+        coefficient, power = _split_factor(factor)
+        if coefficient == 1:
             zeros = rf"0{{{power}}}(\.0+)?" if power >= 0 else rf"(\.[0-9]{{1,{-power}}}0*)?"
-            alternatives = [f"/[0-9]*{zeros}/"] + [
-                rf"/[1-9](\.[0-9]{{0,{count}}}0*)?/ {self._define_exponent(power + count, _MAX_MULTIPLE_EXPONENT)}"
-                for count in range(17)  # The significant digits of a double.
-            ]
+            alternatives = [f"/[0-9]*{zeros}/"]
         else:
-            alternatives = [
-                *_list_plain_multiples(int(digits), power),
-                *self._list_exponent_multiples(int(digits), power),
-            ]
+            alternatives = list(_list_plain_multiples(coefficient, power))
+        alternatives += [
+            f"{mantissas} {self._define_exponent(low, _MAX_MULTIPLE_EXPONENT)}"
+            for low, mantissas in self._define_mantissas(coefficient, power).items()
+        ]
         return self._rules.define_terminal(f'"-"? {join_alternatives([_ZERO, *alternatives])}')
 
-    def _list_exponent_multiples(self, coefficient: int, power: int) -> list[str]:
-        """List the multiples of `coefficient * 10**power` whose mantissa has up to three digits."""
-        mantissas = defaultdict(list)
-        self._rules.charge_work(_MANTISSA_WORK)
-        for number in range(100, 1000):
-            for shift in range(-2, _MAX_FACTOR_DIGITS):
-                if number * 10 ** (shift + 2) % (100 * coefficient) == 0:
-                    mantissas[power + shift + 2].append(_format_decimal(str(number)[0], str(number)[1:])[1:-1])
-                    break
-        return [
-            f"/{'|'.join(texts)}/ {self._define_exponent(low, _MAX_MULTIPLE_EXPONENT)}"
-            for low, texts in mantissas.items()
+    def define_nearest_exponent(self, bounds: list[tuple[Decimal, bool, bool]], factors: list[Decimal]) -> str | None:
+        """A model that prefers an invalid mantissa cannot end it, and adds digits until only an exponent is left.
+
+        It does not mean that exponent, so the terminal allows it only if one of `bounds` or `factors` excludes the next
+        one towards 0. Each bound has the arguments of `define_bound`. Return None if every mantissa is valid.
+        """
+        alternatives = []
+        for bound, is_upper, is_exclusive in bounds:
+            is_negative, digits, exponent = bound.as_tuple()
+            is_above = is_upper == bool(is_negative)
+            if bound.copy_abs() >= 1 if is_above else 0 < bound.copy_abs() < 10:
+                opposite_bound = Decimal((0, digits, int(exponent) + (1 if is_above else -1)))
+                comparison = self._format_comparison(opposite_bound, not is_above, not is_exclusive)
+                alternatives.append(f'"{"-" * is_negative}" {comparison}')
+        alternatives += [
+            f'"-"? {mantissas} {self._define_exponent(low, low)}'
+            for factor in factors
+            for low, mantissas in self._define_mantissas(*_split_factor(factor)).items()
+            if low > 0
         ]
+        if not alternatives:
+            return None
+        return self._rules.define_terminal(join_alternatives([f"~{_FORCED_EXPONENT}", *alternatives]))
+
+    def _define_mantissas(self, coefficient: int, power: int) -> dict[int, str]:
+        """Return terminals for mantissas, by the lowest exponent that gives a multiple of `coefficient * 10**power`.
+
+        They have three digits, or the decimals of a power of ten. With more, 3.14159 would begin a multiple of 0.01.
+        """
+        if coefficient == 1:
+            mantissas = {power: [r"[1-9](\.0+)?"]}
+            for count in range(1, min(max(-power, 2), MAX_DIGITS) + 1):
+                mantissas[power + count] = [rf"[1-9]\.[0-9]{{{count - 1}}}[1-9]0*"]
+        else:
+            mantissas = defaultdict(list)
+            self._rules.charge_work(_MANTISSA_WORK)
+            for number in range(100, 1000):
+                for shift in range(-2, coefficient.bit_length()):
+                    if number * 10 ** (shift + 2) % (100 * coefficient) == 0:
+                        mantissas[power + shift + 2].append(_format_decimal(str(number)[0], str(number)[1:])[1:-1])
+                        break
+        return {low: self._rules.define_terminal(f"/{'|'.join(texts)}/") for low, texts in mantissas.items()}
 
     def _format_literal(self, value: Decimal) -> str:
         if not value:
@@ -100,19 +123,6 @@ class NumberTerminals:
         digits, exponent = _get_digits(value), self._define_exponent(value.adjusted(), value.adjusted())
         plain = _format_decimal(*f"{value.copy_abs():f}".partition(".")[::2])
         return f'"{"-" * (value < 0)}" ({plain} | {_format_decimal(digits[0], digits[1:])} {exponent})'
-
-    def _format_magnitude_bound(self, bound: Decimal, is_above: bool, is_exclusive: bool) -> str:
-        """A model that prefers a mantissa beyond `bound` cannot end it, and adds digits until only an exponent is left.
-
-        It does not mean that exponent, so the only one allowed there gives the value that is nearest to the mantissa.
-        """
-        sign, digits, exponent = bound.as_tuple()
-        opposite_bound = Decimal((sign, digits, int(exponent) + (1 if is_above else -1)))
-        comparison = self._format_comparison(bound, is_above, is_exclusive)
-        if bound < 1 if is_above else bound >= 10:  # Every mantissa satisfies it.
-            return comparison
-        nearest = self._format_comparison(opposite_bound, not is_above, not is_exclusive)
-        return f"({comparison} & (~{_FORCED_EXPONENT} | {nearest}))"
 
     def _format_comparison(self, bound: Decimal, is_above: bool, is_exclusive: bool) -> str:
         """Match positive numbers by their power of ten, and at the bound's own power by their digits."""
@@ -153,6 +163,15 @@ def is_long_integer(value: int | float) -> bool:
 
 def _get_digits(value: Decimal) -> str:
     return "".join(map(str, value.as_tuple().digits)).rstrip("0")
+
+
+def _split_factor(factor: Decimal) -> tuple[int, int]:
+    """Return the `coefficient` and the highest `power` for which `factor` equals `coefficient * 10**power`."""
+    digits = _get_digits(factor)
+    power = factor.adjusted() - len(digits) + 1
+    if factor <= 0 or (digits != "1" and len(digits) + abs(power) > _MAX_FACTOR_DIGITS):
+        raise UnsupportedKeywordError(f"`multipleOf` {factor} is not supported")
+    return int(digits), power
 
 
 def _format_decimal(whole: str, fraction: str) -> str:

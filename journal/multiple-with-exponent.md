@@ -1,0 +1,13 @@
+# 3.14159 became 3.1e18 under `multipleOf: 0.01`
+
+- **Found by:** An independent tester (a model), from the code.
+- **Symptom:** SmolLM2 wrote `3.14159…0e+018`, `2.499…0e+001`, and for 9.5 under `multipleOf: 1` up to `9.5e+080`.
+- **Cause:** Any 17 digits began a multiple of a power of ten, given a large exponent. The rule for
+  [the nearest exponent](forced-exponent.md) knew only single bounds.
+- **Fix:** The mantissa has 3 digits, as for other factors, or the factor's decimals. So 0.01 and smaller powers of ten
+  mask the first excess decimal. A forced exponent is the nearest one for all bounds and factors together. A comparison
+  with exact fractions also showed that `1e10` was refused under `multipleOf: 1024`.
+- **Test:** `test_decimal_beyond_those_of_the_factor_is_masked`, `test_forced_exponent_gives_the_nearest_value`
+- **Cost:** Under `multipleOf: 0.01`, 123400 can no longer be spelled `1.234e5`.
+- **Open:** 4.25 becomes 42.5 under `multipleOf: 0.1`, because it begins the valid `4.25e1`. Masking it would change such
+  valid values, which `test_numbers_are_compared_exactly` forbids. The first test has an `xfail` case.
