@@ -17,17 +17,40 @@ async def poll_request(entry, request_id):
         await entry.node.service.find_request(request_id, "principal")
 
 
+def queue_requests(cluster, request_ids, choose_entry):
+    """Accept more requests than run without a client, and return the stages' hosts."""
+    stage_hosts = [stage.host for stage in cluster.stages]
+    cluster.network.add_conditions(LinkConditions(delay_s=0.05), stage_hosts, stage_hosts)
+    for request_id in request_ids:
+        cluster.accept_request(choose_entry(), request_id, max_tokens=1000)
+    cluster.world.run_for(5)
+    return stage_hosts
+
+
+def test_gossip_that_a_holder_is_alive_does_not_end_the_deferral():
+    with EntryCluster(stall_timeout_s=10).start() as cluster:
+        *entries, isolated = cluster.entries
+        stage_hosts = queue_requests(cluster, map(str, range(12)), lambda: entries[0])
+        cluster.network.cut_links([isolated.host], [entry.host for entry in entries])
+        rule = cluster.network.cut_links([isolated.host], stage_hosts)
+        stores = isolated.node.service.actor.stores
+        cluster.wait_until(lambda: not stores.peers, 120)
+        cluster.world.run_for(15)
+        cluster.network.remove_rule(rule)
+        cluster.wait_until(lambda: len(stores.peers) == len(entries))
+        cluster.world.run_for(2)
+        cluster.network.heal()
+        cluster.world.run_for(12)
+        assert cluster.sum_statistic("requests_failed_total") == 0
+
+
 @pytest.mark.parametrize("is_polled", [False, True])
 @pytest.mark.parametrize("seed", [2, 4, 30, 32])
 def test_queued_requests_survive_links_that_return_in_any_order(seed, is_polled):
     random, request_ids = Random(seed), [str(index) for index in range(12)]
     with EntryCluster(seed, stall_timeout_s=10).start(entry_count=random.choice([3, 3, 4])) as cluster:
         *entries, isolated = cluster.entries
-        stage_hosts = [stage.host for stage in cluster.stages]
-        cluster.network.add_conditions(LinkConditions(delay_s=0.05), stage_hosts, stage_hosts)
-        for request_id in request_ids:
-            cluster.accept_request(random.choice(entries), request_id, max_tokens=1000)
-        cluster.world.run_for(5)
+        stage_hosts = queue_requests(cluster, request_ids, lambda: random.choice(entries))
         host_groups = [stage_hosts, *([entry.host] for entry in entries)]
         rules = [cluster.network.cut_links([isolated.host], hosts) for hosts in host_groups]
         cluster.world.run_for(random.uniform(12, 25))

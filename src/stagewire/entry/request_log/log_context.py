@@ -41,9 +41,10 @@ class LogContext:
         }
 
     def find_cut_off_stores(self) -> set[StoreId]:
-        """Return the silent stores whose processes may be alive."""
-        store_ids = *self.stores.roster.active_stores, *self.stores.roster.lost_stores
-        return {each for each in store_ids if self.is_store_silent(each) and not self.stores.has_store_stopped(each)}
+        """Return the stores that do not answer, and may be alive. Gossip can announce one long before it answers."""
+        stores = self.stores
+        store_ids = {*stores.roster.active_stores, *stores.roster.lost_stores} - stores.responsive_peers.keys()
+        return {each for each in store_ids if each != self.log.store_id and not stores.has_store_stopped(each)}
 
     async def write_copies(self, copies: list[RequestCopy]) -> list[RequestCopy]:
         """Merge `copies` into the log and into the requests in memory. Return the merged copies after an fsync."""

@@ -33,6 +33,7 @@ from stagewire.entry.request_log.log_messages import (
     LookupReplies,
     LookupReply,
     LookupRequests,
+    Progress,
     ProgressBatch,
     ResendTokens,
     StoreCopies,
@@ -289,6 +290,7 @@ class LogActor(LargeCallActor):
         for progress in batch.items:
             if newer := self.replica_table.find_newer_progress(sender.node_id, progress):
                 newer_items.append(newer)
+                self._forward_client_status(progress)
             elif not self._drivers.get(progress.request_id, self.replica_table).handle_progress(
                 sender.node_id, progress
             ):
@@ -299,6 +301,12 @@ class LogActor(LargeCallActor):
             self.replica_table.handle_driver_loss(sender.node_id, [progress.request_id for progress in batch.items])
         elif incomplete_ids:
             self.send(sender, ResendTokens(incomplete_ids))
+
+    def _forward_client_status(self, progress: Progress) -> None:
+        """The advancing driver may not reach the client's node, and would then give the request no priority."""
+        peer = self.stores.peers.get(self.replica_table.replicas[progress.request_id].driver_id or "")
+        if peer and progress.driver and progress.driver.has_client:
+            self.driver_table.send_batch(peer.store_id, [progress], is_release=False)
 
     async def _send_lookups(self, peer: Peer | None, request_ids: list[str]) -> list[LookupReply]:
         if peer is None:
