@@ -58,6 +58,24 @@ def test_unreadable_store_does_not_drain_with_the_last_copy_of_a_dead_store():
         assert cluster.list_holders("request") == [entry]
 
 
+@pytest.mark.parametrize("entry_count", [2, 5])
+def test_unreadable_store_drains_after_another_drain_only_if_that_left_a_second_copy(entry_count):
+    with EntryCluster().start(entry_count=entry_count) as cluster:
+        request_ids, (*others, entry, drained) = cluster.complete_requests(10), cluster.entries
+        entry.disk.is_hung = bool(others)
+        cluster.world.run_for(8)
+        drained.drain(is_command=True)
+        cluster.wait_until(lambda: not drained.process.is_alive, 5)
+        entry.disk.is_hung = True
+        cluster.world.run_for(8)
+        for _ in range(2):
+            cluster.start_entry()
+        entry.drain(is_command=True)
+        cluster.world.run_for(10)
+        assert entry.process.is_alive == (not others)
+        assert cluster.count_copies().keys() == set(request_ids)
+
+
 def test_store_that_drained_beside_a_lost_one_is_retired_once_its_requests_are_replicated():
     with EntryCluster().start() as cluster:
         cluster.complete_requests(1)

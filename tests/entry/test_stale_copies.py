@@ -34,6 +34,17 @@ def test_damaged_row_is_restored_from_two_dormant_copies():
             cluster.verify_stored_request(entry, request_id)
 
 
+def test_two_damaged_rows_of_one_request_are_restored():
+    with EntryCluster().start() as cluster:
+        (request_id,) = cluster.complete_requests(1)
+        for entry in cluster.entries[1:]:
+            damage_rows(cluster, entry, ZERO_OUTPUT)
+        cluster.verify_request(cluster.entries[0], request_id)
+        cluster.world.run_for(3)
+        for entry in cluster.entries:
+            cluster.verify_stored_request(entry, request_id)
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_identical_records_of_one_id_reach_one_outcome(seed):
     with EntryCluster(seed).start() as cluster:

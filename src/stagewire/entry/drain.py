@@ -123,8 +123,8 @@ class EntryDrain:
             return None
         if not self._actor.log.is_readable:
             return (
-                "it cannot read its request log, so it waits for the repair on every other entry node; "
-                "restart those that are down, and keep two of them writable"
+                "it cannot read its request log, so it cannot tell whether other entry nodes have its requests; "
+                "repair its disk, restart entry nodes that are down, or stop it and keep its data directory"
             )
         if self._actor.log.has_dormant_outcomes:
             return "its answers from before a long downtime wait for their other entry nodes, or for their expiry"

@@ -45,6 +45,7 @@ class LookupResult:
     is_complete: bool  # Every store answered. Only then is a missing request absent.
     is_unsynced: bool  # Each copy is on a restarted store that may have missed the request's end.
     answering_stores: StoreSet
+    damaged_stores: StoreSet  # They answered too, but cannot read their rows.
     may_be_stale: bool  # Two stores have not answered, and one of them is only late, or no other has answered.
     has_duplicate: bool  # Two nodes have accepted the request, or another node drives it or proposes its outcome.
     has_remote_client: bool  # A client is attached to another entry node.
@@ -231,6 +232,7 @@ class Lookup:
             self._is_complete(),
             is_unsynced,
             tuple(sorted(self._replies)),
+            tuple(sorted(self._damaged_stores)),
             may_be_stale,
             has_duplicate,
             bool(client_node_ids - {self._context.environment.node_id}),

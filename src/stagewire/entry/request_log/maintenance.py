@@ -111,11 +111,8 @@ class Maintenance:
         result = await self._look_up_request(request_id)
         if self._log.store_id not in result.answering_stores:  # The read may have failed.
             self._log.damaged_ids[request_id] = None
-        if (
-            (copy := result.copy)
-            and (self._context.stores.have_all_answered(result.answering_stores) or copy.is_tombstone)
-            and request_id in self._log.damaged_ids
-        ):
+        have_all_answered = self._context.stores.have_all_answered(result.answering_stores + result.damaged_stores)
+        if (copy := result.copy) and (have_all_answered or copy.is_tombstone) and request_id in self._log.damaged_ids:
             with suppress(DiskError):
                 await self._context.write_copies([copy])
                 self.restored_row_count += 1

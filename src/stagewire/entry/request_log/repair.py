@@ -29,7 +29,6 @@ class Repairer:
         self._log, self._stores = context.log, context.stores
         self._retirement_timeout_s = retirement_timeout_s
         self._repaired_stores: set[StoreId] = set()
-        self._covered_stores: set[StoreId] = set()  # Lost stores since whose loss each row has had another copy.
         self._status, self._status_expires_at = StoreStatus(), 0.0
         self._task: asyncio.Task[None] | None = None
 
@@ -46,8 +45,10 @@ class Repairer:
     def get_status(self) -> StoreStatus:
         is_repairing = bool(self._plan_repairs(delay_s=0))
         replica_stores = self.find_replica_stores()
-        lost_stores = set(self._stores.roster.lost_stores).difference(replica_stores)
-        self._covered_stores = lost_stores if len(replica_stores) >= QUORUM_SIZE else lost_stores & self._covered_stores
+        former_holders = self._find_former_holders()
+        if len(replica_stores) < QUORUM_SIZE:
+            former_holders &= self._stores.covered_stores
+        self._stores.covered_stores = former_holders.difference(replica_stores)
         replicated_on = () if self._stores.list_unsynced_stores(includes_stale=False) else replica_stores
         writable_stores = tuple(self._stores.list_writable_stores())
         awaits_syncs = not replica_stores and len(set(self._list_silent_stores()) - self._repaired_stores) == 1
@@ -97,12 +98,19 @@ class Repairer:
         )
         return max(acknowledged, min(rewound, verified))
 
+    def _find_former_holders(self) -> set[StoreId]:
+        return (
+            set[StoreId]()
+            .union(*self._log.holder_sets)
+            .difference(self._stores.roster.active_stores, [self._log.store_id])
+        )
+
     def _have_peers_repaired(self) -> bool:
-        """Each request was recorded on another store too, so the repairs of all other stores cover this one's."""
+        """If each request is on another active store too, the repairs of all other stores cover this one's."""
         stores = self._stores
         if self._list_silent_stores() or not stores.responsive_peers:
             return False
-        return self._covered_stores.issuperset(stores.roster.lost_stores) and all(
+        return self._find_former_holders() <= stores.covered_stores and all(
             peer.status_requested_at >= stores.drain_started_at
             and len(peer.status.replicated_on) >= QUORUM_SIZE
             and self._log.store_id not in peer.status.replicated_on

@@ -56,6 +56,7 @@ class StoreDirectory:
         self.saved_outlived_stores: set[StoreId] = set()  # From the previous run. They have not answered since.
         self.replicated_stores: set[StoreId] = set()  # See `record_replication`.
         self.drained_stores: set[StoreId] = set()  # Synced, and lost only because their drain left single copies.
+        self.covered_stores: set[StoreId] = set()  # Inactive holders whose requests have had another copy since.
         self.forgotten_stores: set[StoreId] = set()  # Membership has dropped the record of one of their processes.
         self.sites: dict[StoreId, str] = {}
         self.has_moved = False  # This store has run at another address.

@@ -199,6 +199,9 @@ class Synchronizer:
         is_drained = peer and peer.status.is_draining and not peer.status.unsynced_stores
         if is_drained and get_store_state(int(version)) is StoreState.LOST:
             self._stores.drained_stores.add(store_id)
+        has_successor = bool(set(self._stores.list_writable_stores()) - {store_id, self._log.store_id})
+        if peer and has_successor and get_store_state(int(version)) is StoreState.RETIRED:
+            self._stores.covered_stores.add(store_id)
         is_clone = store_id == self._log.store_id and new.node_id != self._context.environment.node_id
         if is_clone and new.is_live and new.node_id not in self._clone_ids:
             self._clone_ids.add(new.node_id)
