@@ -120,6 +120,20 @@ def test_system_message_survives_a_template_that_writes_it_only_in_a_final_user_
     assert "[INST] Be brief\n\nHello[/INST]" in prompt and prompt.count("Be brief") == 1
 
 
+@pytest.mark.parametrize("kept", ["first", "last"])
+def test_system_messages_are_joined_for_a_template_that_keeps_only_one(tmp_path, kept):
+    template = (
+        "{{ messages | selectattr('role', 'eq', 'system') | map(attribute='content') | list | " + kept + " }}|"
+        "{% for m in messages if m.role != 'system' %}{{ m.content }};{% endfor %}"
+    )
+    model = tiny_models.TinyModel(tmp_path, "plain", chat_template=template)
+    first, second = ({"role": "system", "content": text} for text in ("Help", "Be brief"))
+    for messages in ([first, second, *MESSAGES], [first, *MESSAGES, second]):
+        assert model.decode_prompt(messages=messages) == "Help\n\nBe brief|Hello;"
+    prompt = model.decode_prompt(messages=[*MESSAGES, second], tools=TOOLS)
+    assert "get_weather" in prompt and "Be brief" in prompt
+
+
 def test_template_that_keeps_the_system_message_receives_the_messages_unchanged(tmp_path):
     """Mistral's template compares each user message with the last one."""
     template = (

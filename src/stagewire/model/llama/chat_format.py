@@ -49,6 +49,11 @@ class ChatFormat:
         texts = (template.probe_chat([*opening, *ending]) for ending in endings)
         self._drops_system_message = any(text and "probe-text" not in text for text in texts)
         self._keeps_system_in_dialogue = "probe-text" in template.probe_chat([*opening, *endings[1], question])
+        note = {"role": "system", "content": "probe-note"}
+        texts = (template.probe_chat(chat) for chat in ([note, *opening], [*opening, *endings[1], note, question]))
+        self._keeps_one_system_message = any(
+            text and not ("probe-text" in text and "probe-note" in text) for text in texts
+        )
 
     def encode_conversation(self, conversation: Conversation) -> Prompt:
         messages, tools, choice = conversation.messages, conversation.tools, conversation.tool_choice
@@ -56,6 +61,9 @@ class ChatFormat:
             messages, tools = inline_tools(messages, tools, self._has_system_role), ()
         if self._would_drop_system_message(messages):
             messages = _merge_system_messages(messages)
+        elif self._keeps_one_system_message and any(message.role == "system" for message in messages[1:]):
+            texts, others = _extract_system_texts(messages)
+            messages = [ChatMessage("system", "\n\n".join(texts)), *others]
         text = self._chat_encoder.render_escaped(
             functools.partial(self._template.render_chat, created_at=conversation.created_at),
             list(map(self._describe_message, messages)),
@@ -129,13 +137,18 @@ class ChatFormat:
         return OutputSyntax(start, end, self._call_start if tools else None, tuple(headers), tuple(names), is_required)
 
 
+def _extract_system_texts(messages: list[ChatMessage]) -> tuple[list[str], list[ChatMessage]]:
+    """Also return the other messages."""
+    texts = [message.content for message in messages if message.role == "system" and message.content]
+    return texts, [message for message in messages if message.role != "system"]
+
+
 def _merge_system_messages(messages: list[ChatMessage]) -> list[ChatMessage]:
     """Move the system text to the start of the last user message, where Mistral's models expect it."""
-    merged = [message for message in messages if message.role != "system"]
+    texts, merged = _extract_system_texts(messages)
     index = max((index for index, message in enumerate(merged) if message.role == "user"), default=None)
     if index is None:
         raise InputError("messages", "the chat template needs a user message")
-    texts = [message.content for message in messages if message.role == "system" and message.content]
     merged[index] = msgspec.structs.replace(merged[index], content="\n\n".join([*texts, merged[index].content]))
     return merged
 
