@@ -105,6 +105,13 @@ def test_store_problem_of_another_entry_node_degrades_the_cluster(cluster, stati
     assert {cluster.get_view(index).health for index in (0, 2)} == {"degraded"}
 
 
+def test_lost_stores_that_make_unknown_ids_unavailable_are_a_notice(cluster):
+    start_cluster(cluster, 1)
+    cluster.entries[0].node.service.actor.stores.list_lost_stores = lambda: ("lost:7001", "lost:7002")
+    assert "at those addresses" in cluster.wait_for_problem("lost:7002").remedy
+    assert cluster.get_view(0).health == "healthy"
+
+
 def test_dead_store_that_another_entry_node_awaits_degrades_the_cluster(cluster):
     start_cluster(cluster, 1)
     cluster.entries[2].node.service.actor.stores.list_awaited_addresses = lambda: ["lost:7001"]

@@ -55,7 +55,7 @@ class ScriptedService:
         self.is_automatic = True
         self.error = None
         self.health_reason = None
-        self.actor = SimpleNamespace(stores=SimpleNamespace(list_awaited_addresses=list))
+        self.actor = SimpleNamespace(stores=SimpleNamespace(list_awaited_addresses=list, list_lost_addresses=list))
         self._finish_callbacks = []
 
     async def submit_request(self, record, *, is_idempotent, last_event_id=None, check_quota=None):

@@ -212,6 +212,12 @@ def _find_store_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
             f"Some requests get 503 and do not run until these entry nodes return: {format_list(addresses)}.",
             f"Restart them, or start empty entry nodes at those addresses. The wait ends after {timeout_s:g} s.",
         )
+    if addresses := sorted(snapshot.lost_addresses):
+        yield Problem(
+            "notice",  # The cluster is whole again once they are replaced at any address.
+            f"Unknown request ids get 503 and not 404, because these entry nodes are lost: {format_list(addresses)}.",
+            "Restart them, or start empty entry nodes at those addresses. The wait ends after 7 days.",
+        )
 
 
 def _find_mixed_versions(members: Sequence[MemberView]) -> Iterator[Problem]:

@@ -119,6 +119,7 @@ class ClusterReporter(Collector):
             awaited_addresses=set(self._list_awaited_addresses()).union(
                 *(report.awaited_addresses for report in reports.values())
             ),
+            lost_addresses=set(context.service.actor.stores.list_lost_addresses()),
         )
         problems = add_slow_nodes(list_problems(snapshot), self._membership.get_members())
         stage_states = Counter(member.state for member in members if member.role == STAGE_ROLE)

@@ -51,3 +51,4 @@ class ClusterSnapshot:
     health_reason: str | None
     store_problems: Mapping[NodeId, StoreProblem | None]  # By entry node.
     awaited_addresses: set[Address]  # Of dead entry nodes that a restarted one waits for.
+    lost_addresses: set[Address]  # Of dead entry nodes because of which unknown ids get 503.
