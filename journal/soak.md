@@ -91,3 +91,19 @@ were refused with 429. Each of the 133 stage processes was wired within 6.0 s of
 
 Tombstones, sockets and the request log level off. The step in stage RSS came with the peak of 15,797 KV blocks. Entry RSS
 still rose by 1.0 MiB in the second half hour. The heap in use is flat, and most of the rise is free space inside the heap.
+
+## A steady load without faults
+
+On 0.4.1, for 30 minutes: 3 entry nodes, 2 stages with `kv_budget_mib = 32` and the proxy, with `retention_s = 60` and a key with
+limits. 72,000 operations each had a new user: streams, background and unstored requests, resumes, disconnects, cancels,
+deletes, invalid bodies and unknown ids.
+
+| Minute | 1 | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|---|---|---|---|---|---|---|
+| Highest entry RSS, MiB | 81.8 | 86.7 | 91.2 | 96.9 | 97.1 | 97.2 | 97.2 |
+| Highest stage RSS, MiB | 95.8 | 97.2 | 97.3 | 97.3 | 97.3 | 97.3 | 97.3 |
+| Proxy RSS, MiB | 62.0 | 62.1 | 62.2 | 62.2 | 62.2 | 62.3 | 62.3 |
+
+In a second run, a census of an entry node's containers found three that grew, all bounded: the prefix index (50,000), the cache
+generations (4,096) and the recent failovers (4,096). The heap had one more step of 4 MiB after the index was full, probably
+the resize of its table, and then stayed level. The earlier runs had too few requests to fill the index.

@@ -39,6 +39,7 @@ class ScriptedEntries:
         self.storing_hosts = None  # If set, the other hosts answer 503, as they would beyond a partition.
         self.scripts = list(scripts)
         self.host_states = {}
+        self.health_response = {"status": 200}  # Arguments of `web.Response`, for hosts that are not "unhealthy".
         self.is_released = asyncio.Event()
 
     async def handle_request(self, request):
@@ -46,7 +47,8 @@ class ScriptedEntries:
             await self.is_released.wait()
         if request.path == "/health":
             self.probe_count += 1
-            return web.Response(status=503 if self.host_states.get(request.host) == "unhealthy" else 200)
+            is_unhealthy = self.host_states.get(request.host) == "unhealthy"
+            return web.Response(status=503) if is_unhealthy else web.Response(**self.health_response)
         self.requests.append(request)
         if self.storing_hosts is not None and request.host not in self.storing_hosts:
             return web.Response(status=503)

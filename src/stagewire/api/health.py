@@ -45,4 +45,7 @@ def build_health_body(
     if reason == "no_pipeline_ready":
         summaries = [summary for summary in describe_pipelines() if summary.reason][:MAX_LISTED_PIPELINES]
         sentences += [f"Pipeline {summary.pipeline}: {summary.reason}." for summary in summaries]
-    return {"status": "unavailable", "reason": reason, "detail": " ".join(sentences)}
+    body = {"status": "unavailable", "reason": reason, "detail": " ".join(sentences)}
+    if reason not in ("draining", "no_pipeline_ready") and any(summary.ready for summary in describe_pipelines()):
+        body["pipeline_status"] = "ready"  # This node can continue the requests that it holds.
+    return body

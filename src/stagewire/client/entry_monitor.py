@@ -10,6 +10,7 @@ A stream that is silent while others of its node flow is suspected alone, and on
 """
 
 import asyncio
+import contextlib
 import enum
 import math
 import statistics
@@ -20,6 +21,7 @@ from time import monotonic
 from urllib.parse import urlsplit
 
 import aiohttp
+import msgspec
 
 MONITOR_INTERVAL_S = 0.02  # Also the shortest silence that causes a probe.
 MAX_SILENCE_S = 0.5  # The longest time between two probes of a silent node with open requests.
@@ -36,6 +38,7 @@ MAX_SHARED_STALL_TIMEOUT_S = 20.0
 RECOVERY_PROBE_INTERVAL_S = 1.0
 IDLE_PROBE_INTERVAL_S = 5.0  # Keeps a connection open to each node, and its round trip measured.
 CONNECTION_ERRORS = (aiohttp.ClientError, OSError)
+GATEWAY_STATUSES = (502, 504)  # A load balancer has lost its entry node.
 
 _SAMPLE_COUNT = 32
 _LATE_FACTOR = 1.5
@@ -44,7 +47,23 @@ _LATE_FACTOR = 1.5
 class Health(enum.IntEnum):
     UNREACHABLE = 0
     UNHEALTHY = 1  # It answers, but cannot serve: it may be partitioned from the cluster.
-    HEALTHY = 2
+    RESUME_ONLY = 2  # It reports itself unhealthy, but reaches a pipeline.
+    HEALTHY = 3
+
+
+class _HealthBody(msgspec.Struct):
+    pipeline_status: str = ""
+
+
+def parse_health(status: int, body: bytes) -> Health:
+    if status == 200:
+        return Health.HEALTHY
+    if status in GATEWAY_STATUSES:
+        return Health.UNREACHABLE
+    with contextlib.suppress(msgspec.DecodeError, UnicodeError):
+        if msgspec.json.decode(body, type=_HealthBody).pipeline_status == "ready":
+            return Health.RESUME_ONLY
+    return Health.UNHEALTHY
 
 
 def compute_silence_timeout(intervals_s: Sequence[float]) -> float:
@@ -268,8 +287,8 @@ class EntryMonitor:
         timer = asyncio.create_task(expire_probe())
         try:
             async with asyncio.timeout(None) as timeout, self._session.get(f"{entry.url}/health") as response:
-                await response.read()
-            entry.health = Health.HEALTHY if response.status == 200 else Health.UNHEALTHY
+                body = await response.read()
+            entry.health = parse_health(response.status, body)
             entry.record_round_trip(monotonic() - started_at)
         except CONNECTION_ERRORS:
             entry.health = Health.UNREACHABLE
@@ -278,6 +297,6 @@ class EntryMonitor:
         finally:
             timer.cancel()
         entry.probed_at, entry.probe_started_at = monotonic(), math.inf
-        if entry.health == Health.UNHEALTHY:
+        if Health.UNREACHABLE < entry.health < Health.HEALTHY:
             for handle_suspicion in entry.list_silent_streams(entry.probed_at):
                 handle_suspicion()

@@ -103,7 +103,7 @@ class EntryPool:
             candidates = [entry for entry in remaining if entry.health == best_health]
             entry = preferred if preferred in candidates else candidates[self._rotation % len(candidates)]
             remaining.remove(entry)
-            if isinstance(last_error, StatusError) and entry.health == Health.UNHEALTHY:
+            if isinstance(last_error, StatusError) and Health.UNREACHABLE < entry.health < Health.HEALTHY:
                 entry.fallback_ends_at = time.monotonic() + FALLBACK_PERIOD_S
             try:
                 return await self._send_abortably(entry, send)

@@ -6,10 +6,9 @@ from typing import TypeVar
 
 import aiohttp
 
+from stagewire.client.entry_monitor import GATEWAY_STATUSES
 from stagewire.client.errors import StatusError, UnreachableError
 from stagewire.client.retry import RetrySchedule
-
-_GATEWAY_STATUSES = (502, 504)  # A load balancer has lost the entry node, which may have accepted the request.
 
 T = TypeVar("T")
 
@@ -18,6 +17,7 @@ class SubmissionRetry:
     def __init__(self, timeout_s: float) -> None:
         self.is_interrupted = False  # An attempt reached a node, and got no complete response.
         self.has_timed_out = False
+        self._has_live_node = False  # The node of the current attempt has answered a probe during it.
         self._retries = RetrySchedule(timeout_s)
 
     async def repeat_call(self, call: Callable[[], Awaitable[T]]) -> T:
@@ -35,9 +35,11 @@ class SubmissionRetry:
         self, request: aiohttp.ClientRequest, send_request: aiohttp.ClientHandlerType
     ) -> aiohttp.ClientResponse:
         """A middleware also sees the failure after which aiohttp repeats a DELETE by itself."""
+        self._has_live_node = False
         with self.detect_interruption():
             response = await send_request(request)
-        self.is_interrupted |= response.status in _GATEWAY_STATUSES
+        if response.status in GATEWAY_STATUSES:
+            self._record_interruption()
         return response
 
     @contextlib.contextmanager
@@ -47,9 +49,14 @@ class SubmissionRetry:
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError):
             raise
         except BaseException:  # The pool cancels an attempt on a node that it suspects.
-            self.is_interrupted = True
+            self._record_interruption()
             raise
 
     def record_liveness(self) -> None:
-        self._retries.record_success()
-        self.has_timed_out = False
+        self._has_live_node, self.has_timed_out = True, False
+
+    def _record_interruption(self) -> None:
+        """The loss of a node that was running the request restarts `timeout_s`. A slow refusal does not."""
+        self.is_interrupted = True
+        if self._has_live_node:
+            self._retries.record_success()
