@@ -44,6 +44,39 @@ def test_gossip_that_a_holder_is_alive_does_not_end_the_deferral():
         assert cluster.sum_statistic("requests_failed_total") == 0
 
 
+def test_queued_driver_corrects_the_timer_of_a_node_with_more_tokens():
+    with EntryCluster(stall_timeout_s=10).start(entry_count=2) as cluster:
+        entry, isolated = cluster.entries
+        queue_requests(cluster, map(str, range(12)), lambda: entry)
+        for driver in entry.node.service.actor.driver_table.drivers.values():
+            driver.release_request = lambda: None  # It has the higher rank.
+        entry.process.pause()
+        cluster.world.run_for(6)
+        entry.process.resume()
+        cluster.world.run_for(5)
+        cluster.isolate_machines(isolated)
+        cluster.world.run_for(15)
+        cluster.network.heal()
+        cluster.world.run_for(12)
+        assert not cluster.world.get_events("request_finished", status="failed")
+
+
+def test_read_that_no_other_store_answered_decides_no_refusal():
+    with EntryCluster(stall_timeout_s=10).start(entry_count=2) as cluster:
+        entry, isolated = cluster.entries
+        stage_hosts = queue_requests(cluster, map(str, range(12)), lambda: entry)
+        cluster.network.cut_links([isolated.host], [entry.host])
+        rule = cluster.network.cut_links([isolated.host], stage_hosts)
+        cluster.world.run_for(30)
+        cluster.network.remove_rule(rule)
+        cluster.world.call_later(3, cluster.network.heal)
+        for index in range(100):
+            isolated.process.spawn(poll_request(isolated, str(index % 12)))
+            cluster.world.run_for(0.05)
+        cluster.world.run_for(5)
+        assert not cluster.world.get_events("request_finished", status="failed")
+
+
 @pytest.mark.parametrize("is_polled", [False, True])
 @pytest.mark.parametrize("seed", [2, 4, 30, 32])
 def test_queued_requests_survive_links_that_return_in_any_order(seed, is_polled):

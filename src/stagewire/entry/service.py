@@ -196,7 +196,7 @@ class EntryService:
         timeout_s = self._dispatcher.stall_timeout_s
         is_due = result.driver is not None and result.checkpoint.stalled_s > timeout_s + 2 * STALL_MARGIN_S
         store_ids = {*self._stores.roster.active_stores, *(result.driver.holders if result.driver else ())}
-        if not is_due or len(self._context.find_cut_off_stores() & store_ids) >= QUORUM_SIZE:
+        if not is_due or result.may_miss_driver or len(self._context.find_cut_off_stores() & store_ids) >= QUORUM_SIZE:
             return None
         message = f"no pipeline advanced the request for {timeout_s:g} s"
         return Outcome("failed", None, STAGE_UNAVAILABLE, message, self._context.clock.get_unix_time())

@@ -52,6 +52,11 @@ class LookupResult:
     awaits_holder: bool  # `copy` omits a dormant outcome that the holders have neither confirmed nor denied.
     has_advancing_driver: bool  # A driver reaches a pipeline, although possibly only another holder reaches it.
 
+    @property
+    def may_miss_driver(self) -> bool:
+        """No refusal may rest on such a result, although links may return in time for two stores to record one."""
+        return self.may_be_stale or len(self.answering_stores) < QUORUM_SIZE
+
 
 def is_conclusive(roster: StoreSet, replies: Collection[LookupReply], max_silent_count: int = QUORUM_SIZE - 1) -> bool:
     """All stores but `max_silent_count` must answer, and each of them must have synced with the silent ones."""
@@ -250,20 +255,23 @@ class Lookup:
         return copy_count == 1 and bool(other_holders) and other_holders.issubset(reply.unsynced_stores)
 
     def _choose_checkpoint(self, replies: list[LookupReply], token_count: int) -> Checkpoint:
-        """Return the first checkpoint, with a stall timer only if it started after the last token and delivery."""
+        """Return the first checkpoint, with a stall timer that started after the last token and delivery.
+
+        The timer of a driver that reaches a pipeline applies if it is shorter, even if that driver lacks tokens.
+        """
         checkpoints = [reply.checkpoint for reply in replies if reply.checkpoint] or [Checkpoint()]
         first = replace(checkpoints[0], delivered_count=max(each.delivered_count for each in checkpoints))
+        current, advancing = [], []
         for reply in replies:
-            if (
-                (checkpoint := reply.checkpoint)
-                and reply.copy
-                and (len(reply.copy.token_ids), checkpoint.delivered_count) == (token_count, first.delivered_count)
-            ):
-                checkpoint = advance_checkpoint(
-                    checkpoint, self._context.clock.now() - self._reply_times[reply.store_id]
-                )
-                return replace(first, stalled_s=checkpoint.stalled_s, is_stalled=checkpoint.is_stalled)
-        return replace(first, stalled_s=0.0, is_stalled=False)
+            if reply.checkpoint and reply.copy:
+                age_s = self._context.clock.now() - self._reply_times[reply.store_id]
+                checkpoint = advance_checkpoint(reply.checkpoint, age_s)
+                if (len(reply.copy.token_ids), checkpoint.delivered_count) == (token_count, first.delivered_count):
+                    current.append(checkpoint)
+                if self._shows_advancing_driver(reply) and not checkpoint.is_stalled:
+                    advancing.append(checkpoint)
+        timer = min([next(iter(current), Checkpoint()), *advancing], key=lambda each: each.stalled_s)
+        return replace(first, stalled_s=timer.stalled_s, is_stalled=timer.is_stalled)
 
     def _shows_advancing_driver(self, reply: LookupReply) -> bool:
         """A holder's report of a driver counts only if that driver has not answered."""

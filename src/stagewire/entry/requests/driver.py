@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -293,7 +293,8 @@ class Driver:
         token_lag = progress.start_index + len(progress.token_ids) - token_count
         other, checkpoint = progress.driver, progress.checkpoint
         is_current = token_lag >= 0 and checkpoint.delivered_count >= self._delivered_count
-        if is_current and not (other and other.is_stalled) and checkpoint.stalled_s < self._stall_timer.stalled_s:
+        is_advancing = (is_current or not checkpoint.is_stalled) and not (other and other.is_stalled)
+        if is_advancing and checkpoint.stalled_s < self._stall_timer.stalled_s:
             self._stall_timer.restore(checkpoint)  # The request advances there.
         if other:
             self._delivered_count = max(self._delivered_count, checkpoint.delivered_count)
@@ -302,7 +303,7 @@ class Driver:
                 self._remote_client_until = self._context.clock.now() + 2 * SUBSCRIBE_TIMEOUT_S
             status, local_id = self.get_status(), self._context.environment.node_id
             is_outranked = (not status.is_stalled, False, local_id) < (not other.is_stalled, other.has_client, node_id)
-            has_newer_timer = token_lag <= 0 and not status.is_stalled and self._stall_timer.is_exceeded_by(checkpoint)
+            has_newer_timer = not status.is_stalled and self._stall_timer.is_exceeded_by(checkpoint)
             if is_outranked and not (status.has_client or has_newer_timer) and token_lag >= -MAX_TOKEN_LAG:
                 self.release_request()
                 return True
@@ -364,8 +365,9 @@ class Driver:
             if checkpoint is None:
                 latest = self.final_copy or self.build_copy()
                 agreement = Agreement(self._context, self._table.replicator, latest, asks_all=refusal is not None)
-                with suppress(UnavailableError):
-                    copy = await agreement.decide_outcome(self._choose_outcome, self.first_holders)
+                copy = await agreement.decide_outcome(self._choose_outcome, self.first_holders)
+        except UnavailableError:
+            pass  # The request stays undecided, and is taken over again.
         finally:
             if refusal is not None:
                 refusal.cancel()
@@ -384,6 +386,8 @@ class Driver:
     async def _find_advancing_driver(self) -> Checkpoint | None:
         """Return the checkpoint of another driver that reaches a pipeline, and whose stall timer has not expired."""
         result = await self._table.look_up_request(self.request_id)
+        if result.may_miss_driver:
+            raise UnavailableError("insufficient_entry_nodes", "too few stores answered to rule out another driver")
         has_time_left = result.checkpoint.stalled_s < self._table.dispatcher.stall_timeout_s
         return result.checkpoint if result.has_advancing_driver and has_time_left else None
 

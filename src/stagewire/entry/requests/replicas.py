@@ -143,9 +143,9 @@ class ReplicaTable:
         ):
             return None
         token_ids, logprobs = replica.token_ids[index:], compact_logprobs(replica.logprobs[index:])
-        return Progress(
-            replica.request_id, index, token_ids, replica.get_checkpoint(), None, logprobs, replica.content_hash
-        )
+        age_s = self._context.clock.now() - replica.progress_at  # That driver may have died since.
+        checkpoint = replace(replica.checkpoint, stalled_s=replica.checkpoint.stalled_s + age_s)
+        return Progress(replica.request_id, index, token_ids, checkpoint, None, logprobs, replica.content_hash)
 
     def handle_progress(self, node_id: NodeId, progress: Progress) -> bool:
         """Append a driver's tokens. Return False if earlier tokens are missing."""
