@@ -105,6 +105,15 @@ def count_descriptors(cluster, *, skip_sockets=False):
     return count
 
 
+def measure_cpu_time_s(cluster):
+    total_s = 0.0
+    for node in cluster.nodes:
+        with contextlib.suppress(psutil.Error):  # The node has exited.
+            times = psutil.Process(node.process.pid).cpu_times()
+            total_s += times.user + times.system
+    return total_s
+
+
 def send_wave(cluster, options):
     """Save the history, and return the figures that are sampled during the load."""
     spec = WorkloadSpec(
@@ -119,6 +128,7 @@ def send_wave(cluster, options):
     file_count = count_descriptors(cluster, skip_sockets=True)  # Only sockets are opened under load.
     worker_count, started_at = math.ceil(len(bodies) / STREAMS_PER_WORKER), time.time() + IDLE_S
     peak_count, min_available_bytes = 0, math.inf
+    cpu_time_s, measured_at = measure_cpu_time_s(cluster), time.monotonic()
     with ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn")) as executor:
         futures = [
             executor.submit(run_clients, cluster.entry_urls, bodies[index::worker_count], started_at, options)
@@ -127,12 +137,14 @@ def send_wave(cluster, options):
         while wait(futures, SAMPLE_INTERVAL_S).not_done:
             peak_count = max(peak_count, count_descriptors(cluster))
             min_available_bytes = min(min_available_bytes, psutil.virtual_memory().available)
+    used_core_count = (measure_cpu_time_s(cluster) - cpu_time_s) / (time.monotonic() - measured_at)
     streams = [stream for future in futures for stream in future.result()]
     start = RunStart(started_at, spec, cluster.config, is_fault_list_complete=True)
     with contextlib.closing(HistoryWriter(cluster.root_directory / HISTORY_FILE_NAME)) as writer:
         for record in (start, *streams, RunEnd(max(stream.ended_at for stream in streams), len(streams))):
             writer.write_record(record)
     return {
+        "node_cpu_share": round(used_core_count / get_core_count(), 2),
         "peak_socket_count": peak_count - file_count,
         "min_available_gib": round(min_available_bytes / 2**30, 1),
         "unexpected_exits": cluster.find_unexpected_exits(),

@@ -12,6 +12,10 @@ node's record shows its stalls only seconds after they begin, so the guards that
 then opens connections between new pairs of stages, and a connection to a live peer is never closed, so the socket count
 only grows.
 
+A run with 40,121 sockets had 573 moves with the reason `rebalance`. A move may choose any pipeline, not only one of the
+five standby candidates, and a new pair of pipelines costs at least 16 sockets. The [bursts of gossip about stalls](one-core-slowdown.md)
+open only short-lived connections, but may cause such moves.
+
 **Fix.** None: the bug is open. Closing idle connections would bound the sockets, but a close is reported as a loss of
 messages, which ends an epoch. No run was made to confirm these causes.
 
