@@ -12,7 +12,8 @@ node's record shows its stalls only seconds after they begin, so the guards that
 then opens connections between new pairs of stages, and a connection to a live peer is never closed, so the socket count
 only grows.
 
-A run with 40,121 sockets had 573 moves with the reason `rebalance`. A move may choose any pipeline, not only one of the
+A run with 40,121 sockets had 573 moves with the reason `rebalance`, and two with 21,618 and 25,212 had none.
+A move may choose any pipeline, not only one of the
 five standby candidates, and a new pair of pipelines costs at least 16 sockets. The [bursts of gossip about stalls](one-core-slowdown.md)
 open only short-lived connections, but may cause such moves.
 
