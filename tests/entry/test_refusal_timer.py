@@ -147,3 +147,18 @@ def test_stage_that_returns_from_a_partition_before_the_driver_causes_no_refusal
         cluster.network.heal()
         cluster.world.run_for(15)
         assert [event["status"] for event in cluster.world.get_events("request_finished")] == ["completed"]
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("delay_s", [0, 0.5, 1])
+def test_silent_loss_on_a_long_ring_is_refused_on_time(delay_s):
+    with EntryCluster(stall_timeout_s=10).start() as cluster:
+        stage_hosts = [stage.host for stage in cluster.stages]
+        cluster.network.add_conditions(LinkConditions(delay_s=0.4), stage_hosts, stage_hosts)
+        cluster.world.run_for(15)
+        client = cluster.submit_request(sampling=LONG_OUTPUT)
+        cluster.wait_until(lambda: len(client.stream.texts) > 8)
+        cluster.world.run_for(delay_s)
+        cluster.find_holder(0, 1).process.pause()
+        cluster.wait_until(lambda: client.is_finished)
+        assert_refused_on_time(cluster, client)

@@ -51,3 +51,21 @@ def test_small_pipeline_limits_admission_until_it_counts_as_retired(status_times
     for now in status_times:
         table.record_status(PipelineStatus(1, 1, interval_s=1.0, cost=large), now)
     assert table.has_blocks(80, 1) == is_admitted
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("interval_s", [0, 0.5])
+def test_long_prompts_on_several_entry_nodes_start_in_time_after_an_outage(interval_s):
+    config = replace(SMALL_CONFIG, compute=ComputeConfig(delay_ms=20, prefill_delay_ms=20))
+    with SimulatedCluster(config=config).start(entry_count=5) as cluster:
+        cluster.world.run_for(2)
+        cluster.find_holder(0, 1).process.kill()
+        cluster.world.run_for(1)
+        for index, entry in enumerate(cluster.entries):
+            cluster.submit_request([index] * 550, SamplingParams(4, ignore_eos=True), entry=entry)
+            cluster.world.run_for(interval_s)
+        cluster.world.run_for(1)
+        accepted = [client for client in cluster.clients if client.is_accepted]
+        cluster.start_stage(1, 0)
+        cluster.world.run_for(30)
+        assert accepted and all(client.stream.texts for client in accepted)

@@ -101,15 +101,19 @@ class AdmissionController:
         (best, headroom_s), (second, _), *_ = feasible
         return best, min(headroom_s, max(0.0, second.cost_s - best.cost_s) + best.view.token_time_s)
 
-    def check_paused_request(self, record: RequestRecord, paused_s: float, token_s: float, paused_count: int) -> None:
+    def check_paused_request(
+        self, record: RequestRecord, paused_s: float, token_s: float, paused_count: int, waiting_count: int
+    ) -> None:
         """With no pipeline ready: `paused_s` is what one pipeline will need for the waiting requests and this one.
 
-        `token_s` is their token time afterwards.
+        `token_s` is their token time afterwards. This node has `paused_count` of them, and all have `waiting_count`
+        positions.
         """
         self._check_memory(record)
         limit = self._config.max_streams_per_pipeline or MAX_RUNNING_ATTEMPTS
-        if paused_count and (paused_s > MAX_TOKEN_WAIT_S or token_s > MAX_PAUSED_TOKEN_TIME_S or paused_count >= limit):
-            reason = f"no pipeline is ready, and {paused_count} waiting requests will need {paused_s + token_s:.0f} s"
+        is_late = paused_s > MAX_TOKEN_WAIT_S or token_s > MAX_PAUSED_TOKEN_TIME_S
+        if waiting_count and (is_late or paused_count >= limit):
+            reason = f"no pipeline is ready, and the waiting requests will need {paused_s + token_s:.0f} s"
             raise create_refusal(reason, MAX_QUEUE_TIME_S)
 
     def compute_headroom(self, stream: Stream, candidate: Candidate) -> float:

@@ -24,6 +24,7 @@ from stagewire.entry.routing.reservation import reserve_pipeline
 from stagewire.entry.routing.router import Router
 from stagewire.entry.routing.stream import Stream, StreamListener
 from stagewire.entry.routing.token_recovery import list_found_tokens, query_missing_tokens
+from stagewire.entry.routing.waiting_prompts import CountWaitingPrompts, WaitingPromptCount, WaitingPrompts
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.model.interface import ModelBackend
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
@@ -60,7 +61,15 @@ _ATTEMPT_REASONS = {
 
 
 class Dispatcher(Actor):
-    message_types = (Tokens, TokensFound, PipelineStatus, WiringAnnouncement, PrefixReused, AttemptEnded)
+    message_types = (
+        Tokens,
+        TokensFound,
+        PipelineStatus,
+        WiringAnnouncement,
+        PrefixReused,
+        AttemptEnded,
+        CountWaitingPrompts,
+    )
 
     def __init__(self, system: ActorSystem, registry: Registry, backend: ModelBackend, config: Config) -> None:
         super().__init__(system, DISPATCHER_ACTOR_ID)
@@ -80,6 +89,7 @@ class Dispatcher(Actor):
         self._locations = LocationIndex(registry, self._stage_count)
         self._reserved_streams: dict[str, Stream] = {}  # By request id, until `start_stream`.
         self._outage_costs = defaultdict[str, OutageCostTable](lambda: OutageCostTable(backend, config.compute))
+        self._waiting_prompts = WaitingPrompts(self, self.streams)
         self._failover = FailoverPolicy(self.router, self._table, self._clock)
         self._migration = MigrationPolicy(self.router, self._table, self._failover)
         self._unchecked_s = 0.0
@@ -97,7 +107,8 @@ class Dispatcher(Actor):
                 await reserve_pipeline(stream, self.router, self._admission, self._table, self._clock)
             was_admitted = stream.is_isolated or stream.history.is_suspended  # And its attempt has already failed.
             if stream.attempt is None and not was_admitted:
-                self._check_outage(record, stream.block_count, entry_count)
+                remote_count = await self._waiting_prompts.count_remote_positions(stream)
+                self._check_outage(record, stream.block_count, entry_count, remote_count)
             self._reserved_streams[record.request_id] = stream
         finally:
             self._clock.call_soon(self._finish_reservation, stream)
@@ -174,6 +185,9 @@ class Dispatcher(Actor):
             case AttemptEnded():
                 self._handle_attempt_end(message)
 
+    async def handle_call(self, sender: ActorAddress, message: CountWaitingPrompts) -> WaitingPromptCount:
+        return self._waiting_prompts.count_local_positions(message)
+
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         if view := self.router.views.get(address):
             view.link.record_loss()
@@ -192,15 +206,20 @@ class Dispatcher(Actor):
         tokens, stream.early_tokens = stream.early_tokens, []
         self._handle_tokens(tokens)
 
-    def _check_outage(self, record: RequestRecord, block_count: int, entry_count: int) -> None:
-        """The pipeline that returns may be the slowest, and may have lost every block."""
+    def _check_outage(self, record: RequestRecord, block_count: int, entry_count: int, remote_count: int) -> None:
+        """The pipeline that returns may be the slowest, and may have lost every block.
+
+        The other entry nodes have at least `remote_count` waiting positions, and are assumed to be as busy as this one.
+        """
         streams = (stream for stream in self.streams if stream.record.fingerprint == record.fingerprint)
         paused = [stream for stream in streams if stream.detached_since is None]
         costs = self._outage_costs[record.fingerprint]
-        position_count = entry_count * sum(stream.position_count for stream in paused) + len(record.prompt_ids)
+        local_count = sum(stream.position_count for stream in paused)
+        waiting_count = max(entry_count * local_count, local_count + remote_count)
+        position_count = waiting_count + len(record.prompt_ids)
         cost, stream_count = costs.get_worst_cost(), entry_count * len(paused) + 1
         paused_s, token_s = position_count * cost.position_s, stream_count * cost.token_s
-        self._admission.check_paused_request(record, paused_s, token_s, len(paused))
+        self._admission.check_paused_request(record, paused_s, token_s, len(paused), waiting_count)
         if not costs.has_blocks(costs.estimate_used_blocks(paused, entry_count), block_count):
             raise create_refusal(
                 f"no pipeline is ready, and the waiting requests leave no {block_count} free KV blocks"
