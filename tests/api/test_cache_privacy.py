@@ -125,3 +125,43 @@ def test_partition_and_new_entry_node_keep_the_namespace(cluster):
     cluster.start_entry()
     cluster.world.run_for(10)
     assert cluster.get_namespace("a" * 32) == expected
+
+
+@pytest.mark.extended
+def test_deleted_namespace_does_not_recur_from_a_node_that_was_paused_while_the_others_left(cluster):
+    deleted, (*others, paused) = cluster.get_namespace("a" * 32), cluster.entries
+    paused.process.pause()
+    cluster.world.run_for(12)
+    cluster.delete_request(deleted)
+    for entry in others:
+        entry.process.spawn(entry.node.stop())
+    cluster.world.run_for(1)
+    cluster.restart_entries(others)
+    paused.process.resume()
+    cluster.world.run_for(12)
+    assert cluster.get_namespace("a" * 32) != deleted
+
+
+@pytest.mark.extended
+def test_replacement_of_a_drained_entry_node_keeps_the_namespace(cluster):
+    expected = cluster.get_namespace("a" * 32)
+    cluster.entries[0].drain()
+    cluster.wait_until(lambda: len(cluster.entries) == 2)
+    cluster.start_entry()
+    cluster.world.run_for(10)
+    assert cluster.get_namespace("a" * 32) == expected
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize(
+    "partition_s",
+    [5, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="a briefly cut-off node keeps a deleted prefix"))],
+)
+def test_deleted_namespace_is_not_assigned_directly_after_a_partition(cluster, partition_s):
+    deleted, (*others, isolated) = cluster.get_namespace("a" * 32), cluster.entries
+    cluster.world.network.partition([isolated.host], [entry.host for entry in others])
+    cluster.delete_request(deleted)  # It waits 1 s for the isolated node.
+    cluster.world.run_for(partition_s - 1)
+    cluster.world.network.heal()
+    record = cluster.generations[isolated.node].assign_namespace(replace(RECORD, cache_namespace="a" * 32))
+    assert record.cache_namespace != deleted

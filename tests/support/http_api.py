@@ -135,7 +135,12 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
         dispatcher=SimpleNamespace(
             describe_pipelines=list, recent_failovers=[], stream_shares=SimpleNamespace(count_local_streams=list)
         ),
-        membership=SimpleNamespace(environment=environment, get_members=list, subscribe=lambda callback: None),
+        membership=SimpleNamespace(
+            environment=environment,
+            local_record=SimpleNamespace(node_id=environment.node_id, status=None),
+            get_members=list,
+            subscribe=lambda callback: None,
+        ),
         models=models,
         rank_models=lambda position_count: service.ranked_models,
         wait_for_stage_nodes=lambda: asyncio.sleep(0),

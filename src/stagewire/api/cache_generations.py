@@ -32,6 +32,8 @@ class GenerationReport(msgspec.Struct, array_like=True):
     min_generation: int = 0
     origin: Origin | None = None  # None in a report that has only a part of the state.
     sender_id: NodeId = ""
+    entry_ids: list[NodeId] = []  # The live entry nodes, so the report was built after the start of each.
+    is_final: bool = False  # The sender has left the cluster.
 
 
 class CacheGenerations:
@@ -45,7 +47,8 @@ class CacheGenerations:
         self._membership = membership
         self._origin = self._create_origin(0)
         self._peer_addresses: dict[NodeId, Address] = {}  # Of the nodes that have reported.
-        self._awaited_ids: set[NodeId] = set()  # Those that have not reported since another node started.
+        self._awaited_ids: set[NodeId] = set()  # Those that have not reported since `_started_id` started.
+        self._started_id: NodeId = ""
         self._generations: dict[str, int] = {}
         self._min_generation = 0
         self._topic = exchange.register_topic("cache_generations", GenerationReport, self._build_report)
@@ -57,6 +60,8 @@ class CacheGenerations:
         """Return `record`, whose `cache_namespace` is its scope, with the current namespace of that scope."""
         if (scope := record.cache_namespace) == record.request_id:  # No other request has this scope.
             return record
+        if self._peer_addresses and not self._topic.get_peer_reports():  # This node may have missed a DELETE.
+            return replace(record, cache_namespace=record.request_id)
         generation = self._generations.get(scope[:_SCOPE_KEY_CHARACTERS], self._min_generation)
         return replace(record, cache_namespace=f"{scope}.{self._origin.node_id}{self._origin.rank}.{generation}")
 
@@ -74,8 +79,14 @@ class CacheGenerations:
 
     def _build_report(self) -> GenerationReport:
         self._remove_peers(self._awaited_ids - self._topic.get_peer_reports().keys())
-        node_id = self._membership.environment.node_id
-        return GenerationReport(self._generations, self._min_generation, self._origin, node_id)
+        local = self._membership.local_record
+        entry_ids = [
+            item.node_id for item in self._membership.get_members() if item.role == ENTRY_ROLE and item.is_live
+        ]
+        is_final = local.status == MemberStatus.LEFT
+        return GenerationReport(
+            self._generations, self._min_generation, self._origin, local.node_id, entry_ids, is_final
+        )
 
     def _remove_peers(self, node_ids: set[NodeId]) -> None:
         if node_ids & self._awaited_ids:
@@ -92,8 +103,11 @@ class CacheGenerations:
         if len(self._generations) > MAX_SCOPE_COUNT:
             self._raise_min_generation(max(self._generations.values()))
         if report.origin is not None:
-            self._awaited_ids.discard(report.sender_id)
-            if (sender := self._membership.get_member(report.sender_id)) and sender.is_live:
+            if report.is_final or self._started_id in report.entry_ids:  # After a pause, old reports arrive too.
+                self._awaited_ids.discard(report.sender_id)
+            if report.is_final:
+                self._remove_peers({report.sender_id})
+            elif (sender := self._membership.get_member(report.sender_id)) and sender.is_live:
                 self._peer_addresses[sender.node_id] = sender.address
             self._origin = min(self._origin, report.origin)
             if report.origin != self._origin:  # The sender has just started.
@@ -107,11 +121,10 @@ class CacheGenerations:
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
         if new is None or new.role != ENTRY_ROLE:
             return
-        if new.status == MemberStatus.LEFT and new.node_id in self._topic.get_peer_reports():
-            self._awaited_ids.discard(new.node_id)
-            self._remove_peers({new.node_id})
+        if new.status == MemberStatus.LEFT and new.node_id == self._membership.environment.node_id:
+            self._topic.send_report()
         elif new.is_live and not (old and old.is_live):
             if new.node_id not in self._peer_addresses:
                 self._remove_peers({peer for peer, address in self._peer_addresses.items() if address == new.address})
-                self._awaited_ids = set(self._peer_addresses)
+                self._awaited_ids, self._started_id = set(self._peer_addresses), new.node_id
             self._topic.send_report()
