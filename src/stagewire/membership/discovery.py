@@ -17,6 +17,7 @@ MAX_SEED_PING_COUNT = 8
 MAX_LEARNED_SEED_COUNT = 32
 CONFIRMATION_PING_COUNT = 4
 CONFIRMATION_INTERVAL_S = 0.3
+RESTARTED_SEED_TIMEOUT_S = 0.05  # Plus one round trip.
 SHARED_NAME_TIMEOUT_S = 0.5  # After this node's own ack to a seed name, the other nodes of that name answer within it.
 
 
@@ -42,6 +43,7 @@ class Discovery:
         self._seed_role = seed_role
         self._learned_seeds: dict[Address, NodeId] = {}  # The last member with `seed_role` at each. Oldest first.
         self._seed_alive_times = dict.fromkeys(self._seeds, environment.clock.now())
+        self._exited_seeds: set[Address] = set()
         self._dead_peers: dict[NodeId, Address] = {}  # Oldest first. Entries outlive the tombstones.
         table.subscribe(self._handle_change)
 
@@ -62,10 +64,15 @@ class Discovery:
             for address, time in self._seed_alive_times.items()
             if time >= oldest_time or self._is_seed_alive(address)
         }
+        # A seed that has left admits no node unless it has restarted, so it gets one ping to show that.
+        silent_seeds = {
+            address for address in pending if address in self._exited_seeds and not self._is_seed_alive(address)
+        }
         confirmed = asyncio.Event()
 
         def handle_ack(address: Address, sender_id: NodeId, sender_address: Address, ack: Ack) -> None:
             self._record_seed_ack(address, sender_id)
+            silent_seeds.discard(address)
             if sender_id == self._environment.node_id:
                 if self._is_own_alias(address):
                     pending.pop(address, None)
@@ -76,14 +83,23 @@ class Discovery:
             if not pending:
                 confirmed.set()
 
+        async def wait_for_acks(timeout_s: float) -> None:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(timeout_s):
+                    await confirmed.wait()
+
         for _ in range(CONFIRMATION_PING_COUNT):
             if not pending:
                 break
             for address in list(pending):
                 self._channel.ping_seed(address, partial(handle_ack, address))
-            with suppress(TimeoutError):
-                async with asyncio.timeout(CONFIRMATION_INTERVAL_S):
-                    await confirmed.wait()
+            if silent_seeds:
+                node_ids = (self._seed_ids.get(address, "") for address in silent_seeds)
+                await wait_for_acks(RESTARTED_SEED_TIMEOUT_S + max(map(self._channel.get_round_trip_bound_s, node_ids)))
+                while silent_seeds:
+                    del pending[silent_seeds.pop()]
+            if pending:
+                await wait_for_acks(CONFIRMATION_INTERVAL_S)
         return not pending
 
     def ping_dead_peer(self) -> None:
@@ -111,6 +127,8 @@ class Discovery:
             self._seed_ids.setdefault(address, sender_id)
         else:
             self._seed_ids[address] = sender_id
+            if sender_id not in self._table.records:
+                self._exited_seeds.discard(address)
 
     def _is_own_alias(self, address: Address) -> bool:
         age_s = self._environment.clock.now() - self._own_ack_times[address]
@@ -145,8 +163,11 @@ class Discovery:
                 del seeds[min(seeds, key=lambda address: seeds[address] in self._table.live_ids)]
         for address in self._seeds:
             if address == new.address or self._seed_ids.get(address) == new.node_id:
-                has_exited = new.status is MemberStatus.LEFT  # It admits no node, so `confirm_view` ignores it.
-                self._seed_alive_times[address] = float("-inf") if has_exited else self._environment.clock.now()
+                self._seed_alive_times[address] = self._environment.clock.now()
+                if new.status is MemberStatus.LEFT:
+                    self._exited_seeds.add(address)
+                else:
+                    self._exited_seeds.discard(address)
         if new.status is MemberStatus.DEAD:
             self._dead_peers[new.node_id] = new.address
             if len(self._dead_peers) > MAX_DEAD_PEER_COUNT:
