@@ -132,6 +132,7 @@ def test_system_messages_are_joined_for_a_template_that_keeps_only_one(tmp_path,
         assert model.decode_prompt(messages=messages) == "Help\n\nBe brief|Hello;"
     prompt = model.decode_prompt(messages=[*MESSAGES, second], tools=TOOLS)
     assert "get_weather" in prompt and "Be brief" in prompt
+    assert "reviewer" in model.decode_prompt(messages=[*MESSAGES, second | {"name": "reviewer"}])
 
 
 def test_template_that_keeps_the_system_message_receives_the_messages_unchanged(tmp_path):

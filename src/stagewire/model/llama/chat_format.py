@@ -139,7 +139,7 @@ class ChatFormat:
 
 def _extract_system_texts(messages: list[ChatMessage]) -> tuple[list[str], list[ChatMessage]]:
     """Also return the other messages."""
-    texts = [message.content for message in messages if message.role == "system" and message.content]
+    texts = [message.flatten()["content"] for message in messages if message.role == "system" and message.content]
     return texts, [message for message in messages if message.role != "system"]
 
 
