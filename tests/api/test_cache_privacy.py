@@ -128,7 +128,8 @@ def test_partition_and_new_entry_node_keep_the_namespace(cluster):
 
 
 @pytest.mark.extended
-def test_deleted_namespace_does_not_recur_from_a_node_that_was_paused_while_the_others_left(cluster):
+@pytest.mark.parametrize("restart_delay_s", [0, 1, 5])
+def test_deleted_namespace_does_not_recur_from_a_node_that_was_paused_while_the_others_left(cluster, restart_delay_s):
     deleted, (*others, paused) = cluster.get_namespace("a" * 32), cluster.entries
     paused.process.pause()
     cluster.world.run_for(12)
@@ -136,8 +137,9 @@ def test_deleted_namespace_does_not_recur_from_a_node_that_was_paused_while_the_
     for entry in others:
         entry.process.spawn(entry.node.stop())
     cluster.world.run_for(1)
-    cluster.restart_entries(others)
     paused.process.resume()
+    cluster.world.run_for(restart_delay_s)
+    cluster.restart_entries(others)
     cluster.world.run_for(12)
     assert cluster.get_namespace("a" * 32) != deleted
 
