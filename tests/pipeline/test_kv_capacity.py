@@ -47,6 +47,20 @@ def test_large_copies_do_not_share_the_only_remote_standby(lost_pipeline):
         verify_late_stage_loss(cluster, start_streams(cluster, 4, 16, 1024), 1000, lost_pipeline)
 
 
+@pytest.mark.parametrize("seed", range(6))
+def test_lone_large_stream_survives_the_loss_of_its_site(seed):
+    with SimulatedCluster(seed, SLOW_REPLAY_CONFIG).start(3) as cluster:
+        for stage_index in range(cluster.config.model.stage_count):
+            cluster.start_stage(stage_index, 3, site="remote")
+        cluster.wait_until(lambda: cluster.is_ready(4))
+        (client,) = start_streams(cluster, 1, 16, 1024)
+        cluster.wait_until(lambda: len(client.stream.texts) >= 1000)
+        site = cluster.find_holder(cluster.world.get_events("attempt_started")[-1]["pipeline"], 0).site
+        for stage in [stage for stage in cluster.stages if stage.site == site]:
+            stage.process.kill()
+        cluster.verify_completion(MAX_STALL_S)
+
+
 def test_requests_without_a_client_leave_room_for_copies():
     with SimulatedCluster(config=SLOW_REPLAY_CONFIG).start() as cluster:
         cluster.submit_request([1], SamplingParams(max_tokens=1040, ignore_eos=True))

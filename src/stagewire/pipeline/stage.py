@@ -7,7 +7,7 @@ from typing import Any
 from stagewire.actor import Actor, ActorAddress, ActorSystem, Message
 from stagewire.config import Config
 from stagewire.membership.records import MemberRecord
-from stagewire.model.interface import ModelBackend
+from stagewire.model.interface import BLOCK_POSITIONS, ModelBackend
 from stagewire.pipeline import messages, stage_messages
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.execution.health import StageHealth
@@ -29,6 +29,7 @@ from stagewire.transport.interface import NodeId
 
 DRAIN_TIMEOUT_S = 20.0
 DRAIN_POLL_INTERVAL_S = 0.02
+SUCCESSOR_TIMEOUT_S = 2.0  # For a loaded spare to claim a released name.
 
 Handlers = dict[type[Message], Callable[[ActorAddress, Any], None]]
 
@@ -105,10 +106,22 @@ class StageActor(Actor):
     def cancel_release(self) -> None:
         self.participant.is_draining = False
 
-    async def drain(self) -> None:
-        """Release the streams, then leave the pipeline and release the lease."""
+    async def drain(self, release_name: Callable[[], None] = lambda: None) -> None:
+        """Release the streams, then leave the pipeline and release the lease and the name.
+
+        If another node claims the name, answer fetches until the KV blocks that need a long replay have other copies.
+        """
         await self.release_streams()
+        name, link_s = self.participant.name, self._ring_links.get_activation_time()
         self._retire()
+        release_name()
+        clock = self._context.environment.clock
+        released_at = clock.now()
+        while name and self._estimate_replay(released_at - DRAIN_TIMEOUT_S, link_s) > messages.MAX_QUEUE_TIME_S:
+            has_successor = self._context.registry.resolve_name(str(name)) not in (None, self.address)
+            if clock.now() - released_at > (DRAIN_TIMEOUT_S if has_successor else SUCCESSOR_TIMEOUT_S):
+                return
+            await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
     def subscribe_failure(self, callback: Callable[[], None]) -> None:
         """Call `callback` after each change of `failure`."""
@@ -172,6 +185,12 @@ class StageActor(Actor):
 
     def handle_failure(self, error: Exception) -> None:
         self._serve_name(self.participant.name)
+
+    def _estimate_replay(self, retained_after: float, link_s: float) -> float:
+        """Return the seconds to compute the recently retained blocks again. An activation takes `link_s` to send."""
+        cost = self.worker.cost
+        counts = (count * BLOCK_POSITIONS for count in self._table.manager.count_retained_blocks(retained_after))
+        return sum(count * max(cost.position_s + count / 2 * cost.context_s, link_s) for count in counts)
 
     def _build_handlers(self) -> Handlers:
         table = self._table

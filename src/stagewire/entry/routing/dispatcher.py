@@ -352,7 +352,7 @@ class Dispatcher(Actor):
                 stream.orphaned_at = -math.inf  # Its client has resumed.
             if (attempt := stream.attempt) and not attempt.view.is_late:
                 if attempt.has_token or not stream.token_ids:
-                    self._table.update_standbys(attempt, is_rebalancing=is_rebalancing and not attempt.move_target)
+                    self._table.update_standbys(attempt, is_rebalancing=is_rebalancing)
                 if stream.missing_token_count:
                     query_missing_tokens(self, self.router, attempt)
                 if stream.hedge is not None:

@@ -22,7 +22,8 @@ def choose_standbys(
 
     The entry node's `site` comes first, because it is the one that remains reachable in a partition. Speed and silence
     vary with the load, so they only filter the set: each new member would cost every stage a handshake (S8). If
-    `is_rebalancing`, the partner of `primary` replaces the `kept` standby of a large request.
+    `is_rebalancing`, the partner of `primary` replaces the `kept` standby of a large request. A partner at its own
+    site also does so once the other sites lack the room.
     """
     cost = primary.status.cost
     is_large = stream.block_count > LARGE_COPY_SHARE * cost.kv_capacity
@@ -31,7 +32,9 @@ def choose_standbys(
         2 / 3 if len(kept) > 1 else 3 / 4
     )
     copy_count = 2 if has_room and cost.row_copy_s < MAX_COPY_COST_SHARE * cost.predict_position_time() else 1
-    if len(kept) >= copy_count and not (is_large and is_rebalancing):
+    is_kept_remote = any(view.wiring.site != primary.wiring.site for view in kept)
+    is_moving = stream.attempt is not None and stream.attempt.move_target is not None
+    if len(kept) >= copy_count and (is_moving or not is_large or not (is_rebalancing or is_kept_remote)):
         return kept[:copy_count]
     fingerprint, fields = primary.wiring.fingerprint, stream.sampling_fields
     views = [view for view in router.views.values() if view is not primary and view.accepts(fingerprint, fields)]
@@ -41,13 +44,10 @@ def choose_standbys(
     times = {view: view.predict_token_time(1) for group in groups for view in group if not view.is_late}
     best_s = min(times.values(), default=0.0)
     if is_large and views:
-        partner = _select_partner(views, primary)
-        # The pipelines of a site share the other sites' room for copies. Beyond that, a partner at the site is better.
-        used_count = max(stream.block_count, cost.kv_capacity - primary.status.free_block_count)
-        has_remote_room = used_count * (len(views) + 1 - len(remote)) <= len(remote) * cost.kv_capacity / 2
-        if (partner in remote or not has_remote_room) and not (
-            partner.is_late or is_much_slower(partner.predict_token_time(1), best_s)
-        ):
+        has_remote_room = _has_remote_room(stream, primary, views)
+        partner = remote[0] if has_remote_room and len(remote) == 1 else _select_partner(views, primary)
+        uses_partner = (is_rebalancing or not kept) if partner in remote else not has_remote_room
+        if uses_partner and not (partner.is_late or is_much_slower(partner.predict_token_time(1), best_s)):
             return [partner]
     fast = [view for view, time_s in times.items() if not is_much_slower(time_s, best_s)]
     fast_groups = ([view for view in group if view in fast] for group in groups)
@@ -55,6 +55,17 @@ def choose_standbys(
     primary.standby_counter += 1
     start = (router.rotation_offset + primary.standby_counter) % max(1, len(candidates))
     return list(dict.fromkeys([*kept, *candidates[start:], *candidates[:start]]))[:copy_count]
+
+
+def _has_remote_room(stream: Stream, primary: PipelineView, others: list[PipelineView]) -> bool:
+    """Return whether `primary` is within its share of the other sites' room, or each pipeline there fits its site."""
+    local = [view.status for view in others if view.wiring.site == primary.wiring.site]
+    free_counts = [view.status.free_block_count for view in others if view.wiring.site != primary.wiring.site]
+    capacity = primary.status.cost.kv_capacity
+    used_count = max(stream.block_count, capacity - primary.status.free_block_count)
+    site_count = used_count + sum(status.cost.kv_capacity - status.free_block_count for status in local)
+    is_within_share = used_count * (len(local) + 1) <= len(free_counts) * capacity / 2
+    return is_within_share or site_count <= min(free_counts, default=0)
 
 
 def _select_partner(views: list[PipelineView], primary: PipelineView) -> PipelineView:

@@ -234,10 +234,8 @@ class HeadAttemptTable:
             self._running_block_count += attempt.spec.max_block_count
             wiring, cost = self._wiring, self.batcher.cost
             attempt.unopened_count, attempt.started_at = len(wiring.members), self._clock.now()
-            position_time_s = self.batcher.position_time_s
             spec = attempt.spec
-            if cost.row_copy_s > position_time_s:  # A replay is faster than a fetch.
-                position_time_s = 0.0
+            position_time_s = cost.estimate_position_time(self.batcher.stream_count, spec.input_count / 2)
             self._broadcast(OpenSequence(wiring.pipeline, wiring.epoch, spec, position_time_s, cost.ring_time_s))
 
     def _choose_waiting_attempt(self) -> HeadAttempt | None:

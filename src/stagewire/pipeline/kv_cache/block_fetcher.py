@@ -21,6 +21,7 @@ MAX_ANSWER_TIME_S = 2.0  # Of a source that runs. It covers those round trips on
 MIN_TRANSFER_TIMEOUT_S = 1.0  # For a source that has answered. It covers a TCP retransmission and a slower link.
 MAX_FETCH_SILENCE_S = 10.0  # However long the replay is, a silent source must not use up the stall timeout.
 PROGRESS_INTERVAL_S = 0.5
+MAX_FETCH_LAG_S = 5.0  # Behind a replay. It covers TCP's slow start on a relay link.
 
 
 @dataclass(slots=True, eq=False)
@@ -38,6 +39,7 @@ class _Fetch:
     found_counts: dict[ActorAddress, int] = field(default_factory=dict)
     source: ActorAddress | None = None
     timer: Timer | None = None
+    replayed_at: float = 0.0  # When a replay would have computed the blocks that `source` has sent since the request.
 
     @property
     def deadline(self) -> float:
@@ -71,7 +73,7 @@ class BlockFetcher:
     ) -> None:
         """Pin and append to `chain` as many of `keys` as arrive, then call `handle_end`, unless cancelled.
 
-        `position_time_s` is the time to replay one position, or 0 if that is faster than fetching its row.
+        `position_time_s` is the time to replay one position. With 0, nothing is fetched.
         """
         block_replay_s = BLOCK_POSITIONS * position_time_s
         # The times may be stale, so the replay must also send few more bytes than the fetch.
@@ -106,12 +108,19 @@ class BlockFetcher:
 
     def handle_blocks(self, sender: ActorAddress) -> None:
         """Pin the fetched blocks that have arrived. A source serves one fetch at a time, so the others only queue."""
-        for fetch in [fetch for fetch in self._fetches.values() if fetch.source == sender]:
-            fetch.progress_at = self._clock.now()
+        fetches, saved_s = [fetch for fetch in self._fetches.values() if fetch.source == sender], 0.0
+        for fetch in fetches:
             for block in self._manager.pin_prefix(fetch.missing_keys, fetch.chain.request_id):
                 fetch.chain.blocks.append(block)
                 fetch.missing_keys.popleft()
-            if not fetch.missing_keys:
+                saved_s += fetch.block_replay_s
+        max_lag_s = min(MAX_FETCH_LAG_S, sum(len(fetch.missing_keys) * fetch.block_replay_s for fetch in fetches))
+        for fetch in fetches:
+            fetch.progress_at = self._clock.now()
+            fetch.replayed_at += saved_s
+            # A replay can be faster only if it sends fewer bytes.
+            is_slow = self._saved_share < 0 and fetch.progress_at - fetch.replayed_at > max_lag_s
+            if is_slow or not fetch.missing_keys:
                 self._end_fetch(fetch)
             elif fetch.progress_at - fetch.reported_at >= PROGRESS_INTERVAL_S:
                 fetch.reported_at = fetch.progress_at
@@ -123,13 +132,18 @@ class BlockFetcher:
             self._end_fetch(fetch)
 
     def handle_loss(self, address: ActorAddress) -> None:
+        """Continue each fetch from `address` with the other sources that have its next block."""
         for fetch in [fetch for fetch in self._fetches.values() if fetch.source == address]:
-            self._end_fetch(fetch)
+            self.cancel_fetch(fetch.chain)
+            fetched_count = fetch.found_counts.pop(address) - len(fetch.missing_keys)
+            sources = [source for source, count in fetch.found_counts.items() if count > fetched_count]
+            keys, times = list(fetch.missing_keys), (fetch.block_replay_s / BLOCK_POSITIONS, fetch.ring_time_s)
+            self.start_fetch(fetch.chain, keys, sources, *times, fetch.handle_progress, fetch.handle_end)
 
     def _handle_count(self, fetch: _Fetch, source: ActorAddress, block_count: int) -> None:
+        fetch.found_counts[source] = block_count
         if self._fetches.get(fetch.chain) is not fetch or fetch.source is not None:
             return
-        fetch.found_counts[source] = block_count
         fetch.unanswered_count -= 1
         if not fetch.unanswered_count or block_count == len(fetch.missing_keys):
             self._request_blocks(fetch)
@@ -143,6 +157,7 @@ class BlockFetcher:
             return
         chain, keys = fetch.chain, list(fetch.missing_keys)[: fetch.found_counts[source]]
         fetch.source, fetch.missing_keys, fetch.progress_at = source, deque(keys), self._clock.now()
+        fetch.replayed_at = fetch.progress_at
         previous_key = chain.last_key if chain.blocks else b""
         self._actor.send(source, FetchBlocks(fetch.fetch_id, chain.request_id, previous_key, keys))
         self._set_timer(fetch)

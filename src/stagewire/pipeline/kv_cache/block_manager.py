@@ -123,6 +123,10 @@ class BlockManager:
             self._expire_retention(oldest_id)
         self._evict_blocks()
 
+    def count_retained_blocks(self, retained_after: float) -> list[int]:
+        """Return the block count of each unreleased request whose retention was renewed after `retained_after`."""
+        return [len(keys) for ends_at, keys in self._retentions.values() if ends_at - RETENTION_S > retained_after]
+
     def release_request(self, request_id: str, *, is_copy: bool = False) -> None:
         """Move the request's blocks to the prefix cache, its last block first in the eviction order.
 
