@@ -89,6 +89,22 @@ def test_store_that_drained_beside_a_lost_one_is_retired_once_its_requests_are_r
         cluster.wait_until(lambda: len(stores.list_lost_stores()) == 1, 5)
 
 
+@pytest.mark.parametrize("is_peer_absent", [False, True])
+def test_store_that_drained_unsynced_is_retired_unless_that_peer_is_absent(is_peer_absent):
+    with EntryCluster().start(entry_count=5) as cluster:
+        cluster.complete_requests(5)
+        cluster.world.run_for(2)
+        entry, *_, peer, crashed = cluster.entries
+        drained = cluster.restart_entry(crashed)
+        cluster.world.run_for(2)
+        drained.node.service.actor.stores.list_unsynced_stores = lambda **_: (peer.node.service.store_id,)
+        if is_peer_absent:
+            peer.process.kill()
+        drained.drain(is_command=True)
+        cluster.world.run_for(MEMBER_DEATH_S)
+        assert len(entry.node.service.actor.stores.list_lost_stores()) == 2 * is_peer_absent
+
+
 def test_addresses_of_lost_stores_are_listed_while_unknown_ids_are_unavailable():
     with EntryCluster().start() as cluster:
         entry, lost_entries = cluster.entries[0], add_entries(cluster, 2)

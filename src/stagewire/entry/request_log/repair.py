@@ -220,9 +220,10 @@ class Repairer:
         roster = self._stores.roster
         store_ids = [*self._list_silent_stores(), *roster.lost_stores]
         have_all_stopped = all(map(self._stores.has_store_stopped, store_ids))
-        self._stores.drained_stores.intersection_update(roster.lost_stores)
+        for store_id in self._stores.drained_stores.keys() - roster.lost_stores:
+            del self._stores.drained_stores[store_id]
         for store_id in store_ids:
-            can_retire = have_all_stopped or store_id in self._stores.drained_stores
+            can_retire = have_all_stopped or self._stores.has_store_handed_over(store_id)
             if can_retire and store_id in roster.lost_stores and self._is_repair_complete(store_id):
                 reason = "stopped"
             elif self._get_silence_s(store_id) > self._retirement_timeout_s:

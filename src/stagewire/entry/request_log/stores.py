@@ -55,7 +55,7 @@ class StoreDirectory:
         self.outlived_stores: set[StoreId] = set()  # From the peers whose feeds this run has read to the end.
         self.saved_outlived_stores: set[StoreId] = set()  # From the previous run. They have not answered since.
         self.replicated_stores: set[StoreId] = set()  # See `record_replication`.
-        self.drained_stores: set[StoreId] = set()  # Synced, and lost only because their drain left single copies.
+        self.drained_stores: dict[StoreId, StoreSet] = {}  # Lost after a complete drain, with their unsynced stores.
         self.covered_stores: set[StoreId] = set()  # Inactive holders whose requests have had another copy since.
         self.forgotten_stores: set[StoreId] = set()  # Membership has dropped the record of one of their processes.
         self.sites: dict[StoreId, str] = {}
@@ -212,6 +212,17 @@ class StoreDirectory:
         if len(store_ids := self.list_lost_stores()) < QUORUM_SIZE:
             return []
         return [self.addresses.get(each, each) for each in store_ids if not self.has_store_stopped(each)]
+
+    def has_store_handed_over(self, store_id: StoreId) -> bool:
+        """Return whether the store has drained, and no store that it had not synced with is absent."""
+        if (unsynced_stores := self.drained_stores.get(store_id)) is None:
+            return False
+        absent_stores = self.roster.get_versions().keys() - {
+            self._log.store_id,
+            *self.responsive_peers,
+            *self.drained_stores,
+        }
+        return absent_stores.isdisjoint(unsynced_stores)
 
     def has_store_stopped(self, store_id: StoreId) -> bool:
         """Return whether every known process of the store has exited. A timeout is no evidence of that."""

@@ -196,9 +196,8 @@ class Synchronizer:
         if is_witness and store_id not in self._stores.roster.active_stores:
             self._actor.spawn_task(self._save_roster())
         peer = self._stores.peers.get(new.node_id)
-        is_drained = peer and peer.status.is_draining and not peer.status.unsynced_stores
-        if is_drained and get_store_state(int(version)) is StoreState.LOST:
-            self._stores.drained_stores.add(store_id)
+        if peer and peer.status.is_draining and get_store_state(int(version)) is StoreState.LOST:
+            self._stores.drained_stores[store_id] = peer.status.unsynced_stores
         has_successor = bool(set(self._stores.list_writable_stores()) - {store_id, self._log.store_id})
         if peer and has_successor and get_store_state(int(version)) is StoreState.RETIRED:
             self._stores.covered_stores.add(store_id)
