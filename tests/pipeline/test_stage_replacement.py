@@ -63,6 +63,18 @@ def test_fetch_that_is_slower_than_a_replay_ends(cluster):
     assert find_longest_gap(cluster.clients) < REPLAY_TIME_S + MAX_FETCH_LAG_S + 4
 
 
+@pytest.mark.parametrize("groups", [[[2], [1]], [[0, 1, 2]]], ids=["one_at_a_time", "all_at_once"])
+def test_drains_keep_the_last_copy(cluster, groups):
+    stages = cluster.stages
+    start_spares(cluster, 0, 1, 2)
+    limit_fetch_rate(cluster, 3)
+    for stage_indexes in groups:
+        for index in stage_indexes:
+            stages[index].drain()
+        cluster.wait_until(lambda index=index: not stages[index].process.is_alive, 15)
+    verify_no_replay(cluster)
+
+
 @pytest.mark.parametrize("lost_index", [0, 1])
 def test_fetch_continues_from_another_source(lost_index):
     with SimulatedCluster(config=CONFIG).start(3) as cluster:

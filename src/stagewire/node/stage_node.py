@@ -66,5 +66,5 @@ class StageNode(Node):
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
                 await self.claimant.wait_until_dispensable(record_delay)
                 self.incomplete_drain_reason = None
-                await self.stage.drain()
+                await self.stage.drain(self.claimant.release_name)
         self.claimant.release_name()
