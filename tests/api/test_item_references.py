@@ -1,14 +1,16 @@
 """`item_reference` in the Responses API, which the Vercel AI SDK sends for earlier answers."""
 
+import asyncio
 import json
 
 import pytest
 from msgspec.structs import replace
 
-from stagewire.api import item_references
+from stagewire.api import item_references, render_queue
 from stagewire.api.api_keys import ApiKey
 from stagewire.api.errors import ApiError
 from stagewire.api.rendering import create_format
+from stagewire.model.output_parser import OutputParser
 from tests.api.test_structured_output import create_state
 from tests.support.http_api import API_KEY, OTHER_API_KEY, compute_reference_text, serve_scripted_api
 
@@ -99,3 +101,21 @@ async def test_references_cannot_multiply_lookups_or_memory(monkeypatch):
 def test_reference_outside_a_cluster_is_refused_with_the_remedy():
     with pytest.raises(ApiError, match="store: false"):
         compute_reference_text(input=[QUESTION, create_reference(ABSENT_ID)])
+
+
+async def test_other_tasks_run_between_the_tokens_of_a_referenced_response(monkeypatch):
+    state, steps, parse_token = create_state("responses"), [], OutputParser.parse_token
+    state.record = replace(state.record, request_id="resp_" + "1" * 32)
+    reference = create_reference(create_format(state).build_result()["output"][0]["id"])
+
+    def record_token(*arguments):
+        steps.append("token")
+        asyncio.get_running_loop().call_soon(steps.append, "other task")
+        return parse_token(*arguments)
+
+    monkeypatch.setattr(OutputParser, "parse_token", record_token)
+    monkeypatch.setattr(render_queue, "MAX_SLICE_S", 0)
+    monkeypatch.setattr(render_queue, "_TOKENS_PER_STEP", 1)
+    body = json.dumps({"input": [reference]}).encode()
+    await item_references.resolve_references(body, lambda request_id: asyncio.sleep(0, state), None)
+    assert steps == ["token", "other task"] * len(state.texts)

@@ -149,6 +149,7 @@ class GenerationRoutes:
                 body,
                 lambda response_id: _shield_call(self._service.find_request(response_id, caller.owner)),
                 self._parser_executor,
+                self._render_queue,
             )
         models = context.models if is_resume else context.rank_models(len(body) // _BYTES_PER_TOKEN)
         parse_body = functools.partial(

@@ -12,6 +12,7 @@ from stagewire.api.errors import RETRY_HEADERS, ApiError
 from stagewire.api.field_types import InputItem
 from stagewire.api.fields import RequestFields
 from stagewire.api.formats.responses import find_response_id
+from stagewire.api.render_queue import RenderQueue
 from stagewire.api.rendering import create_format
 from stagewire.entry.errors import RequestNotFoundError
 from stagewire.entry.requests.request_state import RequestState
@@ -22,7 +23,9 @@ _MAX_CONCURRENT_LOOKUPS = 16
 FindRequest = Callable[[str], Awaitable[RequestState]]  # Finds only the caller's requests.
 
 
-async def resolve_references(body: bytes, find_request: FindRequest, executor: Executor | None) -> bytes:
+async def resolve_references(
+    body: bytes, find_request: FindRequest, executor: Executor | None, render_queue: RenderQueue | None = None
+) -> bytes:
     """Return `body` with the referenced items. Raises `ApiError`, or the `EntryError` of a lookup."""
     if b'"item_reference"' not in body:
         return body
@@ -33,12 +36,18 @@ async def resolve_references(body: bytes, find_request: FindRequest, executor: E
     references = {find_response_id(item_id): item_id for item_id in item_ids.values()}
     response_ids = sorted(filter(None, references))
     items: dict[str | None, InputItem] = {}
+    render_queue = render_queue or RenderQueue()
     for start in range(0, len(response_ids), _MAX_CONCURRENT_LOOKUPS):
         batch = response_ids[start : start + _MAX_CONCURRENT_LOOKUPS]
-        outputs = await asyncio.gather(
-            *(_fetch_output(find_request, response_id, references[response_id]) for response_id in batch)
+        states = await asyncio.gather(
+            *(_find_response(find_request, response_id, references[response_id]) for response_id in batch)
         )
-        items |= {item.id: item for output in outputs for item in output}
+        for state in filter(None, states):
+            output_format = create_format(state)
+            await render_queue.prepare_tokens(output_format, len(state.texts))
+            output = msgspec.convert(output_format.build_result()["output"], list[InputItem])
+            items |= {item.id: item for item in output}
+            await asyncio.sleep(0)  # `render_queue` does not yield for a short answer.
     return await loop.run_in_executor(executor, _insert_items, fields, item_ids, items, len(body))
 
 
@@ -52,16 +61,16 @@ def _read_references(body: bytes) -> tuple[RequestFields, dict[int, str]]:
     return fields, item_ids
 
 
-async def _fetch_output(find_request: FindRequest, response_id: str, item_id: str) -> list[InputItem]:
-    """An absent response has no items. A stream can end before its outcome has reached the other entry nodes."""
+async def _find_response(find_request: FindRequest, response_id: str, item_id: str) -> RequestState | None:
+    """Return None if it is absent. A stream can end before its outcome has reached the other entry nodes."""
     try:
         state = await find_request(response_id)
     except RequestNotFoundError:
-        return []
+        return None
     if state.outcome is None:
         message = f"`input` refers to {item_id[:64]!r}, whose response has not finished yet. {REFERENCE_REMEDY}"
         raise ApiError(503, "item_not_finished", message, parameter="input", headers=RETRY_HEADERS)
-    return msgspec.convert(create_format(state).build_result()["output"], list[InputItem])
+    return state
 
 
 def _insert_items(

@@ -6,7 +6,7 @@ import msgspec
 
 from stagewire.api.errors import ApiError, InvalidRequestError
 from stagewire.api.field_types import StreamOptions
-from stagewire.api.fields import Endpoint, RequestFields, create_unsupported_error
+from stagewire.api.fields import MAX_STRUCTURED_FIELD_BYTES, Endpoint, RequestFields, create_unsupported_error
 from stagewire.api.json_depth import MAX_JSON_DEPTH, exceeds_depth
 from stagewire.api.prompts import PROMPT_FIELDS, UNSUPPORTED_BY_MODEL, create_context_error, encode_prompt
 from stagewire.config import Config, ModelConfig
@@ -29,6 +29,7 @@ _ECHOED_FIELDS = (
     *("reasoning", "store", "top_logprobs", "instructions"),
 )
 _LOGIT_FIELDS = ("top_k", "min_p", "repetition_penalty", "frequency_penalty", "presence_penalty", "logit_bias")
+_MAX_INSTRUCTION_CHARACTERS_PER_TOKEN = 16
 _DEFAULT_SAMPLING = SamplingParams(max_tokens=1)
 
 
@@ -80,6 +81,8 @@ def parse_generation_request(
     fields.check_supported()
     prompt = encode_prompt(fields, endpoint, tokenizer, backend.max_context_tokens, created_at, is_compilation_deferred)
     max_tokens = _read_max_tokens(fields, len(prompt.token_ids), backend.max_context_tokens, config.model)
+    if endpoint == "responses":
+        _check_instruction_length(fields, len(prompt.token_ids))
     sampling = _read_sampling(fields, prompt, max_tokens, tokenizer, request_id)
     _check_sampling(fields, sampling, tokenizer)
     syntax = prompt.syntax or (None if sampling.top_logprobs is None else OutputSyntax())
@@ -143,6 +146,14 @@ def _read_presentation(
         syntax=syntax,
         echoed_fields={name: fields.read_json(name) for name in _ECHOED_FIELDS if is_response and name in fields},
     )
+
+
+def _check_instruction_length(fields: RequestFields, prompt_tokens: int) -> None:
+    """`instructions` is stored as text, and the context does not bound a run of whitespace."""
+    limit = max(MAX_STRUCTURED_FIELD_BYTES, _MAX_INSTRUCTION_CHARACTERS_PER_TOKEN * prompt_tokens)
+    if (length := len(fields.read_value("instructions", ""))) > limit:
+        message = f"`instructions` has {length} characters, above the limit of {limit} for {prompt_tokens} tokens."
+        raise InvalidRequestError("instructions", message)
 
 
 def _read_max_tokens(fields: RequestFields, prompt_tokens: int, context_tokens: int, config: ModelConfig) -> int:
