@@ -10,5 +10,8 @@
   After a crash it still uses `[previous_model]`, and pauses as for any missing stage.
 - **Tests:** `test_prompt_during_a_slow_model_change_of_the_only_pipeline_gets_the_new_model`, and
   `test_prompt_is_refused_within_60_s_if_the_drained_stage_of_the_only_pipeline_does_not_return`.
-- **Cost:** In that outage, a background request, an invalid one and an idempotent retry also wait up to 45 s for their response,
+- **Cost:** In that outage, a background request and an invalid one also wait up to 45 s for their response,
   instead of 10 s. A prompt is refused if the old model's stage returns only after that.
+- **Wrong guess:** That the wait could precede the lookup of an idempotent id. The retry of a completed request then took 45 s.
+  It now does not wait at all (`test_retry_of_an_accepted_request_does_not_wait_for_a_drained_stage`), but the bodies of waiting
+  prompts count against the node's budget.

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from stagewire.api.submission import create_record
 from stagewire.entry.models import ServedModel
 from tests.support.http_api import CONFIG, serve_scripted_api
 
@@ -63,3 +64,17 @@ async def test_ids_of_both_models_are_listed(api):
     limits = {model["id"]: model["max_output_tokens"] for model in models}
     assert limits == {"new": 8, "assistant": 8, "old": 512, "legacy": 512}
     assert (await api.session.get("/v1/models/legacy")).status == 200
+
+
+@pytest.mark.parametrize(("model_id", "expected"), [("legacy", "model_retiring"), ("assistant", NEW.backend.model_id)])
+async def test_model_that_retires_while_a_body_is_parsed_does_not_get_it(api, monkeypatch, model_id, expected):
+    def retire_and_parse(*arguments):
+        api.service.ranked_models = [NEW]
+        return create_record(*arguments)
+
+    api.service.ranked_models = [OLD, NEW]
+    monkeypatch.setattr("stagewire.api.generation_routes.create_record", retire_and_parse)
+    body = await (
+        await api.session.post("/v1/completions", json={"model": model_id, "prompt": "Hello", "max_tokens": 3})
+    ).json()
+    assert (body.get("model") or body["error"]["code"]) == expected

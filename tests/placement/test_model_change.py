@@ -1,5 +1,6 @@
 """One model replaces another, stage by stage, on the same machines."""
 
+import asyncio
 import itertools
 
 import pytest
@@ -197,6 +198,13 @@ def test_prompt_is_refused_within_60_s_if_the_drained_stage_of_the_only_pipeline
     started_at = cluster.world.now
     assert choose_model(cluster.entries[0]) is None
     assert cluster.world.now - started_at < 60
+
+
+def test_retry_of_an_accepted_request_does_not_wait_for_a_drained_stage(cluster):
+    drain_node(cluster, cluster.find_holder(0, 1))
+    entry, started_at = cluster.entries[0], cluster.world.now
+    entry.process.run_until_complete(entry.node.model_selector.wait_for_stage_nodes(lambda: asyncio.sleep(0, True)))
+    assert cluster.world.now - started_at < 1
 
 
 def test_prompt_is_refused_while_the_last_pipeline_drains_and_the_other_model_has_no_node(cluster):

@@ -143,7 +143,7 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
         ),
         models=models,
         rank_models=lambda position_count: service.ranked_models,
-        wait_for_stage_nodes=lambda: asyncio.sleep(0),
+        wait_for_stage_nodes=lambda is_retry: asyncio.sleep(0),
         check_health=service.check_health,
         config=CONFIG,
         authenticator=Authenticator([ApiKey(key) if isinstance(key, str) else key for key in api_keys]),

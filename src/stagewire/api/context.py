@@ -20,7 +20,7 @@ class ApiContext:
     membership: Membership
     models: Sequence[ServedModel]  # That of `[model]`, then that of `[previous_model]`, if any.
     rank_models: Callable[[int], Sequence[ServedModel]]  # As `ModelSelector.rank_models`.
-    wait_for_stage_nodes: Callable[[], Awaitable[None]]  # As `ModelSelector.wait_for_stage_nodes`.
+    wait_for_stage_nodes: Callable[[Callable[[], Awaitable[bool]] | None], Awaitable[None]]  # As `ModelSelector`'s.
     check_health: Callable[[], str | None]  # Returns why this node should receive no prompts.
     config: Config
     authenticator: Authenticator

@@ -7,7 +7,7 @@ import asyncio
 import functools
 import re
 import weakref
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import Executor
 from time import monotonic
 from typing import NamedTuple, TypeVar
@@ -34,6 +34,7 @@ from stagewire.api.sse import DIGEST_HEADER, FAILURE_SEQUENCE_NUMBER, parse_inde
 from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, wait_for_outcome
 from stagewire.api.submission import create_record
 from stagewire.entry.errors import EntryError, OverloadedError
+from stagewire.entry.models import ServedModel
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.requests.request_state import RequestState
 
@@ -121,11 +122,12 @@ class GenerationRoutes:
         self, request: web.Request, endpoint: Endpoint, caller: Caller, is_resume: bool
     ) -> _Submission:
         context, idempotency_key = self._context, request.headers.get("Idempotency-Key")
-        if not is_resume:
-            await context.wait_for_stage_nodes()
         async with self._body_reader.read_body(request) as body:
             create_id = functools.partial(caller.create_request_id, endpoint, idempotency_key, body)
             request_id = create_id() if len(body) <= SMALL_BODY_BYTES else await asyncio.to_thread(create_id)
+            if not is_resume:
+                is_retry = functools.partial(self._service.has_request, request_id)
+                await context.wait_for_stage_nodes(is_retry if idempotency_key else None)
             try:
                 parsed, record = await self._parse_body(
                     caller, endpoint, request_id, bool(idempotency_key), body, is_resume
@@ -151,7 +153,24 @@ class GenerationRoutes:
                 self._parser_executor,
                 self._render_queue,
             )
-        models = context.models if is_resume else context.rank_models(len(body) // _BYTES_PER_TOKEN)
+        position_count, result = len(body) // _BYTES_PER_TOKEN, None
+        while True:  # The chosen model may retire while its record waits for the parser or the compiler.
+            models = context.models if is_resume else context.rank_models(position_count)
+            if result and any(model.backend.fingerprint == result[1].fingerprint for model in models):
+                return result
+            result = await self._create_record(caller, endpoint, request_id, is_idempotent, body, is_resume, models)
+
+    async def _create_record(
+        self,
+        caller: Caller,
+        endpoint: Endpoint,
+        request_id: str,
+        is_idempotent: bool,
+        body: bytes,
+        is_resume: bool,
+        models: Sequence[ServedModel],
+    ) -> tuple[ParsedRequest, RequestRecord]:
+        context = self._context
         parse_body = functools.partial(
             create_record, context, caller, endpoint, request_id, is_idempotent, body, models
         )

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Protocol, Self
 
@@ -93,13 +93,17 @@ class ModelSelector(Actor):
         self._clock = system.environment.clock
         self._retiring_until: dict[str, float] = {}  # By fingerprint.
 
-    async def wait_for_stage_nodes(self) -> None:
-        """Wait while neither model can form a pipeline, because a stopped stage may return with either one."""
+    async def wait_for_stage_nodes(self, is_retry: Callable[[], Awaitable[bool]] | None = None) -> None:
+        """Wait while neither model can form a pipeline, because a stopped stage may return with either one.
+
+        `is_retry` is called once before a wait. The retry of an accepted request has its model, so it does not wait.
+        """
         started_at = self._clock.now()
         while len(self._models) > 1 and not any(map(self._can_form_pipeline, self._list_open_models())):
             timeout_s = FIRST_REPLACEMENT_TIMEOUT_S if self._is_first_replacement_pending() else STAGE_RESTART_TIMEOUT_S
-            if self._clock.now() - started_at >= timeout_s:
+            if self._clock.now() - started_at >= timeout_s or (is_retry and await is_retry()):
                 return
+            is_retry = None
             await asyncio.sleep(POLL_INTERVAL_S)
 
     def rank_models(self, position_count: int) -> Sequence[ServedModel]:
