@@ -11,3 +11,5 @@
 - **Cost:** One more field in a lookup reply. The rule compares two nodes' wall clocks from before the downtime, and tolerates
   a difference of `retention_s`, or none in the last three cases. It can only prevent an erasure.
 - **Wrong guesses:** Ignoring every denial would let old backups [bring expired answers back](backups-of-two-holders.md).
+  Two downtimes in quick succession first counted as one for every request. A tester (a model) showed that this revived
+  requests that were deleted between them, so they now do only where an expiry is the one possible erasure.

@@ -105,6 +105,19 @@ def test_store_that_drained_unsynced_is_retired_unless_that_peer_is_absent(is_pe
         assert len(entry.node.service.actor.stores.list_lost_stores()) == 2 * is_peer_absent
 
 
+def test_last_store_hands_over_a_tombstone_that_a_lost_store_needs():
+    with EntryCluster().start() as cluster:
+        (request_id,), (*drained, lost) = cluster.complete_requests(1), cluster.entries
+        lose_entry(cluster, lost)
+        cluster.delete_request(drained[0], request_id)
+        for entry in reversed(drained):
+            entry.drain(is_command=True)
+            cluster.world.run_for(2)
+        cluster.restart_entry(lost)
+        cluster.wait_until(lambda: len(cluster.entries) == 1, 10)
+        assert not cluster.count_copies()
+
+
 def test_addresses_of_lost_stores_are_listed_while_unknown_ids_are_unavailable():
     with EntryCluster().start() as cluster:
         entry, lost_entries = cluster.entries[0], add_entries(cluster, 2)

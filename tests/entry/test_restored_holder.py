@@ -1,10 +1,19 @@
 """After a long downtime, a backup that lacks an answer does not erase it on the other holders."""
 
-import pytest
+from unittest.mock import AsyncMock
 
+import pytest
+from msgspec.structs import replace
+
+from stagewire.entry.records import Outcome
 from stagewire.entry.request_log import retention
+from stagewire.entry.request_log.copies import create_tombstone, encode_record
+from stagewire.entry.request_log.disk import DiskError
+from stagewire.entry.request_log.dormancy import is_outcome_confirmed, is_outcome_denied
+from stagewire.entry.request_log.log_messages import Downtime
+from stagewire.entry.request_log.request_log import RequestLog
 from tests.entry.test_dormant_outcomes import DAY_S, YEAR_S, restart_entries, stop_entries
-from tests.support.entry import UNIX_TIME, EntryCluster, open_log
+from tests.support.entry import UNIX_TIME, EntryCluster, create_copy, create_record, open_log
 
 
 @pytest.mark.extended
@@ -38,8 +47,27 @@ def test_backup_from_before_an_outage_does_not_restore_an_answer_that_expired_af
         assert not cluster.count_copies()
 
 
-async def test_two_long_downtimes_in_a_row_count_as_one(tmp_path):
+async def test_two_long_downtimes_in_a_row_count_as_one_only_for_expiries(tmp_path):
     for day_count in range(3):
         async with open_log(tmp_path, unix_time=UNIX_TIME + day_count * DAY_S) as log:
             downtime = log.get_downtime()
-    assert (downtime.started_at, downtime.ended_at) == (UNIX_TIME, UNIX_TIME + 2 * DAY_S)
+    assert downtime == Downtime(UNIX_TIME + DAY_S, UNIX_TIME + 2 * DAY_S, DAY_S + 60)
+
+
+def test_holder_with_a_duplicate_record_confirms_an_answer_and_a_later_request_denies_it():
+    outcome = Outcome("completed", "length", finished_at=10)
+    answer = create_copy("request", recorded_on=("a", "b"), outcome=outcome, is_dormant=True)
+    for created_at, is_duplicate in [(1, True), (11, False)]:
+        record = encode_record(replace(create_record("request"), created_at=created_at))
+        copies = {"a": answer, "b": replace(answer, record=record, outcome=None)}
+        assert is_outcome_confirmed(answer, copies, None) == is_duplicate != is_outcome_denied(answer, copies)
+
+
+async def test_delete_on_a_full_disk_after_a_long_downtime_does_not_expire_other_answers(tmp_path, monkeypatch):
+    async with open_log(tmp_path) as log:
+        await log.write_copies([create_copy("answer", outcome=Outcome("completed", "length"))])
+    monkeypatch.setattr(RequestLog, "_write_metadata", AsyncMock(side_effect=DiskError("database or disk is full")))
+    for _ in range(2):
+        async with open_log(tmp_path, unix_time=UNIX_TIME + DAY_S) as log:
+            await log.write_copies([create_tombstone(create_copy("other"), "deleted", UNIX_TIME + DAY_S)])
+            assert (await log.read_copies(["answer"], 1)).copies

@@ -45,6 +45,18 @@ def test_two_damaged_rows_of_one_request_are_restored():
             cluster.verify_stored_request(entry, request_id)
 
 
+def test_two_damaged_tombstones_are_not_restored_from_a_stale_copy():
+    with EntryCluster().start() as cluster:
+        (request_id,), (*holders, stale) = cluster.complete_requests(1), cluster.entries
+        stop_entries(cluster, [stale], 0)
+        cluster.delete_request(holders[0], request_id)
+        for entry in holders:
+            damage_rows(cluster, entry, ZERO_OUTPUT)
+        stop_entries(cluster, holders, 0)
+        restart_entries(cluster, [*holders, stale])
+        assert not cluster.world.get_events("request_log_row_restored")
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_identical_records_of_one_id_reach_one_outcome(seed):
     with EntryCluster(seed).start() as cluster:

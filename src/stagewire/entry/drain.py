@@ -68,13 +68,12 @@ class EntryDrain:
         return reason
 
     async def _check_obsolescence(self) -> None:
-        """The tombstones of a cluster's last stores protect no request."""
+        """The tombstones of a cluster's last stores protect no request, unless a lost store returns with it."""
         log, peers = self._actor.log, self._stores.responsive_peers.values()
         leaving_stores = {log.store_id, *(peer.store_id for peer in peers if peer.status.is_draining)}
+        store_ids = *self._stores.roster.active_stores, *self._stores.roster.lost_stores
         with suppress(DiskError):
-            self._is_obsolete = (
-                leaving_stores.issuperset(self._stores.roster.active_stores) and not await log.has_requests()
-            )
+            self._is_obsolete = leaving_stores.issuperset(store_ids) and not await log.has_requests()
 
     def _leave_roster(self) -> None:
         """The store is lost and not retired if it leaves single copies, of which an absent store knows nothing.

@@ -57,9 +57,13 @@ def _precludes_erasure(downtime: Downtime, copy: RequestCopy) -> bool:
 
 
 def _find_matching_copies(copy: RequestCopy, copies: CopiesByStore) -> dict[StoreId, RequestCopy]:
-    """A later request with the same id has another record."""
-    return {
-        store_id: other
-        for store_id, other in copies.items()
-        if isinstance(other, RequestCopy) and other.record == copy.record
-    }
+    others = {store_id: other for store_id, other in copies.items() if isinstance(other, RequestCopy)}
+    return {store_id: other for store_id, other in others.items() if _is_same_request(copy, other)}
+
+
+def _is_same_request(copy: RequestCopy, other: RequestCopy) -> bool:
+    """Two nodes may accept one id with their own records. A later request with that id is created after the outcome."""
+    assert copy.outcome is not None
+    if other.record == copy.record or other.outcome == copy.outcome:
+        return True
+    return other.outcome is None and load_record(other.record).created_at <= copy.outcome.finished_at

@@ -106,12 +106,14 @@ class Maintenance:
         """The lookup also reads the local row, which marks it again if it is still damaged.
 
         The row may have been one of the two with an outcome or a tombstone, so the other one must have answered.
+        If that one is damaged too, the intact copy's store must have synced with them.
         """
         self._log.damaged_ids.pop(request_id, None)
         result = await self._look_up_request(request_id)
         if self._log.store_id not in result.answering_stores:  # The read may have failed.
             self._log.damaged_ids[request_id] = None
-        have_all_answered = self._context.stores.have_all_answered(result.answering_stores + result.damaged_stores)
+        damaged_stores = () if result.is_unsynced or result.may_be_stale else result.damaged_stores
+        have_all_answered = self._context.stores.have_all_answered(result.answering_stores + damaged_stores)
         if (copy := result.copy) and (have_all_answered or copy.is_tombstone) and request_id in self._log.damaged_ids:
             with suppress(DiskError):
                 await self._context.write_copies([copy])

@@ -61,6 +61,8 @@ class RequestLog:
         self._clock = StoreClock(environment.clock, ClockState())
         self._policy = RetentionPolicy(retention_s)
         self._downtime_started_at = 0.0  # Unix seconds.
+        self._first_downtime_at = 0.0  # The start of the long downtimes that under `retention_s` of uptime separate.
+        self._is_downtime_unsaved = False
         self._has_corrupt_index = False
         self._rebuild_at = 0.0
         self._may_have_dropped_pages = True  # See `probe_disk`.
@@ -83,7 +85,9 @@ class RequestLog:
             return None
         uptime_s, retention_s = self._clock.now() - self._policy.resumed_at, self._policy.retention_s
         ended_at = self._environment.clock.get_unix_time() - uptime_s
-        return Downtime(self._downtime_started_at, ended_at, retention_s if uptime_s < retention_s else 0.0)
+        has_tombstones = ended_at - self._first_downtime_at < MAX_ABSENCE_S
+        lifetime_s = retention_s + (self._downtime_started_at - self._first_downtime_at if has_tombstones else 0.0)
+        return Downtime(self._downtime_started_at, ended_at, lifetime_s if uptime_s < retention_s else 0.0)
 
     async def open(self) -> None:
         try:
@@ -146,10 +150,13 @@ class RequestLog:
         )
         await self.check_dormant_outcomes()
         self._downtime_started_at = self.pop_metadata("downtime_started_at", float)
+        self._first_downtime_at = self.pop_metadata("first_downtime_at", float)
         if self.has_long_downtime:
             uptime_s = clock.now() - clock.downtime_s - resumed_at
-            if not self._downtime_started_at or uptime_s > self._policy.retention_s:  # Else the two count as one.
-                self._downtime_started_at = self._environment.clock.get_unix_time() - clock.downtime_s
+            self._downtime_started_at = self._environment.clock.get_unix_time() - clock.downtime_s
+            if not self._first_downtime_at or uptime_s > self._policy.retention_s:
+                self._first_downtime_at = self._downtime_started_at
+            self._is_downtime_unsaved = True
             if version >= EXPIRY_TOMBSTONE_VERSION:  # An outcome that is still dormant has aged in neither downtime.
                 downtime_s = clock.downtime_s + (downtime_s if self.has_dormant_outcomes else 0.0)
             self._policy = dataclasses.replace(self._policy, resumed_at=clock.now(), long_downtime_s=downtime_s)
@@ -200,6 +207,7 @@ class RequestLog:
             "clock": self._clock.get_state(),
             "resumed_at": self._policy.resumed_at,
             "downtime_started_at": self._downtime_started_at,
+            "first_downtime_at": self._first_downtime_at,
             "long_downtime_s": self.long_downtime_s,
         }
 
@@ -468,10 +476,12 @@ class RequestLog:
         self, function: Callable[..., T], *arguments: Any, durable: bool = True, reserve_fraction: float = 0.0
     ) -> T:
         version = self._format_version
-        metadata = _encode_values(self._get_clock_metadata()) if version < log_schema.FORMAT_VERSION else {}
+        # Without the clock, a new row's time would hide the downtime from the next run.
+        needs_clock = version < log_schema.FORMAT_VERSION or self._is_downtime_unsaved
+        metadata = _encode_values(self._get_clock_metadata()) if needs_clock else {}
 
         def run_function(connection: sqlite3.Connection) -> T:
-            if version < log_schema.FORMAT_VERSION:
+            if needs_clock:
                 log_schema.migrate_schema(connection, version, metadata)
             return function(connection, *arguments)
 
@@ -480,7 +490,7 @@ class RequestLog:
                 result = await self._disk.run_transaction(
                     run_function, durable=durable, reserve_fraction=reserve_fraction
                 )
-        self._format_version = log_schema.FORMAT_VERSION
+        self._format_version, self._is_downtime_unsaved = log_schema.FORMAT_VERSION, False
         return result
 
     @contextmanager
