@@ -9,6 +9,7 @@ import pytest
 
 from stagewire.api.health import build_health_body
 from stagewire.client import AsyncClient, StatusError, UnreachableError, http_call, liveness, retry
+from stagewire.client.entry_monitor import Health
 from stagewire.client.submission_retry import SubmissionRetry
 from tests.support.scripted_entry import ALL_FRAMES, TEXTS, serve_scripts
 
@@ -65,3 +66,19 @@ async def test_only_the_loss_of_a_live_node_restarts_the_resume_timeout(monkeypa
     with contextlib.suppress(UnreachableError):
         await submission.repeat_call(send_attempt)
     assert len(statuses) == expected_count
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize(
+    ("is_streaming", "health"), [(True, Health.HEALTHY), (True, Health.UNREACHABLE), (False, Health.UNREACHABLE)]
+)
+async def test_refusal_is_not_repeated_because_of_a_silent_node(is_streaming, health):
+    async with serve_scripts() as entries, AsyncClient(entries.urls) as client:
+        entries.storing_hosts, entries.host_states = [], {entries.urls[0].removeprefix("http://"): "freeze"}
+        client._get_pool().entries[0].health = health
+        if is_streaming:
+            call = client.stream_completion("prompt").read_text()
+        else:
+            call = client.send_request("POST", "/v1/completions", b"{}")
+        with pytest.raises(StatusError, match="503"):
+            await asyncio.wait_for(call, 20)

@@ -9,7 +9,7 @@ from pathlib import PurePosixPath
 import msgspec
 
 from stagewire.api.errors import ERASED_HEADER
-from stagewire.client.entry_monitor import Entry
+from stagewire.client.entry_monitor import Entry, Health
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, HttpResponse
 from stagewire.client.errors import StatusError
 from stagewire.client.liveness import renew_timeout
@@ -42,6 +42,7 @@ class HttpCall:
         return await (self._retry.repeat_call(try_entries) if self._is_generation else try_entries())
 
     async def _send_attempt(self, entry: Entry) -> HttpResponse:
+        self._retry.may_run_silently = entry.health != Health.UNREACHABLE
         timeout = asyncio.timeout(CALL_TIMEOUT_S if self._retry.has_timed_out else self._timeout_s)
         renewal = renew_timeout(self._pool, entry, timeout, self._timeout_s, self._retry.record_liveness)
         try:

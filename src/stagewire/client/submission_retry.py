@@ -1,5 +1,6 @@
 """Repeats a prompt that an entry node may have accepted. Its idempotency key prevents a second run."""
 
+import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
@@ -17,6 +18,7 @@ class SubmissionRetry:
     def __init__(self, timeout_s: float) -> None:
         self.is_interrupted = False  # An attempt reached a node, and got no complete response.
         self.has_timed_out = False
+        self.may_run_silently = False  # The current attempt's node may be running the request without a response.
         self._has_live_node = False  # The node of the current attempt has answered a probe during it.
         self._retries = RetrySchedule(timeout_s)
 
@@ -48,7 +50,11 @@ class SubmissionRetry:
             yield
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError):
             raise
-        except BaseException:  # The pool cancels an attempt on a node that it suspects.
+        except asyncio.CancelledError:  # The pool cancels an attempt on a node that it suspects.
+            if self.may_run_silently or self._has_live_node:
+                self._record_interruption()
+            raise
+        except Exception:
             self._record_interruption()
             raise
 
