@@ -1,4 +1,4 @@
-# Partly fixed: a run of 64 stages on one core slowed down sixfold
+# Open: a run of 64 stages on one core slowed down sixfold
 
 **Found by.** `test_8_pipelines_on_one_core_accept_only_prompts_that_start_in_time`, once in 13 runs.
 
@@ -14,22 +14,20 @@ datagrams and a tenth of the tokens. Each time such processes ended, the cluster
 sustain itself on a whole core. What took CPU time from the failed run is unknown. Its start was as fast as usual, which argues
 against a leaked process. Under load, the same virtual machine has lost up to a fifth of that core to its host.
 
-**Fix.** While most members, and at least 8, have published a stall, each keeps its own until no timer has been 50 ms late for 30 s,
+**Attempt.** While most members, and at least 8, had published a stall, each kept its own until no timer had been 50 ms late for 30 s,
 or for at most 5 minutes. Two pairs of simultaneous runs, with half of the core from 15 s on:
 
 | | Bursts | Tokens/s | Longest first token (s) |
 |---|---|---|---|
-| Before | 7; 8 | 5.3; 4.3 | 82; 147 |
-| Now | 1; 1 | 6.8; 6.4 | 66; 93 |
+| Without it | 7; 8 | 5.3; 4.3 | 82; 147 |
+| With it | 1; 1 | 6.8; 6.4 | 66; 93 |
 
-Spreading the expiries over time was rejected: updates then share no datagrams, so they cost more in total.
+It was undone. A published stall also suspends the repair of blocked links, and an independent tester (a model) showed that a
+prompt then failed beside three spares, on nodes whose timers were at most 80 ms late. Spreading the expiries over time was
+rejected too: updates then share no datagrams, so they cost more in total.
 
-**What remains.** The first burst, of about 15 s, carries the stalls that prevent false deaths. And the 67 idle processes alone
-take 35 to 45% of the core, so half of it cannot serve the prompts that a whole one admitted. The test's limits on time and
-admission therefore remain an expected failure. An incomplete or wrong stream fails it. It now prints `node_cpu_share`, which
-shows whether a slow run had its core.
+**Left to try.** Stalls could expire on each observer with no message, which changes the protocol. That would not make the
+test pass on half a core: the first burst remains, and the 67 idle processes alone take 35 to 45% of the core.
 
-**Tests.** tests/membership/test_shared_starvation.py.
-
-**Cost.** After most nodes have stalled, one that stays busy counts as starved for up to 5 minutes instead of 30 s. Meanwhile its
-freeze takes up to 20 s of suspicion to declare, and its links are not reported as blocked.
+**Tests.** `test_shared_stall_causes_no_second_burst_of_updates` is expected to fail, as are the one-core test's limits on time
+and admission. An incomplete or wrong stream fails the latter. Its `node_cpu_share` shows whether a slow run had its core.

@@ -19,21 +19,20 @@ def count_starved(nodes):
     return sum(node.membership.local_record.stall_s > 0 for node in nodes)
 
 
-def test_shared_stalls_are_withdrawn_only_once_timers_are_on_time(world, cluster):
+@pytest.mark.xfail(strict=True, reason="members that stalled together withdraw their stalls together, while still busy")
+def test_shared_stall_causes_no_second_burst_of_updates(world, cluster):
     nodes = cluster.start_nodes(8)
     stall_nodes(world, nodes, 1.5, 4.5)
-    records = [node.membership.local_record for node in nodes]
-    assert count_starved(nodes) == 8
+    incarnations = [node.membership.local_record.incarnation for node in nodes]
     stall_nodes(world, nodes, 0.19, 90)
-    assert [node.membership.local_record for node in nodes] == records
-    world.run_for(32)
-    assert count_starved(nodes) == 0
+    assert [node.membership.local_record.incarnation for node in nodes] == incarnations
 
 
-@pytest.mark.parametrize(("starved_count", "duration_s"), [(1, 35), (8, 305)])
-def test_short_delays_prolong_a_published_stall_only_for_a_bounded_time(world, cluster, starved_count, duration_s):
+@pytest.mark.parametrize("starved_count", [1, 8])
+def test_short_delays_do_not_prolong_a_published_stall(world, cluster, starved_count):
+    """A published stall suspends the repair of a member's blocked links."""
     nodes = cluster.start_nodes(8)[:starved_count]
     stall_nodes(world, nodes, 1.5, 4.5)
     assert count_starved(nodes) == starved_count
-    stall_nodes(world, nodes, 0.19, duration_s)
+    stall_nodes(world, nodes, 0.19, 35)
     assert count_starved(nodes) == 0

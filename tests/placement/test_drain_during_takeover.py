@@ -50,6 +50,16 @@ def test_drain_waits_while_all_entry_nodes_restart(cluster, is_graceful):
     verify_drain(cluster, drain)
 
 
+@pytest.mark.xfail(strict=True, reason="10 s of replies from an entry node without the request end the drain")
+def test_drain_waits_for_the_stopped_holders_although_a_new_entry_node_replies(cluster):
+    drain = start_stage_drain(cluster)
+    cluster.world.run_for(1)
+    for entry in cluster.entries:
+        entry.process.kill()
+    cluster.start_entry()
+    assert not cluster.world.run_until(drain.done, 25)
+
+
 def test_drain_ends_if_the_entry_nodes_stop_after_they_completed_a_released_request(cluster):
     drain, (driver, *others) = start_stage_drain(cluster), cluster.entries
     cluster.wait_until(lambda: all(len(stream.token_ids) >= 230 for stream in driver.node.dispatcher.streams))

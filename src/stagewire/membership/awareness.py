@@ -10,10 +10,6 @@ from stagewire.transport.interface import Clock
 TIMER_TOLERANCE_S = 0.2
 STALL_MEMORY_S = 30.0
 MIN_STALL_COUNT = 2  # One stall is a pause. Several are starvation, which predicts longer ones.
-# Members that share CPUs stall together, so their stalls would expire together, and the gossip about that would stall
-# them again. They keep their stalls until no timer has been `BUSY_DELAY_S` late for `STALL_MEMORY_S`.
-BUSY_DELAY_S = TIMER_TOLERANCE_S / 4
-MAX_STALL_MEMORY_S = 300.0
 
 
 class Awareness:
@@ -23,7 +19,6 @@ class Awareness:
         self.local_health_multiplier = 1
         self._last_receive_time = clock.now()
         self._stalls: deque[tuple[float, float]] = deque()  # Time and duration, oldest first.
-        self._busy_time = -math.inf
 
     @property
     def is_isolated(self) -> bool:
@@ -40,15 +35,12 @@ class Awareness:
         multiplier = self.local_health_multiplier + change
         self.local_health_multiplier = max(1, min(multiplier, self._settings.max_local_health_multiplier))
 
-    def measure_stall_s(self, period_delay_s: float, is_starvation_shared: bool) -> float:
+    def measure_stall_s(self, period_delay_s: float) -> float:
         """Record a period's delay. Return the longest recent stall, rounded up to a power of 2 to change rarely."""
         now = self.clock.now()
         if period_delay_s > TIMER_TOLERANCE_S:
             self._stalls.append((now, period_delay_s))
-        if is_starvation_shared and period_delay_s > BUSY_DELAY_S:
-            self._busy_time = now
-        memory_s = MAX_STALL_MEMORY_S if now - self._busy_time < STALL_MEMORY_S else STALL_MEMORY_S
-        while self._stalls and self._stalls[0][0] < now - memory_s:
+        while self._stalls and self._stalls[0][0] < now - STALL_MEMORY_S:
             self._stalls.popleft()
         if len(self._stalls) < MIN_STALL_COUNT:
             return 0.0
