@@ -12,5 +12,6 @@
   one for each of five attempts, 850 MiB in all.
 - **Test:** `test_states_of_quick_masks_are_freed`, `test_sequence_fails_if_its_rebuilt_matcher_exceeds_the_limit`
 - **Cost:** The limit depends on the CPU. One string with a `pattern` and `maxLength` failed at 21,000 tokens in one run, and
-  reached 32,000 in another. A long answer pauses for each rebuild.
+  reached 32,000 in another. A long answer pauses for each rebuild. In one run of a tester (a model) on busy cores, records with an
+  `anyOf` of 80 `required` lists failed after 4,677 tokens, where 0.4.1 passed 7,875. With 40 lists, 23,809 tokens passed.
 - **Open:** The limit is for each stream, and outside the KV budget. See [grammar-memory.md](grammar-memory.md).

@@ -6,3 +6,5 @@
 - **Fix:** The first stall after a token counts from the pipeline's last progress.
 - **Test:** `test_silent_loss_on_a_long_ring_is_refused_on_time`
 - **Cost:** The 60 s count from the last token, which can precede the fault by one token time.
+- **Regression:** A tester (a model) found that the first version also skipped a later delivery, and refused a resumed client after 57 s. The
+  stall now starts no earlier than the timer's last reset (`test_stall_is_not_backdated_beyond_a_late_delivery`).

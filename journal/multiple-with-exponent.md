@@ -8,6 +8,8 @@
   mask the first excess decimal. A forced exponent is the nearest one for all bounds and factors together. A comparison
   with exact fractions also showed that `1e10` was refused under `multipleOf: 1024`.
 - **Test:** `test_decimal_beyond_those_of_the_factor_is_masked`, `test_forced_exponent_gives_the_nearest_value`
-- **Cost:** Under `multipleOf: 0.01`, 123400 can no longer be spelled `1.234e5`.
+- **Cost, an open bug:** A tester (a model) showed that a valid `1.234e5` now becomes 1.23 under `multipleOf: 0.01`. The prefix `1.234` is
+  either allowed or masked, so one of the two values must change, and excess decimals are far more common
+  (`test_long_mantissa_of_a_multiple_is_kept`).
 - **Open:** 4.25 becomes 42.5 under `multipleOf: 0.1`, because it begins the valid `4.25e1`. Masking it would change such
   valid values, which `test_numbers_are_compared_exactly` forbids. The first test has an `xfail` case.

@@ -162,3 +162,16 @@ def test_silent_loss_on_a_long_ring_is_refused_on_time(delay_s):
         cluster.find_holder(0, 1).process.pause()
         cluster.wait_until(lambda: client.is_finished)
         assert_refused_on_time(cluster, client)
+
+
+def test_stall_is_not_backdated_beyond_a_late_delivery():
+    with EntryCluster(stall_timeout_s=10).start() as cluster:
+        client = cluster.submit_request(sampling=LONG_OUTPUT)
+        cluster.wait_until(lambda: client.stream.texts)
+        client.disconnect()
+        cluster.world.run_for(1.5)
+        cluster.find_holder(0, 0).process.pause()
+        cluster.world.run_for(2)
+        client.connect(client.entry)
+        cluster.wait_until(lambda: client.is_finished)
+        assert_refused_on_time(cluster, client)

@@ -11,6 +11,7 @@ from stagewire.pipeline.cost import PassCost, PipelineCost
 from stagewire.pipeline.messages import PipelineStatus
 from stagewire.testing.simulation.backend import SimulatedBackend
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from stagewire.testing.simulation.links import LinkConditions
 from tests.placement.test_model_change import NEW_MODEL, OLD_MODEL, configure_models
 
 
@@ -69,3 +70,17 @@ def test_long_prompts_on_several_entry_nodes_start_in_time_after_an_outage(inter
         cluster.start_stage(1, 0)
         cluster.world.run_for(30)
         assert accepted and all(client.stream.texts for client in accepted)
+
+
+@pytest.mark.extended
+def test_prompt_that_its_own_node_refuses_causes_no_refusal_on_another():
+    with SimulatedCluster(config=replace(SMALL_CONFIG, compute=ComputeConfig(20, 5))).start() as cluster:
+        entry, other, _ = cluster.entries
+        cluster.network.add_conditions(LinkConditions(delay_s=0.2), entry.host)
+        cluster.find_holder(0, 1).process.kill()
+        for submissions in ([], [(entry, 8)], [(entry, 30_000), (other, 8)]):
+            for target, prompt_count in submissions:
+                cluster.submit_request([7] * prompt_count, entry=target)
+                cluster.world.run_for(0.45)
+            cluster.world.run_for(3)
+        assert [client.error_codes[:1] for client in cluster.clients] == [[], ["overloaded"], []]

@@ -26,6 +26,7 @@ class StallTimer:
     def __init__(self, clock: Clock, timeout_s: float, checkpoint: Checkpoint) -> None:
         self.timeout_s = timeout_s
         self._clock = clock
+        self._reset_at = clock.now()
         self.restore(checkpoint)
 
     @property
@@ -53,5 +54,11 @@ class StallTimer:
             self.recorded_s += min(elapsed_s, now - self._recorded_at)  # The timer may be younger than the interval.
         self.is_running, self._recorded_at = is_stalled, now
 
+    def backdate_stall(self, started_at: float) -> None:
+        """Count the first stall since a reset from `started_at`, because noticing it can take seconds."""
+        if not self.stalled_s:
+            self.recorded_s = self._clock.now() - max(started_at, self._reset_at)
+
     def reset(self) -> None:
+        self._reset_at = self._clock.now()
         self.recorded_s, self.wasted_s, self.is_running = 0.0, 0.0, False

@@ -238,6 +238,13 @@ def test_integer_that_the_model_would_write_with_a_point_keeps_its_digits(model,
     assert matcher.is_accepting()
 
 
+@pytest.mark.xfail(strict=True, reason="a mantissa has three digits under multipleOf, so 1.234e5 becomes 1.23")
+def test_long_mantissa_of_a_multiple_is_kept(model):
+    matcher = create_matcher(model.sampler._tokenizer, parse_schema(model, {"multipleOf": 0.01}).sampling.grammar)
+    token_ids = model.encoder.encode("1.234e5", add_special_tokens=False).ids
+    assert matcher.try_consume_tokens(token_ids) == len(token_ids)
+
+
 SHORT_MANTISSA = pytest.mark.xfail(strict=True, reason="three digits that are no multiple get a positive exponent")
 
 

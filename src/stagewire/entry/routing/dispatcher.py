@@ -107,6 +107,7 @@ class Dispatcher(Actor):
                 await reserve_pipeline(stream, self.router, self._admission, self._table, self._clock)
             was_admitted = stream.is_isolated or stream.history.is_suspended  # And its attempt has already failed.
             if stream.attempt is None and not was_admitted:
+                self._check_outage(record, stream.block_count, entry_count, 0)  # Before other nodes can count it.
                 remote_count = await self._waiting_prompts.count_remote_positions(stream)
                 self._check_outage(record, stream.block_count, entry_count, remote_count)
             self._reserved_streams[record.request_id] = stream

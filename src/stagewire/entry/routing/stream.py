@@ -327,8 +327,8 @@ class Stream:
 
     def advance_timers(self, now: float, elapsed_s: float, is_stalled: bool) -> None:
         timer, self._checked_at = self.stall_timer, now
-        if is_stalled and self.attempt is not None and self.attempt.has_token and not timer.stalled_s:
-            timer.recorded_s = now - self.attempt.view.progress_at  # On a long ring, noticing it takes seconds.
+        if is_stalled and self.attempt is not None and self.attempt.has_token:
+            timer.backdate_stall(self.attempt.view.progress_at)
         timer.record_interval(elapsed_s, is_stalled)
         if not is_stalled and self.attempt is not None:
             if self.attempt.is_idle and (self.hedge is None or self.hedge.is_idle):
