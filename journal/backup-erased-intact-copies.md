@@ -13,3 +13,5 @@
 - **Wrong guesses:** Ignoring every denial would let old backups [bring expired answers back](backups-of-two-holders.md).
   Two downtimes in quick succession first counted as one for every request. A tester (a model) showed that this revived
   requests that were deleted between them, so they now do only where an expiry is the one possible erasure.
+  That tester also showed that a backup which started before the other holders, after a shorter downtime, still erased their
+  answers. Downtimes of over 60 s are now reported.

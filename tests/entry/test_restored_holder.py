@@ -54,6 +54,13 @@ async def test_two_long_downtimes_in_a_row_count_as_one_only_for_expiries(tmp_pa
     assert downtime == Downtime(UNIX_TIME + DAY_S, UNIX_TIME + 2 * DAY_S, DAY_S + 60)
 
 
+async def test_downtime_that_makes_no_row_dormant_is_reported_after_a_restart(tmp_path):
+    for offset_s in (0, 1800, 1805):
+        async with open_log(tmp_path, unix_time=UNIX_TIME + offset_s) as log:
+            downtime = log.get_downtime()
+    assert downtime == Downtime(UNIX_TIME, UNIX_TIME + 1805, 60)
+
+
 def test_holder_with_a_duplicate_record_confirms_an_answer_and_a_later_request_denies_it():
     outcome = Outcome("completed", "length", finished_at=10)
     answer = create_copy("request", recorded_on=("a", "b"), outcome=outcome, is_dormant=True)

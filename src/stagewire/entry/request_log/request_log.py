@@ -26,6 +26,7 @@ PAGE_ROW_COUNT = 256
 EXPIRY_TOMBSTONE_VERSION = 3
 REBUILD_BACKOFF_FACTOR = 10
 MAX_RUN_COUNT = 64
+MIN_REPORTED_DOWNTIME_S = 60.0  # An ordinary restart does not replace the downtime in `get_downtime`.
 MAX_DELETE_BYTES = 256 * 1024  # Deleted bytes are overwritten, so they need room in the write-ahead log.
 MAX_VERIFY_BYTES = 2**20
 STORE_ID_KEYS = ("store_id", "store_id_copy")  # Nothing else can restore it.
@@ -61,6 +62,7 @@ class RequestLog:
         self._clock = StoreClock(environment.clock, ClockState())
         self._policy = RetentionPolicy(retention_s)
         self._downtime_started_at = 0.0  # Unix seconds.
+        self._downtime_ended_at = 0.0  # Store time.
         self._first_downtime_at = 0.0  # The start of the long downtimes that under `retention_s` of uptime separate.
         self._is_downtime_unsaved = False
         self._has_corrupt_index = False
@@ -83,7 +85,7 @@ class RequestLog:
     def get_downtime(self) -> Downtime | None:
         if not self._downtime_started_at:
             return None
-        uptime_s, retention_s = self._clock.now() - self._policy.resumed_at, self._policy.retention_s
+        uptime_s, retention_s = self._clock.now() - self._downtime_ended_at, self._policy.retention_s
         ended_at = self._environment.clock.get_unix_time() - uptime_s
         has_tombstones = ended_at - self._first_downtime_at < MAX_ABSENCE_S
         lifetime_s = retention_s + (self._downtime_started_at - self._first_downtime_at if has_tombstones else 0.0)
@@ -149,18 +151,27 @@ class RequestLog:
             self._policy.retention_s, resumed_at, clock.now(), clock.skipped_s, downtime_s, numbers
         )
         await self.check_dormant_outcomes()
-        self._downtime_started_at = self.pop_metadata("downtime_started_at", float)
-        self._first_downtime_at = self.pop_metadata("first_downtime_at", float)
+        self._load_downtime()
         if self.has_long_downtime:
-            uptime_s = clock.now() - clock.downtime_s - resumed_at
-            self._downtime_started_at = self._environment.clock.get_unix_time() - clock.downtime_s
-            if not self._first_downtime_at or uptime_s > self._policy.retention_s:
-                self._first_downtime_at = self._downtime_started_at
             self._is_downtime_unsaved = True
             if version >= EXPIRY_TOMBSTONE_VERSION:  # An outcome that is still dormant has aged in neither downtime.
                 downtime_s = clock.downtime_s + (downtime_s if self.has_dormant_outcomes else 0.0)
             self._policy = dataclasses.replace(self._policy, resumed_at=clock.now(), long_downtime_s=downtime_s)
             await self.check_dormant_outcomes()
+
+    def _load_downtime(self) -> None:
+        """A shorter downtime counts too, because this disk may be a backup, and the other holders may return later."""
+        self._downtime_started_at = self.pop_metadata("downtime_started_at", float)
+        self._downtime_ended_at = self.pop_metadata("downtime_ended_at", float)
+        self._first_downtime_at = self.pop_metadata("first_downtime_at", float)
+        clock, retention_s = self._clock, self._policy.retention_s
+        uptime_s = clock.now() - (clock.downtime_s - clock.skipped_s) - self._downtime_ended_at
+        follows_downtime = bool(self._first_downtime_at) and uptime_s <= retention_s
+        if clock.has_long_downtime or clock.downtime_s > (retention_s if follows_downtime else MIN_REPORTED_DOWNTIME_S):
+            self._downtime_started_at = self._environment.clock.get_unix_time() - clock.downtime_s
+            self._downtime_ended_at = clock.now()
+            if not follows_downtime:
+                self._first_downtime_at = self._downtime_started_at
 
     async def probe_disk(self) -> None:
         """Record this run, and enable writes if that succeeds.
@@ -207,6 +218,7 @@ class RequestLog:
             "clock": self._clock.get_state(),
             "resumed_at": self._policy.resumed_at,
             "downtime_started_at": self._downtime_started_at,
+            "downtime_ended_at": self._downtime_ended_at,
             "first_downtime_at": self._first_downtime_at,
             "long_downtime_s": self.long_downtime_s,
         }
