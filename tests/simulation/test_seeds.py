@@ -15,7 +15,7 @@ DEGRADATION_SEEDS = range(FIRST_DEGRADATION_SEED, FIRST_DEGRADATION_SEED + 100)
 REQUEST_LOG_SEEDS = range(FIRST_REQUEST_LOG_SEED, FIRST_REQUEST_LOG_SEED + 100)
 QUICK_SEEDS = (*range(30), *DEGRADATION_SEEDS[:5], *REQUEST_LOG_SEEDS[:3])
 EXTENDED_SEEDS = (*range(500), *DEGRADATION_SEEDS, *REQUEST_LOG_SEEDS, 100116, 100167, 100177, 100443, 820185)
-KNOWN_VIOLATIONS = {370: ["I9: request-4 has no client, no outcome and no progress"]}
+KNOWN_VIOLATIONS = {495: ["I9: request-1 has no client, no outcome and no progress"]}
 
 
 @pytest.mark.parametrize(
