@@ -5,11 +5,15 @@ from contextlib import suppress
 import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import EntryCluster
+
+LATE_SEED = pytest.mark.xfail(strict=True, raises=RequestNotFoundError, reason="a late restarted seed is ignored")
 
 
 @pytest.mark.extended
-def test_request_of_restarted_seeds_is_not_denied():
+@pytest.mark.parametrize("delay_s", [0, pytest.param(0.2, marks=LATE_SEED)])
+def test_request_of_restarted_seeds_is_not_denied(delay_s):
     with EntryCluster() as cluster:
         cluster.seeds = ["entry-0:7000", "entry-1:7000"]
         *seeds, reader, _ = cluster.start(entry_count=4).entries
@@ -23,6 +27,7 @@ def test_request_of_restarted_seeds_is_not_denied():
         entry, _ = map(cluster.restart_entry, seeds)
         cluster.world.run_for(1)
         cluster.accept_request(entry, "request")
+        cluster.network.add_conditions(LinkConditions(delay_s=delay_s), [seed.host for seed in seeds])
         cluster.network.heal()
         with suppress(UnavailableError):
             assert cluster.find_request(reader, "request").record.request_id == "request"

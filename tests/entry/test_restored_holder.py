@@ -34,6 +34,22 @@ def test_answers_that_are_later_than_a_backup_survive(entry_count, restored_coun
 
 
 @pytest.mark.extended
+@pytest.mark.xfail(strict=True, reason="a backup that is restored soon after a downtime erases late holders' answers")
+def test_answer_survives_a_backup_that_is_restored_soon_after_another_downtime():
+    with EntryCluster().start() as cluster:
+        stop_entries(cluster, entries := cluster.entries, 120)
+        restored, *others = restart_entries(cluster, entries)
+        backup = restored.disk.create_snapshot()
+        cluster.world.run_for(5)
+        (request_id,) = cluster.complete_requests(1)
+        stop_entries(cluster, cluster.entries, 120)
+        cluster.restart_entry(restored, backup)
+        stop_entries(cluster, [], DAY_S)
+        restart_entries(cluster, others)
+        assert cluster.count_copies()[request_id]
+
+
+@pytest.mark.extended
 def test_backup_from_before_an_outage_does_not_restore_an_answer_that_expired_after_it(monkeypatch):
     monkeypatch.setattr(retention, "MAX_DOWNTIME_S", 1)
     with EntryCluster(retention_s=8).start() as cluster:
