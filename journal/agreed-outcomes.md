@@ -26,7 +26,8 @@ is one, and a proposer counts only direct replies that show its own ballot.
 were 1,506 against 1,432 tokens/s, and 178 against 233 ms for a kill's gap. Before this release's fixes for correctness they
 were 1,505 and 179, so at 120 streams those fixes together cost nothing measurable. The same comparison on commit
 6f129b2, with the fixes of 0.4.1, gave 1,511 (1,499-1,519) against 1,442 (1,414-1,452) tokens/s, and 197 (185-242) against
-255 (197-264) ms.
+255 (197-264) ms. Commit 0da50b1, with those of 0.4.2, gave 1,509 (1,469-1,518) against 1,426 (1,370-1,446) tokens/s, and
+187 (162-218) against 234 (203-525) ms; other load on the host disturbed the first pair of runs.
 
 ## Wrong guesses
 

@@ -22,5 +22,5 @@
   request tells (`test_prompt_with_a_date_resumes_without_a_digest_after_two_stores_were_replaced`).
 - **Still open, restarts in quick succession:** A store that was created after a loss, and restarted before it had saved
   that loss, looks like one that saw the store return. About one seed in 800 shows it, and any change of timing selects
-  others: 370 did, and must pass again, while 495 is now expected to fail. Counting replaced stores
+  others: 370 did, and must pass again, while 495 is now expected to fail. Its nodes end up awaiting two lost addresses. Counting replaced stores
   with the saved ones, and saving before a death is declared, did not cure it. It needs a status field for stores never met.

@@ -5,4 +5,5 @@
 - **Cause:** The last active store treated its tombstones as obsolete, although a store was lost.
 - **Fix:** It waits for another store while one is lost.
 - **Test:** `test_last_store_hands_over_a_tombstone_that_a_lost_store_needs`
-- **Cost:** After a crash, the drain of a cluster's last entry node can wait for an hour, or 7 days after two.
+- **Cost:** After a crash, the drain of a cluster's last entry node can wait for up to 7 days, even if that node missed no tombstone,
+  as a tester (a model) showed. SIGTERM still stops it.

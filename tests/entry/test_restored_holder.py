@@ -16,6 +16,12 @@ from tests.entry.test_dormant_outcomes import DAY_S, YEAR_S, restart_entries, st
 from tests.support.entry import UNIX_TIME, EntryCluster, create_copy, create_record, open_log
 
 
+def advance_clock(log, duration_s):
+    clock = log._environment.clock
+    unix_time, now = clock.get_unix_time() + duration_s, clock.now() + duration_s
+    clock.get_unix_time, clock.now = lambda: unix_time, lambda: now
+
+
 @pytest.mark.extended
 @pytest.mark.parametrize("offset_s", [DAY_S, YEAR_S])
 @pytest.mark.parametrize(("entry_count", "restored_count"), [(2, 1), (3, 1), (3, 2), (5, 2)])
@@ -94,3 +100,24 @@ async def test_delete_on_a_full_disk_after_a_long_downtime_does_not_expire_other
         async with open_log(tmp_path, unix_time=UNIX_TIME + DAY_S) as log:
             await log.write_copies([create_tombstone(create_copy("other"), "deleted", UNIX_TIME + DAY_S)])
             assert (await log.read_copies(["answer"], 1)).copies
+
+
+async def test_uptime_between_two_downtimes_ages_an_answer(tmp_path):
+    for day_count in range(3):
+        async with open_log(tmp_path, unix_time=UNIX_TIME + day_count * DAY_S) as log:
+            downtime = log.get_downtime()
+            advance_clock(log, 40)
+            await log.save_clock()
+    assert downtime.started_at - downtime.min_lifetime_s == UNIX_TIME + 40 - (60 - 40)
+
+
+@pytest.mark.parametrize(("uptime_s", "is_confirmed"), [(600, True), (8 * DAY_S, False)])
+async def test_old_downtime_neither_confirms_nor_denies_an_answer(tmp_path, uptime_s, is_confirmed):
+    for offset_s in (0, 120):
+        async with open_log(tmp_path, unix_time=UNIX_TIME + offset_s) as log:
+            advance_clock(log, uptime_s)
+            downtime = log.get_downtime()
+    outcome = Outcome("completed", "length", finished_at=UNIX_TIME + 60)
+    answer = create_copy("request", recorded_on=("a", "b"), outcome=outcome, is_dormant=True)
+    copies = {"a": answer, "b": downtime}
+    assert (is_outcome_confirmed(answer, copies, None), is_outcome_denied(answer, copies)) == (is_confirmed, False)

@@ -24,7 +24,8 @@ def is_outcome_confirmed(copy: RequestCopy, copies: CopiesByStore, active_stores
     matches = _find_matching_copies(copy, copies)
     if not all(match.is_dormant for match in matches.values()):
         return True
-    store_ids = matches.keys() | _find_outdated_stores(copy, copies)
+    downtimes = _find_outdated_stores(copy, copies)
+    store_ids = matches.keys() | {store_id for store_id, downtime in downtimes.items() if downtime.is_recent}
     if all(store_ids.issuperset(match.holders) for match in matches.values()):
         return True
     if active_stores is None:
@@ -35,14 +36,14 @@ def is_outcome_confirmed(copy: RequestCopy, copies: CopiesByStore, active_stores
 
 def is_outcome_denied(copy: RequestCopy, copies: CopiesByStore) -> bool:
     """Return whether a store that had recorded the request of `copy` lacks it, and can have erased it."""
-    store_ids = copies.keys() - _find_matching_copies(copy, copies).keys() - _find_outdated_stores(copy, copies)
+    store_ids = copies.keys() - _find_matching_copies(copy, copies).keys() - _find_outdated_stores(copy, copies).keys()
     return not store_ids.isdisjoint(copy.recorded_on)
 
 
-def _find_outdated_stores(copy: RequestCopy, copies: CopiesByStore) -> set[StoreId]:
-    """Return the stores that lack the request although they cannot have erased it, such as a restored backup."""
+def _find_outdated_stores(copy: RequestCopy, copies: CopiesByStore) -> dict[StoreId, Downtime]:
+    """Return the stores that lack the request, and had not erased it by their downtime, such as a restored backup."""
     return {
-        store_id
+        store_id: value
         for store_id, value in copies.items()
         if isinstance(value, Downtime) and _precludes_erasure(value, copy)
     }

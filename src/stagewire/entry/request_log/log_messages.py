@@ -66,6 +66,7 @@ class Downtime(msgspec.Struct, frozen=True, array_like=True, gc=False):
     started_at: float
     ended_at: float
     min_lifetime_s: float  # A stored answer that was younger at `started_at` still has its row or its tombstone.
+    is_recent: bool = True  # The store still has every tombstone that it wrote after `ended_at`.
 
 
 class LookupReply(msgspec.Struct, array_like=True, gc=False):

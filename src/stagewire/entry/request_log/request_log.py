@@ -89,7 +89,8 @@ class RequestLog:
         ended_at = self._environment.clock.get_unix_time() - uptime_s
         has_tombstones = ended_at - self._first_downtime_at < MAX_ABSENCE_S
         lifetime_s = retention_s + (self._downtime_started_at - self._first_downtime_at if has_tombstones else 0.0)
-        return Downtime(self._downtime_started_at, ended_at, lifetime_s if uptime_s < retention_s else 0.0)
+        is_recent = uptime_s < self._policy.max_downtime_s
+        return Downtime(self._downtime_started_at, ended_at, lifetime_s if uptime_s < retention_s else 0.0, is_recent)
 
     async def open(self) -> None:
         try:
@@ -170,8 +171,10 @@ class RequestLog:
         if clock.has_long_downtime or clock.downtime_s > (retention_s if follows_downtime else MIN_REPORTED_DOWNTIME_S):
             self._downtime_started_at = self._environment.clock.get_unix_time() - clock.downtime_s
             self._downtime_ended_at = clock.now()
-            if not follows_downtime:
-                self._first_downtime_at = self._downtime_started_at
+            # As if the downtimes were adjacent, because requests have aged between them.
+            self._first_downtime_at = (
+                self._first_downtime_at + uptime_s if follows_downtime else self._downtime_started_at
+            )
 
     async def probe_disk(self) -> None:
         """Record this run, and enable writes if that succeeds.
