@@ -8,4 +8,5 @@
 - **Fix:** The copy also goes to another site if each pipeline there has room for all that this site has reserved. It moves
   to the partner once that ends.
 - **Test:** `test_lone_large_stream_survives_the_loss_of_its_site`
-- **Cost:** Such a request is copied again when the load grows. The copy does not return when the load falls.
+- **Cost:** Such a request is copied again when the load grows.
+  [A later fix](burst-moved-a-remote-copy.md) returns the copy when the load falls.

@@ -61,6 +61,24 @@ def test_lone_large_stream_survives_the_loss_of_its_site(seed):
         cluster.verify_completion(MAX_STALL_S)
 
 
+@pytest.mark.parametrize("burst_token_count", [40, 300])
+@pytest.mark.parametrize("seed", range(3))
+def test_large_copy_is_at_another_site_after_a_burst(seed, burst_token_count):
+    config = replace(SLOW_REPLAY_CONFIG, compute=ComputeConfig(delay_ms=20, prefill_delay_ms=1))
+    with SimulatedCluster(seed, config).start(3) as cluster:
+        (client,) = start_streams(cluster, 1, 16, 1024)
+        for stage_index in range(cluster.config.model.stage_count):
+            cluster.start_stage(stage_index, 3, site="remote")
+        (attempt,) = client.entry.node.dispatcher.attempts.values()
+        cluster.wait_until(lambda: [view.wiring.site for view in attempt.standbys] == ["remote"])
+        burst = start_streams(cluster, 6, 400 - burst_token_count, burst_token_count)
+        cluster.wait_until(lambda: all(other.stream.outcome == "completed" for other in burst), 120)
+        cluster.world.run_for(8)
+        assert attempt.stream.attempt is attempt
+        assert [view.wiring.site for view in attempt.standbys] == ["remote"]
+        assert attempt.has_complete_copies
+
+
 def test_requests_without_a_client_leave_room_for_copies():
     with SimulatedCluster(config=SLOW_REPLAY_CONFIG).start() as cluster:
         cluster.submit_request([1], SamplingParams(max_tokens=1040, ignore_eos=True))

@@ -10,7 +10,7 @@ from stagewire.entry.routing.locations import hash_prefixes, list_successors, se
 from stagewire.entry.routing.pipeline_view import PipelineView, UnreportedAttempt
 from stagewire.entry.routing.reasons import AttemptReason
 from stagewire.entry.routing.router import Router
-from stagewire.entry.routing.standbys import choose_standbys
+from stagewire.entry.routing.standbys import choose_standbys, is_copy_at_wrong_site
 from stagewire.entry.routing.stream import Attempt, Stream
 from stagewire.pipeline.messages import (
     CloseAttempt,
@@ -29,6 +29,7 @@ from stagewire.transport.event_log import list_error_locations
 CREDIT_TOKENS = 512
 MAX_STANDBY_SILENCE = 4  # In silence timeouts. A standby that is briefly silent keeps its copies.
 MAX_RECENT_FAILOVERS = 4096
+SITE_CHANGE_DELAY_S = 5.0  # A shorter change of the load moves no large KV copy between sites (S8).
 
 
 class AttemptTable:
@@ -43,6 +44,7 @@ class AttemptTable:
         self._site = actor.system.membership.local_record.site
         self._environment = actor.system.environment
         self._attempt_numbers = itertools.count()
+        self._wrong_site_since: dict[Attempt, float] = {}
 
     def start_attempt(self, stream: Stream, view: PipelineView, max_backlog_count: int | None = None) -> Attempt:
         """Open the attempt that appends to `stream`. `max_backlog_count` is as in `OpenAttempt`."""
@@ -78,6 +80,7 @@ class AttemptTable:
         if self.attempts.pop(attempt.attempt_id, None) is None:
             return
         del attempt.view.attempt_ids[attempt.attempt_id]
+        self._wrong_site_since.pop(attempt, None)
         stream = attempt.stream
         if stream.attempt is attempt:
             stream.update_stored_count()
@@ -114,6 +117,12 @@ class AttemptTable:
             previous = {other: other.location for other in others if stream.locations.get(other.location)}
         kept = [other for other, location in previous.items() if _is_valid_standby(other, location, now)]
         kept = list(dict.fromkeys([first, *kept])) if first else kept
+        wrong_site_since = self._wrong_site_since.pop(attempt, now)
+        if is_copy_at_wrong_site(self._router, stream, view, kept):
+            if now - wrong_site_since < SITE_CHANGE_DELAY_S:
+                self._wrong_site_since[attempt] = wrong_site_since
+            else:
+                is_rebalancing = True
         standbys = choose_standbys(self._router, self._site, stream, view, kept, is_rebalancing=is_rebalancing)
         if is_unset or list(attempt.standbys.items()) != [(other, other.location) for other in standbys]:
             self._actor.send(view.head, SetStandbys(attempt.attempt_id, self._record_standbys(attempt, standbys)))

@@ -22,29 +22,27 @@ def choose_standbys(
 
     The entry node's `site` comes first, because it is the one that remains reachable in a partition. Speed and silence
     vary with the load, so they only filter the set: each new member would cost every stage a handshake (S8). If
-    `is_rebalancing`, the partner of `primary` replaces the `kept` standby of a large request. A partner at its own
-    site also does so once the other sites lack the room.
+    `is_rebalancing`, the partner of `primary` replaces the `kept` standby of a large request. While the other sites
+    have the room, a pipeline there takes precedence over a partner at the site of `primary`.
     """
     cost = primary.status.cost
-    is_large = stream.block_count > LARGE_COPY_SHARE * cost.kv_capacity
+    is_large = _is_large(stream, primary)
     # Second copies must not evict first ones. The lower threshold for a new copy keeps the count from oscillating.
     has_room = not is_large and primary.status.free_block_count >= cost.kv_capacity * (
         2 / 3 if len(kept) > 1 else 3 / 4
     )
     copy_count = 2 if has_room and cost.row_copy_s < MAX_COPY_COST_SHARE * cost.predict_position_time() else 1
-    is_kept_remote = any(view.wiring.site != primary.wiring.site for view in kept)
     is_moving = stream.attempt is not None and stream.attempt.move_target is not None
-    if len(kept) >= copy_count and (is_moving or not is_large or not (is_rebalancing or is_kept_remote)):
+    if len(kept) >= copy_count and (is_moving or not is_large or not is_rebalancing):
         return kept[:copy_count]
-    fingerprint, fields = primary.wiring.fingerprint, stream.sampling_fields
-    views = [view for view in router.views.values() if view is not primary and view.accepts(fingerprint, fields)]
+    views = _list_compatible_views(router, stream, primary)
     remote = [view for view in views if view.wiring.site != primary.wiring.site]
     local = [view for view in remote if view.wiring.site == site]
     groups = [_select_candidates(group, primary) for group in (local, remote, views)]
     times = {view: view.predict_token_time(1) for group in groups for view in group if not view.is_late}
     best_s = min(times.values(), default=0.0)
+    has_remote_room = is_large and _has_remote_room(stream, primary, views)
     if is_large and views:
-        has_remote_room = _has_remote_room(stream, primary, views)
         partner = remote[0] if has_remote_room and len(remote) == 1 else _select_partner(views, primary)
         uses_partner = (is_rebalancing or not kept) if partner in remote else not has_remote_room
         if uses_partner and not (partner.is_late or is_much_slower(partner.predict_token_time(1), best_s)):
@@ -54,7 +52,27 @@ def choose_standbys(
     candidates = next((group for group in fast_groups if len(group) > 1), fast)
     primary.standby_counter += 1
     start = (router.rotation_offset + primary.standby_counter) % max(1, len(candidates))
-    return list(dict.fromkeys([*kept, *candidates[start:], *candidates[:start]]))[:copy_count]
+    standbys = list(dict.fromkeys([*kept, *candidates[start:], *candidates[:start]]))
+    if has_remote_room:
+        standbys.sort(key=lambda view: view.wiring.site == primary.wiring.site)
+    return standbys[:copy_count]
+
+
+def is_copy_at_wrong_site(router: Router, stream: Stream, primary: PipelineView, kept: list[PipelineView]) -> bool:
+    """Return whether a large request's copy is remote although the other sites lack the room, or the reverse."""
+    if not kept or not _is_large(stream, primary):
+        return False
+    is_remote = kept[0].wiring.site != primary.wiring.site
+    return is_remote != _has_remote_room(stream, primary, _list_compatible_views(router, stream, primary))
+
+
+def _is_large(stream: Stream, primary: PipelineView) -> bool:
+    return stream.block_count > LARGE_COPY_SHARE * primary.status.cost.kv_capacity
+
+
+def _list_compatible_views(router: Router, stream: Stream, primary: PipelineView) -> list[PipelineView]:
+    fingerprint, fields = primary.wiring.fingerprint, stream.sampling_fields
+    return [view for view in router.views.values() if view is not primary and view.accepts(fingerprint, fields)]
 
 
 def _has_remote_room(stream: Stream, primary: PipelineView, others: list[PipelineView]) -> bool:
