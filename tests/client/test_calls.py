@@ -76,3 +76,19 @@ async def test_delete_that_fails_over_keeps_the_404_of_a_request_that_is_not_era
             with pytest.raises(StatusError, match="404"):
                 await client.delete_request(request_id)
     assert entries.requests and request_id in api.service.states
+
+
+async def test_delete_succeeds_after_a_cancelled_attempt_on_a_node_that_was_unreachable():
+    async with serve_scripted_api() as api, serve_scripts(["hang"], entry_count=1) as entries:
+        request_id = (await api.session.post("/v1/responses", json={"input": "Hi"})).headers["X-Request-Id"]
+        path = f"/v1/requests/{request_id}"
+        async with AsyncClient([*entries.urls, api.url]) as client:
+            silent, other = client._get_pool().entries
+            call = http_call.HttpCall(client._get_pool(), "DELETE", path, None, api.session.headers, 1)
+            silent.health = entry_monitor.Health.UNREACHABLE
+            attempt = asyncio.create_task(call._send_attempt(silent))
+            await wait_until(lambda: entries.requests)
+            await api.session.delete(path)  # The effect of that attempt.
+            attempt.cancel()
+            await asyncio.wait([attempt])
+            assert (await call._send_attempt(other)).status == 200

@@ -121,3 +121,15 @@ async def test_old_downtime_neither_confirms_nor_denies_an_answer(tmp_path, upti
     answer = create_copy("request", recorded_on=("a", "b"), outcome=outcome, is_dormant=True)
     copies = {"a": answer, "b": downtime}
     assert (is_outcome_confirmed(answer, copies, None), is_outcome_denied(answer, copies)) == (is_confirmed, False)
+
+
+@pytest.mark.xfail(strict=True, reason="after three long downtimes in a row, a backup brings expired answers back")
+async def test_downtime_before_an_answer_does_not_extend_its_lifetime(tmp_path):
+    for day_count in range(4):
+        async with open_log(tmp_path, unix_time=UNIX_TIME + day_count * DAY_S) as log:
+            downtime = log.get_downtime()
+            advance_clock(log, 40)
+            await log.save_clock()
+    outcome = Outcome("completed", "length", finished_at=UNIX_TIME + DAY_S + 1)
+    answer = create_copy("request", recorded_on=("a", "b"), outcome=outcome, is_dormant=True)
+    assert is_outcome_denied(answer, {"a": answer, "b": downtime})

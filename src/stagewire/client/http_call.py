@@ -42,7 +42,7 @@ class HttpCall:
         return await (self._retry.repeat_call(try_entries) if self._is_generation else try_entries())
 
     async def _send_attempt(self, entry: Entry) -> HttpResponse:
-        self._retry.may_run_silently = entry.health != Health.UNREACHABLE
+        self._retry.may_run_silently = not self._is_generation or entry.health != Health.UNREACHABLE
         timeout = asyncio.timeout(CALL_TIMEOUT_S if self._retry.has_timed_out else self._timeout_s)
         renewal = renew_timeout(self._pool, entry, timeout, self._timeout_s, self._retry.record_liveness)
         try:
