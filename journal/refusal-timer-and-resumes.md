@@ -8,4 +8,5 @@
   timer. Both cases are now refused after 60.7 s.
 - **Test:** `test_client_that_is_ahead_of_the_holders_defers_nothing_by_changing_nodes`,
   `test_tokens_that_a_client_receives_late_restart_the_timer`
-- **Cost:** None.
+- **Cost:** None. A client counts as attached for 1 s after its 200, even if it has left. That affects only this timer: a resume
+  starts at the client's own cursor, and erasure does not read the count.

@@ -14,4 +14,5 @@
   instead of 10 s. A prompt is refused if the old model's stage returns only after that.
 - **Wrong guess:** That the wait could precede the lookup of an idempotent id. The retry of a completed request then took 45 s.
   It now does not wait at all (`test_retry_of_an_accepted_request_does_not_wait_for_a_drained_stage`), but the bodies of waiting
-  prompts count against the node's budget.
+  prompts count against the node's budget. With 64 MiB of them waiting on real processes, larger uploads got 429 `body_budget_exceeded`
+  at once, retries included, and a small retry got its answer.
