@@ -10,3 +10,11 @@
 - **Test:** `test_gateway_error_for_a_probe_does_not_renew_the_timeout`,
   `test_only_the_loss_of_a_live_node_restarts_the_resume_timeout`
 - **Cost:** None.
+
+## Each frozen node extended the 120 s
+
+- **Symptom:** With four frozen nodes, a call ended after 210 s, and a stream after 156 s.
+- **Cause:** The timeout was checked only after a round of attempts on all nodes.
+- **Fix:** Once it has passed, no further unreachable node is tried. A call now ends after 120 s, and a stream after 132 s, of which
+  the first 12 s are its read timeout.
+- **Test:** `test_frozen_nodes_do_not_extend_the_resume_timeout`

@@ -7,6 +7,7 @@ import ssl
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
+from types import SimpleNamespace
 from typing import TypeVar
 from urllib.parse import urlsplit
 from weakref import WeakSet
@@ -56,10 +57,20 @@ def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
     return stream_socket
 
 
+async def _report_sending(session: aiohttp.ClientSession, context: SimpleNamespace, parameters: object) -> None:
+    """Call a request's `trace_request_ctx["handle_sending"]` once it has a connection, before its first byte."""
+    if context.trace_request_ctx:
+        context.trace_request_ctx["handle_sending"]()
+
+
 def _create_session(ssl_context: ssl.SSLContext | None) -> aiohttp.ClientSession:
     connector = aiohttp.TCPConnector(limit=0, ssl=ssl_context or True, socket_factory=_create_socket)
     timeout = aiohttp.ClientTimeout(total=None, sock_connect=5)
-    return aiohttp.ClientSession(connector=connector, timeout=timeout, cookie_jar=aiohttp.DummyCookieJar())
+    trace_config = aiohttp.TraceConfig()
+    trace_config.on_request_headers_sent.append(_report_sending)
+    return aiohttp.ClientSession(
+        connector=connector, timeout=timeout, cookie_jar=aiohttp.DummyCookieJar(), trace_configs=[trace_config]
+    )
 
 
 def _describe_connection_error(url: str, error: BaseException) -> UnreachableError:
@@ -89,17 +100,24 @@ class EntryPool:
         await self.session.close()
 
     async def try_entries(
-        self, send: Callable[[Entry], Awaitable[T]], preferred: Entry | None = None, entries: Sequence[Entry] = ()
+        self,
+        send: Callable[[Entry], Awaitable[T]],
+        preferred: Entry | None = None,
+        entries: Sequence[Entry] = (),
+        has_timed_out: Callable[[], bool] = lambda: False,
     ) -> T:
         """Call `send` for each of `entries`, by default all, until one answers other than with a retryable 5xx.
 
         The healthiest nodes come first, and `preferred` comes first among those of equal health.
+        Once `has_timed_out()`, no further unreachable node is tried, because each may take a timeout of its own.
         """
         self._rotation += 1
         remaining = list(entries or self.entries)
         last_error: ClientError | None = None
         while remaining and not self.is_closed:
             best_health = max(entry.health for entry in remaining)
+            if last_error and best_health == Health.UNREACHABLE and has_timed_out():
+                break
             candidates = [entry for entry in remaining if entry.health == best_health]
             entry = preferred if preferred in candidates else candidates[self._rotation % len(candidates)]
             remaining.remove(entry)

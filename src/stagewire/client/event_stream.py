@@ -151,7 +151,9 @@ class EventStream:
         return events
 
     async def _connect(self) -> None:
-        try_entries = functools.partial(self._pool.try_entries, self._open_connection, self._last_entry)
+        try_entries = functools.partial(
+            self._pool.try_entries, self._open_connection, self._last_entry, has_timed_out=self._retries.has_timed_out
+        )
         is_submission = self._body is not None and not self.connections
         self._adopt_connection(await (self._submission.repeat_call(try_entries) if is_submission else try_entries()))
 

@@ -39,10 +39,16 @@ class HttpCall:
 
     async def fetch_response(self) -> HttpResponse:
         try_entries = functools.partial(self._pool.try_entries, self._send_attempt)
-        return await (self._retry.repeat_call(try_entries) if self._is_generation else try_entries())
+        if not self._is_generation:
+            return await try_entries()
+        return await self._retry.repeat_call(lambda: try_entries(has_timed_out=lambda: self._retry.has_timed_out))
 
     async def _send_attempt(self, entry: Entry) -> HttpResponse:
-        self._retry.may_run_silently = not self._is_generation or entry.health != Health.UNREACHABLE
+        was_reachable, self._retry.may_run_silently = entry.health != Health.UNREACHABLE, False
+
+        def handle_sending() -> None:
+            self._retry.may_run_silently = was_reachable or not self._is_generation
+
         timeout = asyncio.timeout(CALL_TIMEOUT_S if self._retry.has_timed_out else self._timeout_s)
         renewal = renew_timeout(self._pool, entry, timeout, self._timeout_s, self._retry.record_liveness)
         try:
@@ -55,6 +61,7 @@ class HttpCall:
                     data=self._body,
                     headers=self._headers,
                     middlewares=[self._retry.observe_request],
+                    trace_request_ctx={"handle_sending": handle_sending},
                 ) as response,
             ):
                 with self._retry.detect_interruption():

@@ -18,11 +18,14 @@ class RetrySchedule:
     def record_success(self) -> None:
         self._deadline = None
 
+    def has_timed_out(self) -> bool:
+        return self._deadline is not None and monotonic() > self._deadline
+
     async def wait_for_retry(self, request_label: str) -> None:
         """Return at once after a loss, and then with backoff. Raises `UnreachableError`."""
         if self._deadline is None:
             self._deadline, self._backoff_s = monotonic() + self._timeout_s, _MIN_BACKOFF_S
-        elif monotonic() > self._deadline:
+        elif self.has_timed_out():
             raise UnreachableError(f"no entry node resumed {request_label} within {self._timeout_s:g} s")
         else:
             await asyncio.sleep(self._backoff_s)
