@@ -117,3 +117,14 @@ def test_dead_store_that_another_entry_node_awaits_degrades_the_cluster(cluster)
     cluster.entries[2].node.service.actor.stores.list_awaited_addresses = lambda: ["lost:7001"]
     assert "at those addresses" in cluster.wait_for_problem("lost:7001").remedy
     assert {cluster.get_view(index).health for index in (0, 2)} == {"degraded"}
+
+
+@pytest.mark.parametrize("delay_s", [0.3, 0.5, 0.7, 0.9])
+def test_entry_node_that_is_drained_just_after_its_replacement_started_is_not_missing(cluster, delay_s):
+    start_cluster(cluster, 1)
+    cluster.world.run_for(0.5)
+    cluster.start_entry()
+    cluster.world.run_for(delay_s)
+    cluster.drain_machine(cluster.entries[0])
+    cluster.world.run_for(6)
+    assert [cluster.get_view(index).problems for index in range(3)] == [[]] * 3

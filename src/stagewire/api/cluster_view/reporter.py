@@ -40,6 +40,7 @@ class EntryReport(msgspec.Struct, array_like=True):
     history_started_at: float  # Unix seconds since which some entry node has always been running.
     store_problem: StoreProblem | None
     awaited_addresses: list[Address]  # Of dead entry nodes whose stores it has not synced with.
+    live_counts: dict[str, int] = {}  # Of the members that it knew with `peaks`, by role.
 
 
 class Totals(msgspec.Struct):
@@ -159,7 +160,7 @@ class ClusterReporter(Collector):
 
     def _build_report(self) -> EntryReport:
         clock, reports = self._environment.clock, self._topic.get_peer_reports()
-        if reports and not self._has_adopted_peaks:  # Later, a report could predate a drain that this node has counted.
+        if reports and not self._has_adopted_peaks and not any(map(self._may_predate_drain, reports.values())):
             self._adopt_peaks(list(reports.values()))
         self._record_pipeline_count(self._context.dispatcher.describe_pipelines())
         self._count_entry_nodes()
@@ -176,7 +177,12 @@ class ClusterReporter(Collector):
             self._history_started_at,
             self._find_store_problem(),
             self._list_awaited_addresses(),
+            {role: len(self._list_live_nodes(role)) for role in peaks},
         )
+
+    def _may_predate_drain(self, report: EntryReport) -> bool:
+        """Such a report's peaks include a node whose drain this node will not count again."""
+        return any(count > len(self._list_live_nodes(role)) for role, count in report.live_counts.items())
 
     def _adopt_peaks(self, reports: Sequence[EntryReport]) -> None:
         """The saved size is obsolete if the peers have observed the cluster ever since it was saved."""
