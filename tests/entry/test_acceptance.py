@@ -199,3 +199,22 @@ def test_node_that_is_cut_off_while_it_waits_for_admission_names_the_missing_sto
         entry.node.dispatcher.reserve_capacity = refuse_after_timeout
         cluster.isolate_machines(entry)
         assert_refused(cluster, entry, "request", 5.5)
+
+
+@pytest.mark.parametrize(("lost_count", "may_exist"), [(0, False), (1, False), (2, True), (3, True)])
+def test_429_reports_whether_lost_stores_may_have_the_request(lost_count, may_exist):
+    def refuse_request():
+        raise OverloadedError("rate_limit_exceeded", "the key is at its limit")
+
+    with EntryCluster().start(entry_count=5) as cluster:
+        entry, *others = cluster.entries
+        for other in others[:lost_count]:
+            other.process.kill()
+        record, service = cluster.create_record("request"), entry.node.service
+        for delay_s in (0.1, 10):
+            cluster.world.run_for(delay_s)
+            with pytest.raises(OverloadedError) as error:
+                entry.process.run_until_complete(
+                    service.submit_request(record, is_idempotent=True, check_quota=refuse_request)
+                )
+            assert error.value.may_exist == may_exist

@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator, Callable
 from aiohttp import StreamReader, web
 from aiohttp.http import HttpProcessingError
 
-from stagewire.api.errors import RETRY_HEADERS, ApiError, InvalidRequestError
+from stagewire.api.errors import MAY_EXIST_HEADERS, RETRY_HEADERS, ApiError, InvalidRequestError
 
 MAX_BODY_BYTES = 8 * 2**20
 SMALL_BODY_BYTES = 16 * 2**10
@@ -86,12 +86,12 @@ class BodyReader:
                         self._append_chunk(timeout, await self._pacer.read_chunk(content))
             if timeout not in self._uploads:
                 message = _BUDGET_TEMPLATE.format(self._get_budget_bytes())
-                error = ApiError(429, "body_budget_exceeded", message, headers=RETRY_HEADERS)
+                error = ApiError(429, "body_budget_exceeded", message, headers=RETRY_HEADERS | MAY_EXIST_HEADERS)
                 self._record_refusal(error)
                 raise error
             if timeout.expired():
                 message = f"The body stalled for {BODY_IDLE_TIMEOUT_S:g} s, or took over {BODY_TOTAL_TIMEOUT_S:g} s."
-                raise ApiError(408, "request_timeout", message)
+                raise ApiError(408, "request_timeout", message, headers=MAY_EXIST_HEADERS)
             return bytes(buffer)
         finally:
             self._release_upload(timeout)

@@ -6,6 +6,8 @@ import msgspec
 
 RETRY_HEADERS = {"Retry-After": "1"}
 ERASED_HEADER = "X-Request-Erased"  # Tells the 404 of an erased request from that of an unknown or foreign one.
+MAY_EXIST_HEADER = "X-Request-May-Exist"  # On a 408 or 429 that does not rule out an earlier attempt's acceptance.
+MAY_EXIST_HEADERS = {MAY_EXIST_HEADER: "true"}
 _ERROR_TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
 
 

@@ -132,7 +132,9 @@ class GenerationRoutes:
                 parsed, record = await self._parse_body(
                     caller, endpoint, request_id, bool(idempotency_key), body, is_resume
                 )
-            except (ApiError, OverloadedError):
+            except (ApiError, OverloadedError) as error:
+                if isinstance(error, OverloadedError):
+                    error.may_exist = bool(idempotency_key)  # `has_request` is also false if the holders are silent.
                 # A body that was accepted may be refused later: by another release, or for a deleted item.
                 if not idempotency_key or not await self._service.has_request(request_id):
                     raise

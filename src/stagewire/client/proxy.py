@@ -11,7 +11,7 @@ from aiohttp import HttpVersion11, web
 
 from stagewire.api.authentication import REQUEST_ID_PREFIXES, check_local_origin, read_bearer_token
 from stagewire.api.body_reader import BodyReader
-from stagewire.api.errors import ERASED_HEADER, RETRY_HEADERS, ApiError, InvalidRequestError
+from stagewire.api.errors import ERASED_HEADER, MAY_EXIST_HEADER, RETRY_HEADERS, ApiError, InvalidRequestError
 from stagewire.api.listener import Listener, serve_routes
 from stagewire.api.sse import (
     DIGEST_HEADER,
@@ -27,7 +27,7 @@ from stagewire.client.errors import ClientError, StatusError, UnreachableError
 from stagewire.client.event_stream import EventStream
 
 _FORWARDED_HEADERS = (
-    *("Content-Type", "X-Request-Id", DIGEST_HEADER, ERASED_HEADER),
+    *("Content-Type", "X-Request-Id", DIGEST_HEADER, ERASED_HEADER, MAY_EXIST_HEADER),
     *("Retry-After", "x-should-retry", "WWW-Authenticate", "Allow"),
 )
 _KEY_CHECK_INTERVAL_S = 5.0

@@ -7,6 +7,7 @@ from typing import TypeVar
 
 import aiohttp
 
+from stagewire.api.errors import MAY_EXIST_HEADER
 from stagewire.client.entry_monitor import GATEWAY_STATUSES
 from stagewire.client.errors import StatusError, UnreachableError
 from stagewire.client.retry import RetrySchedule
@@ -28,7 +29,9 @@ class SubmissionRetry:
             try:
                 return await call()
             except (StatusError, UnreachableError) as error:
-                is_final = isinstance(error, StatusError) and not error.is_retryable
+                is_final = isinstance(error, StatusError) and not (
+                    error.is_retryable or MAY_EXIST_HEADER in error.headers
+                )
                 if is_final or self.has_timed_out or not self.is_interrupted:
                     raise
             await self._retries.wait_for_retry("the request")

@@ -14,6 +14,7 @@ class OverloadedError(EntryError):
     def __init__(self, code: str, message: str, retry_after_s: float = 1.0) -> None:
         super().__init__(code, message)
         self.retry_after_s = retry_after_s
+        self.may_exist = False  # Stores that did not answer may have accepted an earlier attempt.
 
 
 class UnavailableError(EntryError):

@@ -102,22 +102,31 @@ class EntryService:
         if last_event_id is not None:
             return await self.resume_request(record.request_id, record.principal, last_event_id)
         self._check_serving()
+        may_exist = False
         if is_idempotent:
             result = await self.actor.look_up_request(record.request_id, LookupMode.SUBMIT)
             if result.copy is not None:
                 return await self._resume_from_lookup(record.request_id, record.principal, result)
+            may_exist = not result.is_conclusive or len(self._stores.list_lost_stores()) >= QUORUM_SIZE
         if record.request_id not in self._drivers:
-            check_quota()
-            await self._wait_for_writable_stores()
             try:
-                await self._dispatcher.reserve_capacity(record, len(self._stores.responsive_peers) + 1)
-            except OverloadedError:
-                await self._wait_for_writable_stores()  # To a node that was just cut off, the stages seem busy.
+                check_quota()
+                await self._reserve_capacity(record)
+            except OverloadedError as error:
+                error.may_exist = may_exist
                 raise
         if driver := self._drivers.get(record.request_id):
             return await self._attach_client(driver, record.principal)
         self._check_serving()
         return await self._accept_request(record, is_idempotent)
+
+    async def _reserve_capacity(self, record: RequestRecord) -> None:
+        await self._wait_for_writable_stores()
+        try:
+            await self._dispatcher.reserve_capacity(record, len(self._stores.responsive_peers) + 1)
+        except OverloadedError:
+            await self._wait_for_writable_stores()  # To a node that was just cut off, the stages seem busy.
+            raise
 
     async def resume_request(
         self, request_id: str, owner: str, last_event_id: int | None = None, digest: str | None = None
