@@ -11,10 +11,12 @@ from msgspec.structs import replace
 from stagewire.api.api_keys import KeyPolicy
 from stagewire.api.quotas import Quotas
 from stagewire.entry.errors import OverloadedError
-from stagewire.entry.records import Outcome, RequestRecord
+from stagewire.entry.records import Outcome, RequestRecord, format_owner
 from stagewire.model.interface import SamplingParams
 from tests.support.entry import EntryCluster
 from tests.support.http_api import ScriptedService
+
+OWNER, OTHER_OWNER = format_owner("key", "team"), format_owner("other-key", "other-team")
 
 
 class QuotaCluster:
@@ -63,7 +65,7 @@ class QuotaCluster:
         sampling = SamplingParams(max_tokens=max_tokens)
         record = RequestRecord(str(next(self._request_numbers)), "", "", 0.0, "", [1] * 10, sampling, key_name=key_name)
         with ExitStack() as client:
-            client.enter_context(quotas.attach_client(record.request_id))
+            client.enter_context(quotas.attach_client(record.request_id, OWNER))
             state = await quotas.submit_request(record, is_idempotent=False)
             self.clients[state] = client.pop_all()
         return state
@@ -86,7 +88,7 @@ class QuotaCluster:
         if is_crash:
             del self._reports[0], self._callbacks[0]
         client = self.clients[state.record.request_id] = ExitStack()
-        client.enter_context(next_quotas.attach_client(state.record.request_id))
+        client.enter_context(next_quotas.attach_client(state.record.request_id, OWNER))
         self.advance_time(0)
         return client
 
@@ -174,7 +176,7 @@ def test_submissions_beyond_the_limit_of_a_key_reserve_no_capacity():
 
         async def submit_request(request_id):
             record = replace(cluster.create_record(request_id), key_name="team")
-            with quotas.attach_client(request_id), pytest.raises(OverloadedError) as raised:
+            with quotas.attach_client(request_id, OWNER), pytest.raises(OverloadedError) as raised:
                 await quotas.submit_request(record, is_idempotent=False)
             return raised.value.code
 
@@ -308,7 +310,7 @@ def test_streams_of_a_dead_entry_node_stop_counting_before_its_report_expires(li
 
         def submit_request(index):
             record = replace(cluster.create_record(str(index), max_tokens=400), key_name="team")
-            quotas[index]._client_counts[record.request_id] = 1  # A killed process detaches no client.
+            quotas[index]._clients._owners[record.request_id] = [OWNER]  # A killed process detaches no client.
             call = quotas[index].submit_request(record, is_idempotent=False)
             return cluster.entries[index].process.run_until_complete(call)
 
@@ -351,7 +353,7 @@ async def test_requests_whose_clients_left_before_their_acceptance_fit_within_tw
     service.submit_request, submissions = submit_after_admission, []
     for request_id in ("first", "second"):
         record = RequestRecord(request_id, "", "", 0.0, "", [1] * 5, SamplingParams(max_tokens=95), key_name="team")
-        with quotas.attach_client(request_id):
+        with quotas.attach_client(request_id, OWNER):
             submissions.append(asyncio.create_task(quotas.submit_request(record, is_idempotent=True)))
             await asyncio.sleep(0)
     with pytest.raises(OverloadedError):
@@ -368,6 +370,43 @@ async def test_request_of_a_peer_is_not_abandoned_before_its_resume_has_taken_it
         states.append(await cluster.submit_request(0))
         cluster.clients[states[-1]].close()
         cluster.advance_time(0.1)
-    with cluster._nodes[1][1].attach_client(states[0].record.request_id):
+    with cluster._nodes[1][1].attach_client(states[0].record.request_id, OWNER):
         await cluster.submit_request(1)
     assert [state.outcome and state.outcome.error_code for state in states] == [None, "abandoned", None, None]
+
+
+@pytest.mark.parametrize("index", [0, 1])
+async def test_call_of_another_key_holds_no_stream_and_prevents_no_abandonment(index):
+    cluster = QuotaCluster(max_streams=1)
+    state = await cluster.submit_request(0)
+    cluster.clients[state].close()
+    with cluster._nodes[index][1].attach_client(state.record.request_id, OTHER_OWNER):
+        for _ in range(2):
+            cluster.advance_time(0.1)
+            cluster.clients[await cluster.submit_request(index)].close()
+    assert state.outcome.error_code == "abandoned"
+
+
+async def test_call_of_another_key_does_not_change_the_order_of_abandonment():
+    cluster, states = QuotaCluster(max_streams=1), []
+    for _ in range(2):
+        states.append(await cluster.submit_request(0))
+        cluster.clients[states[-1]].close()
+        cluster.advance_time(0.1)
+    with cluster._nodes[0][1].attach_client(states[0].record.request_id, OTHER_OWNER):
+        pass
+    await cluster.submit_request(0)
+    assert [state.outcome and state.outcome.error_code for state in states] == ["abandoned", None]
+
+
+@pytest.mark.parametrize(("owner", "expected_status"), [(OWNER, "completed"), (OTHER_OWNER, "failed")])
+def test_resume_prevents_an_abandonment_from_its_arrival_at_a_node_that_is_no_holder(owner, expected_status):
+    with EntryCluster().start(entry_count=4) as cluster:
+        driver, record = cluster.entries[0], replace(cluster.create_record("request"), key_name="team")
+        state = driver.process.run_until_complete(driver.node.service.submit_request(record, is_idempotent=False))
+        cluster.wait_until(lambda: len(cluster.list_holders("request")) == 3)
+        (other,) = (entry for entry in cluster.entries if entry not in cluster.list_holders("request"))
+        with other.node.service.attached_clients.attach_client("request", owner):
+            driver.process.run(driver.node.service.abandon_request, "request", "over the limit")
+            cluster.wait_until(lambda: state.outcome)
+        assert state.status == expected_status

@@ -18,6 +18,7 @@ from stagewire.config import Config, ModelConfig
 from stagewire.entry.errors import RequestErasedError, RequestNotFoundError
 from stagewire.entry.models import ServedModel
 from stagewire.entry.records import Outcome
+from stagewire.entry.requests.attached_clients import AttachedClients
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.model.reference import ReferenceModel
@@ -56,6 +57,7 @@ class ScriptedService:
         self.error = None
         self.health_reason = None
         self.actor = SimpleNamespace(stores=SimpleNamespace(list_awaited_addresses=list, list_lost_addresses=list))
+        self.attached_clients = AttachedClients()
         self._finish_callbacks = []
 
     async def submit_request(self, record, *, is_idempotent, last_event_id=None, check_quota=None):

@@ -100,7 +100,7 @@ class GenerationRoutes:
         )
         if is_streaming:
             check_stream_framing(request)
-        with self._quotas.attach_client(request_id):
+        with self._quotas.attach_client(request_id, caller.owner):
             if is_resume or record is None:
                 state = await self._resume_request(request, request_id, caller.owner, last_event_id)
             else:
@@ -217,7 +217,7 @@ class GenerationRoutes:
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:
         request_id, owner = self._identify_request(request)
         check_stream_framing(request)
-        with self._quotas.attach_client(request_id):  # Before the lookups, during which a new request could abandon it.
+        with self._quotas.attach_client(request_id, owner):  # A new request could abandon it during the lookups.
             return await self._send_resumed_stream(request, request_id, owner)
 
     async def _send_resumed_stream(self, request: web.Request, request_id: str, owner: str) -> web.StreamResponse:

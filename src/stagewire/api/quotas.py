@@ -21,7 +21,7 @@ from stagewire.api.detached_requests import (
 )
 from stagewire.api.peer_exchange import REPORT_TIMEOUT_S, PeerExchange
 from stagewire.entry.errors import OverloadedError
-from stagewire.entry.records import RequestRecord
+from stagewire.entry.records import RequestRecord, get_key_name
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.routing.detached import FAULT_RECONNECT_TIME_S
 from stagewire.entry.routing.stream_shares import KeyStreams, StreamShares
@@ -95,7 +95,7 @@ class Quotas:
         self._clock = clock
         self._buckets: dict[str, _TokenBucket] = {}
         self._charges: dict[str, _Charge] = {}  # By request id, for names that have a limit.
-        self._client_counts: Counter[str] = Counter()  # By request id.
+        self._clients = service.attached_clients
         self._abandoned_ids: list[str] = []  # For the next report.
         self._is_report_scheduled = False
         self._charged_token_counts: Counter[str] = Counter()
@@ -106,17 +106,15 @@ class Quotas:
         service.subscribe_finished(self._record_end)
 
     @contextmanager
-    def attach_client(self, request_id: str) -> Iterator[None]:
-        self._client_counts[request_id] += 1
+    def attach_client(self, request_id: str, owner: str) -> Iterator[None]:
         try:
-            yield
+            with self._clients.attach_client(request_id, owner):
+                yield
         finally:
-            self._client_counts[request_id] -= 1
-            if not self._client_counts[request_id]:
-                del self._client_counts[request_id]
-                if charge := self._charges.get(request_id):
-                    charge.detached_at = self._clock.get_unix_time()
-                self._report_change(request_id)
+            charge = self._charges.get(request_id)
+            if charge and charge.record.belongs_to(owner) and not self._clients.has_client(charge.record):
+                charge.detached_at = self._clock.get_unix_time()
+                self._topic.send_report()  # The client's next request may reach a peer before the periodic report.
 
     async def submit_request(self, record: RequestRecord, *, is_idempotent: bool) -> RequestState:
         """Submit `record` to the service. If it is new and its key is at a limit, raise `OverloadedError`."""
@@ -140,7 +138,7 @@ class Quotas:
                 if state is None:
                     self._charge_tokens(record.key_name, -len(record.prompt_ids) - charge.output_count)
                     del self._charges[record.request_id]
-            if charge and (state is None or record.request_id not in self._client_counts):
+            if charge and (state is None or not self._clients.has_client(record)):
                 self._topic.send_report()
 
     async def resume_request(
@@ -197,7 +195,9 @@ class Quotas:
         tables = [*(report.detached_requests for report in self._peer_reports.values()), self._list_detached_requests()]
         items = [item for table in tables for item in table.get(name, ())]
         # A peer reports a request as detached until its resume here has taken it over.
-        stream_ids.update(item.request_id for item in items if item.request_id in self._client_counts)
+        stream_ids.update(
+            item.request_id for item in items if name in map(get_key_name, self._clients.get_owners(item.request_id))
+        )
         detached = {
             item.request_id: item
             for item in sorted(items, key=lambda item: item.is_exempt)  # Of two drivers, one may have taken it over.
@@ -209,7 +209,7 @@ class Quotas:
         detached: dict[str, list[DetachedRequest]] = {}
         for request_id, charge in self._charges.items():
             record = charge.record
-            if not record.is_background and request_id not in self._client_counts:
+            if not record.is_background and not self._clients.has_client(record):
                 remaining_count = record.sampling.max_tokens - charge.output_count
                 is_exempt = charge.state is None or self._service.is_recently_orphaned(request_id)
                 item = DetachedRequest(charge.detached_at or record.created_at, request_id, remaining_count, is_exempt)
@@ -235,7 +235,7 @@ class Quotas:
 
     def _abandon_requests(self, request_ids: list[str]) -> None:
         for request_id in request_ids:
-            if request_id not in self._client_counts:
+            if not ((charge := self._charges.get(request_id)) and self._clients.has_client(charge.record)):
                 self._service.abandon_request(request_id, ABANDONED_MESSAGE)
 
     def _record_end(self, state: RequestState) -> None:
@@ -251,11 +251,6 @@ class Quotas:
 
     def _collect_ended_ids(self) -> set[str]:
         return set(self._end_times).union(*(report.ended_ids for report in self._peer_reports.values()))
-
-    def _report_change(self, request_id: str) -> None:
-        """The client's next request may reach a peer before the periodic report."""
-        if request_id in self._charges:
-            self._topic.send_report()
 
     def _update_charges(self) -> dict[str, list[str]]:
         """Charge and refund what has changed since the last call. Return the streams that each name holds here."""
@@ -274,7 +269,7 @@ class Quotas:
             record, output_count = charge.record, charge.generated_count
             if charge.state is not None and request_id not in active_states:
                 del self._charges[request_id]
-            elif record.is_background or request_id in self._client_counts:
+            elif record.is_background or self._clients.has_client(record):
                 stream_ids.setdefault(record.key_name, []).append(request_id)
                 output_count = record.sampling.max_tokens
             self._charge_tokens(record.key_name, output_count - charge.output_count)

@@ -38,6 +38,10 @@ def format_owner(principal: str, key_name: str) -> str:
     return f"{principal}:{key_name}"
 
 
+def get_key_name(owner: str) -> str:
+    return owner.partition(":")[2]
+
+
 class Outcome(msgspec.Struct, frozen=True, omit_defaults=True):
     status: OutcomeStatus
     finish_reason: FinishReason | None = None

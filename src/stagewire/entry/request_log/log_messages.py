@@ -83,6 +83,7 @@ class LookupReply(msgspec.Struct, array_like=True, gc=False):
     advancing_node_id: NodeId = ""  # The driver that `checkpoint` is from, if it is recent and reaches a pipeline.
     downtime: Downtime | None = None  # The latest.
     earlier_downtimes: list[Downtime] = []
+    client_owners: list[str] = []  # Of the calls that await the request at the sender, even before a takeover.
 
 
 class LookupReplies(Message, tag="lookup_replies"):

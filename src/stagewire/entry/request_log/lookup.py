@@ -51,6 +51,7 @@ class LookupResult:
     has_remote_client: bool  # A client is attached to another entry node.
     awaits_holder: bool  # `copy` omits a dormant outcome that the holders have neither confirmed nor denied.
     has_advancing_driver: bool  # A driver reaches a pipeline, although possibly only another holder reaches it.
+    client_owners: frozenset[str]  # See `LookupReply`. Not all of them need own the request.
 
     @property
     def may_miss_driver(self) -> bool:
@@ -243,6 +244,7 @@ class Lookup:
             bool(client_node_ids - {self._context.environment.node_id}),
             self._awaits_holder(),
             any(map(self._shows_advancing_driver, replies)),
+            frozenset(owner for reply in replies for owner in reply.client_owners),
         )
 
     def _is_unsynced(self, reply: LookupReply, copy_count: int) -> bool:

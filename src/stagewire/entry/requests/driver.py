@@ -397,7 +397,8 @@ class Driver:
         if any(peer.store_id not in result.answering_stores for peer in self._context.stores.peers.values()):
             await asyncio.sleep(SUBSCRIBE_TIMEOUT_S)  # By then, that peer has reported its client to the other holders.
             result = await self._table.look_up_request(self.request_id)
-        return result.checkpoint if result.has_remote_client or self.has_client else None
+        is_resuming = any(map(self.state.record.belongs_to, result.client_owners))
+        return result.checkpoint if is_resuming or result.has_remote_client or self.has_client else None
 
     def _choose_outcome(self, copy: RequestCopy) -> Outcome | None:
         """A later token disproves `stage_unavailable`."""

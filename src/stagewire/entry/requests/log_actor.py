@@ -49,6 +49,7 @@ from stagewire.entry.request_log.request_log import RequestLog
 from stagewire.entry.request_log.resume_lease import ResumeLease
 from stagewire.entry.request_log.stores import MAX_STALL_ALLOWANCE_S, Peer, StoreDirectory
 from stagewire.entry.request_log.synchronizer import Synchronizer
+from stagewire.entry.requests.attached_clients import AttachedClients
 from stagewire.entry.requests.driver import Driver
 from stagewire.entry.requests.driver_table import DriverTable
 from stagewire.entry.requests.replicas import Replica, ReplicaTable
@@ -103,6 +104,7 @@ class LogActor(LargeCallActor):
             self._ask_stores,
             self.replica_table.add_released_request,
         )
+        self.attached_clients = AttachedClients()
         self.takeover_count = 0
         self._drivers = self.driver_table.drivers
         self._lookup_batcher = Batcher(self, self._send_lookups)
@@ -350,6 +352,7 @@ class LogActor(LargeCallActor):
             reply.checkpoint = replica.get_checkpoint()
             reply.client_node_ids = replica.list_client_nodes(self._clock.now())
             reply.advancing_node_id = replica.get_advancing_driver(self._clock.now()) or ""
+        reply.client_owners = sorted(set(self.attached_clients.get_owners(request_id)))
         return reply
 
     def _handle_tick(self) -> None:
