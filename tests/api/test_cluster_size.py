@@ -112,6 +112,12 @@ def test_lost_stores_that_make_unknown_ids_unavailable_are_a_notice(cluster):
     assert cluster.get_view(0).health == "healthy"
 
 
+def test_waiting_drain_of_an_entry_node_is_reported_with_its_remedy(cluster):
+    start_cluster(cluster, 1)
+    cluster.entries[0].node.service.drain_delay_reason = "it stores only tombstones; restart the others"
+    assert "restart the others" in cluster.wait_for_problem("only tombstones").remedy
+
+
 def test_dead_store_that_another_entry_node_awaits_degrades_the_cluster(cluster):
     start_cluster(cluster, 1)
     cluster.entries[2].node.service.actor.stores.list_awaited_addresses = lambda: ["lost:7001"]

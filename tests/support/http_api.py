@@ -56,6 +56,7 @@ class ScriptedService:
         self.is_automatic = True
         self.error = None
         self.health_reason = None
+        self.drain_delay_reason = None
         self.actor = SimpleNamespace(stores=SimpleNamespace(list_awaited_addresses=list, list_lost_addresses=list))
         self.attached_clients = AttachedClients()
         self._finish_callbacks = []

@@ -26,6 +26,7 @@ class EntryDrain:
             False  # After `stagewire drain`, unlike after SIGTERM, the store is not expected to return.
         )
         self._is_obsolete = False
+        self._awaited_addresses: list[str] = []  # Of dead stores, if nothing else needs this store's rows.
 
     async def wait_until_dispensable(self, report_delay: Callable[[str], None]) -> None:
         """Wait, with no timeout, until other stores hold every copy. The node serves until one of them is writable."""
@@ -69,11 +70,16 @@ class EntryDrain:
 
     async def _check_obsolescence(self) -> None:
         """The tombstones of a cluster's last stores protect no request, unless a lost store returns with it."""
-        log, peers = self._actor.log, self._stores.responsive_peers.values()
-        leaving_stores = {log.store_id, *(peer.store_id for peer in peers if peer.status.is_draining)}
-        store_ids = *self._stores.roster.active_stores, *self._stores.roster.lost_stores
+        stores, log = self._stores, self._actor.log
         with suppress(DiskError):
-            self._is_obsolete = leaving_stores.issuperset(store_ids) and not await log.has_requests()
+            if (
+                any(not peer.status.is_draining for peer in stores.responsive_peers.values())
+                or await log.has_requests()
+            ):
+                self._is_obsolete, self._awaited_addresses = False, []
+            else:
+                self._awaited_addresses = stores.list_outdated_addresses(await log.read_last_change_number())
+                self._is_obsolete = not self._awaited_addresses
 
     def _leave_roster(self) -> None:
         """The store is lost and not retired if it leaves single copies, of which an absent store knows nothing.
@@ -129,6 +135,12 @@ class EntryDrain:
             return "its answers from before a long downtime wait for their other entry nodes, or for their expiry"
         if self._can_hand_over_copies():
             return "other entry nodes have not copied all of its stored requests yet"
+        if self._awaited_addresses:
+            return (
+                f"it stores only tombstones, without which the entry nodes at {', '.join(self._awaited_addresses)} may "
+                "bring back erased requests; restart them, or, if their data directories are gone for good, "
+                "stop this node with SIGTERM"
+            )
         return "too few other entry nodes can store its requests; start one, or free space on their disks"
 
     def _describe_pending_work(self) -> str | None:

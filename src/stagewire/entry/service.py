@@ -58,6 +58,7 @@ class EntryService:
         self._context, self._stores = self.actor.context, self.actor.stores
         self._drivers = self.actor.driver_table.drivers
         self.attached_clients = self.actor.attached_clients
+        self.drain_delay_reason: str | None = None  # What `stagewire drain` waits for.
         self._dispatcher = dispatcher
         self._finish_reporter = self.actor.driver_table.finish_reporter
         self._finished_states: WeakValueDictionary[str, RequestState] = WeakValueDictionary()

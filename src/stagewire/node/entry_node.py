@@ -60,7 +60,14 @@ class EntryNode(Node):
             await self.membership.wait_until_synced()
 
     async def prepare_drain(self, report_delay: Callable[[str], None]) -> None:
-        await self._drain.wait_until_dispensable(report_delay)
+        def record_delay(reason: str) -> None:
+            self.service.drain_delay_reason = reason
+            report_delay(reason)
+
+        try:
+            await self._drain.wait_until_dispensable(record_delay)
+        finally:
+            self.service.drain_delay_reason = None
 
     def check_health(self) -> str | None:
         return self.service.check_health() or (None if self.model_selector.rank_models(1) else "model_retiring")

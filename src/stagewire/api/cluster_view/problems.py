@@ -218,6 +218,9 @@ def _find_store_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
             f"Unknown request ids get 503 and not 404, because these entry nodes are lost: {format_list(addresses)}.",
             "Restart them, or start empty entry nodes at those addresses. The wait ends after 7 days.",
         )
+    if snapshot.drain_delay_reason:
+        cause, _, remedy = snapshot.drain_delay_reason.partition("; ")
+        yield Problem("notice", f"This entry node's drain waits: {cause}.", f"To let it end, {remedy or 'wait'}.")
 
 
 def _find_mixed_versions(members: Sequence[MemberView]) -> Iterator[Problem]:

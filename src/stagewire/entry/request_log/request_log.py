@@ -249,6 +249,10 @@ class RequestLog:
         """Return whether any row is not a tombstone."""
         return await self._read(queries.has_requests)
 
+    async def read_last_change_number(self) -> int:
+        """Unlike `last_change_number`, it belongs to a row."""
+        return await self._read(queries.read_last_change_number)
+
     async def list_unfinished_requests(self) -> list[tuple[str, StoreSet]]:
         return await self._read(queries.list_unfinished_requests)
 

@@ -176,7 +176,7 @@ class StoreDirectory:
         store_ids = [store_id for store_id in self.list_unsynced_stores() if store_id not in live_stores]
         if len(store_ids) < QUORUM_SIZE or all(set(store_ids).isdisjoint(holders) for holders in self._log.holder_sets):
             return []
-        return [self.addresses.get(store_id, store_id) for store_id in store_ids if not self._is_replaced(store_id)]
+        return self._list_unreplaced_addresses(store_ids)
 
     def record_replication(self, peer: Peer) -> None:
         """Note that each request of `peer` has had a second copy, or that its store was created while this one ran."""
@@ -223,6 +223,26 @@ class StoreDirectory:
             *self.drained_stores,
         }
         return absent_stores.isdisjoint(unsynced_stores)
+
+    def list_outdated_addresses(self, change_number: int) -> list[str]:
+        """Return the last addresses of the stores that may serve later, and lack a row up to `change_number`."""
+        log, store_ids = self._log, self.roster.get_versions().keys() - {self._log.store_id}
+        store_ids -= {peer.store_id for peer in self.responsive_peers.values() if peer.status.is_draining}
+        store_ids -= {
+            store_id
+            for store_id in self.roster.lost_stores
+            if self._has_lost_store_drained(store_id)
+            or log.resolve_cursor(log.acknowledged_cursors.get(store_id, ChangeCursor())) >= change_number
+        }
+        return self._list_unreplaced_addresses(sorted(store_ids))
+
+    def _has_lost_store_drained(self, store_id: StoreId) -> bool:
+        """A process publishes its own store as lost only at the end of a complete drain."""
+        tags = [record.tags[STORE_TAG] for record in self._list_records(store_id)]
+        return store_id in self.drained_stores or f"{store_id}:{self.roster.versions[store_id]}" in tags
+
+    def _list_unreplaced_addresses(self, store_ids: Iterable[StoreId]) -> list[str]:
+        return [self.addresses.get(store_id, store_id) for store_id in store_ids if not self._is_replaced(store_id)]
 
     def has_store_stopped(self, store_id: StoreId) -> bool:
         """Return whether every known process of the store has exited. A timeout is no evidence of that."""
