@@ -8,3 +8,9 @@
   then, every call replicates it before it answers 404.
 - **Test:** `test_tombstone_on_one_store_causes_no_404`
 - **Cost:** One more round trip and fsync for each DELETE.
+
+A tester (a model) suspected a second path, which the simulator confirmed. A write of a request met a tombstone in one reply, and
+added the stores of later replies to that tombstone's `recorded_on`. A cancel could then get 404 with the tombstone on one store.
+A store now counts only for the kind of copy that it was sent, and every 404 for a tombstone replicates it first
+(`test_cancel_that_meets_a_tombstone_on_one_store_replicates_it_before_its_404`). A DELETE's 200 was not affected, because it
+counts the replies to the tombstone itself.

@@ -1,8 +1,10 @@
 """A late or missing reply never means that an id is new, unknown or not deleted."""
 
 import pytest
+from msgspec.structs import replace
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from stagewire.entry.request_log.copies import create_tombstone
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import PRINCIPAL, EntryCluster
 
@@ -60,6 +62,23 @@ def test_tombstone_on_one_store_causes_no_404():
         cluster.world.run_for(10)
         with pytest.raises(RequestNotFoundError):
             cluster.find_request(entry, request_id)
+
+
+def test_cancel_that_meets_a_tombstone_on_one_store_replicates_it_before_its_404():
+    with EntryCluster().start(entry_count=2) as cluster:
+        entry, other = cluster.entries
+        cluster.accept_request(entry, "request", max_tokens=400)
+        actor, other.disk.fsync_latency_s = entry.node.service.actor, 0.3
+        decide_outcome = actor.decide_outcome
+
+        async def decide_after_partial_delete(record, copy, outcome):
+            await actor.context.write_copies([replace(create_tombstone(copy, "deleted", 0.0), recorded_on=())])
+            return await decide_outcome(record, copy, outcome)
+
+        actor.decide_outcome = decide_after_partial_delete
+        with pytest.raises(RequestNotFoundError):
+            cluster.cancel_request(entry, "request")
+        assert not cluster.count_copies()
 
 
 def test_two_stores_that_are_gone_since_before_a_restart_do_not_block_a_later_request():

@@ -194,7 +194,7 @@ class EntryService:
             self._state_factory.check_model(driver.state.record)
             driver.update_state()
             return driver.state
-        state = self._create_snapshot(record, copy)
+        state = await self._create_snapshot(record, copy)
         if state.outcome is None:
             orphan_status = "queued" if self._dispatcher.has_ready_pipeline() else "paused"
             state.status = result.driver.status if result.driver else orphan_status
@@ -217,7 +217,7 @@ class EntryService:
         result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
         record, copy = await self._confirm_request(request_id, owner, result)
         outcome = create_cancel_outcome(self._context.clock.get_unix_time())
-        return self._create_snapshot(record, await self.actor.decide_outcome(record, copy, outcome))
+        return await self._create_snapshot(record, await self.actor.decide_outcome(record, copy, outcome))
 
     async def delete_request(
         self, request_id: str, owner: str, prepare_erasure: Callable[[RequestRecord], Awaitable[None]] | None = None
@@ -302,7 +302,7 @@ class EntryService:
                 copy = await self.actor.replicator.replicate_copy(driver.build_copy())
                 state.recorded_on = list(merge_store_sets(driver.recorded_on, copy.recorded_on))
                 if copy.outcome is not None:  # It may have ended earlier, on stores that the lookup did not reach.
-                    return self._create_snapshot(state.record, copy)
+                    return await self._create_snapshot(state.record, copy)
         return state
 
     async def _resume_from_lookup(
@@ -316,7 +316,7 @@ class EntryService:
                 raise
             copy = replace(copy, outcome=copy.proposal.outcome)  # As for a client that had stayed attached.
         if copy.outcome is not None:
-            return self._create_snapshot(record, copy)
+            return await self._create_snapshot(record, copy)
         await self._takeover_slice.wait_for_turn()  # One reply can wake many resumes.
         self._check_serving()
         self._state_factory.check_model(record)
@@ -332,9 +332,7 @@ class EntryService:
                 raise _create_not_found_error(request_id)
             message = f"too few entry nodes answered to tell whether request {request_id!r} exists"
             raise UnavailableError("insufficient_entry_nodes", message)
-        if copy.is_tombstone and len(copy.recorded_on) < QUORUM_SIZE:  # The call that created it may have failed.
-            await self.actor.replicator.replicate_tombstone(copy)
-        _check_not_erased(copy)
+        await self._check_not_erased(copy)
         record = load_record(copy.record)
         _check_owner(record, owner)
         return record, copy
@@ -348,8 +346,14 @@ class EntryService:
             copy = await self.actor.replicator.replicate_copy(copy)
         return record, copy
 
-    def _create_snapshot(self, record: RequestRecord, copy: RequestCopy) -> RequestState:
-        _check_not_erased(copy)
+    async def _check_not_erased(self, copy: RequestCopy) -> None:
+        if copy.is_tombstone:
+            if len(copy.recorded_on) < QUORUM_SIZE:  # The call that created it may have failed.
+                await self.actor.replicator.replicate_tombstone(copy)
+            raise RequestErasedError("request_not_found", f"the request {copy.request_id!r} has been erased")
+
+    async def _create_snapshot(self, record: RequestRecord, copy: RequestCopy) -> RequestState:
+        await self._check_not_erased(copy)
         factory = self._state_factory
         if copy.has_conflict:  # The other content may have won.
             record = load_record(copy.record)
@@ -374,11 +378,6 @@ class EntryService:
     def _check_serving(self) -> None:
         if self._stores.is_draining:
             raise UnavailableError("draining", "this entry node is shutting down; use another entry node")
-
-
-def _check_not_erased(copy: RequestCopy) -> None:
-    if copy.is_tombstone:
-        raise RequestErasedError("request_not_found", f"the request {copy.request_id!r} has been erased")
 
 
 def _check_owner(record: RequestRecord, owner: str) -> None:

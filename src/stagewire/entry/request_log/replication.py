@@ -151,7 +151,7 @@ class QuorumWrite:
         self._targets.append(store_id)
         self._pending_count += 1
         peer = None if store_id == context.log.store_id else context.stores.responsive_peers.get(store_id) or peers[-1]
-        self._batcher.submit_item(peer, copy, partial(self._handle_reply, store_id), copy.byte_count)
+        self._batcher.submit_item(peer, copy, partial(self._handle_reply, store_id, copy), copy.byte_count)
 
     async def wait_for_quorum(self, usual_time_s: float) -> RequestCopy:
         context, clock = self._context, self._context.clock
@@ -190,11 +190,12 @@ class QuorumWrite:
             self.write_to_store(store_id)
         return bool(candidates)
 
-    def _handle_reply(self, store_id: StoreId, reply: StoreReply | None) -> None:
+    def _handle_reply(self, store_id: StoreId, sent_copy: RequestCopy, reply: StoreReply | None) -> None:
         self._pending_count -= 1
         if reply is not None:
             self.acknowledging_stores.append(store_id)
-            self.copy = replace(self.copy, recorded_on=merge_store_sets(self.copy.recorded_on, [store_id]))
+            if sent_copy.is_tombstone == self.copy.is_tombstone:  # An earlier reply may have changed that.
+                self.copy = replace(self.copy, recorded_on=merge_store_sets(self.copy.recorded_on, [store_id]))
             if reply.superseding_copy is not None:  # In a tie, the stored record wins, and reveals a second acceptance.
                 self.copy = merge_copies(reply.superseding_copy, self.copy)
             self._context.handle_peer_copy(self.copy)
