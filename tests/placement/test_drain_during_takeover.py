@@ -3,6 +3,7 @@
 import pytest
 
 from stagewire.testing.simulation.links import LinkConditions
+from stagewire.testing.simulation.storage_checks import count_durable_copies
 from tests.placement.clusters import open_cluster
 from tests.support.entry import create_record
 
@@ -50,7 +51,6 @@ def test_drain_waits_while_all_entry_nodes_restart(cluster, is_graceful):
     verify_drain(cluster, drain)
 
 
-@pytest.mark.xfail(strict=True, reason="10 s of replies from an entry node without the request end the drain")
 def test_drain_waits_for_the_stopped_holders_although_a_new_entry_node_replies(cluster):
     drain = start_stage_drain(cluster)
     cluster.world.run_for(1)
@@ -58,6 +58,30 @@ def test_drain_waits_for_the_stopped_holders_although_a_new_entry_node_replies(c
         entry.process.kill()
     cluster.start_entry()
     assert not cluster.world.run_until(drain.done, 25)
+
+
+@pytest.mark.parametrize("has_disks", [False, True])
+def test_drain_that_starts_after_the_holders_stopped_waits_until_their_addresses_answer(cluster, has_disks):
+    holders = [entry for entry in cluster.entries if count_durable_copies([entry.disk])]
+    other = cluster.start_entry()
+    cluster.world.run_for(1)
+    for entry in holders:
+        entry.process.kill()
+    cluster.world.run_for(15)
+    assert not count_durable_copies([other.disk])
+    drain = start_stage_drain(cluster)
+    assert not cluster.world.run_until(drain.done, 25)
+    for entry in holders:
+        cluster.start_entry(entry.disk if has_disks else None, host=entry.host)
+    cluster.wait_until(drain.done, 40)
+    assert [event["status"] for event in cluster.world.get_events("request_finished")] == ["completed"] * has_disks
+
+
+def test_drain_does_not_wait_for_two_dead_holders_beside_the_third(cluster):
+    for entry in [entry for entry in cluster.entries if count_durable_copies([entry.disk])][:2]:
+        entry.process.kill()
+    cluster.start_entry()
+    verify_drain(cluster, start_stage_drain(cluster))
 
 
 def test_drain_ends_if_the_entry_nodes_stop_after_they_completed_a_released_request(cluster):

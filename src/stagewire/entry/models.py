@@ -85,11 +85,13 @@ class ModelSelector(Actor):
         models: Sequence[ServedModel],
         load: ModelLoad,
         count_undriven_requests: Callable[[str], int],
+        list_silent_addresses: Callable[[], list[str]],
     ) -> None:
         super().__init__(system, MODEL_SELECTOR_ACTOR_ID)
         self._models = models
         self._load = load
         self._count_undriven_requests = count_undriven_requests  # By fingerprint.
+        self._list_silent_addresses = list_silent_addresses
         self._clock = system.environment.clock
         self._retiring_until: dict[str, float] = {}  # By fingerprint.
 
@@ -136,7 +138,8 @@ class ModelSelector(Actor):
         if message.duration_s and any(model.backend.fingerprint == message.fingerprint for model in self._models):
             self._retiring_until[message.fingerprint] = self._clock.now() + message.duration_s
         undriven_count = self._count_undriven_requests(message.fingerprint)
-        return RequestCount(self._load.count_streams(message.fingerprint) + undriven_count)
+        request_count = self._load.count_streams(message.fingerprint) + undriven_count
+        return RequestCount(request_count, self._list_silent_addresses())
 
     def _list_open_models(self) -> list[ServedModel]:
         now = self._clock.now()

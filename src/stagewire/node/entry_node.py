@@ -40,7 +40,11 @@ class EntryNode(Node):
         self.dispatcher.fingerprints = fingerprints
         self.service = EntryService(self.system, self.dispatcher, self.models, disk, config)
         self.model_selector = ModelSelector(
-            self.system, self.models, self.dispatcher, self.service.actor.replica_table.count_undriven_requests
+            self.system,
+            self.models,
+            self.dispatcher,
+            self.service.actor.replica_table.count_undriven_requests,
+            self.service.actor.stores.list_silent_holder_addresses,
         )
         self._drain = EntryDrain(self.service.actor)
         self.exchange = PeerExchange(self.system)

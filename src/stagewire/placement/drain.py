@@ -71,11 +71,19 @@ class DrainGate:
         is_overdue = clock.now() - self._started_at > DRAIN_TIMEOUT_S
         is_retiring = is_overdue or (has_two_models and not peers.list_other_pipelines(name))
         request = RetireModel(self._fingerprint, duration_s=2 * CALL_TIMEOUT_S if is_retiring else 0)
-        counts = await asyncio.gather(*(self._count_requests(entry_id, request) for entry_id in entries))
+        replies = await asyncio.gather(*(self._count_requests(entry_id, request) for entry_id in entries))
+        counts = [reply.count for reply in replies]
         now, request_count = clock.now(), sum(1 if count < 0 else count for count in counts)
         if request_count or (has_two_models and self._request_seen_at is None):
             self._request_seen_at = now
+        if silent_addresses := _list_silent_addresses(replies):
+            self._takeover_started_at = now
         if self._track_takeover(dict(zip(entries, counts, strict=True)), now) and not request_count:
+            if silent_addresses:
+                return (
+                    f"the entry nodes at {', '.join(silent_addresses)} may hold requests for it; "
+                    "restart them, start empty entry nodes at those addresses, or start a spare"
+                )
             return "waits for the requests of an entry node that has stopped"
         if self._request_seen_at is None or now - self._request_seen_at >= QUIET_PERIOD_S:
             return None
@@ -141,17 +149,25 @@ class DrainGate:
         membership.merge_records([reply.record])
         return True
 
-    async def _count_requests(self, entry_id: NodeId, request: RetireModel) -> int:
-        """Return the entry node's requests for this model, or -1 if it answers no direct and no relayed call."""
-        count = await self._call_entry(entry_id, request)
-        if count < 0 and (relay_ids := [node_id for node_id in self._peers.list_entries() if node_id != entry_id]):
+    async def _count_requests(self, entry_id: NodeId, request: RetireModel) -> RequestCount:
+        """The count is -1 if the entry node answers no direct and no relayed call."""
+        reply = await self._call_entry(entry_id, request)
+        if reply.count < 0 and (
+            relay_ids := [node_id for node_id in self._peers.list_entries() if node_id != entry_id]
+        ):
             relay_id = self._actor.system.environment.random.choice(relay_ids)
-            count = await self._call_entry(relay_id, RetireModel(request.fingerprint, request.duration_s, entry_id))
-        return count
+            reply = await self._call_entry(relay_id, RetireModel(request.fingerprint, request.duration_s, entry_id))
+        return reply
 
-    async def _call_entry(self, entry_id: NodeId, request: RetireModel) -> int:
+    async def _call_entry(self, entry_id: NodeId, request: RetireModel) -> RequestCount:
         address = ActorAddress(entry_id, MODEL_SELECTOR_ACTOR_ID)
         try:
-            return (await self._actor.call(address, request, RequestCount, CALL_TIMEOUT_S)).count
+            return await self._actor.call(address, request, RequestCount, CALL_TIMEOUT_S)
         except CallError:
-            return -1
+            return RequestCount(-1)
+
+
+def _list_silent_addresses(replies: Collection[RequestCount]) -> list[str]:
+    """Return the addresses that every reply names, because one entry node may only be cut off from the others."""
+    address_sets = [set(reply.silent_addresses) for reply in replies if reply.count >= 0]
+    return sorted(set.intersection(*address_sets)) if address_sets else []

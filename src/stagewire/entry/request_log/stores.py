@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from stagewire.actor import ActorAddress
-from stagewire.entry.request_log.copies import QUORUM_SIZE, StoreId, StoreSet, merge_store_sets
+from stagewire.entry.request_log.copies import QUORUM_SIZE, REPLICA_COUNT, StoreId, StoreSet, merge_store_sets
 from stagewire.entry.request_log.log_messages import ChangeCursor, StoreStatus
 from stagewire.entry.request_log.request_log import RequestLog
 from stagewire.entry.request_log.roster import Roster
@@ -177,6 +177,15 @@ class StoreDirectory:
         if len(store_ids) < QUORUM_SIZE or all(set(store_ids).isdisjoint(holders) for holders in self._log.holder_sets):
             return []
         return self._list_unreplaced_addresses(store_ids)
+
+    def list_silent_holder_addresses(self) -> list[str]:
+        """Return the last addresses of the silent stores, if they may be all of some request's holders.
+
+        The requests of two stores have a third holder, if another store was synced with them when they fell silent.
+        """
+        store_ids = set(self.roster.active_stores) - {self._log.store_id, *self.responsive_peers}
+        holder_count = REPLICA_COUNT if store_ids.issubset(self.list_outlived_stores()) else QUORUM_SIZE
+        return self._list_unreplaced_addresses(sorted(store_ids)) if len(store_ids) >= holder_count else []
 
     def record_replication(self, peer: Peer) -> None:
         """Note that each request of `peer` has had a second copy, or that its store was created while this one ran."""
