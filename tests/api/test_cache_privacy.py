@@ -20,7 +20,9 @@ class GenerationCluster(SimulatedCluster):
 
     def _create_generations(self, machine):
         if exchange := getattr(machine.node, "exchange", None):
-            self.generations[machine.node] = CacheGenerations(exchange, machine.node.membership)
+            self.generations[machine.node] = CacheGenerations(
+                exchange, machine.node.membership, self.config.entry.retention_s
+            )
 
     def get_namespace(self, scope):
         """All entry nodes must agree on it."""

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from stagewire.api.cache_generations import CacheGenerations
 from stagewire.entry.errors import RequestNotFoundError
 from tests.support.entry import EntryCluster
 
@@ -59,15 +60,35 @@ def test_block_expires_while_its_pipeline_is_paused(retention_s, expected_count)
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a lowered `retention_s` does not apply to cached prefixes"
-)
-def test_block_expires_with_its_request_after_the_retention_is_lowered():
-    with EntryCluster(retention_s=60).start() as cluster:
-        count_cached_tokens(cluster, "first")
-        cluster.config = replace(cluster.config, entry=replace(cluster.config.entry, retention_s=2))
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("is_lowered_first", [False, True])
+def test_block_expires_with_its_request_after_the_retention_is_lowered(is_lowered_first, is_restored):
+    generations = {}
+
+    def create_generations(machine):
+        if exchange := getattr(node := machine.node, "exchange", None):
+            generations[machine.host] = CacheGenerations(exchange, node.membership, node.config.entry.retention_s)
+
+    def create_record(request_id, **fields):  # As the API does.
+        record = replace(EntryCluster.create_record(cluster, request_id, **fields), cache_namespace="scope")
+        return generations[cluster.entries[0].host].assign_namespace(record)
+
+    def set_retention(retention_s):
+        cluster.config = replace(cluster.config, entry=replace(cluster.config.entry, retention_s=retention_s))
         cluster.restart_entry(cluster.entries[-1])
-        cluster.world.run_for(20)
+        cluster.world.run_for(5)
+
+    with EntryCluster(retention_s=60) as cluster:
+        cluster.start_callbacks.append(create_generations)
+        cluster.start().create_record = create_record
+        if is_lowered_first:
+            set_retention(2)
+        assert [count_cached_tokens(cluster, request_id) for request_id in ("first", "second")] == [0, 64]
+        if not is_lowered_first:
+            set_retention(2)
+        cluster.world.run_for(10)
+        if is_restored:
+            set_retention(60)
         with pytest.raises(RequestNotFoundError):
             cluster.find_request(cluster.entries[0], "first")
         assert count_cached_tokens(cluster, "guess") == 0

@@ -3,6 +3,7 @@
 Stages need no message, so none can miss one. The entry nodes merge their states, in any order.
 """
 
+import math
 from typing import NamedTuple
 
 import msgspec
@@ -34,6 +35,7 @@ class GenerationReport(msgspec.Struct, array_like=True):
     sender_id: NodeId = ""
     entry_ids: list[NodeId] = []  # The live entry nodes, so the report was built after the start of each.
     is_final: bool = False  # The sender has left the cluster.
+    retention_s: float = math.inf  # The sender's own setting.
 
 
 class CacheGenerations:
@@ -41,10 +43,15 @@ class CacheGenerations:
 
     If a node starts, and a peer at another address never reports again, both may have lost a DELETE that this node
     missed. This node then discards all namespaces.
+
+    The shortest `retention_s` among the entry nodes can erase any request, so it limits the lifetime of cached blocks.
+    When it falls, the earlier blocks would outlast their requests, so all namespaces are discarded too. It is also
+    part of each namespace, because a node of 0.4.2 reports no setting.
     """
 
-    def __init__(self, exchange: PeerExchange, membership: Membership) -> None:
+    def __init__(self, exchange: PeerExchange, membership: Membership, retention_s: float) -> None:
         self._membership = membership
+        self._retention_s = self._min_retention_s = retention_s
         self._origin = self._create_origin(0)
         self._peer_addresses: dict[NodeId, Address] = {}  # Of the nodes that have reported.
         self._awaited_ids: set[NodeId] = set()  # Those that have not reported since `_started_id` started.
@@ -63,13 +70,16 @@ class CacheGenerations:
         if self._peer_addresses and not self._topic.get_peer_reports():  # This node may have missed a DELETE.
             return replace(record, cache_namespace=record.request_id)
         generation = self._generations.get(scope[:_SCOPE_KEY_CHARACTERS], self._min_generation)
-        return replace(record, cache_namespace=f"{scope}.{self._origin.node_id}{self._origin.rank}.{generation}")
+        namespace = f"{scope}.{self._origin.node_id}{self._origin.rank}/{self._min_retention_s:g}.{generation}"
+        return replace(record, cache_namespace=namespace, min_retention_s=self._min_retention_s)
 
     async def retire_namespace(self, record: RequestRecord) -> None:
         """Return once no reachable entry node assigns the namespace of `record` any more."""
         scope, separator, generation = record.cache_namespace.rpartition(".")
         if separator:
-            report = GenerationReport({scope[:_SCOPE_KEY_CHARACTERS]: int(generation) + 1})
+            report = GenerationReport(
+                {scope[:_SCOPE_KEY_CHARACTERS]: int(generation) + 1}, retention_s=self._retention_s
+            )
             self._merge_report(report)
             await self._topic.deliver_report(report)
 
@@ -79,18 +89,28 @@ class CacheGenerations:
 
     def _build_report(self) -> GenerationReport:
         self._remove_peers(self._awaited_ids - self._topic.get_peer_reports().keys())
+        self._update_retention()
         local = self._membership.local_record
         entry_ids = [
             item.node_id for item in self._membership.get_members() if item.role == ENTRY_ROLE and item.is_live
         ]
         is_final = local.status == MemberStatus.LEFT
         return GenerationReport(
-            self._generations, self._min_generation, self._origin, local.node_id, entry_ids, is_final
+            self._generations, self._min_generation, self._origin, local.node_id, entry_ids, is_final, self._retention_s
         )
+
+    def _update_retention(self) -> None:
+        retention_s = min([self._retention_s, *(item.retention_s for item in self._topic.get_peer_reports().values())])
+        if retention_s < self._min_retention_s:
+            self._discard_namespaces()
+        self._min_retention_s = retention_s
+
+    def _discard_namespaces(self) -> None:
+        self._origin = self._create_origin(self._origin.rank - 1)
 
     def _remove_peers(self, node_ids: set[NodeId]) -> None:
         if node_ids & self._awaited_ids:
-            self._origin = self._create_origin(self._origin.rank - 1)
+            self._discard_namespaces()
             self._awaited_ids -= node_ids
         for node_id in node_ids:
             self._peer_addresses.pop(node_id, None)
@@ -110,6 +130,7 @@ class CacheGenerations:
             elif (sender := self._membership.get_member(report.sender_id)) and sender.is_live:
                 self._peer_addresses[sender.node_id] = sender.address
             self._origin = min(self._origin, report.origin)
+            self._update_retention()
             if report.origin != self._origin:  # The sender has just started.
                 self._topic.send_report()
 

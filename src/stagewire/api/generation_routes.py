@@ -71,7 +71,9 @@ class GenerationRoutes:
         self._body_reader = body_reader
         self._flush_queue = FlushQueue()
         self._render_queue = RenderQueue()
-        self._cache_generations = CacheGenerations(context.exchange, context.membership)
+        self._cache_generations = CacheGenerations(
+            context.exchange, context.membership, context.config.entry.retention_s
+        )
 
     def list_routes(self) -> list[web.RouteDef]:
         return [

@@ -1,5 +1,6 @@
 """The input and the outcome of a request. Both are part of the request log's format."""
 
+import math
 from typing import Literal
 
 import msgspec
@@ -26,6 +27,7 @@ class RequestRecord(msgspec.Struct, frozen=True):
     is_background: bool = False  # It keeps its priority with no client attached.
     has_random_id: bool = False  # Otherwise a retry may have created another request with this id.
     has_date: bool = False  # The prompt may contain the day of `created_at`.
+    min_retention_s: float = math.inf  # Among the entry nodes at its creation. It bounds the lifetime of its prefix.
 
     def belongs_to(self, owner: str) -> bool:
         """`owner` is a principal, or a result of `format_owner`."""

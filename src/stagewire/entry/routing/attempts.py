@@ -40,7 +40,6 @@ class AttemptTable:
         self._actor = actor
         self._router = router
         self._config = config
-        self._retention = RetentionPolicy(config.retention_s)
         self._site = actor.system.membership.local_record.site
         self._environment = actor.system.environment
         self._attempt_numbers = itertools.count()
@@ -161,6 +160,7 @@ class AttemptTable:
         due_in_s = stream.due_at + compute_queue_offset(count * position_time_s, stream.is_replay) - view.received_at
         prefill = Prefill(attempt_id, due_in_s, count, False, now - stream.waiting_since, False, count)
         view.record_attempt(UnreportedAttempt(number, prefill, stream.block_count))
+        retention = RetentionPolicy(min(self._config.retention_s, record.min_retention_s))
         spec = SequenceSpec(
             record.request_id,
             attempt_id,
@@ -170,7 +170,7 @@ class AttemptTable:
             stream.cache_namespace,
             block_sources=list(stream.locations),
             is_isolated=stream.is_isolated,
-            cache_lifetime_s=self._retention.get_lifetime_s(RowKind.STORED if record.is_stored else RowKind.NOT_STORED),
+            cache_lifetime_s=retention.get_lifetime_s(RowKind.STORED if record.is_stored else RowKind.NOT_STORED),
         )
         if stream.is_taken_over and stream.pipeline in (None, status.pipeline):  # Its last copy targets are unknown.
             spec.block_sources.append(list_successors(view.location))
