@@ -139,7 +139,7 @@ class ModelSelector(Actor):
             self._retiring_until[message.fingerprint] = self._clock.now() + message.duration_s
         undriven_count = self._count_undriven_requests(message.fingerprint)
         request_count = self._load.count_streams(message.fingerprint) + undriven_count
-        return RequestCount(request_count, self._list_silent_addresses())
+        return RequestCount(request_count, tuple(self._list_silent_addresses()))
 
     def _list_open_models(self) -> list[ServedModel]:
         now = self._clock.now()

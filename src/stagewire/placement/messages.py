@@ -70,7 +70,7 @@ class RetireModel(Message, tag="retire_model"):
 
 class RequestCount(Message, tag="request_count"):
     count: int  # The model's requests that the entry node drives, plus its undriven ones. -1 if a relay failed.
-    silent_addresses: list[str] = []  # Of entry nodes that may be the only holders of further requests.
+    silent_addresses: tuple[str, ...] = ()  # Of entry nodes that may be the only holders of further requests.
 
 
 class CurrentRecord(Message, tag="current_record"):
