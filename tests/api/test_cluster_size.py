@@ -112,6 +112,18 @@ def test_lost_stores_that_make_unknown_ids_unavailable_are_a_notice(cluster):
     assert cluster.get_view(0).health == "healthy"
 
 
+@pytest.mark.extended
+def test_two_stores_that_were_replaced_together_are_reported(cluster):
+    start_cluster(cluster, 1)
+    for entry in (entries := cluster.entries[1:]):
+        entry.process.kill()
+        cluster.start_entry(host=entry.host)
+    cluster.world.run_for(20)
+    message = cluster.wait_for_problem("only copies").message
+    assert all(entry.process.address in message for entry in entries)
+    assert cluster.get_view(0).health == "healthy"
+
+
 def test_waiting_drain_of_an_entry_node_is_reported_with_its_remedy(cluster):
     start_cluster(cluster, 1)
     cluster.entries[0].node.service.drain_delay_reason = "it stores only tombstones; restart the others"

@@ -58,6 +58,7 @@ class ScriptedService:
         self.health_reason = None
         self.drain_delay_reason = None
         self.actor = SimpleNamespace(stores=SimpleNamespace(list_awaited_addresses=list, list_lost_addresses=list))
+        self.actor.stores.list_unrepaired_addresses = list
         self.attached_clients = AttachedClients()
         self._finish_callbacks = []
 

@@ -205,8 +205,8 @@ def _find_store_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
         if addresses := [item.address for item in live_members if snapshot.store_problems.get(item.node_id) == problem]:
             message = f"{format_count(len(addresses), 'entry node')} {predicate}: {format_list(addresses)}."
             yield Problem("warning", message, remedy)
+    timeout_s = snapshot.config.entry.retention_s + snapshot.config.entry.stall_timeout_s
     if addresses := sorted(snapshot.awaited_addresses):
-        timeout_s = snapshot.config.entry.retention_s + snapshot.config.entry.stall_timeout_s
         yield Problem(
             "warning",
             f"Some requests get 503 and do not run until these entry nodes return: {format_list(addresses)}.",
@@ -217,6 +217,13 @@ def _find_store_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
             "notice",  # The cluster is whole again once they are replaced at any address.
             f"Unknown request ids get 503 and not 404, because these entry nodes are lost: {format_list(addresses)}.",
             "Restart them, or start empty entry nodes at those addresses. The wait ends after 7 days.",
+        )
+    if addresses := sorted(snapshot.unrepaired_addresses):
+        yield Problem(
+            "notice",
+            "Unknown and expired request ids get 503 and not 404, because the earlier disks of these entry nodes "
+            f"may have had a request's only copies: {format_list(addresses)}.",
+            f"Wait: this ends after {timeout_s:g} s.",
         )
     if snapshot.drain_delay_reason:
         cause, _, remedy = snapshot.drain_delay_reason.partition("; ")

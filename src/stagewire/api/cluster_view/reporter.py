@@ -121,6 +121,7 @@ class ClusterReporter(Collector):
                 *(report.awaited_addresses for report in reports.values())
             ),
             lost_addresses=set(context.service.actor.stores.list_lost_addresses()),
+            unrepaired_addresses=set(context.service.actor.stores.list_unrepaired_addresses()),
             drain_delay_reason=context.service.drain_delay_reason,
         )
         problems = add_slow_nodes(list_problems(snapshot), self._membership.get_members())

@@ -52,4 +52,5 @@ class ClusterSnapshot:
     store_problems: Mapping[NodeId, StoreProblem | None]  # By entry node.
     awaited_addresses: set[Address]  # Of dead entry nodes that a restarted one waits for.
     lost_addresses: set[Address]  # Of dead entry nodes because of which unknown ids get 503.
+    unrepaired_addresses: set[Address]  # The same for those that died together, and that empty nodes have replaced.
     drain_delay_reason: str | None  # Of this entry node.

@@ -222,6 +222,13 @@ class StoreDirectory:
             return []
         return [self.addresses.get(each, each) for each in store_ids if not self.has_store_stopped(each)]
 
+    def list_unrepaired_addresses(self) -> list[str]:
+        """Return the addresses of replaced stores that stay active, as they may have had a request's only copies."""
+        live_stores = {self._log.store_id, *(peer.store_id for peer in self.peers.values())}
+        if len(store_ids := set(self.roster.active_stores) - live_stores) < QUORUM_SIZE:
+            return []
+        return [self.addresses[store_id] for store_id in filter(self._is_replaced, store_ids)]
+
     def has_store_handed_over(self, store_id: StoreId) -> bool:
         """Return whether the store has drained, and no store that it had not synced with is absent."""
         if (unsynced_stores := self.drained_stores.get(store_id)) is None:
