@@ -1,14 +1,16 @@
 """An entry node that is only short of CPU time keeps its streams."""
 
 import asyncio
+from collections import deque
 from time import monotonic
 
 import aiohttp
 import pytest
 
-from stagewire.client import entry_monitor
+from stagewire.client import AsyncClient, entry_monitor, event_stream, http_call, liveness
 from stagewire.client.entry_monitor import Entry, EntryMonitor, Health
-from tests.support.scripted_entry import serve_scripts
+from tests.support.scripted_entry import ALL_FRAMES, TEXTS, serve_scripts
+from tests.support.transport import wait_until
 
 
 def test_slow_first_round_trip_is_a_stall():
@@ -79,3 +81,91 @@ async def test_one_unhealthy_probe_moves_no_stream():
         entry.suspicion_callbacks[lambda: suspicions.append(entry)] = monotonic() - 1.0
         await EntryMonitor([entry, other], session).start_probe(entry)
     assert not suspicions
+
+
+def create_entries(*round_trips_s):
+    return [Entry("url", round_trips_s=deque([round_trip_s])) for round_trip_s in round_trips_s]
+
+
+@pytest.mark.parametrize(
+    ("round_trips_s", "expected_s"),
+    [([3.5, 2.5, 0.1], 2.0), ([9.0, 0.1, 0.1], 0.0), ([9.0, 0.1], 0.0), ([9.0], 0.0), ([0.4, 0.4], 0.0)],
+)
+def test_delay_is_shared_only_if_most_of_several_nodes_answer_late(round_trips_s, expected_s):
+    assert EntryMonitor(create_entries(*round_trips_s), None).get_shared_delay_s() == expected_s
+
+
+@pytest.fixture
+def late_probes(monkeypatch):
+    async def probe_entry(monitor, entry):
+        entry.record_round_trip(3.0)
+
+    monkeypatch.setattr(EntryMonitor, "_probe_entry", probe_entry)
+    monkeypatch.setattr(event_stream, "READ_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(event_stream, "CALL_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(http_call, "CALL_TIMEOUT_S", 0.05)
+
+
+async def release_response(client, entries, request_count, call):
+    """Return the result of `call`, whose request number `request_count` waits for longer than every timeout."""
+    pool = client._get_pool()
+    await asyncio.gather(*map(pool.monitor.start_probe, pool.entries))
+    task = asyncio.create_task(call)
+    await wait_until(lambda: len(entries.requests) >= request_count or task.done())
+    await asyncio.sleep(0.3)
+    entries.is_released.set()
+    return await task
+
+
+@pytest.mark.parametrize(
+    "scripts",
+    [
+        [["wait", *ALL_FRAMES]],
+        [[*ALL_FRAMES[:3], "wait", *ALL_FRAMES[3:]]],
+        [[ALL_FRAMES[0], "reset"], ["wait", *ALL_FRAMES]],
+    ],
+    ids=["submission", "token", "resume"],
+)
+async def test_stream_repeats_no_request_while_all_nodes_answer_late(late_probes, scripts):
+    async def read_text():
+        async with client.stream_completion("prompt") as stream:
+            return await stream.read_text()
+
+    async with serve_scripts(*scripts, entry_count=3) as entries, AsyncClient(entries.urls) as client:
+        assert await release_response(client, entries, len(scripts), read_text()) == "".join(TEXTS)
+    assert len(entries.requests) == len(scripts)
+
+
+async def test_call_is_not_repeated_while_all_nodes_answer_late(late_probes):
+    async with serve_scripts(["wait", b"{}"], [b"{}"]) as entries, AsyncClient(entries.urls) as client:
+        assert await release_response(client, entries, 1, client.get_request("id")) == {}
+    assert len(entries.requests) == 1
+
+
+@pytest.mark.parametrize("has_recovered", [True, False])
+async def test_overdue_timeout_expires_once_the_nodes_are_prompt_or_unreachable(monkeypatch, has_recovered):
+    monkeypatch.setattr(liveness, "LIVENESS_INTERVAL_S", 0.01)
+    entries, has_waited = create_entries(20.0, 20.0), False
+    with pytest.raises(TimeoutError):
+        async with liveness.ResponseTimeout(EntryMonitor(entries, None), 0.01):
+            has_waited = await asyncio.sleep(0.1, True)
+            if has_recovered:
+                entries[0].record_round_trip(0.001)
+            else:
+                entries[0].health = Health.UNREACHABLE
+            await asyncio.sleep(20)
+    assert has_waited
+
+
+@pytest.mark.parametrize(("silence_s", "is_suspected"), [(1.0, False), (21.0, True)])
+async def test_unhealthy_node_may_be_silent_for_longer_while_all_nodes_answer_late(
+    monkeypatch, silence_s, is_suspected
+):
+    monkeypatch.setattr(Entry, "record_round_trip", lambda entry, duration_s: None)
+    async with serve_scripts() as entries, aiohttp.ClientSession() as session:
+        (entry, other), suspicions = create_entries(9.0, 9.0), []
+        entry.url, other.url = entries.urls
+        entries.host_states[entry.url.removeprefix("http://")] = "unhealthy"
+        entry.heard_at = entry.suspicion_callbacks[lambda: suspicions.append(entry)] = monotonic() - silence_s
+        await EntryMonitor([entry, other], session)._check_silent_entry(entry)
+    assert bool(suspicions) == is_suspected

@@ -104,6 +104,7 @@ class Quotas:
         self._topic = exchange.register_topic("usage", UsageReport, self._build_report)
         self._topic.subscribers.append(self._handle_peer_report)
         service.subscribe_finished(self._record_end)
+        service.has_client = self._clients.has_client
 
     @contextmanager
     def attach_client(self, request_id: str, owner: str) -> Iterator[None]:

@@ -32,6 +32,7 @@ TAKEOVER_PERIOD_S = 2.0
 TAKEOVER_PROBE_DEADLINE_S = 1.0
 TAKEOVER_HOP_COUNT = 4  # The resume, a lookup and its reply, and the first token each wait for an entry node.
 PROBE_TIMEOUT_S = 3.0
+MAX_NETWORK_ROUND_TRIP_S = 0.5
 STALL_MEMORY_S = 5.0
 SHARED_STALL_MEMORY_S = 30.0
 MAX_SHARED_STALL_TIMEOUT_S = 20.0
@@ -151,8 +152,15 @@ class Entry:
         ended_s = next((stall_s for ended_at, stall_s in self.stalls if ended_at > since), 0.0)
         return max(ended_s, self.chunk_received_at - self.probe_started_at)
 
-    def list_silent_streams(self, now: float) -> list[Callable[[], object]]:
-        return [callback for callback, heard_at in self.suspicion_callbacks.items() if now - heard_at > MAX_SILENCE_S]
+    def get_delay_s(self) -> float:
+        """Return the part of its latest round trip that no distance explains, or 0 if it is unreachable."""
+        if self.health == Health.UNREACHABLE or not self.round_trips_s:
+            return 0.0
+        round_trip_s = max(self.round_trips_s[-1], self.chunk_received_at - self.probe_started_at)
+        return max(0.0, round_trip_s - MAX_NETWORK_ROUND_TRIP_S)
+
+    def list_silent_streams(self, now: float, timeout_s: float = MAX_SILENCE_S) -> list[Callable[[], object]]:
+        return [callback for callback, heard_at in self.suspicion_callbacks.items() if now - heard_at > timeout_s]
 
     def is_check_due(self, now: float) -> bool:
         """While a silence lasts, the time between checks doubles."""
@@ -199,6 +207,14 @@ class EntryMonitor:
             entry.probe_task = asyncio.create_task(self._probe_entry(entry))
         return entry.probe_task
 
+    def get_shared_delay_s(self) -> float:
+        """Return by how much most nodes currently answer late. A single URL may hide both live and frozen nodes."""
+        return statistics.median_low(map(Entry.get_delay_s, self._entries)) if len(self._entries) > 1 else 0.0
+
+    def _get_silence_allowance_s(self) -> float:
+        """Return how much longer an unhealthy node may be silent, because all nodes' tokens are that far apart."""
+        return compute_shared_stall_timeout([self.get_shared_delay_s()])
+
     async def _monitor_entries(self) -> None:
         while any(entry.suspicion_callbacks for entry in self._entries):
             now = monotonic()
@@ -238,7 +254,8 @@ class EntryMonitor:
                         await self._wait_for_stall_end(entry, probe, started_at)
             finally:
                 port_check.cancel()
-            if (health := get_health()) < required_health:
+            health, is_overdue = get_health(), monotonic() - entry.heard_at >= self._get_silence_allowance_s()
+            if health < required_health and (health == Health.UNREACHABLE or is_overdue):
                 entry.health = health
                 for handle_suspicion in list(entry.suspicion_callbacks):
                     handle_suspicion()
@@ -298,5 +315,6 @@ class EntryMonitor:
             timer.cancel()
         entry.probed_at, entry.probe_started_at = monotonic(), math.inf
         if Health.UNREACHABLE < entry.health < Health.HEALTHY:
-            for handle_suspicion in entry.list_silent_streams(entry.probed_at):
+            timeout_s = MAX_SILENCE_S + self._get_silence_allowance_s()
+            for handle_suspicion in entry.list_silent_streams(entry.probed_at, timeout_s):
                 handle_suspicion()

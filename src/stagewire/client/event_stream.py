@@ -14,11 +14,11 @@ import msgspec
 
 from stagewire.api.errors import ERASED_HEADER
 from stagewire.api.sse import DIGEST_HEADER
-from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, Health
+from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, EntryMonitor, Health
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, release_frames
 from stagewire.client.errors import ClientError, StatusError, UnreachableError
 from stagewire.client.events import EventOrder, EventParser, ServerEvent
-from stagewire.client.liveness import renew_timeout
+from stagewire.client.liveness import ResponseTimeout, renew_timeout
 from stagewire.client.retry import RetrySchedule
 from stagewire.client.submission_retry import SubmissionRetry
 
@@ -38,13 +38,14 @@ class _Connection:
     entry: Entry
     response: aiohttp.ClientResponse
     record: ConnectionRecord
+    monitor: EntryMonitor
     parser: EventParser = field(default_factory=EventParser)
     unread_chunk: bytes = b""
     has_chunks: bool = False
     has_events: bool = False
 
     async def read_chunk(self) -> bytes:
-        async with asyncio.timeout(READ_TIMEOUT_S):
+        async with ResponseTimeout(self.monitor, READ_TIMEOUT_S):
             return await self.response.content.readany()
 
 
@@ -163,10 +164,10 @@ class EventStream:
             headers["Last-Event-ID"] = str(self.last_event_id)
             if digest := self.response_headers.get(DIGEST_HEADER):
                 headers[DIGEST_HEADER] = digest
-        timeout = asyncio.timeout(READ_TIMEOUT_S)
+        timeout = ResponseTimeout(self._pool.monitor, READ_TIMEOUT_S)
         # No keep-alive precedes the 200, and a new prompt may queue for the parser and the schema compiler.
         renewal = renew_timeout(self._pool, entry, timeout, READ_TIMEOUT_S)
-        total_timeout = asyncio.timeout(2 * CALL_TIMEOUT_S)
+        total_timeout = ResponseTimeout(self._pool.monitor, 2 * CALL_TIMEOUT_S)
         try:
             async with total_timeout, timeout, contextlib.nullcontext() if body is None else renewal:
                 response = await self._pool.session.request(
@@ -177,10 +178,10 @@ class EventStream:
                     middlewares=[self._submission.observe_request],
                 )
         finally:
-            self._submission.has_timed_out |= timeout.expired() or total_timeout.expired()
+            self._submission.has_timed_out |= timeout.has_expired or total_timeout.has_expired
         self._pool.stream_responses.add(response)
         if response.status != 200:
-            async with response, asyncio.timeout(READ_TIMEOUT_S):
+            async with response, ResponseTimeout(self._pool.monitor, READ_TIMEOUT_S):
                 if response.status == 404 and self.connections:
                     self.not_found_times[entry.url] = time.time()
                     is_certain = ERASED_HEADER in response.headers or len(self.not_found_times) == len(
@@ -189,7 +190,7 @@ class EventStream:
                     if not is_certain:  # Its stores may be beyond a partition.
                         raise ConnectionError(f"it does not know request {self.request_id}")
                 raise StatusError(response.status, response.headers, await response.read())
-        return _Connection(entry, response, ConnectionRecord(entry.url, time.time()))
+        return _Connection(entry, response, ConnectionRecord(entry.url, time.time()), self._pool.monitor)
 
     def _adopt_connection(self, connection: _Connection) -> None:
         self.response_headers = connection.response.headers

@@ -1,6 +1,5 @@
 """One non-streaming call, across any number of entry nodes."""
 
-import asyncio
 import contextlib
 import functools
 from collections.abc import Mapping
@@ -12,7 +11,7 @@ from stagewire.api.errors import ERASED_HEADER
 from stagewire.client.entry_monitor import Entry, Health
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, HttpResponse
 from stagewire.client.errors import StatusError
-from stagewire.client.liveness import renew_timeout
+from stagewire.client.liveness import ResponseTimeout, renew_timeout
 from stagewire.client.submission_retry import SubmissionRetry
 
 
@@ -49,7 +48,7 @@ class HttpCall:
         def handle_sending() -> None:
             self._retry.may_run_silently = was_reachable or not self._is_generation
 
-        timeout = asyncio.timeout(CALL_TIMEOUT_S if self._retry.has_timed_out else self._timeout_s)
+        timeout = ResponseTimeout(self._pool.monitor, CALL_TIMEOUT_S if self._retry.has_timed_out else self._timeout_s)
         renewal = renew_timeout(self._pool, entry, timeout, self._timeout_s, self._retry.record_liveness)
         try:
             async with (
@@ -67,7 +66,7 @@ class HttpCall:
                 with self._retry.detect_interruption():
                     content = await response.read()
         finally:
-            self._retry.has_timed_out |= timeout.expired()
+            self._retry.has_timed_out |= timeout.has_expired
         if response.status < 400:
             return HttpResponse(response.status, response.headers, content)
         error = StatusError(response.status, response.headers, content)

@@ -64,6 +64,8 @@ class EntryService:
         self._finished_states: WeakValueDictionary[str, RequestState] = WeakValueDictionary()
         self._takeover_slice = TimeSlice(self._context.clock)
         self._accepted_count = 0
+        # The API replaces it, because its calls continue after their clients have disconnected.
+        self.has_client: Callable[[RequestRecord], bool] = lambda record: True
 
     @property
     def store_id(self) -> str:
@@ -320,6 +322,8 @@ class EntryService:
         await self._takeover_slice.wait_for_turn()  # One reply can wake many resumes.
         self._check_serving()
         self._state_factory.check_model(record)
+        if request_id not in self._drivers and not self.has_client(record):  # A holder takes over an orphan (S8).
+            raise UnavailableError("client_disconnected", f"the client of request {request_id!r} has disconnected")
         result = dataclasses.replace(result, copy=copy)
         driver = self._drivers.get(request_id) or self.actor.take_over_request(record, result, "resume")
         return await self._attach_client(driver, owner, last_event_id)
