@@ -21,7 +21,8 @@ open only short-lived connections, but may cause such moves.
 messages, which ends an epoch. No run was made to confirm these causes.
 
 **Tests.** Both cases are expected to fail, not strictly. Their limits and workload are unchanged.
-Wrong text in a run whose streams all completed still fails them.
+Wrong text, a superseded epoch or a node's exit still fails them, and so does `durability` if all streams completed.
+[Long pauses](resume-storm.md) do not.
 
 **Cost.** A regression at this size no longer fails CI. The figures are printed.
 

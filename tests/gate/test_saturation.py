@@ -34,14 +34,15 @@ def run_saturation(directory, pipeline_count, *arguments):
     assert output, f"{SCRIPT_PATH.name} exited with code {process.returncode} and printed no figures"
     print(output)
     figures = json.loads(output)
-    assert figures["unexpected_exits"] == []
+    if figures["unexpected_exits"]:
+        raise ValueError(f"nodes exited, which saturation does not explain: {figures['unexpected_exits']}")
     return figures
 
 
 @pytest.mark.xfail(
     strict=False,
     raises=(AssertionError, pytest.fail.Exception),  # The second is a timeout.
-    reason="with 480 stage processes on one saturated host, some runs exceed a limit, such as that of 35,000 sockets",
+    reason="with 480 stage processes on one saturated host, some runs have too many sockets, a false death or a pause",
 )
 @pytest.mark.parametrize("core_count", [None, MIN_CORE_COUNT], ids=["all-cores", "16-cores"])
 def test_480_unpinned_stages_complete_900_streams_and_create_no_work(tmp_path, core_count):
@@ -50,8 +51,11 @@ def test_480_unpinned_stages_complete_900_streams_and_create_no_work(tmp_path, c
     if get_core_count() == core_count:
         pytest.skip("the all-cores case covers this machine")
     figures = run_saturation(tmp_path, 60, "--entries", 8, "--cores", core_count or get_core_count())
-    if figures["completed_count"] == 900 and "output" in figures["verify"].split(","):
-        raise ValueError("a completed stream differs from the reference, which saturation does not explain")
+    required_promises = {"output", "epochs"} if figures["tokens_per_s"] else set()  # Otherwise they are untested.
+    if figures["completed_count"] == 900:  # An unfinished stream fails `durability` too.
+        required_promises.add("durability")
+    if failed_promises := required_promises.intersection(figures["verify"].split(",")):
+        raise ValueError(f"verify failed {sorted(failed_promises)}, which saturation does not explain")
     assert (figures["completed_count"], figures["verify"]) == (900, "pass")
     assert (figures["startup_false_death_count"], figures["false_death_count"]) == (0, 0)
     assert figures["planner_move_count"] == 0
