@@ -6,6 +6,7 @@ from random import Random
 import pytest
 
 from stagewire.entry.errors import UnavailableError
+from stagewire.entry.request_log.roster import StoreState
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import EntryCluster
 
@@ -96,3 +97,20 @@ def test_queued_requests_survive_links_that_return_in_any_order(seed, is_polled)
         cluster.world.run_for(12)
         assert not cluster.world.get_events("request_finished", status="failed")
         assert cluster.count_drivers() == len(request_ids)
+
+
+def test_lost_store_that_becomes_active_during_a_lookup_does_not_expose_a_deleted_answer():
+    with EntryCluster().start() as cluster:
+        (request_id,), (reader, deleter, absent) = cluster.complete_requests(1), cluster.entries
+        roster, store_id = reader.node.service.actor.stores.roster, absent.node.service.store_id
+        cluster.isolate_machines(absent)
+        cluster.wait_until(lambda: store_id in roster.lost_stores)
+        cluster.network.heal()
+        cluster.isolate_machines(reader)
+        cluster.wait_until(lambda: store_id in deleter.node.service.actor.stores.list_writable_stores())
+        cluster.delete_request(deleter, request_id)
+        lookup = reader.process.spawn(reader.node.service.find_request(request_id, "principal"))
+        cluster.world.run_for(1e-6)
+        roster.set_state(store_id, StoreState.ACTIVE)  # As gossip does.
+        cluster.wait_until(lookup.done)
+        assert isinstance(lookup.exception(), UnavailableError)

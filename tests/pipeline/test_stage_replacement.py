@@ -96,3 +96,31 @@ def test_drain_without_a_successor_does_not_wait_for_a_fetch(cluster):
     stage.process.run(stage.node.claimant.begin_drain)
     stage.process.run_until_complete(stage.node.stage.drain(stage.node.claimant.release_name))
     assert cluster.world.now - started_at < SUCCESSOR_TIMEOUT_S + 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stage that cannot reach its standby has no KV copy")
+def test_stage_that_cannot_reach_its_standby_copies_to_its_successor():
+    with SimulatedCluster(config=replace(CONFIG, cluster=SMALL_CONFIG.cluster)).start(pipeline_count=2) as cluster:
+        stages = [cluster.find_holder(pipeline, 1) for pipeline in range(2)]
+        cluster.network.add_conditions(LinkConditions(blocks_tcp=True), stages[0].host, stages[1].host)
+        start_streams(cluster, 1, PROMPT_COUNT, MAX_TOKENS)
+        pipeline = cluster.world.get_events("attempt_started")[0]["pipeline"]
+        stages[pipeline].process.kill()
+        cluster.start_stage(1, pipeline)
+        cluster.verify_completion(120)
+        assert find_longest_gap(cluster.clients) < REPLAY_TIME_S / 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drained stage exits during another pipeline's fetch")
+def test_drains_of_a_whole_pipeline_wait_for_the_fetch_of_a_later_one():
+    for seed in range(20):
+        with SimulatedCluster(seed, replace(CONFIG, cluster=SMALL_CONFIG.cluster)).start() as cluster:
+            start_streams(cluster, 1, PROMPT_COUNT, MAX_TOKENS)
+            limit_fetch_rate(cluster, 7)
+            for stage in cluster.stages:
+                stage.drain(is_command=True)
+            cluster.world.run_for(1 + seed / 100)
+            for stage_index in range(CONFIG.model.stage_count):
+                cluster.start_stage(stage_index, 1)
+            cluster.verify_completion(120)
+            assert find_longest_gap(cluster.clients) < REPLAY_TIME_S / 2

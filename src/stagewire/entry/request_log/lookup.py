@@ -158,7 +158,8 @@ class Lookup:
         return not is_conclusive(self._roster, replies) or (bool(copies) and self._is_alone())
 
     def _is_alone(self) -> bool:
-        missing_stores = {*self._roster, *self._context.stores.roster.lost_stores} - self._replies.keys()
+        roster = self._context.stores.roster  # A lost store may have become active since the lookup started.
+        missing_stores = {*self._roster, *roster.active_stores, *roster.lost_stores} - self._replies.keys()
         reply_count = sum(not self._context.is_store_silent(store_id) for store_id in self._replies)
         return reply_count < QUORUM_SIZE <= len(missing_stores) and not missing_stores <= self._damaged_stores
 
