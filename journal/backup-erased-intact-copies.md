@@ -15,4 +15,7 @@
   requests that were deleted between them, so they now do only where an expiry is the one possible erasure.
   That tester also showed that a backup which started before the other holders, after a shorter downtime, still erased their
   answers. Downtimes of over 60 s are now reported.
-  A store first reported [only one downtime](restore-beside-another-downtime.md).
+- **Still open:** A store reports one downtime. Within `retention_s` of it, a short one is not reported, because that would replace the longer
+  one. If the short one was a restore, holders that return over `retention_s` + 1 hour later still erase some answers, which by the wall clock have
+  expired (`test_answer_survives_a_backup_that_is_restored_soon_after_another_downtime`). Later, a short one does replace it, with
+  the same effect. For a holder that a repair had added, that is a regression: in 0.4.1 it could not deny an answer. [A list of downtimes](restore-beside-another-downtime.md) failed.

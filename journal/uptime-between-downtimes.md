@@ -6,6 +6,5 @@
 - **Fix:** Only the downtimes add up.
 - **Test:** `test_uptime_between_two_downtimes_ages_an_answer`
 - **Cost:** None.
-- **Wrong guess:** 0.4.2 kept only the sum. After three outages, an answer that had finished after the first was credited with it, and
-  came back. [A list of downtimes](restore-beside-another-downtime.md) now credits only those within the last `retention_s` of uptime
-  (`test_downtime_before_an_answer_does_not_extend_its_lifetime`).
+- **Still open:** With three outages, an answer that finished after the first is still credited with it. 0.4.1 erased that answer
+  (`test_downtime_before_an_answer_does_not_extend_its_lifetime`). Crediting only one outage would erase unexpired answers instead.

@@ -112,5 +112,5 @@ def test_lost_store_that_becomes_active_during_a_lookup_does_not_expose_a_delete
         lookup = reader.process.spawn(reader.node.service.find_request(request_id, "principal"))
         cluster.world.run_for(1e-6)
         roster.set_state(store_id, StoreState.ACTIVE)  # As gossip does.
-        cluster.wait_until(lookup.done)
-        assert isinstance(lookup.exception(), UnavailableError)
+        with pytest.raises(UnavailableError):
+            cluster.wait_until(lookup.done)

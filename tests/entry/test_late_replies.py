@@ -197,3 +197,15 @@ def test_syncs_with_one_peer_do_not_let_a_resume_overlook_the_delete_of_another(
         cluster.delete_request(other, "request")
         with pytest.raises(RequestNotFoundError):
             cluster.resume_request(entry, "request")
+
+
+def test_delete_outlasts_the_resume_lease_of_a_holder_whose_connections_are_reset():
+    with EntryCluster().start() as cluster:
+        entry, _, holder = cluster.entries
+        cluster.accept_request(entry, "request", max_tokens=400)
+        lease, clock = holder.node.service.actor._lease, entry.process.clock
+        cluster.wait_until(lambda: lease.is_valid)
+        expires_at = clock.now() + lease._expiry_times[entry.process.node_id] - holder.process.clock.now()
+        holder.process.kill()  # Its peers cannot tell this from a firewall's resets.
+        cluster.delete_request(entry, "request")
+        assert clock.now() >= expires_at

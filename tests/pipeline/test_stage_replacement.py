@@ -112,15 +112,16 @@ def test_stage_that_cannot_reach_its_standby_copies_to_its_successor():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drained stage exits during another pipeline's fetch")
-def test_drains_of_a_whole_pipeline_wait_for_the_fetch_of_a_later_one():
-    for seed in range(20):
-        with SimulatedCluster(seed, replace(CONFIG, cluster=SMALL_CONFIG.cluster)).start() as cluster:
-            start_streams(cluster, 1, PROMPT_COUNT, MAX_TOKENS)
-            limit_fetch_rate(cluster, 7)
-            for stage in cluster.stages:
-                stage.drain(is_command=True)
-            cluster.world.run_for(1 + seed / 100)
+def test_drains_of_a_whole_pipeline_wait_for_the_fetch_of_a_later_one(monkeypatch):
+    with SimulatedCluster(config=replace(CONFIG, cluster=SMALL_CONFIG.cluster)).start() as cluster:
+        start_streams(cluster, 1, PROMPT_COUNT, MAX_TOKENS)
+        limit_fetch_rate(cluster, 7)
+        for stage in cluster.stages:
+            stage.drain(is_command=True)
+        with monkeypatch.context() as patch:  # The drains see the new pipeline before the stream's standbys change.
+            patch.setattr("stagewire.entry.routing.attempts.AttemptTable.update_standbys", lambda *_, **__: None)
             for stage_index in range(CONFIG.model.stage_count):
                 cluster.start_stage(stage_index, 1)
-            cluster.verify_completion(120)
-            assert find_longest_gap(cluster.clients) < REPLAY_TIME_S / 2
+            cluster.wait_until(lambda: cluster.world.get_events("name_released"))
+        cluster.verify_completion(120)
+        assert find_longest_gap(cluster.clients) < REPLAY_TIME_S / 2

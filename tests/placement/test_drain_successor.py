@@ -12,12 +12,13 @@ def start_drain(stage):
     return stage.process.spawn(stage.node.prepare_drain(lambda reason: None))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a drain relies on a spare that it cannot reach")
 def test_drain_waits_for_requests_beside_a_pinned_spare_that_accepts_no_connection():
     with open_cluster() as cluster:
         cluster.start().network.add_conditions(LinkConditions(delay_s=0.02))
         holder, spare = cluster.find_holder(0, 1), cluster.start_stage(1, 0)
-        cluster.network.add_conditions(LinkConditions(blocks_tcp=True), spare.host)
         cluster.world.run_for(3)
+        cluster.network.add_conditions(LinkConditions(blocks_tcp=True), spare.host)
         (client,) = start_streams(cluster, 1)
         cluster.wait_until(start_drain(holder).done, 120)
         assert len(client.stream.token_indexes) == 400

@@ -44,7 +44,6 @@ class DrainGate:
         self._started_at = math.inf
         self._request_seen_at: float | None = None
         self._busy_entry_ids: set[NodeId] = set()  # Their last reply counted a request.
-        self._unreachable_ids: set[NodeId] = set()  # These stage nodes did not answer their last call.
         self._seen_entry_ids: set[NodeId] = set()
         self._takeover_started_at: float | None = None
         self._needs_entry_reply = False  # `TAKEOVER_TIMEOUT_S` restarts while no entry node replies.
@@ -64,7 +63,7 @@ class DrainGate:
             return None
         entries = peers.list_entries()
         is_planning = clock.now() - self._started_at < PLANNING_TIMEOUT_S and peers.has_spare(name)
-        if entries and (is_planning or not self._unreachable_ids.issuperset(peers.list_successors(name))):
+        if entries and (is_planning or peers.list_successors(name)):
             return "its successor has not loaded yet"
         # A model stays open for `DRAIN_TIMEOUT_S` if it is the cluster's only one, or has another pipeline that is
         # whole but not ready, so that a restart with SIGTERM refuses no prompt.
@@ -110,8 +109,7 @@ class DrainGate:
 
     async def _confirm_successor(self, name: StageName) -> bool:
         for node_id in self._peers.list_loaded_successors(name):
-            await self._refresh_record(node_id)  # Gossip does not show that a spare accepts connections.
-            if node_id not in self._unreachable_ids and node_id in self._peers.list_loaded_successors(name):
+            if await self._refresh_record(node_id) and node_id in self._peers.list_loaded_successors(name):
                 return True
         return False
 
@@ -147,9 +145,7 @@ class DrainGate:
                 address, CurrentRecord(membership.local_record), CurrentRecord, CALL_TIMEOUT_S
             )
         except CallError:
-            self._unreachable_ids.add(node_id)
             return membership.environment.clock.now() - self._started_at >= GOSSIP_TIME_S
-        self._unreachable_ids.discard(node_id)
         membership.merge_records([reply.record])
         return True
 

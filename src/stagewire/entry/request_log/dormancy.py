@@ -11,8 +11,8 @@ from stagewire.entry.request_log.copies import QUORUM_SIZE, RequestCopy, StoreId
 from stagewire.entry.request_log.log_messages import Downtime
 from stagewire.entry.request_log.retention import MAX_ABSENCE_S
 
-# For each store that has answered a lookup: its copy, or else its downtimes.
-CopiesByStore = Mapping[StoreId, RequestCopy | list[Downtime]]
+# For each store that has answered a lookup: its copy, or else its last long downtime.
+CopiesByStore = Mapping[StoreId, RequestCopy | Downtime | None]
 
 
 def is_outcome_confirmed(copy: RequestCopy, copies: CopiesByStore, active_stores: Collection[StoreId] | None) -> bool:
@@ -24,7 +24,8 @@ def is_outcome_confirmed(copy: RequestCopy, copies: CopiesByStore, active_stores
     matches = _find_matching_copies(copy, copies)
     if not all(match.is_dormant for match in matches.values()):
         return True
-    store_ids = matches.keys() | _find_outdated_stores(copy, copies, must_be_recent=True)
+    downtimes = _find_outdated_stores(copy, copies)
+    store_ids = matches.keys() | {store_id for store_id, downtime in downtimes.items() if downtime.is_recent}
     if all(store_ids.issuperset(match.holders) for match in matches.values()):
         return True
     if active_stores is None:
@@ -35,18 +36,16 @@ def is_outcome_confirmed(copy: RequestCopy, copies: CopiesByStore, active_stores
 
 def is_outcome_denied(copy: RequestCopy, copies: CopiesByStore) -> bool:
     """Return whether a store that had recorded the request of `copy` lacks it, and can have erased it."""
-    store_ids = copies.keys() - _find_matching_copies(copy, copies).keys() - _find_outdated_stores(copy, copies)
+    store_ids = copies.keys() - _find_matching_copies(copy, copies).keys() - _find_outdated_stores(copy, copies).keys()
     return not store_ids.isdisjoint(copy.recorded_on)
 
 
-def _find_outdated_stores(copy: RequestCopy, copies: CopiesByStore, must_be_recent: bool = False) -> set[StoreId]:
+def _find_outdated_stores(copy: RequestCopy, copies: CopiesByStore) -> dict[StoreId, Downtime]:
     """Return the stores that lack the request, and had not erased it by their downtime, such as a restored backup."""
     return {
-        store_id
+        store_id: value
         for store_id, value in copies.items()
-        if not isinstance(value, RequestCopy)
-        for downtime in value
-        if (downtime.is_recent or not must_be_recent) and _precludes_erasure(downtime, copy)
+        if isinstance(value, Downtime) and _precludes_erasure(value, copy)
     }
 
 

@@ -61,7 +61,7 @@ class LookupRequests(Message, tag="lookup_requests"):
 
 
 class Downtime(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A store's downtime, in Unix seconds. For a restored backup, it starts when the backup was made."""
+    """A store's last long downtime, in Unix seconds. For a restored backup, it starts when the backup was made."""
 
     started_at: float
     ended_at: float
@@ -81,8 +81,7 @@ class LookupReply(msgspec.Struct, array_like=True, gc=False):
     is_damaged: bool = False  # The sender has a row that it cannot read, so this is no denial.
     client_node_ids: list[NodeId] = []  # The entry nodes at which the sender knows of an attached client.
     advancing_node_id: NodeId = ""  # The driver that `checkpoint` is from, if it is recent and reaches a pipeline.
-    downtime: Downtime | None = None  # The latest.
-    earlier_downtimes: list[Downtime] = []
+    downtime: Downtime | None = None
     client_owners: list[str] = []  # Of the calls that await the request at the sender, even before a takeover.
 
 

@@ -75,7 +75,7 @@ class Lookup:
         self._context = context
         self._roster = context.stores.roster.active_stores
         self._replies: dict[StoreId, LookupReply] = {}
-        self._copies: dict[StoreId, RequestCopy | list[Downtime]] = {}  # As received.
+        self._copies: dict[StoreId, RequestCopy | Downtime | None] = {}  # As received.
         self._unconfirmed_copies: dict[StoreId, RequestCopy] = {}  # The dormant outcomes that `_replies` omits.
         self._started_at = context.clock.now()
         self._reply_times: dict[StoreId, float] = {}  # When each store created its reply.
@@ -192,7 +192,7 @@ class Lookup:
         self._has_changed.set()
 
     def _add_reply(self, store_id: StoreId, reply: LookupReply) -> None:
-        self._copies[store_id] = reply.copy or ([reply.downtime, *reply.earlier_downtimes] if reply.downtime else [])
+        self._copies[store_id] = reply.copy or reply.downtime
         if reply.copy and has_dormant_outcome(reply.copy):
             self._unconfirmed_copies[store_id] = reply.copy
             reply = replace(reply, copy=None)

@@ -23,7 +23,8 @@ from stagewire.entry.request_log.copies import (
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import StoreCopies, StoreReplies, StoreReply
-from stagewire.entry.request_log.stores import Peer
+from stagewire.entry.request_log.stores import CALL_TIMEOUT_S, Peer
+from stagewire.entry.request_log.synchronizer import SYNC_INTERVAL_S
 
 HEDGE_DELAY_S = 0.1  # Plus twice the usual time to a quorum. After this time without one, one more store is written.
 WRITE_TIMEOUT_S = 6.0
@@ -97,6 +98,16 @@ class Replicator:
         write = self.start_write(confirmed, confirmed.holders)  # Its `recorded_on` lets one store answer 404 alone.
         timeout_s = WRITE_TIMEOUT_S + self._context.stores.get_stall_allowance_s()
         await write.wait_for_replies(self._context.clock.now() + timeout_s)
+        await self._wait_for_leases(set(confirmed.holders).difference(write.copy.recorded_on))
+
+    async def _wait_for_leases(self, store_ids: set[StoreId]) -> None:
+        """A reset fails a call at once, although the store may be alive, and its `ResumeLease` valid."""
+        stores = self._context.stores
+        if reply_times := [time for store_id, time in stores.last_reply_times.items() if store_id in store_ids]:
+            # The store may also have received the sync that followed its last reply.
+            expires_at = max(reply_times) + SYNC_INTERVAL_S + CALL_TIMEOUT_S + stores.get_stall_allowance_s(())
+            if (remaining_s := expires_at - self._context.clock.now()) > 0:
+                await asyncio.sleep(remaining_s)
 
     def start_write(self, copy: RequestCopy, store_ids: StoreSet) -> "QuorumWrite":
         write = QuorumWrite(self._context, self._batchers[copy.has_decision, copy.is_tombstone], copy)

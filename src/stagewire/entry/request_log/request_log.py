@@ -15,7 +15,6 @@ from stagewire.entry.request_log.copies import RequestCopy, StoreId, StoreSet, m
 from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError
 from stagewire.entry.request_log.disk_space import DECISION_RESERVE_FRACTION, ERASURE_RESERVE_FRACTION
 from stagewire.entry.request_log.disk_timeout import DISK_TIMEOUT_S, DiskWatchdog
-from stagewire.entry.request_log.downtimes import DowntimeRecord, build_downtimes, limit_records
 from stagewire.entry.request_log.log_messages import ChangeCursor, Downtime
 from stagewire.entry.request_log.retention import MAX_ABSENCE_S, REQUEST_KINDS, RetentionPolicy, RowKind
 from stagewire.entry.request_log.roster import Roster
@@ -27,6 +26,7 @@ PAGE_ROW_COUNT = 256
 EXPIRY_TOMBSTONE_VERSION = 3
 REBUILD_BACKOFF_FACTOR = 10
 MAX_RUN_COUNT = 64
+MIN_REPORTED_DOWNTIME_S = 60.0  # An ordinary restart does not replace the downtime in `get_downtime`.
 MAX_DELETE_BYTES = 256 * 1024  # Deleted bytes are overwritten, so they need room in the write-ahead log.
 MAX_VERIFY_BYTES = 2**20
 STORE_ID_KEYS = ("store_id", "store_id_copy")  # Nothing else can restore it.
@@ -63,7 +63,7 @@ class RequestLog:
         self._policy = RetentionPolicy(retention_s)
         self._downtime_started_at = 0.0  # Unix seconds.
         self._downtime_ended_at = 0.0  # Store time.
-        self._earlier_downtimes: list[DowntimeRecord] = []
+        self._first_downtime_at = 0.0  # The start of the long downtimes that under `retention_s` of uptime separate.
         self._is_downtime_unsaved = False
         self._has_corrupt_index = False
         self._rebuild_at = 0.0
@@ -82,14 +82,15 @@ class RequestLog:
     def long_downtime_s(self) -> float:
         return self._policy.long_downtime_s
 
-    def list_downtimes(self) -> list[Downtime]:
-        """The latest is first."""
-        records = self._list_downtime_records(self._clock.now())
-        return list(build_downtimes(records, self._environment.clock.get_unix_time(), self._policy))
-
-    def _list_downtime_records(self, store_time: float) -> list[DowntimeRecord]:
-        latest = DowntimeRecord(self._downtime_started_at, store_time - self._downtime_ended_at)
-        return [latest, *self._earlier_downtimes] if self._downtime_started_at else []
+    def get_downtime(self) -> Downtime | None:
+        if not self._downtime_started_at:
+            return None
+        uptime_s, retention_s = self._clock.now() - self._downtime_ended_at, self._policy.retention_s
+        ended_at = self._environment.clock.get_unix_time() - uptime_s
+        has_tombstones = ended_at - self._first_downtime_at < MAX_ABSENCE_S
+        lifetime_s = retention_s + (self._downtime_started_at - self._first_downtime_at if has_tombstones else 0.0)
+        is_recent = uptime_s < self._policy.max_downtime_s
+        return Downtime(self._downtime_started_at, ended_at, lifetime_s if uptime_s < retention_s else 0.0, is_recent)
 
     async def open(self) -> None:
         try:
@@ -163,16 +164,17 @@ class RequestLog:
         """A shorter downtime counts too, because this disk may be a backup, and the other holders may return later."""
         self._downtime_started_at = self.pop_metadata("downtime_started_at", float)
         self._downtime_ended_at = self.pop_metadata("downtime_ended_at", float)
-        self._earlier_downtimes = self.pop_metadata("earlier_downtimes", list[DowntimeRecord])
-        first_downtime_at = self.pop_metadata("first_downtime_at", float)  # 0.4.2 stored this instead of the list.
-        if not self._earlier_downtimes and 0 < first_downtime_at < self._downtime_started_at:
-            self._earlier_downtimes = [DowntimeRecord(first_downtime_at, 0.0)]
-        clock = self._clock
-        if clock.downtime_s and not self.is_new:
-            records = self._list_downtime_records(clock.now() - (clock.downtime_s - clock.skipped_s))
+        self._first_downtime_at = self.pop_metadata("first_downtime_at", float)
+        clock, retention_s = self._clock, self._policy.retention_s
+        uptime_s = clock.now() - (clock.downtime_s - clock.skipped_s) - self._downtime_ended_at
+        follows_downtime = bool(self._first_downtime_at) and uptime_s <= retention_s
+        if clock.has_long_downtime or clock.downtime_s > (retention_s if follows_downtime else MIN_REPORTED_DOWNTIME_S):
             self._downtime_started_at = self._environment.clock.get_unix_time() - clock.downtime_s
-            self._earlier_downtimes = limit_records([DowntimeRecord(self._downtime_started_at, 0.0), *records])[1:]
             self._downtime_ended_at = clock.now()
+            # As if the downtimes were adjacent, because requests have aged between them.
+            self._first_downtime_at = (
+                self._first_downtime_at + uptime_s if follows_downtime else self._downtime_started_at
+            )
 
     async def probe_disk(self) -> None:
         """Record this run, and enable writes if that succeeds.
@@ -220,7 +222,7 @@ class RequestLog:
             "resumed_at": self._policy.resumed_at,
             "downtime_started_at": self._downtime_started_at,
             "downtime_ended_at": self._downtime_ended_at,
-            "earlier_downtimes": self._earlier_downtimes,
+            "first_downtime_at": self._first_downtime_at,
             "long_downtime_s": self.long_downtime_s,
         }
 

@@ -339,9 +339,8 @@ class LogActor(LargeCallActor):
             stores.is_roster_complete(),
             copy and self._merge_unstored_progress(copy),
             is_damaged=is_damaged,
+            downtime=self.log.get_downtime(),
         )
-        if copy is None and (downtimes := self.log.list_downtimes()):
-            reply.downtime, *reply.earlier_downtimes = downtimes
         if driver := self._drivers.get(request_id):
             reply.copy = reply.copy or driver.build_copy()
             reply.checkpoint = driver.update_state()
