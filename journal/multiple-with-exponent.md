@@ -13,3 +13,12 @@
   (`test_long_mantissa_of_a_multiple_is_kept`).
 - **Open:** 4.25 becomes 42.5 under `multipleOf: 0.1`, because it begins the valid `4.25e1`. Masking it would change such
   valid values, which `test_numbers_are_compared_exactly` forbids. The first test has an `xfail` case.
+- **Why no mask fixes both:** They are one choice. Take a mantissa from 1 to below 10 that is no multiple, such as `1.234`
+  under 0.01 or `4.25` under 0.1. If its last digit is masked, the valid numbers that it begins change. If the digit is
+  allowed, further digits cannot remove the excess decimal, so every valid continuation has a positive exponent, and is at
+  least ten times the preferred value: 3.14159 would become at least 3141.59. The logits cannot decide either, because a model
+  is as sure of that digit whether an exponent follows or not. The length of the mantissa only moves cases from one bug to
+  the other. Masking all excess decimals would also change `2.5e3` under `multipleOf: 1`, and masking none restores the symptom above.
+- **Rejected:** Allowing any digits, and shortening the number's text once it ends. The entry node would have to withhold every
+  number and know which alternative of the schema it belongs to, which may depend on later members. The text would also
+  differ from the tokens and logprobs, and between entry nodes of two releases in one resumed stream.

@@ -66,3 +66,17 @@ async def test_call_that_discovers_a_silent_node_gets_the_refusal_of_the_other(m
         entries.storing_hosts, entries.host_states = [], {entries.urls[0].removeprefix("http://"): "freeze"}
         with pytest.raises(StatusError, match="503"):
             await client.send_request("POST", "/v1/completions", b"{}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each lost machine adds its connect timeout to the 120 s")
+async def test_connect_timeouts_do_not_extend_the_resume_timeout(monkeypatch):
+    async def time_out_connection(*arguments, **options):
+        await asyncio.sleep(0.1)
+        raise aiohttp.ConnectionTimeoutError
+
+    monkeypatch.setattr(aiohttp.TCPConnector, "connect", time_out_connection)
+    async with serve_scripts(entry_count=5) as entries, AsyncClient(entries.urls, resume_timeout_s=0.05) as client:
+        attempts = record_attempts(monkeypatch, client)
+        with pytest.raises(UnreachableError):
+            await client.send_request("POST", "/v1/completions", b"{}")
+    assert len(attempts) == 1

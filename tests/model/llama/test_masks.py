@@ -177,6 +177,11 @@ def test_states_of_quick_masks_are_freed(model, monkeypatch):
     assert mask_counts == [masks.MAX_MATCHER_WORK_S * 2**9 + 1, 52]
 
 
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="CPU time decides that a grammar's state is too large")
+def test_slow_cpu_fails_no_sequence(model, monkeypatch):
+    assert sum(compute_masks_with_fixed_cost(model, monkeypatch, 100, token_s=masks.MAX_MATCHER_WORK_S / 50)) == 101
+
+
 def test_sequence_fails_if_its_rebuilt_matcher_exceeds_the_limit(model, monkeypatch):
     with pytest.raises(ValueError, match="the schema is too expensive") as raised:
         compute_masks_with_fixed_cost(model, monkeypatch, 100, token_s=masks.MAX_MATCHER_WORK_S / 50)
