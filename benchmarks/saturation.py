@@ -169,6 +169,8 @@ def summarize_run(history, events, retry_timeout_s):
         "accepted_count": len(streams),
         "accepted_in_time_count": sum(stream.accepted_at - start <= retry_timeout_s for stream in streams),
         "completed_count": sum(stream.outcome == "completed" for stream in streams),
+        "outcomes": Counter(stream.error_code or stream.outcome for stream in streams),
+        "not_found_count": sum(stream.not_found_at is not None for stream in streams),
         "duration_s": round(end - start, 1),
         "tokens_per_s": round(sum(len(stream.texts) for stream in streams) / (end - start), 1),
         "first_token_s": round_seconds(summarize_first_tokens(streams)),

@@ -8,6 +8,7 @@ from stagewire.api.cache_generations import CacheGenerations
 from stagewire.entry.records import RequestRecord
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.cluster import SimulatedCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 RECORD = RequestRecord("id", "", "", 0.0, "", [1], SamplingParams(1))
 
@@ -159,7 +160,15 @@ def test_replacement_of_a_drained_entry_node_keeps_the_namespace(cluster):
 @pytest.mark.extended
 @pytest.mark.parametrize(
     "partition_s",
-    [5, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="a briefly cut-off node keeps a deleted prefix"))],
+    [
+        5,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=KnownBugError, reason="a briefly cut-off node keeps a deleted prefix"
+            ),
+        ),
+    ],
 )
 def test_deleted_namespace_is_not_assigned_directly_after_a_partition(cluster, partition_s):
     deleted, (*others, isolated) = cluster.get_namespace("a" * 32), cluster.entries
@@ -168,4 +177,5 @@ def test_deleted_namespace_is_not_assigned_directly_after_a_partition(cluster, p
     cluster.world.run_for(partition_s - 1)
     cluster.world.network.heal()
     record = cluster.generations[isolated.node].assign_namespace(replace(RECORD, cache_namespace="a" * 32))
-    assert record.cache_namespace != deleted
+    with expect_symptom():
+        assert record.cache_namespace != deleted

@@ -11,7 +11,6 @@ from tests.support.http_api import API_KEY
 pytestmark = pytest.mark.extended
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a node accepts a prompt that its client has abandoned")
 async def test_prompt_whose_connection_closed_before_it_was_read_is_not_accepted(api):
     body = '{"prompt": "Hi", "max_tokens": 2}'
     headers = f"Host: localhost\r\nAuthorization: Bearer {API_KEY}\r\nContent-Length: {len(body)}"

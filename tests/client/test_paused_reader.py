@@ -9,10 +9,11 @@ import pytest
 import uvloop
 
 from stagewire.client.liveness import ResponseTimeout
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
 @pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="after a pause, a read times out although bytes have arrived"
+    strict=True, raises=KnownBugError, reason="after a pause, a read times out although bytes have arrived"
 )
 def test_bytes_that_arrived_during_a_pause_are_read():
     async def read_after_pause(sender, receiver):
@@ -30,4 +31,5 @@ def test_bytes_that_arrived_during_a_pause_are_read():
     sender, receiver = socket.socketpair()
     with sender, receiver:
         receiver.setblocking(False)
-        assert uvloop.run(read_after_pause(sender, receiver)) == b"token"
+        with expect_symptom(TimeoutError):
+            assert uvloop.run(read_after_pause(sender, receiver)) == b"token"

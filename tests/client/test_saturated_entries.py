@@ -9,6 +9,7 @@ import pytest
 
 from stagewire.client import AsyncClient, entry_monitor, event_stream, http_call, liveness
 from stagewire.client.entry_monitor import Entry, EntryMonitor, Health
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.scripted_entry import ALL_FRAMES, TEXTS, serve_scripts
 from tests.support.transport import wait_until
 
@@ -50,7 +51,9 @@ async def test_failed_probe_is_repeated_once_if_the_port_is_open(
 
 
 @pytest.mark.xfail(
-    strict=False, reason="a node's first stall looks like a freeze after 0.2 s, so its streams are hedged"
+    strict=True,
+    raises=KnownBugError,
+    reason="a node's first stall looks like a freeze after 0.2 s, so its streams are hedged",
 )
 async def test_first_stall_of_one_node_moves_no_stream(monkeypatch):
     entry, suspicions = Entry("stalled"), []
@@ -68,11 +71,14 @@ async def test_first_stall_of_one_node_moves_no_stream(monkeypatch):
     entry.suspicion_callbacks[lambda: suspicions.append(entry)] = 0.0
     await monitor._check_silent_entry(entry)
     entry.probe_task.cancel()
-    assert not suspicions
+    with expect_symptom():
+        assert not suspicions
 
 
 @pytest.mark.xfail(
-    strict=True, reason="a starved node's 503 from /health looks like a partition, so its silent streams are hedged"
+    strict=True,
+    raises=KnownBugError,
+    reason="a starved node's 503 from /health looks like a partition, so its silent streams are hedged",
 )
 async def test_one_unhealthy_probe_moves_no_stream():
     async with serve_scripts() as entries, aiohttp.ClientSession() as session:
@@ -80,7 +86,8 @@ async def test_one_unhealthy_probe_moves_no_stream():
         entries.host_states[entry.url.removeprefix("http://")] = "unhealthy"
         entry.suspicion_callbacks[lambda: suspicions.append(entry)] = monotonic() - 1.0
         await EntryMonitor([entry, other], session).start_probe(entry)
-    assert not suspicions
+    with expect_symptom():
+        assert not suspicions
 
 
 def create_entries(*round_trips_s):

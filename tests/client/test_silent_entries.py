@@ -7,6 +7,7 @@ import pytest
 
 from stagewire.client import AsyncClient, StatusError, UnreachableError, event_stream, http_call
 from stagewire.client.entry_monitor import Health
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.scripted_entry import ALL_FRAMES, serve_scripts
 
 
@@ -47,7 +48,7 @@ async def test_frozen_nodes_do_not_extend_the_resume_timeout(monkeypatch, is_str
 
 
 SENT_PROMPT = pytest.mark.xfail(
-    strict=True, raises=UnreachableError, reason="a silent node may have accepted the prompt, so it is repeated"
+    strict=True, raises=KnownBugError, reason="a silent node may have accepted the prompt, so it is repeated"
 )
 
 
@@ -64,11 +65,11 @@ async def test_call_that_discovers_a_silent_node_gets_the_refusal_of_the_other(m
     monkeypatch.setattr(aiohttp.TCPConnector, "connect", drop_connection)
     async with serve_scripts() as entries, AsyncClient(entries.urls, resume_timeout_s=0) as client:
         entries.storing_hosts, entries.host_states = [], {entries.urls[0].removeprefix("http://"): "freeze"}
-        with pytest.raises(StatusError, match="503"):
+        with pytest.raises(StatusError, match="503"), expect_symptom(UnreachableError):
             await client.send_request("POST", "/v1/completions", b"{}")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each lost machine adds its connect timeout to the 120 s")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="each lost machine adds its connect timeout to the 120 s")
 async def test_connect_timeouts_do_not_extend_the_resume_timeout(monkeypatch):
     async def time_out_connection(*arguments, **options):
         await asyncio.sleep(0.1)
@@ -79,4 +80,5 @@ async def test_connect_timeouts_do_not_extend_the_resume_timeout(monkeypatch):
         attempts = record_attempts(monkeypatch, client)
         with pytest.raises(UnreachableError):
             await client.send_request("POST", "/v1/completions", b"{}")
-    assert len(attempts) == 1
+    with expect_symptom():
+        assert len(attempts) == 1

@@ -6,6 +6,7 @@ from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.request_log import log_schema, queries
 from stagewire.entry.request_log.disk import CorruptionError, DiskError
 from tests.support.entry import EntryCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 HOUR_S = 3600
 
@@ -224,9 +225,9 @@ def test_answer_survives_when_every_holder_boots_with_its_clock_far_ahead():
 
 
 @pytest.mark.xfail(
-    reason="a request of cut-off entry nodes that the other side never heard of is 404",
-    raises=RequestNotFoundError,
     strict=True,
+    raises=KnownBugError,
+    reason="a request of cut-off entry nodes that the other side never heard of is 404",
 )
 def test_request_of_cut_off_nodes_that_joined_through_another_seed_is_not_denied():
     with EntryCluster().start() as cluster:
@@ -235,11 +236,15 @@ def test_request_of_cut_off_nodes_that_joined_through_another_seed_is_not_denied
         cluster.isolate_machines(cluster.stages[2], *joiners)
         cluster.world.run_for(5)
         cluster.accept_request(joiners[0], "request")
-        with pytest.raises(UnavailableError):
+        with pytest.raises(UnavailableError), expect_symptom(RequestNotFoundError):
             cluster.find_request(cluster.entries[0], "request")
 
 
-@pytest.mark.xfail(reason="a restarted holder waits for two lost stores until retention_s has passed", strict=True)
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownBugError,
+    reason="a restarted holder waits for two lost stores until retention_s has passed",
+)
 def test_request_on_one_surviving_disk_continues_beside_nodes_at_new_addresses():
     with EntryCluster().start() as cluster:
         entries = cluster.entries
@@ -249,7 +254,8 @@ def test_request_on_one_surviving_disk_continues_beside_nodes_at_new_addresses()
         cluster.restart_entry(entries[0])
         for _ in range(2):
             cluster.start_entry()
-        cluster.wait_until(lambda: cluster.world.get_events("request_finished"), 40)
+        with expect_symptom(match="did not hold"):
+            cluster.wait_until(lambda: cluster.world.get_events("request_finished"), 40)
 
 
 def test_rebuild_of_the_indexes_may_outlast_the_disk_timeout(monkeypatch):

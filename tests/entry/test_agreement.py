@@ -11,6 +11,7 @@ from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.client import capture_response
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import PRINCIPAL, EntryCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
 def list_statuses(cluster, request_id="request"):
@@ -191,7 +192,7 @@ def test_cancel_that_races_with_a_completion_over_relay_links_is_counted_once():
 
 
 READ_FAILURE = pytest.mark.xfail(
-    strict=True, reason="a stream on a cut-off entry node completes, and the status is failed"
+    strict=True, raises=KnownBugError, reason="a stream on a cut-off entry node completes, and the status is failed"
 )
 
 
@@ -209,12 +210,16 @@ def test_status_equals_the_end_of_a_stream_on_a_cut_off_entry_node(max_tokens, i
             cluster.find_request(cluster.entries[1], client.record.request_id)
         cluster.network.heal()
         cluster.world.run_for(20)
-        cluster.verify_completion()
-        assert list_statuses(cluster, client.record.request_id) == ["completed"] * 3
+        with expect_symptom(match="failed: stage_unavailable"):
+            cluster.verify_completion()
+        with expect_symptom():
+            assert list_statuses(cluster, client.record.request_id) == ["completed"] * 3
 
 
 @pytest.mark.xfail(
-    strict=True, reason="a request without a client stays paused if two entry nodes may run it elsewhere"
+    strict=True,
+    raises=KnownBugError,
+    reason="a request without a client stays paused if two entry nodes may run it elsewhere",
 )
 def test_request_without_a_client_is_refused_although_two_entry_nodes_are_unreachable():
     with EntryCluster(stall_timeout_s=3).start(entry_count=4) as cluster:
@@ -223,10 +228,15 @@ def test_request_without_a_client_is_refused_although_two_entry_nodes_are_unreac
         for machine in (*cluster.entries[:2], *cluster.stages):
             machine.process.kill(silent=True)
         cluster.world.run_for(15)
-        assert list_statuses(cluster) == ["failed"] * 2
+        with expect_symptom():
+            assert list_statuses(cluster) == ["failed"] * 2
 
 
-@pytest.mark.xfail(strict=True, reason="with two entry nodes on each side of a partition, a cancel becomes completed")
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownBugError,
+    reason="with two entry nodes on each side of a partition, a cancel becomes completed",
+)
 def test_cancel_stays_although_two_cut_off_stores_complete_the_request():
     with EntryCluster().start(entry_count=4) as cluster:
         cluster.accept_request(cluster.entries[0], "request", max_tokens=600)
@@ -237,10 +247,13 @@ def test_cancel_stays_although_two_cut_off_stores_complete_the_request():
         cluster.world.run_for(15)
         cluster.network.heal()
         cluster.world.run_for(20)
-        assert list_statuses(cluster) == [status] * 4
+        with expect_symptom():
+            assert list_statuses(cluster) == [status] * 4
 
 
-@pytest.mark.xfail(strict=True, reason="a request with an idempotency key runs although it got 503")
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="a request with an idempotency key runs although it got 503"
+)
 def test_idempotent_request_whose_acknowledgements_were_late_does_not_run():
     with EntryCluster().start() as cluster:
         for entry in cluster.entries[1:]:
@@ -250,4 +263,5 @@ def test_idempotent_request_whose_acknowledgements_were_late_does_not_run():
         for entry in cluster.entries:
             entry.disk.fsync_latency_s = 0.002
         cluster.world.run_for(30)
-        assert not cluster.world.get_events("request_finished", status="completed")
+        with expect_symptom():
+            assert not cluster.world.get_events("request_finished", status="completed")

@@ -11,6 +11,7 @@ from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.request_log.disk import DATABASE_NAME, DiskError, open_disk
 from stagewire.errors import UsageError
 from tests.support.entry import EntryCluster, create_copy, open_log
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 HOUR_S = 3600
 
@@ -225,12 +226,15 @@ async def test_damaged_metadata_is_restored_or_discarded(tmp_path, value):
             pass
 
 
-@pytest.mark.xfail(reason="a node refuses to start if SQLite's structures are damaged", raises=UsageError, strict=True)
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="a node refuses to start if SQLite's structures are damaged"
+)
 async def test_log_with_a_damaged_page_opens(tmp_path):
     async with open_log(tmp_path):
         pass
     with (tmp_path / DATABASE_NAME).open("r+b") as file:
         file.seek(4096)
         file.write(bytes(4096))
-    async with open_log(tmp_path) as log:
-        assert log.is_writable
+    with expect_symptom(UsageError):
+        async with open_log(tmp_path) as log:
+            assert log.is_writable

@@ -14,6 +14,7 @@ from stagewire.entry.request_log.disk import DATABASE_NAME, DiskError
 from stagewire.errors import UsageError
 from tests.support.entry import UNIX_TIME, create_copy, open_log
 from tests.support.filesystems import mount_tmpfs, requires_mount
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 COMPLETED = Outcome("completed", "length", finished_at=UNIX_TIME)
 
@@ -127,7 +128,15 @@ async def test_failed_write_drops_no_tombstone(tmp_path):
 @pytest.mark.extended
 @pytest.mark.parametrize(
     "index",
-    [0, pytest.param(-1, marks=pytest.mark.xfail(strict=True, reason="a full store cannot correct a recent backup"))],
+    [
+        0,
+        pytest.param(
+            -1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=KnownBugError, reason="a full store cannot correct a recent backup"
+            ),
+        ),
+    ],
 )
 async def test_full_store_keeps_its_newest_tombstones(tmp_path, monkeypatch, index):
     async with open_log(tmp_path) as log:
@@ -135,4 +144,5 @@ async def test_full_store_keeps_its_newest_tombstones(tmp_path, monkeypatch, ind
         monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(total=2**30, free=0))
         monkeypatch.setattr(disk_space, "UPDATE_INTERVAL_S", 0)
         await log.delete_expired_requests()
-        assert (await log.read_copies([tombstones[index].request_id], 1)).copies
+        with expect_symptom():
+            assert (await log.read_copies([tombstones[index].request_id], 1)).copies

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.records import Outcome
 from tests.support.entry import MEMBER_DEATH_S, UNIX_TIME, EntryCluster, create_copy, open_log
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 DAY_S = 24 * 3600
 YEAR_S = 365 * DAY_S
@@ -112,7 +113,7 @@ async def test_answer_survives_two_long_downtimes_in_a_row(tmp_path):
 
 
 REPLACED_HOLDER = pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="with clocks over 7 days ahead, an answer needs its replaced holder"
+    strict=True, raises=KnownBugError, reason="with clocks over 7 days ahead, an answer needs its replaced holder"
 )
 
 
@@ -126,7 +127,8 @@ def test_answer_with_a_replaced_holder_survives(offset_s):
         cluster.world.run_for(MEMBER_DEATH_S)
         stop_entries(cluster, entries := cluster.entries, offset_s)
         for entry in restart_entries(cluster, entries):
-            cluster.verify_request(entry, request_id)
+            with expect_symptom(UnavailableError):
+                cluster.verify_request(entry, request_id)
 
 
 @pytest.mark.extended
@@ -158,13 +160,14 @@ def test_answer_that_a_drain_left_on_one_store_survives():
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="after a long downtime, an answer with one copy is 503")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="after a long downtime, an answer with one copy is 503")
 def test_answer_survives_the_loss_of_its_other_holder_during_a_downtime():
     with EntryCluster().start(entry_count=2) as cluster:
         (request_id,) = cluster.complete_requests(1)
         stop_entries(cluster, entries := cluster.entries, DAY_S)
         cluster.start_entry(host=entries[1].host)
-        cluster.verify_request(restart_entries(cluster, entries[:1])[0], request_id)
+        with expect_symptom(UnavailableError):
+            cluster.verify_request(restart_entries(cluster, entries[:1])[0], request_id)
 
 
 @pytest.mark.extended

@@ -7,6 +7,7 @@ from stagewire.entry.errors import RequestNotFoundError
 from stagewire.entry.request_log.copies import RequestCopy, encode_record
 from tests.entry.test_absent_stores import HOUR_S, boot_with_clock_offset
 from tests.support.entry import EntryCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
 def test_one_dormant_copy_does_not_fail_a_running_request():
@@ -42,9 +43,13 @@ def test_expired_request_has_no_text():
             assert (state.outcome.error_code, list(state.token_ids)) == ("request_expired", [])
 
 
-@pytest.mark.xfail(strict=True, reason="an erased request from one node's old backup is request_expired instead of 404")
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownBugError,
+    reason="an erased request from one node's old backup is request_expired instead of 404",
+)
 def test_old_backup_of_one_store_leaves_an_erased_request_unknown():
     with EntryCluster().start() as cluster:
         restore_copy_of_erased_request(cluster)
-        with pytest.raises(RequestNotFoundError):
+        with expect_symptom(pytest.fail.Exception), pytest.raises(RequestNotFoundError):
             cluster.find_request(cluster.entries[1], "request")

@@ -4,6 +4,7 @@ import pytest
 
 from stagewire.model.synthetic import SyntheticBackend
 from tests.support.entry import EntryCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
 class UpgradedBackend(SyntheticBackend):
@@ -23,7 +24,7 @@ class UpgradedBackend(SyntheticBackend):
         pytest.param(
             400,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="an unfinished request ends with stage_unavailable"
+                strict=True, raises=KnownBugError, reason="an unfinished request ends with stage_unavailable"
             ),
         ),
     ],
@@ -40,5 +41,6 @@ def test_request_has_its_whole_answer_after_a_fingerprint_change(max_tokens):
         cluster.world.run_for(15)
         state = cluster.resume_request(entry, "request")
         cluster.wait_until(lambda: state.outcome)
-        assert state.outcome.error_code != "stage_unavailable"
+        with expect_symptom():
+            assert state.outcome.error_code != "stage_unavailable"
         cluster.verify_request(entry, "request")

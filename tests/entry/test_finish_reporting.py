@@ -3,9 +3,12 @@
 import pytest
 
 from tests.support.entry import EntryCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
-@pytest.mark.xfail(strict=True, reason="a request is not counted if its node dies before its outcome is final")
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="a request is not counted if its node dies before its outcome is final"
+)
 def test_request_is_counted_although_the_creator_of_its_outcome_dies():
     with EntryCluster().start() as cluster:
         entry, holder, _ = cluster.entries
@@ -15,4 +18,5 @@ def test_request_is_counted_although_the_creator_of_its_outcome_dies():
         entry.process.kill()
         cluster.world.run_for(5)
         cluster.verify_request(holder, "request")
-        assert len(cluster.world.get_events("request_finished")) == 1
+        with expect_symptom():
+            assert len(cluster.world.get_events("request_finished")) == 1

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from tests.support.entry import MEMBER_DEATH_S, EntryCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 pytestmark = pytest.mark.extended
 
@@ -78,18 +79,18 @@ def test_stores_that_returned_meanwhile_are_awaited_again(restart_count):
         assert_unavailable(cluster, request_id)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="unknown ids get 503 for 7 days after two stores died")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="unknown ids get 503 for 7 days after two stores died")
 def test_unknown_id_is_denied_after_two_stores_were_replaced_at_new_addresses():
     with EntryCluster(retention_s=5, stall_timeout_s=5).start() as cluster:
         for entry in cluster.entries[1:]:
             entry.lose_power()
             cluster.start_entry()
         cluster.world.run_for(2 * MEMBER_DEATH_S)
-        with pytest.raises(RequestNotFoundError):
+        with pytest.raises(RequestNotFoundError), expect_symptom(UnavailableError):
             cluster.find_request(cluster.entries[0], "unknown")
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="after two stores died, a resume needs its digest")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="after two stores died, a resume needs its digest")
 def test_prompt_with_a_date_resumes_without_a_digest_after_two_stores_were_replaced():
     with EntryCluster().start() as cluster:
         entry, *others = cluster.entries
@@ -100,4 +101,5 @@ def test_prompt_with_a_date_resumes_without_a_digest_after_two_stores_were_repla
         service, record = entry.node.service, replace(cluster.create_record("request"), has_date=True)
         state = entry.process.run_until_complete(service.submit_request(record, is_idempotent=True))
         cluster.wait_until(lambda: state.texts)
-        assert entry.process.run_until_complete(service.resume_request("request", record.principal, 0)).texts
+        with expect_symptom(UnavailableError):
+            assert entry.process.run_until_complete(service.resume_request("request", record.principal, 0)).texts

@@ -7,6 +7,7 @@ from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.request_log.copies import create_tombstone
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import PRINCIPAL, EntryCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
 def retry_request(cluster, entry):
@@ -172,7 +173,9 @@ def test_resume_waits_for_a_distant_holder_that_confirmed_a_delete_behind_a_bloc
             cluster.resume_request(entry, "request")
 
 
-@pytest.mark.xfail(strict=True, reason="two entry nodes across a partition still serve a deleted request")
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="two entry nodes across a partition still serve a deleted request"
+)
 def test_two_cut_off_holders_do_not_serve_a_deleted_request():
     with EntryCluster().start(entry_count=4) as cluster:
         (request_id,) = cluster.complete_requests(1)
@@ -180,7 +183,7 @@ def test_two_cut_off_holders_do_not_serve_a_deleted_request():
         cluster.isolate_machines(*(others := cluster.list_holders(request_id)[1:]))
         cluster.world.run_for(4)
         cluster.delete_request(cluster.entries[0], request_id)
-        with pytest.raises((UnavailableError, RequestNotFoundError)):
+        with expect_symptom(pytest.fail.Exception), pytest.raises((UnavailableError, RequestNotFoundError)):
             cluster.find_request(others[0], request_id)
 
 

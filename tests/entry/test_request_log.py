@@ -22,6 +22,7 @@ from stagewire.entry.requests.replicas import StoredProgress
 from stagewire.errors import UsageError
 from tests.support.entry import UNIX_TIME, create_copy, create_record, open_log
 from tests.support.filesystems import mount_tmpfs, requires_mount
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 COMPLETED = Outcome("completed", "length", finished_at=UNIX_TIME, cached_token_count=16)
 EXPIRED = {"outcome": COMPLETED, "age_s": 61.0}
@@ -137,13 +138,18 @@ async def test_downtime_counts_after_a_crash_that_follows_the_migration(tmp_path
         assert copy.is_dormant
 
 
-@pytest.mark.xfail(strict=True, reason="an answer that expired on version 2 stores returns with one that was down")
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownBugError,
+    reason="an answer that expired on version 2 stores returns with one that was down",
+)
 async def test_version_2_log_expires_an_answer_during_a_short_downtime(tmp_path):
     async with open_log(tmp_path) as log:
         await log.write_copies([create_copy("finished", outcome=COMPLETED, age_s=50.0)])
     await create_version_2_log(tmp_path)
     async with open_log(tmp_path, unix_time=UNIX_TIME + 20) as log:
-        assert not (await log.read_copies(["finished"], 2**20)).copies
+        with expect_symptom():
+            assert not (await log.read_copies(["finished"], 2**20)).copies
 
 
 async def test_version_2_log_is_readable_if_its_migration_cannot_be_written(tmp_path, monkeypatch):

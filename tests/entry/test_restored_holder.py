@@ -14,6 +14,7 @@ from stagewire.entry.request_log.log_messages import Downtime
 from stagewire.entry.request_log.request_log import RequestLog
 from tests.entry.test_dormant_outcomes import DAY_S, YEAR_S, restart_entries, stop_entries
 from tests.support.entry import UNIX_TIME, EntryCluster, create_copy, create_record, open_log
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
 def advance_clock(log, duration_s):
@@ -40,7 +41,11 @@ def test_answers_that_are_later_than_a_backup_survive(entry_count, restored_coun
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(strict=True, reason="a backup that is restored soon after a downtime erases late holders' answers")
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownBugError,
+    reason="a backup that is restored soon after a downtime erases late holders' answers",
+)
 def test_answer_survives_a_backup_that_is_restored_soon_after_another_downtime():
     with EntryCluster().start() as cluster:
         stop_entries(cluster, entries := cluster.entries, 120)
@@ -52,7 +57,8 @@ def test_answer_survives_a_backup_that_is_restored_soon_after_another_downtime()
         cluster.restart_entry(restored, backup)
         stop_entries(cluster, [], DAY_S)
         restart_entries(cluster, others)
-        assert cluster.count_copies()[request_id]
+        with expect_symptom():
+            assert cluster.count_copies()[request_id]
 
 
 @pytest.mark.extended
@@ -123,7 +129,11 @@ async def test_old_downtime_neither_confirms_nor_denies_an_answer(tmp_path, upti
     assert (is_outcome_confirmed(answer, copies, None), is_outcome_denied(answer, copies)) == (is_confirmed, False)
 
 
-@pytest.mark.xfail(strict=True, reason="after three long downtimes in a row, a backup brings expired answers back")
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownBugError,
+    reason="after three long downtimes in a row, a backup brings expired answers back",
+)
 async def test_downtime_before_an_answer_does_not_extend_its_lifetime(tmp_path):
     for day_count in range(4):
         async with open_log(tmp_path, unix_time=UNIX_TIME + day_count * DAY_S) as log:
@@ -132,4 +142,5 @@ async def test_downtime_before_an_answer_does_not_extend_its_lifetime(tmp_path):
             await log.save_clock()
     outcome = Outcome("completed", "length", finished_at=UNIX_TIME + DAY_S + 1)
     answer = create_copy("request", recorded_on=("a", "b"), outcome=outcome, is_dormant=True)
-    assert is_outcome_denied(answer, {"a": answer, "b": downtime})
+    with expect_symptom():
+        assert is_outcome_denied(answer, {"a": answer, "b": downtime})

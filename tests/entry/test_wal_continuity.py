@@ -9,6 +9,7 @@ import pytest
 from stagewire.entry.request_log.disk import DATABASE_NAME
 from stagewire.errors import UsageError
 from tests.support.entry import create_copy, open_log
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 WAL_NAME = f"{DATABASE_NAME}-wal"
 WAL_HEADER_BYTES, FRAME_BYTES, PAGE_BYTES = 32, 4120, 4096
@@ -79,7 +80,7 @@ async def test_commit_numbers_wrap(tmp_path, application_id):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a database file that was copied during a checkpoint lacks rows"
+    strict=True, raises=KnownBugError, reason="a database file that was copied during a checkpoint lacks rows"
 )
 async def test_database_that_changed_while_it_was_copied_is_refused_or_consistent(tmp_path):
     data, backup = tmp_path / "data", tmp_path / "backup"
@@ -92,4 +93,5 @@ async def test_database_that_changed_while_it_was_copied_is_refused_or_consisten
         file.write((data / DATABASE_NAME).read_bytes()[: 3 * PAGE_BYTES])
     with suppress(UsageError):
         async with open_log(backup) as log:
-            assert len(await log.list_unfinished_requests()) == log.pop_metadata("row_count", int)
+            with expect_symptom():
+                assert len(await log.list_unfinished_requests()) == log.pop_metadata("row_count", int)

@@ -2,6 +2,8 @@
 
 import pytest
 
+from tests.support.known_bugs import KnownBugError, expect_symptom
+
 pytestmark = pytest.mark.extended
 
 
@@ -19,13 +21,18 @@ def count_starved(nodes):
     return sum(node.membership.local_record.stall_s > 0 for node in nodes)
 
 
-@pytest.mark.xfail(strict=True, reason="members that stalled together withdraw their stalls together, while still busy")
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownBugError,
+    reason="members that stalled together withdraw their stalls together, while still busy",
+)
 def test_shared_stall_causes_no_second_burst_of_updates(world, cluster):
     nodes = cluster.start_nodes(8)
     stall_nodes(world, nodes, 1.5, 4.5)
     incarnations = [node.membership.local_record.incarnation for node in nodes]
     stall_nodes(world, nodes, 0.19, 90)
-    assert [node.membership.local_record.incarnation for node in nodes] == incarnations
+    with expect_symptom():
+        assert [node.membership.local_record.incarnation for node in nodes] == incarnations
 
 
 @pytest.mark.parametrize("starved_count", [1, 8])

@@ -9,6 +9,7 @@ from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.kv_cache.block_receiver import BlockReceiver
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from tests.pipeline.test_request_faults import FATAL_TOKEN_ID, crash_at_position, create_config, restart_stage
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.pipelines import find_longest_gap, start_streams
 
 pytestmark = pytest.mark.extended
@@ -65,7 +66,11 @@ def test_stage_that_wakes_from_a_pause_does_not_count_as_a_crash():
         cluster.verify_completion()
 
 
-@pytest.mark.xfail(strict=True, reason="a crash in `import_block` counts against no request, and reaches every standby")
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownBugError,
+    reason="a crash in `import_block` counts against no request, and reaches every standby",
+)
 def test_request_whose_kv_copy_crashes_stages_ends_at_most_four(monkeypatch):
     def store_range(receiver, *_):
         (stage,) = (item for item in cluster.stages if item.node.stage.worker.table._receiver is receiver)
@@ -76,4 +81,5 @@ def test_request_whose_kv_copy_crashes_stages_ends_at_most_four(monkeypatch):
     with SimulatedCluster(config=create_config(1)).start(7) as cluster:
         cluster.submit_request(sampling=SamplingParams(max_tokens=1000, ignore_eos=True))
         cluster.world.run_for(5)
-        assert len(cluster.stages) >= 7 - MAX_CRASH_COUNT
+        with expect_symptom():
+            assert len(cluster.stages) >= 7 - MAX_CRASH_COUNT

@@ -10,11 +10,14 @@ from stagewire.pipeline.messages import can_admit_blocks
 from stagewire.testing.checks import MAX_STALL_S, RESUME_DEADLINE_S
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from tests.pipeline.test_progress import CONFIG, ONE_SEQUENCE_CONFIG, restart_stages, wait_for_next_tokens
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.pipelines import find_longest_gap, start_streams
 
 pytestmark = pytest.mark.extended
 
-SHORT_TURN_MARK = pytest.mark.xfail(strict=True, reason="two replays and the shortest turn take over 30 s")
+SHORT_TURN_MARK = pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="two replays and the shortest turn take over 30 s"
+)
 # Each stage stores 2,096 positions, whose replay takes 126 s.
 SLOW_REPLAY_CONFIG = replace(
     CONFIG,
@@ -147,13 +150,16 @@ def test_replay_without_a_client_follows_that_of_a_stream(token_count, delay_s):
         verify_late_stage_loss(cluster, [client], token_count)
 
 
-@pytest.mark.xfail(strict=True, reason="the oldest request without a client evicts the KV copy of a stream")
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="the oldest request without a client evicts the KV copy of a stream"
+)
 def test_stream_beside_the_oldest_request_without_a_client_resumes_in_time():
     config = replace(SLOW_REPLAY_CONFIG, compute=ComputeConfig(delay_ms=25, prefill_delay_ms=60))
     with SimulatedCluster(config=config).start() as cluster:
         start_streams(cluster, 1, 1, 1030)[0].disconnect()
         cluster.world.run_for(0.3)
-        verify_late_stage_loss(cluster, start_streams(cluster, 1, 1, 1030), 1000)
+        with expect_symptom(match="< 30.0"):
+            verify_late_stage_loss(cluster, start_streams(cluster, 1, 1, 1030), 1000)
 
 
 @pytest.mark.parametrize("lost_pipeline", range(3))
@@ -167,7 +173,11 @@ def test_large_copies_do_not_share_a_standby_after_a_pipeline_is_added(lost_pipe
         verify_late_stage_loss(cluster, clients + start_streams(cluster, 1, 16, 1024), 1000, lost_pipeline)
 
 
-@pytest.mark.xfail(strict=True, reason="a resumed stream and one admitted in its absence evict each other's copies")
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownBugError,
+    reason="a resumed stream and one admitted in its absence evict each other's copies",
+)
 def test_stream_whose_client_returned_resumes_in_time():
     with SimulatedCluster(config=SLOW_REPLAY_CONFIG).start() as cluster:
         (returning,) = start_streams(cluster, 1, 16, 1000)
@@ -175,7 +185,8 @@ def test_stream_whose_client_returned_resumes_in_time():
         cluster.world.run_for(0.3)
         (other,) = start_streams(cluster, 1, 16, 1000)
         returning.connect(returning.entry)
-        verify_late_stage_loss(cluster, [returning, other], 950)
+        with expect_symptom(match="< 30.0"):
+            verify_late_stage_loss(cluster, [returning, other], 950)
 
 
 def test_paused_stream_counts_once_in_an_outage():
@@ -204,14 +215,17 @@ def test_admission_includes_attention_in_the_time_of_a_replay(context_s, is_admi
     assert can_admit_blocks(cost, 500, 500) == is_admitted
 
 
-@pytest.mark.xfail(strict=True, reason="a request that needs over half of the KV budget has an incomplete copy")
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="a request that needs over half of the KV budget has an incomplete copy"
+)
 def test_request_that_fills_the_budget_of_the_only_pipeline_resumes_in_time():
     with SimulatedCluster(config=SLOW_REPLAY_CONFIG).start() as cluster:
         client = cluster.submit_request(range(1900))
         cluster.world.run_until(lambda: client.stream.texts, 200)
         restart_stages(cluster, [cluster.find_holder(0, 1)])
         cluster.world.run_for(1)
-        wait_for_next_tokens(cluster, [client], RESUME_DEADLINE_S)
+        with expect_symptom(match="did not hold"):
+            wait_for_next_tokens(cluster, [client], RESUME_DEADLINE_S)
 
 
 @pytest.mark.parametrize("prefill_delay_ms", [20, 25, pytest.param(30, marks=SHORT_TURN_MARK)])
@@ -221,4 +235,5 @@ def test_two_streams_take_turns_in_time_if_their_replays_allow_it(prefill_delay_
         clients = start_streams(cluster, 2, 320, 128)
         cluster.find_holder(1, 1).process.kill()
         cluster.verify_completion(200)
-        assert find_longest_gap(clients) < MAX_STALL_S
+        with expect_symptom():
+            assert find_longest_gap(clients) < MAX_STALL_S

@@ -7,6 +7,7 @@ from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.stage_messages import StoreBlocks
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.pipelines import count_processed_positions, find_longest_gap, intercept_bulk_frames, start_streams
 
 ROW_BYTES = 4096  # Large enough for the block pool.
@@ -56,7 +57,7 @@ def test_backlogged_copies_finish_one_after_another(cluster):
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(strict=True, reason="after a failover, KV copies share the links with replays")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="after a failover, KV copies share the links with replays")
 def test_large_copies_wait_while_an_interrupted_stream_is_replayed(cluster):
     clients = start_streams(cluster.start(pipeline_count=2), 6, PROMPT_COUNT, 50)
     table = get_table(cluster, 1, 2)
@@ -67,7 +68,8 @@ def test_large_copies_wait_while_an_interrupted_stream_is_replayed(cluster):
     cluster.world.run_for(0.4)
     assert len(table.sequences) == len(clients)
     assert table.copies.list_uncopied_requests()
-    assert table.sender.copied_bytes == copied_bytes
+    with expect_symptom():
+        assert table.sender.copied_bytes == copied_bytes
     cluster.verify_completion()
     assert table.sender.copied_bytes > copied_bytes
 

@@ -11,6 +11,7 @@ from stagewire.model.synthetic import SyntheticStage
 from stagewire.pipeline.execution.sequence_table import SequenceTable
 from stagewire.testing.checks import MAX_STALL_S, RESUME_DEADLINE_S
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.pipelines import count_processed_positions, find_longest_gap, list_first_token_waits, start_streams
 
 CONFIG = replace(SMALL_CONFIG, model=replace(SMALL_CONFIG.model, stage_count=2))
@@ -87,13 +88,16 @@ def test_streams_beyond_the_kv_capacity_complete():
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(strict=True, reason="streams beyond the KV capacity take turns, and wait over 30 s for theirs")
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="streams beyond the KV capacity take turns, and wait over 30 s for theirs"
+)
 def test_streams_beyond_the_kv_capacity_resume_in_time():
     with SimulatedCluster(config=ONE_SEQUENCE_CONFIG).start(2) as cluster:
         clients = start_streams(cluster, 2, 320, 128)
         cluster.find_holder(1, 1).process.kill()
         cluster.verify_completion(120)
-        assert find_longest_gap(clients) < MAX_STALL_S
+        with expect_symptom():
+            assert find_longest_gap(clients) < MAX_STALL_S
 
 
 @pytest.mark.extended
@@ -116,20 +120,28 @@ def test_entry_node_that_started_during_an_outage_uses_the_kv_copies(pipeline_co
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(strict=True, reason="a context whose KV blocks are all lost needs its whole prefill time again")
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownBugError,
+    reason="a context whose KV blocks are all lost needs its whole prefill time again",
+)
 def test_long_context_resumes_in_time_after_all_of_its_blocks_are_lost():
     with SimulatedCluster(config=replace(CONFIG, compute=ComputeConfig(prefill_delay_ms=50))).start() as cluster:
         clients = start_streams(cluster, 1, 1000)
         restart_stages(cluster, cluster.stages)
-        wait_for_next_tokens(cluster, clients, RESUME_DEADLINE_S)
+        with expect_symptom(match="did not hold"):
+            wait_for_next_tokens(cluster, clients, RESUME_DEADLINE_S)
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(strict=True, reason="with no other pipeline and no spare, a slowdown delays accepted prompts")
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="with no other pipeline and no spare, a slowdown delays accepted prompts"
+)
 def test_first_token_is_in_time_after_the_only_pipeline_slows_down():
     with SimulatedCluster(config=replace(CONFIG, compute=ComputeConfig(prefill_delay_ms=10))).start() as cluster:
         client = cluster.submit_request(range(1000), SamplingParams(max_tokens=1))
         cluster.world.run_for(1)
         cluster.find_holder(0, 1).slow_down(5)
         cluster.verify_completion()
-        assert max(list_first_token_waits([client])) < MAX_STALL_S
+        with expect_symptom():
+            assert max(list_first_token_waits([client])) < MAX_STALL_S

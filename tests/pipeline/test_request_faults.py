@@ -12,6 +12,7 @@ from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.execution.device import InlineDevice
 from stagewire.pipeline.execution.sequence_table import SequenceTable
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.pipelines import get_attempt_reasons, start_streams
 
 FATAL_TOKEN_ID = 999_999
@@ -75,14 +76,15 @@ def test_request_that_crashes_stages_fails_alone(monkeypatch, pipeline_count, st
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its four crashes break each of up to four pipelines")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="its four crashes break each of up to four pipelines")
 @pytest.mark.parametrize("pipeline_count", [2, 3, 4])
 def test_request_that_crashes_stages_leaves_one_pipeline_intact(monkeypatch, pipeline_count):
     with SimulatedCluster(config=create_config(1)).start(pipeline_count) as cluster:
         crashed_stages = crash_at_position(cluster, monkeypatch, 0, 0, restart_delay_s=40)
         cluster.submit_request([FATAL_TOKEN_ID])
         cluster.world.run_for(35)
-        assert len({stage.pipeline for stage in crashed_stages}) < pipeline_count
+        with expect_symptom():
+            assert len({stage.pipeline for stage in crashed_stages}) < pipeline_count
 
 
 @pytest.mark.extended
@@ -157,7 +159,9 @@ def lose_stages_during_attempts(cluster, client, stage_indexes):
         (1, 1, 2, 1, 2),
         pytest.param(
             (1, 1, 1, 1),
-            marks=pytest.mark.xfail(strict=True, reason="four losses of one stage at one position fail the request"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=KnownBugError, reason="four losses of one stage at one position fail the request"
+            ),
         ),
     ],
 )
@@ -165,7 +169,8 @@ def test_slow_prompt_survives_machine_losses_at_one_position(stage_indexes):
     config = replace(create_config(4), compute=ComputeConfig(batch_delay_ms=200))
     with SimulatedCluster(config=config).start() as cluster:
         lose_stages_during_attempts(cluster, cluster.submit_request(range(15), SamplingParams(4)), stage_indexes)
-        cluster.verify_completion()
+        with expect_symptom(match="failed: generation_failed"):
+            cluster.verify_completion()
 
 
 @pytest.mark.extended

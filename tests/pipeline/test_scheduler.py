@@ -13,6 +13,7 @@ from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.execution.device import InlineDevice
 from stagewire.pipeline.execution.forward_pass import ForwardPass
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.pipelines import find_longest_gap, start_streams
 
 
@@ -33,10 +34,13 @@ def test_long_prompt_advances_and_less_than_doubles_the_gaps_of_other_streams(cl
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(strict=True, reason="beside 15 streams, a long prompt takes 3.1 times its device time")
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="beside 15 streams, a long prompt takes 3.1 times its device time"
+)
 def test_long_prompt_takes_under_three_times_its_device_time(cluster):
     start_streams(cluster.start(pipeline_count=1), 15)
-    assert run_long_prompt(cluster) < 3
+    with expect_symptom():
+        assert run_long_prompt(cluster) < 3
 
 
 def test_each_pass_occupies_its_stage_for_the_configured_delays(cluster, monkeypatch):

@@ -13,11 +13,12 @@ from stagewire.pipeline.messages import FindTokens, SequenceSpec, TokensFound, c
 from stagewire.pipeline.token_archive import TokenArchive
 from stagewire.testing.checks import RESUME_DEADLINE_S
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.pipelines import start_streams
 
 LOST_STAGE_INDEXES = {"with_stage_0": [0], "before_stage_0": [0], "with_both_ends": [0, 2]}
 LOST_STAGE_MARK = pytest.mark.xfail(
-    strict=True, reason="without the first and the last stage, the tokens are generated again"
+    strict=True, raises=KnownBugError, reason="without the first and the last stage, the tokens are generated again"
 )
 
 
@@ -40,7 +41,8 @@ def test_client_does_not_wait_for_the_tokens_that_it_has(fault):
             cluster.start_stage(stage_index, 0)
         cluster.network.heal()
         token_count = len(client.stream.texts)
-        cluster.wait_until(lambda: len(client.stream.texts) > token_count, RESUME_DEADLINE_S)
+        with expect_symptom(match="did not hold"):
+            cluster.wait_until(lambda: len(client.stream.texts) > token_count, RESUME_DEADLINE_S)
         cluster.verify_completion()
 
 

@@ -21,6 +21,7 @@ from tests.placement.clusters import (
     open_cluster,
     start_streams,
 )
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 ACTIVATION_BYTES = 2**16
 # The activations per second of 3,335 probes between 48 rented machines in three groups, at these percentiles.
@@ -194,7 +195,9 @@ def test_groups_found_under_load_are_regrouped_through_live_migration(seed=0):
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(strict=True, reason="links that turn slow after the survey regroup no pipeline")
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="links that turn slow after the survey regroup no pipeline"
+)
 def test_links_that_turn_slow_are_regrouped_through_live_migration(seed=0):
     with open_cluster(seed, stage_count=4, activation_bytes=ACTIVATION_BYTES) as cluster:
         cluster.start(6, placement="free")
@@ -202,7 +205,8 @@ def test_links_that_turn_slow_are_regrouped_through_live_migration(seed=0):
         groups = split_links(cluster, get_hosts(cluster.stages), 2)
         clients, ready_counts = [], []
         while count_local_pipelines(cluster, groups) < 6:
-            assert cluster.world.now < 40
+            with expect_symptom():
+                assert cluster.world.now < 40
             if sum(not client.is_finished for client in clients) < 6:
                 clients += start_streams(cluster, 3)
             cluster.world.run_for(0.02)

@@ -13,6 +13,7 @@ from stagewire.placement.link_survey import LinkSurvey
 from stagewire.testing.simulation.world import World
 from tests.placement.test_link_groups import BETWEEN_RATES, INSIDE_RATES, PERCENTILES, PROBE_DURATION_S
 from tests.support.actors import ActorNode
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 SIZES = [47, 31, 18]
 
@@ -41,7 +42,8 @@ def verify_survey(monkeypatch, seed):
         assert world.get_events("link_rates_measured")[0]["group_sizes"] == pytest.approx(SIZES, abs=3)
         pairs = [(true_groups[record.node_id], survey.get_group(record)) for record in records]
     sizes = Counter(pair for pair in pairs if pair[1] is not None)
-    assert [size // 8 for _, size in sorted(sizes.items())] == [size // 8 for size in SIZES]
+    pipeline_counts = [size // 8 for _, size in sorted(sizes.items())]
+    assert pipeline_counts == [size // 8 for size in SIZES], f"wrong sizes of the groups: {sizes}"
 
 
 @pytest.mark.extended
@@ -54,6 +56,7 @@ def test_groups_are_found_although_several_probes_mislead(monkeypatch):
     verify_survey(monkeypatch, seed=483)
 
 
-@pytest.mark.xfail(strict=True, reason="about one noisy survey in 300 misplaces a host")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="about one noisy survey in 300 misplaces a host")
 def test_groups_are_found_although_the_votes_for_a_host_mislead(monkeypatch):
-    verify_survey(monkeypatch, seed=1882)
+    with expect_symptom(match="sizes of the groups"):
+        verify_survey(monkeypatch, seed=1882)

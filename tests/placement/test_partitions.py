@@ -3,12 +3,19 @@
 import pytest
 
 from tests.placement.clusters import get_hosts, open_cluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 PINNED = pytest.param(
-    "pinned", marks=pytest.mark.xfail(strict=True, reason="both sides complete a pinned pipeline under its number")
+    "pinned",
+    marks=pytest.mark.xfail(
+        strict=True, raises=KnownBugError, reason="both sides complete a pinned pipeline under its number"
+    ),
 )
 NEW_ADDRESS = pytest.param(
-    False, marks=pytest.mark.xfail(strict=True, reason="sides that know different entry nodes choose the same number")
+    False,
+    marks=pytest.mark.xfail(
+        strict=True, raises=KnownBugError, reason="sides that know different entry nodes choose the same number"
+    ),
 )
 
 
@@ -30,7 +37,8 @@ def test_sides_of_a_partition_share_no_pipeline_number(placement, stage_count, c
         sides = side, [machine for machine in cluster.machines if machine not in side]
         cluster.network.partition(*map(get_hosts, sides))
         cluster.wait_until(lambda: all(len(list_ready_pipelines(side)) == pipeline_count for side in sides), 30)
-        assert list_ready_pipelines(sides[0]).isdisjoint(list_ready_pipelines(sides[1]))
+        with expect_symptom():
+            assert list_ready_pipelines(sides[0]).isdisjoint(list_ready_pipelines(sides[1]))
 
 
 @pytest.mark.extended
@@ -56,4 +64,5 @@ def test_planner_that_starts_during_a_partition_chooses_no_number_of_the_other_s
             for entry, hosts in zip([entries[0], far_entry], new_hosts, strict=True)
         ]
         cluster.wait_until(lambda: all(len(list_ready_pipelines(side)) == 4 for side in sides), 30)
-        assert list_ready_pipelines(sides[0]).isdisjoint(list_ready_pipelines(sides[1]))
+        with expect_symptom():
+            assert list_ready_pipelines(sides[0]).isdisjoint(list_ready_pipelines(sides[1]))

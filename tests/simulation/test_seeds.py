@@ -10,23 +10,38 @@ from stagewire.errors import UsageError
 from stagewire.testing.simulation.run import run_seed
 from stagewire.testing.simulation.shape import FIRST_DEGRADATION_SEED, FIRST_REQUEST_LOG_SEED
 from tests.support import mutations
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 DEGRADATION_SEEDS = range(FIRST_DEGRADATION_SEED, FIRST_DEGRADATION_SEED + 100)
 REQUEST_LOG_SEEDS = range(FIRST_REQUEST_LOG_SEED, FIRST_REQUEST_LOG_SEED + 100)
 QUICK_SEEDS = (*range(30), *DEGRADATION_SEEDS[:5], *REQUEST_LOG_SEEDS[:3])
 EXTENDED_SEEDS = (*range(500), *DEGRADATION_SEEDS, *REQUEST_LOG_SEEDS, 100116, 100167, 100177, 100443, 820185)
-KNOWN_VIOLATIONS = {495: ["I9: request-1 has no client, no outcome and no progress"]}
+KNOWN_BUG_SEED = 495
 
 
 @pytest.mark.parametrize(
     "seed",
-    [pytest.param(seed, marks=[pytest.mark.extended] * (seed not in QUICK_SEEDS)) for seed in EXTENDED_SEEDS],
+    [
+        pytest.param(seed, marks=[pytest.mark.extended] * (seed not in QUICK_SEEDS))
+        for seed in EXTENDED_SEEDS
+        if seed != KNOWN_BUG_SEED
+    ],
 )
 def test_seed_keeps_every_invariant(seed):
-    violations = run_seed(seed).violations
-    if violations == KNOWN_VIOLATIONS.get(seed):
-        pytest.xfail("requests are 503 if all stores restart before each has recorded the loss of two others")
-    assert violations == []
+    assert run_seed(seed).violations == []
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(
+    strict=True,
+    raises=KnownBugError,
+    reason="requests are 503 if all stores restart before each has recorded the loss of two others",
+)
+def test_seed_with_a_full_restart_just_after_two_losses_keeps_every_invariant():
+    violations = run_seed(KNOWN_BUG_SEED).violations
+    assert set(violations) <= {"I9: request-1 has no client, no outcome and no progress"}
+    with expect_symptom():
+        assert violations == []
 
 
 @pytest.mark.extended

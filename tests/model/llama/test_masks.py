@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from stagewire.model.interface import Sample, SamplingParams, SamplingState
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 tiny_models = pytest.importorskip("tests.support.tiny_models")
 masks = pytest.importorskip("stagewire.model.llama.masks")
@@ -177,9 +178,10 @@ def test_states_of_quick_masks_are_freed(model, monkeypatch):
     assert mask_counts == [masks.MAX_MATCHER_WORK_S * 2**9 + 1, 52]
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="CPU time decides that a grammar's state is too large")
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="CPU time decides that a grammar's state is too large")
 def test_slow_cpu_fails_no_sequence(model, monkeypatch):
-    assert sum(compute_masks_with_fixed_cost(model, monkeypatch, 100, token_s=masks.MAX_MATCHER_WORK_S / 50)) == 101
+    with expect_symptom(ValueError, match="too expensive"):
+        assert sum(compute_masks_with_fixed_cost(model, monkeypatch, 100, token_s=masks.MAX_MATCHER_WORK_S / 50)) == 101
 
 
 def test_sequence_fails_if_its_rebuilt_matcher_exceeds_the_limit(model, monkeypatch):
@@ -190,7 +192,9 @@ def test_sequence_fails_if_its_rebuilt_matcher_exceeds_the_limit(model, monkeypa
 
 
 BOUNDED_STRING = {"type": "string", "maxLength": 65535}
-GROWING_STATES = pytest.mark.xfail(strict=True, reason="each character adds lexer states, outside every memory budget")
+GROWING_STATES = pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="each character adds lexer states, outside every memory budget"
+)
 
 
 @pytest.mark.parametrize(
@@ -210,4 +214,5 @@ def test_lexer_states_of_a_bounded_string_do_not_grow_with_its_length(model, sch
     matcher = LLMatcher(model.sampler._tokenizer, request.sampling.grammar, log_level=0, limits=limits)
     for token_id in model.encoder.encode('"' + "a" * 2500, add_special_tokens=False).ids:
         matcher.compute_bitmask()
-        assert matcher.consume_token(token_id)
+        with expect_symptom():
+            assert matcher.consume_token(token_id)

@@ -14,6 +14,7 @@ from hypothesis import strategies as st
 
 from stagewire.api.errors import ApiError
 from stagewire.model.interface import SamplingParams
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 tiny_models = pytest.importorskip("tests.support.tiny_models")
 create_matcher = pytest.importorskip("stagewire.model.llama.matcher").create_matcher
@@ -238,14 +239,19 @@ def test_integer_that_the_model_would_write_with_a_point_keeps_its_digits(model,
     assert matcher.is_accepting()
 
 
-@pytest.mark.xfail(strict=True, reason="a mantissa has three digits under multipleOf, so 1.234e5 becomes 1.23")
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="a mantissa has three digits under multipleOf, so 1.234e5 becomes 1.23"
+)
 def test_long_mantissa_of_a_multiple_is_kept(model):
     matcher = create_matcher(model.sampler._tokenizer, parse_schema(model, {"multipleOf": 0.01}).sampling.grammar)
     token_ids = model.encoder.encode("1.234e5", add_special_tokens=False).ids
-    assert matcher.try_consume_tokens(token_ids) == len(token_ids)
+    with expect_symptom():
+        assert matcher.try_consume_tokens(token_ids) == len(token_ids)
 
 
-SHORT_MANTISSA = pytest.mark.xfail(strict=True, reason="three digits that are no multiple get a positive exponent")
+SHORT_MANTISSA = pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="three digits that are no multiple get a positive exponent"
+)
 
 
 @pytest.mark.parametrize(
@@ -258,7 +264,8 @@ SHORT_MANTISSA = pytest.mark.xfail(strict=True, reason="three digits that are no
 )
 def test_decimal_beyond_those_of_the_factor_is_masked(model, factor, text, expected):
     matcher = create_matcher(model.sampler._tokenizer, parse_schema(model, {"multipleOf": factor}).sampling.grammar)
-    assert matcher.try_consume_tokens(model.encoder.encode(text, add_special_tokens=False).ids) == len(expected)
+    with expect_symptom():
+        assert matcher.try_consume_tokens(model.encoder.encode(text, add_special_tokens=False).ids) == len(expected)
     assert matcher.is_accepting()
 
 
@@ -312,10 +319,13 @@ def test_long_string_is_not_lost_to_another_alternative(model, other):
     assert all(is_copied(model, request, json.dumps(["a" * 50, number])) for number in (1, 2))
 
 
-@pytest.mark.xfail(strict=True, reason="a number above its maximum is continued with a negative exponent")
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="a number above its maximum is continued with a negative exponent"
+)
 def test_number_above_its_maximum_is_masked_at_its_first_digit(model):
     request = parse_schema(model, {"type": "number", "minimum": 0, "maximum": 1})
-    assert model.generate(request, "8", max_tokens=1).text != "8"
+    with expect_symptom():
+        assert model.generate(request, "8", max_tokens=1).text != "8"
 
 
 KEYS = st.sampled_from(["a", "ab", "é/", ""])
@@ -520,7 +530,10 @@ def test_literal_that_the_tokenizer_would_change_is_exact(tmp_path, family):
         assert model.generate(SimpleNamespace(sampling=sampling, prompt_ids=[5])).text == f"a {text} b"
 
 
-@pytest.mark.xfail(strict=True, reason="an undeclared key before a required one is replaced by a declared key")
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="an undeclared key before a required one is replaced by a declared key"
+)
 @pytest.mark.parametrize(("schema", "keys"), [(WEATHER, "a"), (OPEN_WEATHER, "abcde")])
 def test_undeclared_keys_may_precede_a_required_one(model, schema, keys):
-    assert is_copied(model, parse_schema(model, schema), json.dumps(dict.fromkeys([*keys, "city"], "")))
+    with expect_symptom():
+        assert is_copied(model, parse_schema(model, schema), json.dumps(dict.fromkeys([*keys, "city"], "")))
