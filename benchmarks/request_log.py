@@ -23,11 +23,11 @@ from stagewire.actor import ActorSystem
 from stagewire.config import Config, EntryConfig
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import RequestNotFoundError
-from stagewire.entry.models import ServedModel
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.request_log.copies import RequestCopy, encode_record
 from stagewire.entry.request_log.disk import DATABASE_NAME, open_disk
 from stagewire.entry.requests.request_state import StreamCursor
+from stagewire.entry.scheduler import ServedModel
 from stagewire.entry.service import EntryService
 from stagewire.membership import Membership
 from stagewire.model.backends import create_backend

@@ -2,8 +2,8 @@
 
 import pytest
 
-from stagewire.api.quotas import Quotas
 from stagewire.entry.errors import UnavailableError
+from stagewire.entry.tenancy.quotas import Quotas
 from tests.support.entry import PRINCIPAL, EntryCluster
 
 

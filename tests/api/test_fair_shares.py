@@ -5,9 +5,8 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from stagewire.api.quotas import exchange_stream_counts
 from stagewire.entry.errors import OverloadedError
-from stagewire.entry.routing.fair_share import Usage
+from stagewire.entry.tenancy.fair_share import Usage
 from tests.entry.test_admission import Entry
 from tests.support.entry import EntryCluster, create_record
 
@@ -41,7 +40,7 @@ def test_caller_gains_its_share_from_a_flood_on_another_entry_node(fields, expec
 def test_entry_nodes_exchange_their_stream_counts():
     with EntryCluster().start() as cluster:
         for entry in cluster.entries:
-            entry.process.run(exchange_stream_counts, entry.node.exchange, entry.node.dispatcher.stream_shares)
+            entry.process.run(entry.node.dispatcher.share_usage, entry.node.exchange)
         sampling = create_record("long", max_tokens=500).sampling
         clients = [cluster.submit_request(None, sampling, entry=cluster.entries[0], user=user) for user in "aab"]
         cluster.world.run_for(1.5)
@@ -50,5 +49,4 @@ def test_entry_nodes_exchange_their_stream_counts():
 
 
 async def test_api_server_gives_admission_the_stream_counts_of_its_peers(api):
-    api.context.exchange.register_topic().get_peer_reports = lambda: {"peer": ["report"]}
-    assert list(api.context.dispatcher.stream_shares.list_peer_reports()) == [["report"]]
+    assert api.context.dispatcher.shared_exchanges == [api.context.exchange]

@@ -9,9 +9,9 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.api.api_keys import KeyPolicy
-from stagewire.api.quotas import Quotas
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import Outcome, RequestRecord, format_owner
+from stagewire.entry.tenancy.quotas import Quotas
 from stagewire.model.interface import SamplingParams
 from tests.support.entry import EntryCluster
 from tests.support.http_api import ScriptedService

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.api.submission import create_record
-from stagewire.entry.models import ServedModel
+from stagewire.entry.scheduler import ServedModel
 from tests.support.http_api import CONFIG, serve_scripted_api
 
 OLD = ServedModel.load(replace(CONFIG, model=replace(CONFIG.model, name="old", aliases=("assistant", "legacy"))))

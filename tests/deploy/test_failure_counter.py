@@ -1,4 +1,4 @@
-from stagewire.entry.routing import detached
+from stagewire.entry.scheduler import detached
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from tests.pipeline.test_detached import SLOW_CONFIG, list_abandoned, submit_and_leave
 

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from stagewire.entry.errors import OverloadedError, UnavailableError
-from stagewire.entry.routing.admission import create_refusal
+from stagewire.entry.scheduler.admission import create_refusal
 from tests.support.entry import EntryCluster, create_record
 
 

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from stagewire.config import EntryConfig
 from stagewire.entry.errors import OverloadedError
-from stagewire.entry.routing.admission import MAX_PROMPT_TOKENS, AdmissionController
-from stagewire.entry.routing.fair_share import Usage, UsageTable, compute_fair_share
-from stagewire.entry.routing.pipeline_view import PipelineView
+from stagewire.entry.scheduler.admission import MAX_PROMPT_TOKENS, AdmissionController
+from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.entry.tenancy.fair_share import Usage, UsageTable, compute_fair_share
 from stagewire.pipeline.cost import PipelineCost
 from stagewire.pipeline.messages import PipelineStatus
 from tests.support.entry import create_record

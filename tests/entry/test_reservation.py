@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import OverloadedError
-from stagewire.entry.routing.reservation import MAX_ADMISSION_WAIT_S
+from stagewire.entry.scheduler.reservation import MAX_ADMISSION_WAIT_S
 from stagewire.pipeline.messages import OpenAttempt
 from stagewire.testing.simulation.client import capture_response
 from stagewire.testing.simulation.links import LinkConditions

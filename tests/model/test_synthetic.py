@@ -3,7 +3,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from stagewire.config import ModelConfig, parse_config
-from stagewire.entry.models import load_models
+from stagewire.entry.scheduler import load_models
 from stagewire.errors import UsageError
 from stagewire.model.backends import create_backend
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams

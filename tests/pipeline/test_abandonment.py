@@ -2,7 +2,7 @@
 
 import pytest
 
-from stagewire.entry.routing import detached
+from stagewire.entry.scheduler import detached
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
 from tests.pipeline.test_detached import SLOW_CONFIG, list_abandoned, submit_and_leave

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import pytest
 
 from stagewire.config import ComputeConfig, Config, ModelConfig
-from stagewire.entry.routing.stream import get_cache_namespace
+from stagewire.entry.scheduler.stream import get_cache_namespace
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.kv_cache.block_chain import BlockChain
 from stagewire.pipeline.kv_cache.block_manager import compute_root_key

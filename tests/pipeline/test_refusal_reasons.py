@@ -2,7 +2,7 @@
 
 import pytest
 
-from stagewire.entry.routing import reservation
+from stagewire.entry.scheduler import reservation
 
 
 @pytest.mark.extended

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from stagewire.config import ComputeConfig
 from stagewire.entry.requests.driver import Driver
-from stagewire.entry.routing.attempt_history import MAX_CRASH_COUNT
+from stagewire.entry.scheduler.attempt_history import MAX_CRASH_COUNT
 from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.execution.device import InlineDevice
 from stagewire.pipeline.execution.sequence_table import SequenceTable
@@ -208,7 +208,7 @@ def test_error_while_opening_a_sequence_fails_only_its_request(cluster, monkeypa
 
 
 def test_sequence_that_outgrew_a_frame_fails_alone_at_a_failover(cluster, monkeypatch):
-    monkeypatch.setattr("stagewire.entry.routing.stream.MAX_SEQUENCE_POSITIONS", 210)
+    monkeypatch.setattr("stagewire.entry.scheduler.stream.MAX_SEQUENCE_POSITIONS", 210)
     (client,) = start_streams(cluster.start(), 1, prompt_count=200)
     start_streams(cluster, 3, max_tokens=40)
     restart_stage(cluster, cluster.find_holder(0, 1), 0)
@@ -216,7 +216,7 @@ def test_sequence_that_outgrew_a_frame_fails_alone_at_a_failover(cluster, monkey
 
 
 def test_prompt_that_exceeds_a_frame_fails_alone(cluster, monkeypatch):
-    monkeypatch.setattr("stagewire.entry.routing.stream.MAX_SEQUENCE_POSITIONS", 210)
+    monkeypatch.setattr("stagewire.entry.scheduler.stream.MAX_SEQUENCE_POSITIONS", 210)
     start_streams(cluster.start(), 3, max_tokens=40)
     verify_single_failure(cluster, cluster.submit_request(range(211)))
     assert get_attempt_reasons(cluster) == {"new"}

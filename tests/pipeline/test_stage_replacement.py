@@ -121,7 +121,7 @@ def test_drains_of_a_whole_pipeline_wait_for_the_fetch_of_a_later_one(monkeypatc
         for stage in cluster.stages:
             stage.drain(is_command=True)
         with monkeypatch.context() as patch:  # The drains see the new pipeline before the stream's standbys change.
-            patch.setattr("stagewire.entry.routing.attempts.AttemptTable.update_standbys", lambda *_, **__: None)
+            patch.setattr("stagewire.entry.scheduler.attempts.AttemptTable.update_standbys", lambda *_, **__: None)
             for stage_index in range(CONFIG.model.stage_count):
                 cluster.start_stage(stage_index, 1)
             cluster.wait_until(lambda: cluster.world.get_events("name_released"))

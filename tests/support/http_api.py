@@ -16,10 +16,10 @@ from stagewire.api.parsing import parse_generation_request
 from stagewire.api.server import serve_api
 from stagewire.config import Config, ModelConfig
 from stagewire.entry.errors import RequestErasedError, RequestNotFoundError
-from stagewire.entry.models import ServedModel
 from stagewire.entry.records import Outcome
-from stagewire.entry.requests.attached_clients import AttachedClients
 from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.scheduler import ServedModel
+from stagewire.entry.tenancy.attached_clients import AttachedClients
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.model.reference import ReferenceModel
 from stagewire.transport.clock import SystemClock
@@ -62,7 +62,9 @@ class ScriptedService:
         self.attached_clients = AttachedClients()
         self._finish_callbacks = []
 
-    async def submit_request(self, record, *, is_idempotent, last_event_id=None, check_quota=None):
+    async def submit_request(
+        self, record, *, is_idempotent, last_event_id=None, check_quota=None, requires_client=False
+    ):
         if self.error:
             raise self.error
         if record.request_id not in self.states:
@@ -86,7 +88,7 @@ class ScriptedService:
             raise RequestNotFoundError("request_not_found", "No such request.")
         return state
 
-    async def resume_request(self, request_id, principal, last_event_id=None, digest=None):
+    async def resume_request(self, request_id, principal, last_event_id=None, digest=None, *, requires_client=False):
         return await self.find_request(request_id, principal)
 
     async def cancel_request(self, request_id, principal):
@@ -120,7 +122,7 @@ class ScriptedService:
 @contextlib.asynccontextmanager
 async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0.1:0", certificate=None, models=None):
     """`api_keys` are `ApiKey` objects or tokens."""
-    service, events = ScriptedService(), []
+    service, events, exchanges = ScriptedService(), [], []
     environment = SimpleNamespace(
         node_id="0" * 16,
         clock=SystemClock(),
@@ -137,7 +139,7 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
     context = ApiContext(
         service=service,
         dispatcher=SimpleNamespace(
-            describe_pipelines=list, recent_failovers=[], stream_shares=SimpleNamespace(count_local_streams=list)
+            describe_pipelines=list, recent_failovers=[], shared_exchanges=exchanges, share_usage=exchanges.append
         ),
         membership=SimpleNamespace(
             environment=environment,

@@ -14,6 +14,7 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta
 
+from stagewire.entry.tenancy.key_policy import KeyPolicy
 from stagewire.errors import UsageError
 from stagewire.transport.keys import read_secret_text
 
@@ -27,18 +28,6 @@ _KEY_PATTERN = re.compile(r"""[^\x00-\x20\x7f-\U0010ffff#,;"']*""")
 _NAME_PATTERN = re.compile(r"\w[\w.@-]{0,63}")
 _LONG_WORD_PATTERN = re.compile(rf"""[^\s`'"]{{{MIN_API_KEY_CHARACTERS},}}""")
 _KEY_FILE_PATTERN = re.compile(r"(\.\.?|~\w*)/.*|.*\.(toml|keys|txt)", re.IGNORECASE)
-
-
-class KeyPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The share and the cluster-wide limits of one key name."""
-
-    weight: Annotated[float, Meta(ge=0.001, le=1000)] = 1.0
-    max_streams: Annotated[int, Meta(ge=1, le=2**53)] | None = None
-    max_tokens_per_minute: Annotated[int, Meta(ge=1, le=2**53)] | None = None
-
-    @property
-    def has_limit(self) -> bool:
-        return self.max_streams is not None or self.max_tokens_per_minute is not None
 
 
 class _KeyTable(KeyPolicy, frozen=True, kw_only=True):

@@ -9,8 +9,8 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from stagewire.api.peer_exchange import PeerExchange
 from stagewire.entry.records import RequestRecord
+from stagewire.entry.tenancy.peer_exchange import PeerExchange
 from stagewire.membership import Membership
 from stagewire.membership.records import MemberRecord, MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE

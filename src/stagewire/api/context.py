@@ -5,11 +5,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from stagewire.api.authentication import Authenticator
-from stagewire.api.peer_exchange import PeerExchange
 from stagewire.config import Config
-from stagewire.entry.models import ServedModel
-from stagewire.entry.routing.dispatcher import Dispatcher
+from stagewire.entry.scheduler import Dispatcher, ServedModel
 from stagewire.entry.service import EntryService
+from stagewire.entry.tenancy.peer_exchange import PeerExchange
 from stagewire.membership import Membership
 
 

@@ -27,16 +27,16 @@ from stagewire.api.formats.interface import OutputFormat, get_error
 from stagewire.api.item_references import resolve_references
 from stagewire.api.latency import LatencyMetrics, RequestTimer
 from stagewire.api.parsing import Endpoint, ParsedRequest
-from stagewire.api.quotas import Quotas
 from stagewire.api.render_queue import RenderQueue
 from stagewire.api.rendering import create_format, describe_request, find_last_event_id, is_event_unknown
 from stagewire.api.sse import DIGEST_HEADER, FAILURE_SEQUENCE_NUMBER, parse_index, read_last_event_id
 from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, wait_for_outcome
 from stagewire.api.submission import create_record
 from stagewire.entry.errors import EntryError, OverloadedError
-from stagewire.entry.models import ServedModel
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.scheduler import ServedModel
+from stagewire.entry.tenancy.quotas import Quotas
 
 _REQUEST_ID_PATTERN = re.compile(f"({'|'.join(REQUEST_ID_PREFIXES.values())})[0-9a-f]{{{2 * REQUEST_ID_BYTES}}}")
 _BYTES_PER_TOKEN = 4  # Estimates the length of a prompt before its model, and so its tokenizer, is chosen.
@@ -55,7 +55,7 @@ class GenerationRoutes:
     def __init__(
         self,
         context: ApiContext,
-        quotas: Quotas,
+        quotas: Quotas[RequestState],
         latency: LatencyMetrics,
         parser_executor: Executor,
         body_reader: BodyReader,

@@ -17,10 +17,10 @@ from stagewire.api.latency import LatencyMetrics
 from stagewire.api.listener import serve_routes
 from stagewire.api.metrics import PROCESS_REGISTRY
 from stagewire.api.node_routes import NodeRoutes
-from stagewire.api.quotas import Quotas, exchange_stream_counts
 from stagewire.api.sockets import is_loopback_address
 from stagewire.api.usage_metrics import UsageMetrics
 from stagewire.entry.errors import EntryError, OverloadedError, RequestErasedError, RequestNotFoundError
+from stagewire.entry.tenancy.quotas import Quotas
 from stagewire.errors import UsageError
 from stagewire.transport.event_log import list_error_locations
 from stagewire.transport.interface import EventLog
@@ -41,7 +41,7 @@ async def serve_api(
     latency, usage = LatencyMetrics(), UsageMetrics()
     context.service.subscribe_finished(usage.count_tokens)
     quotas = Quotas(context.service, context.exchange, lambda: authenticator.policies, environment.clock)
-    exchange_stream_counts(context.exchange, context.dispatcher.stream_shares)
+    context.dispatcher.share_usage(context.exchange)
     with contextlib.ExitStack() as cleanup:
         # With one thread, only one large body is expanded in memory at a time.
         parser_executor = cleanup.enter_context(ThreadPoolExecutor(max_workers=1, thread_name_prefix="request-parser"))

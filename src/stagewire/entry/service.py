@@ -12,7 +12,6 @@ from stagewire.actor import ActorSystem
 from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import OverloadedError, RequestErasedError, RequestNotFoundError, UnavailableError
-from stagewire.entry.models import ServedModel, is_model_changing
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.request_log.copies import (
     NO_BALLOT,
@@ -37,7 +36,7 @@ from stagewire.entry.requests.log_actor import LogActor
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.requests.time_slice import TimeSlice
-from stagewire.entry.routing.dispatcher import Dispatcher
+from stagewire.entry.scheduler import Dispatcher, ServedModel, is_model_changing
 from stagewire.entry.stall_timer import STALL_MARGIN_S
 
 PEER_TIMEOUT_S = 0.2  # For a peer that membership knows, but that has not answered yet.
@@ -64,8 +63,6 @@ class EntryService:
         self._finished_states: WeakValueDictionary[str, RequestState] = WeakValueDictionary()
         self._takeover_slice = TimeSlice(self._context.clock)
         self._accepted_count = 0
-        # The API replaces it, because its calls continue after their clients have disconnected.
-        self.has_client: Callable[[RequestRecord], bool] = lambda record: True
 
     @property
     def store_id(self) -> str:
@@ -97,20 +94,26 @@ class EntryService:
         is_idempotent: bool,
         last_event_id: int | None = None,
         check_quota: Callable[[], None] = lambda: None,
+        requires_client: bool = False,
     ) -> RequestState:
         """Return once two stores have fsynced the request. An id that already exists resumes that request.
 
         A `last_event_id` means that the client has received tokens, so the request is never created anew.
         `check_quota` runs before a new request takes any capacity, and refuses it by raising `OverloadedError`.
+        `requires_client` is as in `resume_request`.
         """
         if last_event_id is not None:
-            return await self.resume_request(record.request_id, record.principal, last_event_id)
+            return await self.resume_request(
+                record.request_id, record.principal, last_event_id, requires_client=requires_client
+            )
         self._check_serving()
         may_exist = False
         if is_idempotent:
             result = await self.actor.look_up_request(record.request_id, LookupMode.SUBMIT)
             if result.copy is not None:
-                return await self._resume_from_lookup(record.request_id, record.principal, result)
+                return await self._resume_from_lookup(
+                    record.request_id, record.principal, result, None, requires_client
+                )
             may_exist = not result.is_conclusive or len(self._stores.list_lost_stores()) >= QUORUM_SIZE
         if record.request_id not in self._drivers:
             try:
@@ -133,16 +136,23 @@ class EntryService:
             raise
 
     async def resume_request(
-        self, request_id: str, owner: str, last_event_id: int | None = None, digest: str | None = None
+        self,
+        request_id: str,
+        owner: str,
+        last_event_id: int | None = None,
+        digest: str | None = None,
+        *,
+        requires_client: bool = False,
     ) -> RequestState:
         """Return the request's live state. If it is unfinished, this node takes it over at once.
 
         Nodes that cannot reach each other may accept one idempotent id with different models or prompts. `digest`
         names the one that the client's tokens belong to. Without it, the other stores must rule out a second.
+        If `requires_client`, a takeover needs a call in `attached_clients`, because a call outlives its connection.
         """
         self._check_serving()
         result = await self.actor.look_up_request(request_id, LookupMode.RESUME)
-        state = await self._resume_from_lookup(request_id, owner, result, last_event_id)
+        state = await self._resume_from_lookup(request_id, owner, result, last_event_id, requires_client)
         if last_event_id is not None and result.copy is not None and result.copy.has_conflict:
             return self._create_mismatch_state(state.record)
         if last_event_id is None or state.record.has_random_id or (state.outcome and not state.token_ids):
@@ -308,7 +318,7 @@ class EntryService:
         return state
 
     async def _resume_from_lookup(
-        self, request_id: str, owner: str, result: LookupResult, last_event_id: int | None = None
+        self, request_id: str, owner: str, result: LookupResult, last_event_id: int | None, requires_client: bool
     ) -> RequestState:
         record, copy = await self._confirm_request(request_id, owner, result)
         try:
@@ -322,7 +332,8 @@ class EntryService:
         await self._takeover_slice.wait_for_turn()  # One reply can wake many resumes.
         self._check_serving()
         self._state_factory.check_model(record)
-        if request_id not in self._drivers and not self.has_client(record):  # A holder takes over an orphan (S8).
+        is_disconnected = requires_client and not self.attached_clients.has_client(record)
+        if request_id not in self._drivers and is_disconnected:  # A holder takes over an orphan (S8).
             raise UnavailableError("client_disconnected", f"the client of request {request_id!r} has disconnected")
         result = dataclasses.replace(result, copy=copy)
         driver = self._drivers.get(request_id) or self.actor.take_over_request(record, result, "resume")

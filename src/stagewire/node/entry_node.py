@@ -3,13 +3,12 @@
 from collections.abc import Callable, Sequence
 
 from stagewire.api.health import build_health_body
-from stagewire.api.peer_exchange import PeerExchange
 from stagewire.config import Config
 from stagewire.entry.drain import EntryDrain
-from stagewire.entry.models import ModelSelector, load_models
 from stagewire.entry.request_log.disk import Disk
-from stagewire.entry.routing.dispatcher import Dispatcher
+from stagewire.entry.scheduler import Dispatcher, ModelSelector, load_models
 from stagewire.entry.service import EntryService
+from stagewire.entry.tenancy.peer_exchange import PeerExchange
 from stagewire.membership import MembershipSettings
 from stagewire.model.interface import ModelBackend
 from stagewire.node.base import Node
@@ -35,9 +34,7 @@ class EntryNode(Node):
         super().__init__(environment, config, ENTRY_ROLE, seeds, site, membership_settings, backend)
         self.models = load_models(config, self.backend)
         self.previous_backend = self.models[1].backend if len(self.models) > 1 else None
-        fingerprints = [model.backend.fingerprint for model in self.models]
-        self.dispatcher = Dispatcher(self.system, self.registry, self.backend, config)
-        self.dispatcher.fingerprints = fingerprints
+        self.dispatcher = Dispatcher(self.system, self.registry, self.models, config)
         self.service = EntryService(self.system, self.dispatcher, self.models, disk, config)
         self.model_selector = ModelSelector(
             self.system,
@@ -52,7 +49,7 @@ class EntryNode(Node):
             self.system,
             self.registry,
             config,
-            fingerprints=fingerprints,
+            fingerprints=self.dispatcher.fingerprints,
             describe_pipelines=self.dispatcher.describe_pipelines,
         )
 

@@ -37,9 +37,7 @@ from stagewire.entry.request_log.replication import Replicator, choose_replaceme
 from stagewire.entry.requests.finish_reporter import FinishReporter
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.requests.unreachable_stages import UnreachableStages
-from stagewire.entry.routing.detached import FAULT_RECONNECT_TIME_S
-from stagewire.entry.routing.dispatcher import Dispatcher
-from stagewire.entry.routing.stream import Stream
+from stagewire.entry.scheduler import Dispatcher, Stream
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.model.interface import FinishReason
 from stagewire.transport.interface import NodeId
@@ -121,8 +119,7 @@ class Driver:
 
     @property
     def is_recently_orphaned(self) -> bool:
-        """Whether a fault may have cost the request its client within `FAULT_RECONNECT_TIME_S`."""
-        return self._context.clock.now() - self._stream.orphaned_at <= FAULT_RECONNECT_TIME_S
+        return self._stream.is_recently_orphaned(self._context.clock.now())
 
     @property
     def client_token_count(self) -> int:

@@ -17,7 +17,7 @@ from stagewire.entry.requests.driver import Driver
 from stagewire.entry.requests.finish_reporter import FinishReporter
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.requests.unreachable_stages import UnreachableStages
-from stagewire.entry.routing.dispatcher import Dispatcher
+from stagewire.entry.scheduler import Dispatcher
 
 # A takeover recomputes the tokens of up to one interval, which adds that much to the client's gap.
 MIN_BATCH_INTERVAL_S = 0.01

@@ -49,14 +49,14 @@ from stagewire.entry.request_log.request_log import RequestLog
 from stagewire.entry.request_log.resume_lease import ResumeLease
 from stagewire.entry.request_log.stores import MAX_STALL_ALLOWANCE_S, Peer, StoreDirectory
 from stagewire.entry.request_log.synchronizer import Synchronizer
-from stagewire.entry.requests.attached_clients import AttachedClients
 from stagewire.entry.requests.driver import Driver
 from stagewire.entry.requests.driver_table import DriverTable
 from stagewire.entry.requests.replicas import Replica, ReplicaTable
 from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.requests.unreachable_stages import UnreachableStages
-from stagewire.entry.routing.dispatcher import Dispatcher
+from stagewire.entry.scheduler import Dispatcher
 from stagewire.entry.stall_timer import advance_checkpoint
+from stagewire.entry.tenancy.attached_clients import AttachedClients
 
 TICK_INTERVAL_S = 0.25
 STARTUP_SYNC_TIMEOUT_S = 10.0  # Then a restarted node serves unfinished requests once any other holder has answered.

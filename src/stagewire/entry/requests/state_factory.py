@@ -6,10 +6,10 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from stagewire.entry.errors import UnavailableError
-from stagewire.entry.models import ServedModel
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.copies import RequestCopy
 from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.scheduler import ServedModel
 
 
 class _EmptyDetokenizer:

@@ -1,8 +1,8 @@
 """Gets from the pipelines the tokens that only a lost entry node had, instead of generating them again."""
 
 from stagewire.actor import Actor
-from stagewire.entry.routing.router import Router
-from stagewire.entry.routing.stream import Attempt
+from stagewire.entry.scheduler.router import Router
+from stagewire.entry.scheduler.stream import Attempt
 from stagewire.pipeline.messages import FindTokens, Token, TokensFound, compute_input_digest
 
 MAX_REGENERATION_TIME_S = 5.0  # A shorter one does not justify a message to every pipeline (S8).

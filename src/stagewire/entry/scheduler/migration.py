@@ -2,13 +2,13 @@
 
 import math
 
-from stagewire.entry.routing.attempts import AttemptTable
-from stagewire.entry.routing.estimate import estimate_next_token, measure_shared_load
-from stagewire.entry.routing.failover import MIN_EVIDENCE_S, FailoverPolicy
-from stagewire.entry.routing.pipeline_view import PipelineView
-from stagewire.entry.routing.reasons import AttemptReason
-from stagewire.entry.routing.router import Router, is_much_slower
-from stagewire.entry.routing.stream import Attempt
+from stagewire.entry.scheduler.attempts import AttemptTable
+from stagewire.entry.scheduler.estimate import estimate_next_token, measure_shared_load
+from stagewire.entry.scheduler.failover import MIN_EVIDENCE_S, FailoverPolicy
+from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.entry.scheduler.reasons import AttemptReason
+from stagewire.entry.scheduler.router import Router, is_much_slower
+from stagewire.entry.scheduler.stream import Attempt
 from stagewire.pipeline.messages import MAX_STALL_FACTOR, MAX_TOKEN_WAIT_S
 
 EVIDENCE_RING_TIMES = 10

@@ -9,23 +9,22 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
+from typing import Generic
 
 import msgspec
 
-from stagewire.api.api_keys import KeyPolicy
-from stagewire.api.detached_requests import (
+from stagewire.entry.errors import OverloadedError
+from stagewire.entry.records import RequestRecord, get_key_name
+from stagewire.entry.tenancy.abandonment import (
     ABANDONED_MESSAGE,
+    FAULT_RECONNECT_TIME_S,
     UNFINISHED_LIMIT_FACTOR,
     DetachedRequest,
     select_abandoned_ids,
 )
-from stagewire.api.peer_exchange import REPORT_TIMEOUT_S, PeerExchange
-from stagewire.entry.errors import OverloadedError
-from stagewire.entry.records import RequestRecord, get_key_name
-from stagewire.entry.requests.request_state import RequestState
-from stagewire.entry.routing.detached import FAULT_RECONNECT_TIME_S
-from stagewire.entry.routing.stream_shares import KeyStreams, StreamShares
-from stagewire.entry.service import EntryService
+from stagewire.entry.tenancy.key_policy import KeyPolicy
+from stagewire.entry.tenancy.peer_exchange import REPORT_TIMEOUT_S, PeerExchange
+from stagewire.entry.tenancy.request_service import ActiveRequest, RequestService, RequestT
 from stagewire.transport.interface import Clock, NodeId
 
 _MINUTE_S = 60.0
@@ -68,7 +67,7 @@ class _TokenBucket:
 class _Charge:
     record: RequestRecord
     output_count: int  # The output tokens that have been charged.
-    state: RequestState | None = None  # None while the request waits for capacity.
+    state: ActiveRequest | None = None  # None while the request waits for capacity.
     detached_at: float | None = None  # Unix seconds at which its last client left this node.
 
     @property
@@ -76,16 +75,12 @@ class _Charge:
         return 0 if self.state is None else len(self.state.token_ids)
 
 
-def exchange_stream_counts(exchange: PeerExchange, shares: StreamShares) -> None:
-    """Give `shares` the other entry nodes' stream counts, so that fair shares apply to the whole cluster."""
-    topic = exchange.register_topic("stream_counts", list[KeyStreams], shares.count_local_streams)
-    shares.list_peer_reports = lambda: topic.get_peer_reports().values()
+class Quotas(Generic[RequestT]):
+    """The API submits and resumes requests through this class."""
 
-
-class Quotas:
     def __init__(
         self,
-        service: EntryService,
+        service: RequestService[RequestT],
         exchange: PeerExchange,
         get_policies: Callable[[], Mapping[str, KeyPolicy]],
         clock: Clock,
@@ -104,7 +99,6 @@ class Quotas:
         self._topic = exchange.register_topic("usage", UsageReport, self._build_report)
         self._topic.subscribers.append(self._handle_peer_report)
         service.subscribe_finished(self._record_end)
-        service.has_client = self._clients.has_client
 
     @contextmanager
     def attach_client(self, request_id: str, owner: str) -> Iterator[None]:
@@ -117,7 +111,7 @@ class Quotas:
                 charge.detached_at = self._clock.get_unix_time()
                 self._topic.send_report()  # The client's next request may reach a peer before the periodic report.
 
-    async def submit_request(self, record: RequestRecord, *, is_idempotent: bool) -> RequestState:
+    async def submit_request(self, record: RequestRecord, *, is_idempotent: bool) -> RequestT:
         """Submit `record` to the service. If it is new and its key is at a limit, raise `OverloadedError`."""
         state, is_new = None, False
 
@@ -127,7 +121,9 @@ class Quotas:
             is_new = True
 
         try:
-            state = await self._service.submit_request(record, is_idempotent=is_idempotent, check_quota=check_quota)
+            state = await self._service.submit_request(
+                record, is_idempotent=is_idempotent, check_quota=check_quota, requires_client=True
+            )
             if is_new:
                 self._abandon_oldest(record)
             else:
@@ -144,13 +140,13 @@ class Quotas:
 
     async def resume_request(
         self, request_id: str, owner: str, last_event_id: int | None, digest: str | None
-    ) -> RequestState:
+    ) -> RequestT:
         """As `EntryService.resume_request`. No limit refuses it."""
-        state = await self._service.resume_request(request_id, owner, last_event_id, digest)
+        state = await self._service.resume_request(request_id, owner, last_event_id, digest, requires_client=True)
         self._report_takeover(state)
         return state
 
-    def _report_takeover(self, state: RequestState) -> None:
+    def _report_takeover(self, state: ActiveRequest) -> None:
         """The previous driver stops counting the request before this node's periodic report would."""
 
         def send_report() -> None:
@@ -239,7 +235,7 @@ class Quotas:
             if not ((charge := self._charges.get(request_id)) and self._clients.has_client(charge.record)):
                 self._service.abandon_request(request_id, ABANDONED_MESSAGE)
 
-    def _record_end(self, state: RequestState) -> None:
+    def _record_end(self, state: ActiveRequest) -> None:
         if self._get_policy(state.record.key_name).has_limit:
             self._end_times[state.record.request_id] = self._clock.now()
             self._topic.send_report()

@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 
 from stagewire.actor import ActorAddress
-from stagewire.entry.routing.pipeline_view import PipelineView
+from stagewire.entry.scheduler.pipeline_view import PipelineView
 from stagewire.membership.records import MemberStatus
 from stagewire.pipeline.names import StageName, parse_stage_name
 from stagewire.pipeline.summary import PipelineState, PipelineSummary

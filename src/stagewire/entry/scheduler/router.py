@@ -5,9 +5,9 @@ from random import Random
 from typing import NamedTuple
 
 from stagewire.actor import ActorAddress
-from stagewire.entry.routing.estimate import Estimate, estimate_next_token
-from stagewire.entry.routing.pipeline_view import PipelineView
-from stagewire.entry.routing.stream import Stream
+from stagewire.entry.scheduler.estimate import Estimate, estimate_next_token
+from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.entry.scheduler.stream import Stream
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 
 # A user notices one wait more than the same time spread over an answer, so only this many later tokens are priced.

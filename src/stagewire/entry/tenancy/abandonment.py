@@ -4,8 +4,9 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from stagewire.api.api_keys import KeyPolicy
+from stagewire.entry.tenancy.key_policy import KeyPolicy
 
+FAULT_RECONNECT_TIME_S = 120.0  # For a client that lost its entry node.
 # After a lost connection, each of a name's streams may resume beside a new request that has replaced it.
 UNFINISHED_LIMIT_FACTOR = 2
 ABANDONED_MESSAGE = (

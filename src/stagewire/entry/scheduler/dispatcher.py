@@ -9,24 +9,26 @@ from stagewire.actor import Actor, ActorAddress, ActorSystem
 from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.routing.admission import AdmissionController, create_refusal
-from stagewire.entry.routing.attempts import CREDIT_TOKENS, AttemptTable
-from stagewire.entry.routing.detached import RECONNECT_TIME_S, abandon_oldest, schedule_detached
-from stagewire.entry.routing.failover import FailoverPolicy
-from stagewire.entry.routing.fair_share import UsageTable
-from stagewire.entry.routing.locations import LocationIndex
-from stagewire.entry.routing.migration import MigrationPolicy
-from stagewire.entry.routing.outage_cost import OutageCostTable
-from stagewire.entry.routing.pipeline_report import summarize_pipelines
-from stagewire.entry.routing.pipeline_view import PipelineView
-from stagewire.entry.routing.reasons import AttemptReason
-from stagewire.entry.routing.reservation import reserve_pipeline
-from stagewire.entry.routing.router import Router
-from stagewire.entry.routing.stream import Stream, StreamListener
-from stagewire.entry.routing.token_recovery import list_found_tokens, query_missing_tokens
-from stagewire.entry.routing.waiting_prompts import CountWaitingPrompts, WaitingPromptCount, WaitingPrompts
+from stagewire.entry.scheduler.admission import AdmissionController, create_refusal
+from stagewire.entry.scheduler.attempts import CREDIT_TOKENS, AttemptTable
+from stagewire.entry.scheduler.detached import RECONNECT_TIME_S, abandon_oldest, schedule_detached
+from stagewire.entry.scheduler.failover import FailoverPolicy
+from stagewire.entry.scheduler.locations import LocationIndex
+from stagewire.entry.scheduler.migration import MigrationPolicy
+from stagewire.entry.scheduler.models import ServedModel
+from stagewire.entry.scheduler.outage_cost import OutageCostTable
+from stagewire.entry.scheduler.pipeline_report import summarize_pipelines
+from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.entry.scheduler.reasons import AttemptReason
+from stagewire.entry.scheduler.reservation import reserve_pipeline
+from stagewire.entry.scheduler.router import Router
+from stagewire.entry.scheduler.stream import Stream, StreamListener
+from stagewire.entry.scheduler.token_recovery import list_found_tokens, query_missing_tokens
+from stagewire.entry.scheduler.waiting_prompts import CountWaitingPrompts, WaitingPromptCount, WaitingPrompts
 from stagewire.entry.stall_timer import StallTimer
-from stagewire.model.interface import ModelBackend
+from stagewire.entry.tenancy.fair_share import UsageTable
+from stagewire.entry.tenancy.peer_exchange import PeerExchange
+from stagewire.entry.tenancy.stream_shares import KeyStreams
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.messages import (
     AttemptEnded,
@@ -71,9 +73,9 @@ class Dispatcher(Actor):
         CountWaitingPrompts,
     )
 
-    def __init__(self, system: ActorSystem, registry: Registry, backend: ModelBackend, config: Config) -> None:
+    def __init__(self, system: ActorSystem, registry: Registry, models: Sequence[ServedModel], config: Config) -> None:
         super().__init__(system, DISPATCHER_ACTOR_ID)
-        self.fingerprints = [backend.fingerprint]  # Of the models that this entry node serves.
+        self.fingerprints, backend = [model.backend.fingerprint for model in models], models[0].backend
         self.stall_timeout_s = config.entry.stall_timeout_s
         self.streams: dict[Stream, None] = {}
         self.router = Router(system.environment.random)
@@ -137,6 +139,11 @@ class Dispatcher(Actor):
             self._admission.update_usage(stream)
             self._failover.route_stream(stream)
         return stream
+
+    def share_usage(self, exchange: PeerExchange) -> None:
+        """Exchange stream counts with the other entry nodes, so that fair shares apply to the whole cluster."""
+        topic = exchange.register_topic("stream_counts", list[KeyStreams], self.stream_shares.count_local_streams)
+        self.stream_shares.list_peer_reports = lambda: topic.get_peer_reports().values()
 
     def has_usable_pipeline(self, fingerprint: str) -> bool:
         """Return whether a ready pipeline is neither silent nor draining."""

@@ -5,7 +5,7 @@ from collections import OrderedDict
 from xxhash import xxh3_64_intdigest
 
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.routing.stream import Stream
+from stagewire.entry.scheduler.stream import Stream
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.messages import NO_NODE_ID, TOKEN_ID_BYTES, Location
 from stagewire.pipeline.names import StageName

@@ -4,16 +4,16 @@ from collections.abc import Collection, Iterable
 
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.copies import ABANDONED
-from stagewire.entry.routing.attempts import AttemptTable
-from stagewire.entry.routing.failover import FailoverPolicy
-from stagewire.entry.routing.reasons import AttemptReason
-from stagewire.entry.routing.router import Router
-from stagewire.entry.routing.stream import Stream
+from stagewire.entry.scheduler.attempts import AttemptTable
+from stagewire.entry.scheduler.failover import FailoverPolicy
+from stagewire.entry.scheduler.reasons import AttemptReason
+from stagewire.entry.scheduler.router import Router
+from stagewire.entry.scheduler.stream import Stream
+from stagewire.entry.tenancy.abandonment import FAULT_RECONNECT_TIME_S
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S
 
 RECONNECT_TIME_S = 2.0  # A stream continues at full priority for this long, in case its client resumes.
 MAX_DETACHED_PER_USER = 128  # On one entry node.
-FAULT_RECONNECT_TIME_S = 120.0  # For a client that lost its entry node.
 
 
 def schedule_detached(

@@ -7,11 +7,11 @@ from operator import itemgetter
 from stagewire.config import EntryConfig
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.routing.fair_share import Usage, UsageTable
-from stagewire.entry.routing.pipeline_view import PipelineView
-from stagewire.entry.routing.router import Candidate
-from stagewire.entry.routing.stream import Stream
-from stagewire.entry.routing.stream_shares import StreamShares
+from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.entry.scheduler.router import Candidate
+from stagewire.entry.scheduler.stream import Stream
+from stagewire.entry.tenancy.fair_share import Usage, UsageTable
+from stagewire.entry.tenancy.stream_shares import StreamShares
 from stagewire.pipeline.cost import REPLAY_SHARE
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S, can_admit_blocks
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from stagewire.actor import ActorAddress
-from stagewire.entry.routing.head_link import HeadLink
+from stagewire.entry.scheduler.head_link import HeadLink
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.messages import Location, PipelineStatus, Prefill, WiringAnnouncement
 

@@ -5,8 +5,8 @@ from collections.abc import Iterable
 from operator import attrgetter
 from typing import NamedTuple
 
-from stagewire.entry.routing.pipeline_view import PipelineView
-from stagewire.entry.routing.stream import Stream
+from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.entry.scheduler.stream import Stream
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.cost import SETUP_ROUND_TRIPS
 from stagewire.pipeline.messages import (

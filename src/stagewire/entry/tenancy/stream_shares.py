@@ -8,7 +8,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.routing.fair_share import UsageTable, compute_fair_share
+from stagewire.entry.tenancy.fair_share import UsageTable, compute_fair_share
 
 
 class KeyStreams(msgspec.Struct, array_like=True):

@@ -3,12 +3,12 @@
 import math
 from collections.abc import Iterable
 
-from stagewire.entry.routing.attempts import AttemptTable
-from stagewire.entry.routing.estimate import estimate_next_token
-from stagewire.entry.routing.pipeline_view import PipelineView
-from stagewire.entry.routing.reasons import AttemptReason
-from stagewire.entry.routing.router import Router, is_much_slower
-from stagewire.entry.routing.stream import Attempt, Stream
+from stagewire.entry.scheduler.attempts import AttemptTable
+from stagewire.entry.scheduler.estimate import estimate_next_token
+from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.entry.scheduler.reasons import AttemptReason
+from stagewire.entry.scheduler.router import Router, is_much_slower
+from stagewire.entry.scheduler.stream import Attempt, Stream
 from stagewire.pipeline.messages import MAX_SEQUENCE_POSITIONS
 from stagewire.transport.interface import Clock
 

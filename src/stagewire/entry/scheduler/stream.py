@@ -11,10 +11,11 @@ import msgspec
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.copies import STAGE_UNAVAILABLE
-from stagewire.entry.routing.attempt_history import MAX_CRASH_COUNT, AttemptHistory, PipelineLoss
-from stagewire.entry.routing.pipeline_view import PipelineView
-from stagewire.entry.routing.reasons import PLANNED_REASONS, AttemptReason
+from stagewire.entry.scheduler.attempt_history import MAX_CRASH_COUNT, AttemptHistory, PipelineLoss
+from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.entry.scheduler.reasons import PLANNED_REASONS, AttemptReason
 from stagewire.entry.stall_timer import StallTimer
+from stagewire.entry.tenancy.abandonment import FAULT_RECONNECT_TIME_S
 from stagewire.membership import Membership
 from stagewire.model.interface import BLOCK_POSITIONS, FinishReason, SamplingParams
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
@@ -213,6 +214,10 @@ class Stream:
     @property
     def needs_priority(self) -> bool:
         return self.record.is_background or (self._listener is not None and self._listener.has_client)
+
+    def is_recently_orphaned(self, now: float) -> bool:
+        """Return whether a fault may have cost the request its client within `FAULT_RECONNECT_TIME_S`."""
+        return now - self.orphaned_at <= FAULT_RECONNECT_TIME_S
 
     def attach_listener(self, listener: StreamListener, stall_timer: StallTimer) -> None:
         self._listener, self.stall_timer, self.is_reserving = listener, stall_timer, False

@@ -1,8 +1,8 @@
 """Chooses the pipelines that store copies of a request's KV blocks (S7)."""
 
-from stagewire.entry.routing.pipeline_view import PipelineView
-from stagewire.entry.routing.router import Router, is_much_slower
-from stagewire.entry.routing.stream import Stream
+from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.entry.scheduler.router import Router, is_much_slower
+from stagewire.entry.scheduler.stream import Stream
 
 STANDBY_CANDIDATE_COUNT = 5  # Bounds each stage's connections, whatever the size of the cluster.
 MAX_COPY_COST_SHARE = 1 / 16  # A second copy is kept if it costs less than this share of a replay.

@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 
 from stagewire.entry.errors import OverloadedError
-from stagewire.entry.routing.admission import AdmissionController, create_refusal
-from stagewire.entry.routing.attempts import AttemptTable
-from stagewire.entry.routing.estimate import estimate_next_token, measure_shared_load
-from stagewire.entry.routing.pipeline_view import PipelineView
-from stagewire.entry.routing.router import Candidate, Router
-from stagewire.entry.routing.stream import Attempt, Stream
+from stagewire.entry.scheduler.admission import AdmissionController, create_refusal
+from stagewire.entry.scheduler.attempts import AttemptTable
+from stagewire.entry.scheduler.estimate import estimate_next_token, measure_shared_load
+from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.entry.scheduler.router import Candidate, Router
+from stagewire.entry.scheduler.stream import Attempt, Stream
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S
 from stagewire.transport.interface import Clock

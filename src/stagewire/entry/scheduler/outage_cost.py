@@ -4,7 +4,7 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from stagewire.config import ComputeConfig
-from stagewire.entry.routing.stream import Stream
+from stagewire.entry.scheduler.stream import Stream
 from stagewire.model.interface import ModelBackend
 from stagewire.pipeline.cost import PipelineCost
 from stagewire.pipeline.messages import PipelineStatus, can_admit_blocks

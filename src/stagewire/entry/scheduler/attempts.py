@@ -6,12 +6,12 @@ from collections import Counter, deque
 from stagewire.actor import Actor
 from stagewire.config import EntryConfig
 from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
-from stagewire.entry.routing.locations import hash_prefixes, list_successors, select_announced_hashes
-from stagewire.entry.routing.pipeline_view import PipelineView, UnreportedAttempt
-from stagewire.entry.routing.reasons import AttemptReason
-from stagewire.entry.routing.router import Router
-from stagewire.entry.routing.standbys import choose_standbys, is_copy_at_wrong_site
-from stagewire.entry.routing.stream import Attempt, Stream
+from stagewire.entry.scheduler.locations import hash_prefixes, list_successors, select_announced_hashes
+from stagewire.entry.scheduler.pipeline_view import PipelineView, UnreportedAttempt
+from stagewire.entry.scheduler.reasons import AttemptReason
+from stagewire.entry.scheduler.router import Router
+from stagewire.entry.scheduler.standbys import choose_standbys, is_copy_at_wrong_site
+from stagewire.entry.scheduler.stream import Attempt, Stream
 from stagewire.pipeline.messages import (
     CloseAttempt,
     Credits,

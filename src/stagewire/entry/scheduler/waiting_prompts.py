@@ -5,7 +5,7 @@ from collections.abc import Collection
 
 from stagewire.actor import Actor, ActorAddress, CallError, Message
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.routing.stream import Stream
+from stagewire.entry.scheduler.stream import Stream
 from stagewire.membership import MemberStatus
 from stagewire.pipeline.names import DISPATCHER_ACTOR_ID, ENTRY_ROLE
 from stagewire.transport.interface import NodeId

@@ -1,1 +1,0 @@
-"""Estimates, admission, attempts and failover."""

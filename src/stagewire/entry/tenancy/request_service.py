@@ -1,0 +1,36 @@
+"""What quotas need from the entry service, which is in a higher layer."""
+
+from collections.abc import Callable, Sequence
+from typing import Protocol, TypeVar
+
+from stagewire.entry.records import Outcome, RequestRecord
+from stagewire.entry.tenancy.attached_clients import AttachedClients
+
+
+class ActiveRequest(Protocol):
+    record: RequestRecord
+    token_ids: list[int]
+    outcome: Outcome | None
+
+
+RequestT = TypeVar("RequestT", bound=ActiveRequest, covariant=True)
+
+
+class RequestService(Protocol[RequestT]):
+    attached_clients: AttachedClients
+
+    async def submit_request(
+        self, record: RequestRecord, *, is_idempotent: bool, check_quota: Callable[[], None], requires_client: bool
+    ) -> RequestT: ...
+
+    async def resume_request(
+        self, request_id: str, owner: str, last_event_id: int | None, digest: str | None, *, requires_client: bool
+    ) -> RequestT: ...
+
+    def subscribe_finished(self, callback: Callable[[RequestT], None]) -> None: ...
+
+    def list_active_states(self) -> Sequence[RequestT]: ...
+
+    def is_recently_orphaned(self, request_id: str) -> bool: ...
+
+    def abandon_request(self, request_id: str, message: str) -> None: ...
