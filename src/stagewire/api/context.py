@@ -10,6 +10,7 @@ from stagewire.entry.scheduler import Dispatcher, ServedModel
 from stagewire.entry.service import EntryService
 from stagewire.entry.tenancy.peer_exchange import PeerExchange
 from stagewire.membership import Membership
+from stagewire.transport.keys import ClusterKeys
 
 
 @dataclass(frozen=True)
@@ -25,5 +26,6 @@ class ApiContext:
     authenticator: Authenticator
     exchange: PeerExchange
     get_statistics: Callable[[], dict[str, float]]
+    get_cluster_keys: Callable[[], ClusterKeys]
     config_path: Path | None = None
     data_directory: Path | None = None

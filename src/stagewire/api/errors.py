@@ -6,7 +6,7 @@ import msgspec
 
 RETRY_HEADERS = {"Retry-After": "1"}
 ERASED_HEADER = "X-Request-Erased"  # Tells the 404 of an erased request from that of an unknown or foreign one.
-MAY_EXIST_HEADER = "X-Request-May-Exist"  # On a 408 or 429 that does not rule out an earlier attempt's acceptance.
+MAY_EXIST_HEADER = "X-Request-May-Exist"  # On a 408, 429 or 503 after which the prompt may still run.
 MAY_EXIST_HEADERS = {MAY_EXIST_HEADER: "true"}
 _ERROR_TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
 
@@ -22,6 +22,7 @@ class ApiError(Exception):
         *,
         parameter: str | None = None,
         headers: Mapping[str, str] | None = None,
+        extra_fields: Mapping[str, object] | None = None,
     ) -> None:
         super().__init__(message)
         self.status = status
@@ -29,11 +30,12 @@ class ApiError(Exception):
         self.message = message
         self.parameter = parameter
         self.headers = headers or {}
+        self.extra_fields = extra_fields or {}  # Of the body, beside `error`.
 
     def render_body(self) -> bytes:
         error_type = "server_error" if self.status >= 500 else _ERROR_TYPES.get(self.status, "invalid_request_error")
         error = {"message": self.message, "type": error_type, "param": self.parameter, "code": self.code}
-        return msgspec.json.encode({"error": error})
+        return msgspec.json.encode({"error": error, **self.extra_fields})
 
 
 class InvalidRequestError(ApiError):

@@ -33,10 +33,10 @@ def render_error_frames(code: str, message: str, extra_fields: Mapping[str, obje
     return b"event: error\n: %b\n%b%b" % (comment, render_data_frame(payload), DONE_FRAME)
 
 
-def render_response_error_frames(code: str, message: str) -> bytes:
+def render_response_error_frames(code: str, message: str, extra_fields: Mapping[str, object] | None = None) -> bytes:
     """Return the Responses API's `error` event, followed by `[DONE]`."""
     fields = {"type": "error", "sequence_number": FAILURE_SEQUENCE_NUMBER + 1, "code": code, "message": message}
-    return render_error_frames(code, message, fields)
+    return render_error_frames(code, message, {**fields, **(extra_fields or {})})
 
 
 def parse_index(name: str, value: str | None) -> int:

@@ -20,7 +20,7 @@ from stagewire.errors import UsageError
 from stagewire.model.backends import create_backend
 from stagewire.node.entry_node import EntryNode
 from stagewire.transport.address import format_address, parse_address
-from stagewire.transport.environment import open_environment
+from stagewire.transport.environment import get_cluster_keys, open_environment
 from stagewire.transport.keys import CLUSTER_KEY_VARIABLE, load_cluster_keys
 
 GC_THRESHOLD = 10_000  # At Python's default, collections of requests in progress take a tenth of a saturated node.
@@ -80,6 +80,7 @@ def _create_api_context(
         authenticator=authenticator,
         exchange=node.exchange,
         get_statistics=node.get_statistics,
+        get_cluster_keys=lambda: get_cluster_keys(node.environment),
         config_path=config_path.absolute() if config_path else None,
         data_directory=data_directory,
     )

@@ -62,6 +62,12 @@ async def open_environment(
         yield environment
 
 
+def get_cluster_keys(environment: Environment) -> ClusterKeys:
+    """Return the current keys of an environment from `open_environment`."""
+    assert isinstance(environment.network, SocketNetwork)
+    return environment.network.keys
+
+
 def reload_cluster_keys(environment: Environment, environ: Mapping[str, str] = os.environ) -> bool:
     """Read the cluster keys again for an environment from `open_environment`. Invalid keys return False."""
     assert isinstance(environment.network, SocketNetwork)

@@ -4,7 +4,7 @@ from typing import Any
 
 from msgspec.json import encode
 
-from stagewire.api.formats.interface import get_error
+from stagewire.api.formats.interface import get_error, get_provisional_fields
 from stagewire.api.parsing import Presentation
 from stagewire.api.sse import DONE_FRAME, render_data_frame, render_error_frames
 from stagewire.entry.records import Outcome
@@ -44,19 +44,21 @@ class CompletionFormat:
         return _TOKEN_TEMPLATE % (index, self._token_prefix, encode(text), suffix)
 
     def render_ending(self, outcome: Outcome) -> bytes:
+        provisional_fields = get_provisional_fields(self._state)
         if outcome.status != "completed":
-            return render_error_frames(*get_error(outcome))
+            return render_error_frames(*get_error(outcome), provisional_fields)
+        envelope = self._envelope | provisional_fields
         delta = self._build_final_delta()
         if not self._state.texts:
             delta = {"role": "assistant", "content": "", **delta}
         choice = self._build_choice({"delta": delta} if self._is_chat else {"text": self._state.final_text})
-        frames = render_data_frame({**self._envelope, "choices": [choice]})
+        frames = render_data_frame({**envelope, "choices": [choice]})
         if self._presentation.include_usage:
-            frames += render_data_frame({**self._envelope, "choices": [], "usage": self._build_usage()})
+            frames += render_data_frame({**envelope, "choices": [], "usage": self._build_usage()})
         return frames + DONE_FRAME
 
     def build_result(self) -> dict[str, Any]:
-        result = {**self._envelope, "usage": self._build_usage()}
+        result = {**self._envelope, **get_provisional_fields(self._state), "usage": self._build_usage()}
         if not self._is_chat:
             return {**result, "choices": [self._build_choice({"text": self._state.get_text()})]}
         message = {"role": "assistant", **self._build_message(), "refusal": None}

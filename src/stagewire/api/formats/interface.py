@@ -3,6 +3,7 @@
 from typing import Protocol
 
 from stagewire.entry.records import Outcome
+from stagewire.entry.requests.request_state import RequestState
 
 
 class OutputFormat(Protocol):
@@ -22,6 +23,11 @@ class OutputFormat(Protocol):
 
     def build_result(self) -> dict[str, object]:
         """Return the body of a non-streaming response."""
+
+
+def get_provisional_fields(state: RequestState) -> dict[str, object]:
+    """Return the fields that mark an end which no majority has recorded, and which the status may contradict."""
+    return {"provisional": True} if state.is_provisional else {}
 
 
 def get_error(outcome: Outcome) -> tuple[str, str]:

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from msgspec.json import encode
 
-from stagewire.api.formats.interface import get_error
+from stagewire.api.formats.interface import get_error, get_provisional_fields
 from stagewire.api.parsing import Presentation
 from stagewire.api.sse import DONE_FRAME, FAILURE_SEQUENCE_NUMBER, render_data_frame, render_response_error_frames
 from stagewire.entry.records import Outcome
@@ -13,7 +13,7 @@ from stagewire.entry.requests.request_state import RequestState
 
 FIRST_TOKEN_SEQUENCE_NUMBER = 4  # The number of opening events.
 
-_ITEM_ID_PATTERN = re.compile(r"[a-z]+_([0-9a-f]{32})(_[0-9]+)?")
+_ITEM_ID_PATTERN = re.compile(r"[a-z]+_([0-9a-f]{32,64})(_[0-9]+)?")
 _TOKEN_TEMPLATE = (
     b"id: %d\nevent: response.output_text.delta\n"
     b'data: {"type":"response.output_text.delta","sequence_number":%d,"delta":%b,"logprobs":[],%b\n\n'
@@ -48,15 +48,16 @@ class ResponseFormat:
         return _TOKEN_TEMPLATE % (index, index + FIRST_TOKEN_SEQUENCE_NUMBER, encode(text), self._token_suffix)
 
     def render_ending(self, outcome: Outcome) -> bytes:
+        provisional_fields = get_provisional_fields(self._state)
         if outcome.status != "completed":
-            failure: Event = "response.failed", {"response": self.build_result()}
-            error_frames = render_response_error_frames(*get_error(outcome))
+            failure: Event = "response.failed", {"response": self.build_result(), **provisional_fields}
+            error_frames = render_response_error_frames(*get_error(outcome), provisional_fields)
             return self._render_events([failure], FAILURE_SEQUENCE_NUMBER) + error_frames
         sequence_number = self.count_events()
         events = self._list_final_deltas()
         status = self._get_final_status(outcome)
         events += self._list_closing_events(status)
-        events.append((f"response.{status}", {"response": self.build_result()}))
+        events.append((f"response.{status}", {"response": self.build_result(), **provisional_fields}))
         return self._render_events(events, sequence_number) + DONE_FRAME
 
     def build_result(self) -> dict[str, object]:
@@ -66,7 +67,7 @@ class ResponseFormat:
         self._list_final_deltas()
         status = self._get_final_status(outcome)
         item_status = "completed" if status == "completed" else "incomplete"
-        response = self._build_response(status)
+        response = self._build_response(status) | get_provisional_fields(state)
         response["output"] = self._build_output(item_status)
         response["usage"] = {
             "input_tokens": len(state.record.prompt_ids),

@@ -1,0 +1,177 @@
+"""The unfinished requests of this node's groups, and the rule for taking one over."""
+
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable
+
+import msgspec
+from msgspec.structs import replace
+
+from stagewire.entry.checkpoint import Checkpoint
+from stagewire.entry.requests.context import RequestContext
+from stagewire.entry.requests.follower import HEARTBEAT_INTERVAL_S, Follower, KnownDriver, choose_checkpoint
+from stagewire.entry.requests.messages import (
+    DriverReport,
+    DriverStatus,
+    ForwardedProgress,
+    Progress,
+    ProgressBatch,
+    Query,
+    QueryReply,
+    ResendTokens,
+    TokenRange,
+)
+from stagewire.entry.stall_timer import advance_checkpoint
+from stagewire.transport.interface import NodeId
+
+SILENT_DRIVER_TIMEOUT_S = 2.0
+LOST_DRIVER_TIMEOUT_S = 0.5  # Plus up to one tick. It lets the client resume first, so that the request moves once.
+STALLED_DRIVER_TIMEOUT_S = 3.0  # The driver's node receives no token, and this node is not stalled.
+RANK_DELAY_S = 1.0  # Between the timeouts of successive members, and between one member's checks.
+
+
+class SavedProgress(msgspec.Struct, array_like=True, gc=False):
+    """An unfinished request's progress on disk. It shortens the recovery after all members stop."""
+
+    tokens: TokenRange
+    stalled_s: float
+    delivered_count: int
+
+
+class FollowerTable:
+    """Members are where the drivers of a request meet: each forwards one driver's progress to the others."""
+
+    def __init__(self, context: RequestContext) -> None:
+        self.followers: dict[str, Follower] = {}
+        self._context = context
+
+    def add_follower(self, request_id: str) -> Follower:
+        if request_id not in self.followers:
+            self.followers[request_id] = Follower(request_id, self._context.get_running_time())
+        return self.followers[request_id]
+
+    def restore_follower(self, request_id: str, saved: SavedProgress | None) -> None:
+        """Add a request from before this process, as if its driver had just been lost."""
+        follower = self.add_follower(request_id)
+        if not follower.drivers:
+            saved = saved or SavedProgress(follower.tokens, 0.0, 0)
+            checkpoint = Checkpoint(stalled_s=saved.stalled_s, delivered_count=saved.delivered_count)
+            heard_at = follower.created_at
+            status = DriverStatus("", "paused", True, False, "")
+            follower.tokens = saved.tokens
+            follower.drivers[""] = KnownDriver(status, checkpoint, saved.tokens.end_index, heard_at, heard_at)
+
+    def build_saved_progress(self) -> dict[str, SavedProgress]:
+        saved = {}
+        for request_id, follower in self.followers.items():
+            checkpoint = choose_checkpoint(self.list_reports(follower), follower.tokens.end_index)
+            saved[request_id] = SavedProgress(follower.tokens, checkpoint.stalled_s, checkpoint.delivered_count)
+        return saved
+
+    def list_reports(self, follower: Follower) -> list[DriverReport]:
+        now, get_allowance_s = self._context.get_running_time(), self._context.get_stall_allowance_s
+        return [driver.build_report(now, get_allowance_s([node_id])) for node_id, driver in follower.drivers.items()]
+
+    def answer_query(self, query: Query) -> list[QueryReply]:
+        if (follower := self.followers.get(query.request_id)) is None:
+            return [QueryReply(query.query_id, TokenRange(""), [])]
+        now = self._context.get_running_time()
+        times = follower.client_times | ({query.client_owner: now} if query.client_owner else {})
+        follower.client_times = {owner: time for owner, time in times.items() if now - time < SILENT_DRIVER_TIMEOUT_S}
+        replies = [QueryReply(query.query_id, part) for part in follower.tokens.split_range()]
+        replies[-1].reports, replies[-1].client_owners = self.list_reports(follower), list(follower.client_times)
+        return replies
+
+    def handle_batch(self, node_id: NodeId, batch: ProgressBatch) -> None:
+        context, incomplete_ids = self._context, []
+        now, latency_s = context.get_running_time(), context.get_round_trip_s(node_id) / 2
+        forwarded: defaultdict[NodeId, list[Progress]] = defaultdict(list)
+        for progress in batch.items:
+            follower = self.add_follower(progress.request_id) if progress.driver else self.followers.get(progress.request_id)
+            if follower is None or not (progress.driver or node_id in follower.drivers):
+                continue
+            status = progress.driver or replace(follower.drivers[node_id].status, status="running", is_stalled=False)
+            checkpoint = advance_checkpoint(progress.checkpoint, latency_s)
+            driver = follower.drivers[node_id] = KnownDriver(status, checkpoint, progress.tokens.end_index, now)
+            if not _merge_tokens(follower, progress.tokens):
+                incomplete_ids.append(progress.request_id)
+            if batch.is_release:
+                driver.lost_at = now
+            elif len(follower.drivers) > 1:
+                for other_id, other in self._remove_silent_drivers(follower).items():
+                    if other is not driver and (progress.driver or other.status.is_stalled):
+                        tokens = follower.tokens.copy_range(min(other.token_count, follower.tokens.end_index))
+                        forwarded[other_id].append(Progress(progress.request_id, tokens, checkpoint, status))
+        for other_id, items in forwarded.items():
+            context.send_progress(other_id, items, ForwardedProgress)
+        if incomplete_ids and not batch.is_release:
+            context.send_message(node_id, ResendTokens(incomplete_ids))
+
+    def _remove_silent_drivers(self, follower: Follower) -> dict[NodeId, KnownDriver]:
+        now, get_allowance_s = self._context.get_running_time(), self._context.get_stall_allowance_s
+        follower.drivers = {
+            node_id: driver
+            for node_id, driver in follower.drivers.items()
+            if driver.is_live(now, get_allowance_s([node_id]))
+        }
+        return follower.drivers
+
+    def handle_driver_loss(self, node_id: NodeId) -> None:
+        now = self._context.get_running_time()
+        for follower in self.followers.values():
+            if driver := follower.drivers.get(node_id):
+                driver.lost_at = min(driver.lost_at, now)
+
+    def count_undriven_requests(self, fingerprint: str) -> int:
+        """Count the requests without a driver that may need a pipeline of the model with `fingerprint`."""
+        now, count = self._context.get_running_time(), 0
+        for follower in self.followers.values():
+            if reports := self.list_reports(follower):
+                has_model = any(report.driver.fingerprint in ("", fingerprint) for report in reports)
+                count += has_model and not any(report.is_live for report in reports)
+            else:  # The node that accepts a request reports within a heartbeat.
+                count += now - follower.created_at > HEARTBEAT_INTERVAL_S
+        return count
+
+    def find_orphans(self, elapsed_s: float, advancing_models: set[str]) -> list[Follower]:
+        """Advance the timers by `elapsed_s`, and return the requests that this node should try to take over."""
+        now, orphans = self._context.get_running_time(), []
+        for follower in self.followers.values():
+            statuses = [driver.status for driver in follower.drivers.values()]
+            is_avoidable = bool(statuses) and all(
+                status.is_stalled and (status.fingerprint in advancing_models if status.fingerprint else advancing_models)
+                for status in statuses
+            )
+            follower.avoidable_stall_s = follower.avoidable_stall_s + elapsed_s if is_avoidable else 0.0
+            if now >= follower.check_at and (follower.has_mismatch or self.is_orphan(follower)):
+                orphans.append(follower)
+        return orphans
+
+    def is_orphan(self, follower: Follower) -> bool:
+        now, drivers = self._context.get_running_time(), follower.drivers
+        silent_at = max((driver.heard_at for driver in drivers.values()), default=follower.created_at)
+        overdue_s = max(now - silent_at - SILENT_DRIVER_TIMEOUT_S, follower.avoidable_stall_s - STALLED_DRIVER_TIMEOUT_S)
+        if overdue_s > 0:  # The driver may only be slow.
+            overdue_s -= self._context.get_stall_allowance_s(drivers or self._context.list_members(follower.request_id))
+        if drivers:
+            overdue_s = max(overdue_s, now - max(driver.lost_at for driver in drivers.values()) - LOST_DRIVER_TIMEOUT_S)
+        return overdue_s > 0 and overdue_s > self._get_rank(follower.request_id, drivers) * RANK_DELAY_S
+
+    def _get_rank(self, request_id: str, driver_ids: Iterable[NodeId]) -> int:
+        """Order the members differently for each request, which spreads a lost node's requests over them."""
+        context = self._context
+        other_ids = set(filter(context.is_node_alive, context.list_members(request_id))).difference(driver_ids)
+        candidates = sorted({context.node_id, *other_ids})
+        return (candidates.index(context.node_id) + zlib.crc32(request_id.encode())) % len(candidates)
+
+
+def _merge_tokens(follower: Follower, tokens: TokenRange) -> bool:
+    """Return False if earlier tokens are missing. Only the drivers of the recorded request send tokens."""
+    if not tokens.end_index:
+        return True
+    if follower.tokens.digest != tokens.digest:
+        follower.tokens = TokenRange(tokens.digest)
+    if follower.tokens.conflicts_with(tokens):
+        follower.has_mismatch = True
+        return True
+    return follower.tokens.extend_range(tokens)

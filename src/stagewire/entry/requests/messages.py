@@ -1,0 +1,154 @@
+"""The messages between a request's drivers and the members of its group. None of them is needed for a right answer."""
+
+from collections.abc import Callable, Iterable, Iterator
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from stagewire.actor import Message
+from stagewire.entry.checkpoint import Checkpoint
+from stagewire.entry.records import Outcome
+from stagewire.transport.interface import NodeId
+
+REQUEST_ACTOR_ID = "requests"
+MAX_MESSAGE_BYTES = 2**20
+_MAX_TOKEN_ID_BYTES = 5  # In MessagePack.
+
+T = TypeVar("T")
+
+
+class TokenRange(msgspec.Struct, array_like=True, gc=False):
+    digest: str  # Of the record that the tokens belong to.
+    start_index: int = 0
+    token_ids: list[int] = []
+    logprobs: list[bytes] = []  # One element for each token, or none if the request did not ask for them.
+
+    @property
+    def end_index(self) -> int:
+        return self.start_index + len(self.token_ids)
+
+    def count_bytes(self) -> int:
+        return _MAX_TOKEN_ID_BYTES * (len(self.token_ids) + len(self.logprobs)) + sum(map(len, self.logprobs))
+
+    def copy_range(self, start_index: int, end_index: int | None = None) -> "TokenRange":
+        """`start_index` must be within this range, or at its end."""
+        indexes = slice(start_index - self.start_index, None if end_index is None else end_index - self.start_index)
+        logprobs = self.logprobs[indexes]
+        return TokenRange(self.digest, start_index, self.token_ids[indexes], logprobs if any(logprobs) else [])
+
+    def split_range(self) -> list["TokenRange"]:
+        """Return consecutive parts of at most `MAX_MESSAGE_BYTES`."""
+        if len(self.token_ids) < 2 or self.count_bytes() <= MAX_MESSAGE_BYTES:
+            return [self]
+        index = self.start_index + len(self.token_ids) // 2
+        return self.copy_range(self.start_index, index).split_range() + self.copy_range(index).split_range()
+
+    def conflicts_with(self, other: "TokenRange") -> bool:
+        """Compare the overlap with `other`, which must not start before this range."""
+        overlap = self.token_ids[other.start_index - self.start_index : other.end_index - self.start_index]
+        return self.digest != other.digest or overlap != other.token_ids[: len(overlap)]
+
+    def extend_range(self, other: "TokenRange") -> bool:
+        """Append the later tokens of `other`. Return False if tokens are missing between the two."""
+        if (overlap_count := self.end_index - other.start_index) >= 0:
+            self.token_ids += other.token_ids[overlap_count:]
+            self.logprobs += other.logprobs[overlap_count:]
+        return overlap_count >= 0
+
+
+class DriverStatus(msgspec.Struct, array_like=True, gc=False):
+    node_id: NodeId
+    status: str
+    is_stalled: bool  # Its node can neither advance nor end the request, so another node may help.
+    has_client: bool
+    fingerprint: str  # Empty if the driver's node lacks the request's model.
+
+
+class Progress(msgspec.Struct, array_like=True, gc=False):
+    request_id: str
+    tokens: TokenRange
+    checkpoint: Checkpoint
+    driver: DriverStatus | None = None  # In heartbeats, and when a member forwards it.
+    outcome: Outcome | None = None  # Decided. Only a member sends it, with the outcome's tokens.
+
+    def split_progress(self) -> list["Progress"]:
+        *parts, last_part = self.tokens.split_range()
+        if not parts:
+            return [self]
+        return [*(replace(self, tokens=part, outcome=None) for part in parts), replace(self, tokens=last_part)]
+
+
+class ProgressBatch(Message, tag="progress_batch"):
+    """From a driver to a member."""
+
+    items: list[Progress]
+    is_release: bool = False  # The sender stops driving these requests.
+
+
+class ForwardedProgress(Message, tag="forwarded_progress"):
+    """From a member to a driver: the progress of another driver, or the outcome."""
+
+    items: list[Progress]
+
+
+class ResendTokens(Message, tag="resend_tokens"):
+    """The sender missed a `ProgressBatch`, and needs these requests' tokens from index 0."""
+
+    request_ids: list[str]
+
+
+class DriverReport(msgspec.Struct, array_like=True, gc=False):
+    """What a member last heard from one driver. The checkpoint's stall timer includes `age_s`."""
+
+    driver: DriverStatus
+    checkpoint: Checkpoint
+    token_count: int
+    age_s: float
+    is_live: bool
+
+
+class Query(msgspec.Struct, array_like=True, gc=False):
+    query_id: int
+    request_id: str
+    client_owner: str  # Of the call that is about to resume the request, or empty.
+
+
+class QueryBatch(Message, tag="query_batch"):
+    items: list[Query]
+
+
+class QueryReply(msgspec.Struct, array_like=True, gc=False):
+    query_id: int
+    tokens: TokenRange
+    reports: list[DriverReport] | None = None  # None if another part of `tokens` follows.
+    client_owners: list[str] = []  # Of the recent queries.
+
+
+class QueryReplyBatch(Message, tag="query_reply_batch"):
+    items: list[QueryReply]
+
+
+class CancelRequest(Message, tag="cancel_request"):
+    """A call to a driver. The reply follows its attempt to decide."""
+
+    request_id: str
+
+
+class CancelReply(Message, tag="cancel_reply"):
+    pass
+
+
+def split_batch(items: Iterable[T], get_tokens: Callable[[T], TokenRange]) -> Iterator[list[T]]:
+    """Yield lists of at most `MAX_MESSAGE_BYTES` of tokens, or of one item."""
+    part: list[T] = []
+    part_bytes = 0
+    for item in items:
+        item_bytes = get_tokens(item).count_bytes()
+        if part and part_bytes + item_bytes > MAX_MESSAGE_BYTES:
+            yield part
+            part, part_bytes = [], 0
+        part.append(item)
+        part_bytes += item_bytes
+    if part:
+        yield part

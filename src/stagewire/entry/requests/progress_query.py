@@ -1,0 +1,106 @@
+"""Asks the members of a request's group for its tokens and its drivers."""
+
+import asyncio
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+
+from stagewire.entry.checkpoint import Checkpoint
+from stagewire.entry.requests.context import RequestContext
+from stagewire.entry.requests.follower import age_report, choose_checkpoint
+from stagewire.entry.requests.messages import DriverReport, Query, QueryBatch, QueryReply, TokenRange
+from stagewire.transport.interface import NodeId
+
+QUERY_TIMEOUT_S = 1.0  # Plus `RequestContext.estimate_delay_s`.
+
+
+@dataclass(frozen=True, slots=True)
+class KnownProgress:
+    tokens: TokenRange  # The longest list.
+    checkpoint: Checkpoint
+    live_reports: list[DriverReport]  # The latest of each live driver, the most advanced first.
+    client_owners: set[str]  # Of the calls that are resuming the request. Not all of them need own it.
+    has_majority: bool
+
+
+class ProgressQuery:
+    def __init__(self, context: RequestContext, request_id: str, node_ids: list[NodeId]) -> None:
+        self._context = context
+        self._required_count = context.get_majority_size(request_id)
+        self._timeout_s = QUERY_TIMEOUT_S + context.estimate_delay_s(node_ids)
+        self._deadline = context.clock.now() + self._timeout_s
+        self._node_count = len(node_ids)
+        self._tokens: dict[NodeId, TokenRange] = {}
+        self._replies: list[tuple[float, QueryReply]] = []  # With the time at which each was created.
+        self._is_complete = asyncio.Event()
+
+    def handle_reply(self, node_id: NodeId, reply: QueryReply) -> None:
+        if not self._tokens.setdefault(node_id, TokenRange(reply.tokens.digest)).extend_range(reply.tokens):
+            return
+        if reply.reports is not None:
+            self._replies.append((self._context.clock.now() - self._context.get_round_trip_s(node_id) / 2, reply))
+            if len(self._replies) >= min(self._required_count, self._node_count):
+                self._is_complete.set()
+
+    async def wait_for_majority(self) -> None:
+        """Return once a majority has answered, or at the timeout."""
+        if self._node_count and not self._is_complete.is_set():
+            with suppress(TimeoutError):
+                async with asyncio.timeout(self._deadline - self._context.clock.now()):
+                    await self._is_complete.wait()
+
+    def merge_replies(self, digest: str) -> KnownProgress:
+        """Use the replies so far, and only the tokens of the record with `digest`."""
+        now = self._context.clock.now()
+        lists = [tokens for tokens in self._tokens.values() if tokens.digest == digest]
+        tokens = max(lists, key=lambda tokens: tokens.end_index, default=TokenRange(digest)).copy_range(0)
+        reports = [age_report(report, now - time) for time, reply in self._replies for report in reply.reports or ()]
+        reports.sort(key=lambda report: (report.is_live, -report.age_s))
+        latest = list({report.driver.node_id: report for report in reports}.values())
+        return KnownProgress(
+            tokens,
+            choose_checkpoint(latest, tokens.end_index),
+            sorted((report for report in latest if report.is_live), key=lambda report: -report.token_count),
+            {owner for _, reply in self._replies for owner in reply.client_owners},
+            len(self._replies) >= self._required_count,
+        )
+
+
+class QueryTable:
+    """The queries of one iteration of the event loop share their messages."""
+
+    def __init__(self, context: RequestContext) -> None:
+        self._context = context
+        self._query_ids = itertools.count()
+        self._queries: dict[int, ProgressQuery] = {}
+        self._unsent: defaultdict[NodeId, list[Query]] = defaultdict(list)
+
+    @contextmanager
+    def start_query(self, request_id: str, client_owner: str = "") -> Iterator[ProgressQuery]:
+        query_id, node_ids = next(self._query_ids), self._context.list_members(request_id)
+        query = self._queries[query_id] = ProgressQuery(self._context, request_id, node_ids)
+        if not self._unsent:
+            self._context.clock.call_soon(self._send_queries)
+        for node_id in node_ids:
+            self._unsent[node_id].append(Query(query_id, request_id, client_owner))
+        try:
+            yield query
+        finally:
+            del self._queries[query_id]
+
+    async def query_progress(self, request_id: str, digest: str) -> KnownProgress:
+        with self.start_query(request_id) as query:
+            await query.wait_for_majority()
+            return query.merge_replies(digest)
+
+    def handle_replies(self, node_id: NodeId, replies: list[QueryReply]) -> None:
+        for reply in replies:
+            if query := self._queries.get(reply.query_id):
+                query.handle_reply(node_id, reply)
+
+    def _send_queries(self) -> None:
+        batches, self._unsent = self._unsent, defaultdict(list)
+        for node_id, queries in batches.items():
+            self._context.send_message(node_id, QueryBatch(queries))
