@@ -50,6 +50,15 @@ class Disk(Protocol):
     async def truncate_wal(self) -> None:
         """Move all earlier transactions into the database file, and empty the write-ahead log."""
 
+    async def reset_database(self) -> None:
+        """Set the damaged database aside, after all earlier transactions, and continue with an empty one."""
+
+    def read_marker(self) -> bytes:
+        """Return the last argument of `write_marker` on this machine, or nothing after a reboot."""
+
+    def write_marker(self, marker: bytes) -> None:
+        """Save `marker` in memory that outlasts the process, and that no backup of the data directory contains."""
+
     async def close(self) -> None: ...
 
 
