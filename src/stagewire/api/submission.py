@@ -9,8 +9,7 @@ from stagewire.api.authentication import Caller
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import RETRY_HEADERS, ApiError, InvalidRequestError
 from stagewire.api.parsing import Endpoint, ParsedRequest, decode_presentation, parse_generation_request
-from stagewire.entry.records import RequestRecord
-from stagewire.entry.request_log.copies import encode_record
+from stagewire.entry.records import RequestRecord, encode_record
 from stagewire.entry.scheduler import ServedModel
 
 

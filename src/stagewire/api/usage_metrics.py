@@ -9,11 +9,11 @@ from prometheus_client.registry import Collector
 from stagewire.api.api_keys import UNNAMED_KEY_NAME
 from stagewire.api.authentication import get_key_name
 from stagewire.api.metrics import KEY_NAME_LABEL, METRIC_PREFIX
-from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.requests.finish_reporter import FinishedRequest
 
 
 class UsageMetrics(Collector):
-    """The node that ends a request counts all its tokens, so the sum over entry nodes counts a takeover once."""
+    """One node counts all tokens of a request's outcome, so the sum over entry nodes counts a takeover once."""
 
     def __init__(self) -> None:
         self._token_counts: dict[str, Counter[str]] = {
@@ -23,11 +23,11 @@ class UsageMetrics(Collector):
         }
         self._response_counts: Counter[tuple[str, int]] = Counter()
 
-    def count_tokens(self, state: RequestState) -> None:
-        name = state.record.key_name or UNNAMED_KEY_NAME
-        self._token_counts["prompt"][name] += len(state.record.prompt_ids)
-        self._token_counts["generation"][name] += len(state.token_ids)
-        self._token_counts["cached"][name] += state.cached_token_count
+    def count_tokens(self, request: FinishedRequest) -> None:
+        name = request.record.key_name or UNNAMED_KEY_NAME
+        self._token_counts["prompt"][name] += request.record.count_prompt_tokens()
+        self._token_counts["generation"][name] += request.token_count
+        self._token_counts["cached"][name] += request.outcome.cached_token_count
 
     async def count_response(self, request: web.Request, response: web.StreamResponse) -> None:
         if request.path.startswith("/v1/") and not request.path.startswith("/v1/cluster"):  # Dashboards poll that.

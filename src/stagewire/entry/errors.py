@@ -1,11 +1,17 @@
 """Errors that the entry service reports to a client."""
 
+# Codes of an outcome.
+ABANDONED = "abandoned"
+STAGE_UNAVAILABLE = "stage_unavailable"
+TOKEN_MISMATCH = "token_mismatch"
+
 
 class EntryError(Exception):
     def __init__(self, code: str, message: str) -> None:
         super().__init__(message)
         self.code = code
         self.message = message
+        self.may_exist = False  # This attempt or an earlier one may have been recorded, so the prompt may still run.
 
 
 class OverloadedError(EntryError):
@@ -14,7 +20,6 @@ class OverloadedError(EntryError):
     def __init__(self, code: str, message: str, retry_after_s: float = 1.0) -> None:
         super().__init__(code, message)
         self.retry_after_s = retry_after_s
-        self.may_exist = False  # Stores that did not answer may have accepted an earlier attempt.
 
 
 class UnavailableError(EntryError):

@@ -19,7 +19,7 @@ class CompletionFormat:
         self._state = state
         self._presentation = presentation
         self._is_chat = presentation.endpoint == "chat"
-        self._prompt_token_count = len(state.record.prompt_ids)
+        self._prompt_token_count = state.record.count_prompt_tokens()
         self._envelope: dict[str, object] = {
             "id": state.record.request_id,
             "object": "chat.completion.chunk" if self._is_chat else "text_completion",

@@ -13,7 +13,7 @@ from stagewire.entry.requests.request_state import RequestState
 
 FIRST_TOKEN_SEQUENCE_NUMBER = 4  # The number of opening events.
 
-_ITEM_ID_PATTERN = re.compile(r"[a-z]+_([0-9a-f]{32,64})(_[0-9]+)?")
+_ITEM_ID_PATTERN = re.compile(r"[a-z]+_([0-9a-f]{32}(?:g[0-9a-f]+)?)(_[0-9]+)?")
 _TOKEN_TEMPLATE = (
     b"id: %d\nevent: response.output_text.delta\n"
     b'data: {"type":"response.output_text.delta","sequence_number":%d,"delta":%b,"logprobs":[],%b\n\n'
@@ -70,11 +70,11 @@ class ResponseFormat:
         response = self._build_response(status) | get_provisional_fields(state)
         response["output"] = self._build_output(item_status)
         response["usage"] = {
-            "input_tokens": len(state.record.prompt_ids),
+            "input_tokens": state.record.count_prompt_tokens(),
             "input_tokens_details": {"cached_tokens": outcome.cached_token_count, "cache_write_tokens": 0},
             "output_tokens": len(state.texts),
             "output_tokens_details": {"reasoning_tokens": self._count_reasoning_tokens()},
-            "total_tokens": len(state.record.prompt_ids) + len(state.texts),
+            "total_tokens": state.record.count_prompt_tokens() + len(state.texts),
         }
         if status == "completed":
             response["completed_at"] = int(outcome.finished_at)

@@ -1,108 +1,92 @@
 """Runs one request on this entry node, from its acceptance or takeover to its outcome (I8, I9)."""
 
 import asyncio
+import enum
 import math
-from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from typing import Protocol
 
 from msgspec.structs import replace
 
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.errors import UnavailableError
-from stagewire.entry.records import Outcome
-from stagewire.entry.request_log.agreement import Agreement
-from stagewire.entry.request_log.copies import (
-    ABANDONED,
-    NO_BALLOT,
-    QUORUM_SIZE,
-    STAGE_UNAVAILABLE,
-    Proposal,
-    RequestCopy,
-    StoreId,
-    StoreSet,
-    are_copies_conflicting,
-    compact_logprobs,
-    compute_content_hash,
-    create_mismatch_outcome,
-    has_same_content,
-    has_token_mismatch,
-    merge_copies,
-    merge_store_sets,
-)
-from stagewire.entry.request_log.log_context import LogContext
-from stagewire.entry.request_log.log_messages import DriverStatus, Progress
-from stagewire.entry.request_log.lookup import LookupResult
-from stagewire.entry.request_log.replication import Replicator, choose_replacements
-from stagewire.entry.requests.finish_reporter import FinishReporter
+from stagewire.entry.errors import ABANDONED, STAGE_UNAVAILABLE, UnavailableError
+from stagewire.entry.records import Outcome, RequestRecord, create_cancel_outcome, create_mismatch_outcome, load_record
+from stagewire.entry.request_log.interface import StoredRequest
+from stagewire.entry.requests.context import RequestContext
+from stagewire.entry.requests.follower import is_advancing
+from stagewire.entry.requests.messages import DriverStatus, Progress, TokenRange
+from stagewire.entry.requests.progress_query import KnownProgress, QueryTable
 from stagewire.entry.requests.request_state import RequestState
-from stagewire.entry.requests.unreachable_stages import UnreachableStages
 from stagewire.entry.scheduler import Dispatcher, Stream
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.model.interface import FinishReason
-from stagewire.transport.interface import NodeId
 
 MAX_TOKEN_LAG = 32  # A driver that is further behind another adopts its tokens.
 SUBSCRIBE_TIMEOUT_S = 1.0  # A client that was given the state counts as attached for this long.
 TOKEN_MEMORY_S = 0.5  # A token shows for this long that a node reaches a pipeline.
-REFUSAL_TIMEOUT_S = 1.0  # A client's `stage_unavailable` waits at most this long for the other stores.
-PROPOSAL_TIMEOUT_S = 2.0  # Then the driver completes the decision that another node began.
+REFUSAL_TIMEOUT_S = 1.0  # Then a client gets `stage_unavailable` as a provisional end.
+RETRY_INTERVAL_S = 1.0  # Between calls to a group that has no majority.
+
+
+class Phase(enum.Enum):
+    """What the driver knows of the request's row. A proposal waits for `RECORDED`."""
+
+    ACCEPTING = enum.auto()  # This node is writing it. No client and no member gets a token yet.
+    UNCONFIRMED = enum.auto()  # The group has not answered, so the driver keeps asking.
+    RECORDED = enum.auto()
+    REMOVED = enum.auto()
 
 
 class DriverOwner(Protocol):
-    context: LogContext
+    context: RequestContext
     dispatcher: Dispatcher
-    replicator: Replicator
-    unreachable_stages: UnreachableStages
-    look_up_request: Callable[[str], Awaitable[LookupResult]]
-    finish_reporter: FinishReporter
+    queries: QueryTable
     token_times: dict[str, float]
     received_token_count: int
 
     def schedule_progress(self, driver: "Driver") -> None: ...
 
-    def announce_acceptance(self, driver: "Driver") -> None: ...
-
-    def announce_completion(self, driver: "Driver") -> None: ...
+    def announce_driver(self, driver: "Driver") -> None: ...
 
     def remove_driver(self, driver: "Driver") -> None: ...
 
+    async def read_request(self, request_id: str) -> StoredRequest | None: ...
+
+    async def decide_request(
+        self, stored: StoredRequest, record: RequestRecord, outcome: Outcome, tokens: TokenRange
+    ) -> StoredRequest | None: ...
+
 
 class Driver:
-    """Two nodes may drive one request. They compare tokens, and one without a client yields to the other."""
+    """Two nodes may drive one request. One without a client yields to the other, and the log takes one outcome."""
 
-    def __init__(self, table: DriverOwner, state: RequestState, copy: RequestCopy, checkpoint: Checkpoint) -> None:
+    def __init__(
+        self, table: DriverOwner, record: RequestRecord, state: RequestState, checkpoint: Checkpoint, phase: Phase
+    ) -> None:
         self.state = state
-        self.request_id = copy.request_id
-        self.content_hash = compute_content_hash(copy.record)
-        self.holders = copy.holders
-        self.recorded_on = copy.recorded_on
-        self.outcome: Outcome | None = None  # Once the stream has stopped. Another outcome may become final.
-        self.final_copy: RequestCopy | None = None
-        self.acceptance: Awaitable[object] | None = None  # No outcome is proposed before it has ended.
-        self.first_holders = () if copy.recorded_on else copy.holders  # See `Agreement.decide_outcome`.
-        self.is_takeover_unconfirmed = bool(copy.recorded_on)  # The previous driver may still run.
+        self.request_id = record.request_id
+        self.phase = phase
+        self.proposal: Outcome | None = None  # Once the stream has stopped. Another outcome may be decided.
+        self.acceptance: asyncio.Future[object] | None = None  # Ends with `Phase.ACCEPTING`.
+        self.has_ended = asyncio.Event()  # It was removed, or has failed to decide.
         self._table = table
         self._context = table.context
-        self._encoded_record = copy.record
-        self._sent_token_count = 0
+        self._record = record  # `state.record` has no fingerprint if this node lacks the model.
+        self._stored: StoredRequest | None = None
+        self._tokens = TokenRange(state.digest, 0, state.token_ids, state.logprobs)  # Shares the lists.
+        self._sent_token_count = len(state.token_ids)
         self._is_heartbeat_due = True
         self._stall_timer = StallTimer(table.context.clock, table.dispatcher.stall_timeout_s, checkpoint)
         self._stalled_s_at_heartbeat = checkpoint.stalled_s
         self._is_stall_timer_running = False
-        self._is_new_request = not copy.recorded_on
         self._delivered_count = checkpoint.delivered_count
-        self._ended_token_count = 0  # The most tokens that this driver knew of when it reached `outcome`.
-        self._may_run_elsewhere = False  # It stays set, because stages may return from a partition before a holder.
         self._remote_client_until = 0.0
-        self._proposal: Proposal | None = None  # Of another node.
-        self._proposal_deadline = math.inf
+        self._other_driver_until = 0.0
         self._subscribe_deadline = 0.0
         self._waiting_client_count = 0
         self._first_token_at: float | None = None  # Unix seconds.
-        self._update_stall_timeout()
         self._stream = self._start_stream(checkpoint)
-        state.recorded_on = list(copy.recorded_on)
         self.update_state()
 
     @property
@@ -147,21 +131,21 @@ class Driver:
 
     def handle_finish(self, finish_reason: FinishReason) -> None:
         self.update_state()
-        unix_time = self._context.clock.get_unix_time()
-        outcome = Outcome("completed", finish_reason, None, None, unix_time, self.state.cached_token_count)
+        outcome = Outcome("completed", finish_reason, finished_at=self._context.clock.get_unix_time())
         self.end_request(self.state.check_completion(outcome))
 
     def handle_error(self, code: str, message: str) -> None:
-        unix_time = self._context.clock.get_unix_time()
-        self.end_request(Outcome("failed", None, code, message, unix_time, self.state.cached_token_count))
+        self.end_request(Outcome("failed", None, code, message, self._context.clock.get_unix_time()))
 
     def end_request(self, outcome: Outcome) -> None:
-        if self.outcome is None:
-            if not outcome.outcome_id:
-                outcome = self._table.finish_reporter.register_outcome(self.request_id, outcome, self._report_request)
-            self.outcome, self._ended_token_count = outcome, max(len(self.state.token_ids), self._delivered_count)
+        """Stop the stream, so that no client gets a further token, and propose `outcome`."""
+        if self.proposal is None and self.phase is not Phase.REMOVED:
+            cached_count = self.state.cached_token_count
+            self.proposal = replace(outcome, cached_token_count=cached_count, first_token_at=self._first_token_at)
             self._stream.stop()
-            self._context.actor.spawn_task(self._decide_outcome(outcome))
+            if outcome.status == "cancelled":  # Whoever completes the cancel then has every delivered token.
+                self._table.announce_driver(self)
+            self._advance_proposal()
 
     def abandon_request(self, message: str) -> None:
         """End with `abandoned` unless a client has resumed. The caller knows that none is about to subscribe here."""
@@ -170,17 +154,27 @@ class Driver:
             if not self.has_client:
                 self.handle_error(ABANDONED, message)
 
-    def withdraw_request(self) -> None:
-        """Release a request that was not accepted, even if its stream has already ended."""
-        if self.final_copy is None:
-            self.outcome = None
-            self.release_request()
+    def confirm_request(self, stored: StoredRequest) -> None:
+        """Continue with a request that a majority has recorded."""
+        if self.phase is Phase.ACCEPTING:  # The stall timer starts at the acceptance.
+            self._stall_timer.restore(Checkpoint(is_stalled=self._stall_timer.is_running))
+        if self.phase in (Phase.ACCEPTING, Phase.UNCONFIRMED):
+            self.phase, self._stored, self.state.recorded_on = Phase.RECORDED, stored, list(stored.recorded_on)
+            self._table.announce_driver(self)
+            self._advance_proposal()
+
+    def withdraw_request(self, error: UnavailableError) -> None:
+        """Fail a request whose acceptance failed, in case its write takes effect later."""
+        if self.phase is Phase.ACCEPTING:
+            self.phase, self.proposal = Phase.UNCONFIRMED, None
+            self.handle_error(error.code, error.message)
+            self._context.actor.spawn_task(self.poll_log())
 
     def release_request(self) -> None:
         """Stop without an outcome, because another node drives the request or will take it over."""
-        if self.outcome is None and not self.state.is_detached:
+        if self.phase is not Phase.REMOVED:
             self._stream.stop(is_finished=False)
-            self._table.remove_driver(self)
+            self._remove_driver()
             self.state.detach_clients()
 
     @contextmanager
@@ -188,7 +182,6 @@ class Driver:
         """A client counts as attached while it waits for its response, however slow the other stores are."""
         self._waiting_client_count += 1
         self._record_delivery()
-        self._update_stall_timeout()
         try:
             yield
         finally:
@@ -198,7 +191,7 @@ class Driver:
     def update_state(self) -> Checkpoint:
         """Copy the stream's status to `state`, and return its checkpoint."""
         state, checkpoint = self.state, self._stream.get_checkpoint()
-        if self.outcome is None:
+        if self.proposal is None and state.outcome is None:
             if not self._stream.is_stopped:
                 state.status = self._stream.status
             state.pipeline = checkpoint.pipeline
@@ -208,22 +201,11 @@ class Driver:
             checkpoint, stalled_s=timer.stalled_s, is_stalled=timer.is_running, delivered_count=self._delivered_count
         )
 
-    def build_copy(self) -> RequestCopy:
-        token_ids, logprobs = list(self.state.token_ids), compact_logprobs(self.state.logprobs)
-        copy = RequestCopy(self.request_id, self._encoded_record, self.holders, self.recorded_on, token_ids)
-        return replace(copy, logprobs=logprobs, proposal=self.get_completion())
-
-    def get_completion(self) -> Proposal | None:
-        return Proposal(NO_BALLOT, self.outcome) if self.outcome and self.outcome.status == "completed" else None
-
     def get_status(self) -> DriverStatus:
+        is_stalled = self.is_node_stalled or self.has_ended.is_set() or self._is_refusing()
+        status = "running" if self.state.outcome else self.state.status
         return DriverStatus(
-            self.state.status,
-            self.is_node_stalled,
-            self._has_local_client,
-            self.holders,
-            self.recorded_on,
-            self.state.record.fingerprint,
+            self._context.node_id, status, is_stalled, self._has_local_client, self.state.record.fingerprint
         )
 
     def schedule_heartbeat(self, *, resend_tokens: bool = False) -> None:
@@ -232,91 +214,87 @@ class Driver:
         self._is_heartbeat_due = True
         self._table.schedule_progress(self)
 
-    def replace_lost_holders(self, writable_stores: set[StoreId]) -> None:
-        """Keep the tokens on two live peers, without the delay of a repair."""
-        if store_ids := choose_replacements(
-            self.holders, writable_stores, writable_stores, self._context.stores.get_site
-        ):
-            self.holders = merge_store_sets(self.holders, store_ids)
-            self._table.replicator.replicate_in_background(self.build_copy())
-            self.schedule_heartbeat(resend_tokens=True)
-
-    def check_proposal(self) -> None:
-        if self._proposal is not None and self._context.clock.now() > self._proposal_deadline:
-            self.end_request(self._proposal.outcome)
-
     def sample_stall_timer(self) -> None:
-        if self._is_new_request and len(self.recorded_on) < QUORUM_SIZE:
-            self._stall_timer.reset()  # It starts at the acceptance.
+        if self.phase is Phase.ACCEPTING:
+            self._stall_timer.reset()
         self._record_delivery()
-        self._update_stall_timeout()
         stalled_s = self._stall_timer.recorded_s
         self._is_stall_timer_running = stalled_s > self._stalled_s_at_heartbeat
         self._stalled_s_at_heartbeat = stalled_s
 
-    def pop_progress(self) -> Progress:
-        """Return what the other holders have not been sent."""
-        start_index, token_ids = self._sent_token_count, self.state.token_ids
-        progress = Progress(self.request_id, start_index, token_ids[start_index:], self.update_state())
-        progress.logprobs = compact_logprobs(self.state.logprobs[start_index:])
-        progress.content_hash = self.content_hash
-        self._sent_token_count = len(token_ids)
-        if self._is_heartbeat_due:
+    def pop_progress(self, *, is_heartbeat: bool = False) -> Progress:
+        """Return what the members have not been sent.
+
+        That omits the last token of a completion, after which another driver would not know to stop.
+        """
+        start_index, end_index = self._sent_token_count, len(self.state.token_ids)
+        if self.phase is Phase.ACCEPTING:
+            end_index = 0
+        elif self.proposal is not None and self.proposal.status != "cancelled":
+            end_index -= 1
+        self._sent_token_count = max(start_index, end_index)
+        tokens = self._tokens.copy_range(start_index, self._sent_token_count)
+        progress = Progress(self.request_id, tokens, self.update_state())
+        if is_heartbeat or self._is_heartbeat_due:
             progress.driver, self._is_heartbeat_due = self.get_status(), False
         return progress
 
-    def handle_copy(self, copy: RequestCopy) -> None:
-        self._merge_stores(copy.holders, copy.recorded_on)
-        if copy.record != self._encoded_record:  # Another node has accepted the id too, and may skip the promises.
-            self.first_holders = ()
-        if copy.outcome is not None:
-            # After an expiry on another store, this node's client has still not received its answer.
-            if copy.outcome.erasure_reason in (None, "deleted") or not self._has_local_client:
-                self._finish_request(copy, copy.outcome)
-        elif copy.has_conflict or not has_same_content(copy.record, self._encoded_record):
-            self.end_request(create_mismatch_outcome(self._context.clock.get_unix_time()))
-        elif copy.proposal is not None and copy.proposal.outcome.status != "completed" and self._proposal is None:
-            self._proposal, self._proposal_deadline = copy.proposal, self._context.clock.now() + PROPOSAL_TIMEOUT_S
-
-    def handle_progress(self, node_id: NodeId, progress: Progress) -> bool:
-        """Process another driver's progress. Return False if that driver should resend its tokens."""
-        token_count = len(self.state.token_ids)
-        if progress.content_hash != self.content_hash or has_token_mismatch(
-            self.state.token_ids, progress.token_ids, progress.start_index
-        ):
-            self.end_request(create_mismatch_outcome(self._context.clock.get_unix_time()))
-        if self.outcome is not None:
-            return True
-        token_lag = progress.start_index + len(progress.token_ids) - token_count
-        other, checkpoint = progress.driver, progress.checkpoint
-        is_current = token_lag >= 0 and checkpoint.delivered_count >= self._delivered_count
-        is_advancing = (is_current or not checkpoint.is_stalled) and not (other and other.is_stalled)
-        if is_advancing and checkpoint.stalled_s < self._stall_timer.stalled_s:
-            self._stall_timer.restore(checkpoint)  # The request advances there.
-        if other:
-            self._delivered_count = max(self._delivered_count, checkpoint.delivered_count)
-            self._merge_stores(other.holders, other.recorded_on)
-            if other.has_client:
-                self._remote_client_until = self._context.clock.now() + 2 * SUBSCRIBE_TIMEOUT_S
-            status, local_id = self.get_status(), self._context.environment.node_id
-            is_outranked = (not status.is_stalled, False, local_id) < (not other.is_stalled, other.has_client, node_id)
-            has_newer_timer = not status.is_stalled and self._stall_timer.is_exceeded_by(checkpoint)
-            if is_outranked and not (status.has_client or has_newer_timer) and token_lag >= -MAX_TOKEN_LAG:
+    async def poll_log(self) -> None:
+        """Read the request until its group answers, or until no client and no proposal needs this driver."""
+        while self.phase is Phase.UNCONFIRMED:
+            await asyncio.sleep(RETRY_INTERVAL_S)
+            if self.phase is Phase.UNCONFIRMED and self.proposal is None and not self.has_client:
                 self.release_request()
-                return True
-        if not self._is_stalled() and token_lag <= MAX_TOKEN_LAG:
-            return True
-        if progress.start_index > token_count:
-            return False
-        overlap_count = token_count - progress.start_index
-        if new_token_ids := progress.token_ids[overlap_count:]:
-            self._relay_tokens(new_token_ids, progress.logprobs[overlap_count:], progress.checkpoint)
-        return True
+            elif self.phase is Phase.UNCONFIRMED:
+                with suppress(UnavailableError):
+                    if await self._table.read_request(self.request_id) is None:
+                        self._handle_absence()
 
-    def _relay_tokens(self, token_ids: list[int], logprobs: list[bytes], checkpoint: Checkpoint) -> None:
-        """Serve this node's clients from the other driver, while this node reaches no pipeline or lags."""
+    def handle_stored_request(self, stored: StoredRequest) -> None:
+        """Apply what a majority has recorded."""
+        content = stored.content
+        if self.phase is Phase.ACCEPTING:  # The result of the write follows.
+            return
+        if self.phase is Phase.UNCONFIRMED and content.record:
+            if load_record(content.record).compute_digest() != self.state.digest:  # Its key was used again.
+                self._finish_request(create_mismatch_outcome(self._context.clock.get_unix_time()))
+        if content.outcome is not None:
+            self._handle_outcome(content.outcome, TokenRange(self.state.digest, 0, content.token_ids, content.logprobs))
+        self.confirm_request(stored)
+
+    def handle_progress(self, progress: Progress) -> None:
+        """Process what a member has forwarded."""
+        tokens, other, checkpoint = progress.tokens, progress.driver, progress.checkpoint
+        if self.phase is Phase.ACCEPTING or tokens.start_index > len(self.state.token_ids):
+            return
+        if progress.outcome is not None:
+            self._handle_outcome(progress.outcome, tokens)
+        elif other is None:  # A part of the outcome's tokens.
+            self._append_tokens(tokens)
+        elif self.proposal is None and not self._tokens.conflicts_with(tokens):
+            now, token_lag = self._context.clock.now(), tokens.end_index - len(self.state.token_ids)
+            self._other_driver_until = now + 2 * SUBSCRIBE_TIMEOUT_S
+            if other.has_client:
+                self._remote_client_until = self._other_driver_until
+            if not other.is_stalled and checkpoint.stalled_s < self._stall_timer.stalled_s:
+                if not checkpoint.is_stalled or (token_lag >= 0 and checkpoint.delivered_count >= self._delivered_count):
+                    self._stall_timer.restore(checkpoint)  # The request advances there.
+            self._delivered_count = max(self._delivered_count, checkpoint.delivered_count)
+            if self._should_yield(other, checkpoint) and token_lag >= -MAX_TOKEN_LAG:
+                self.release_request()
+            elif token_lag > (0 if self._is_stalled() else MAX_TOKEN_LAG):
+                self._restart_stream(tokens, checkpoint)
+
+    def _should_yield(self, other: DriverStatus, checkpoint: Checkpoint) -> bool:
+        status = self.get_status()
+        rank, other_rank = ((not each.is_stalled, each.has_client, each.node_id) for each in (status, other))
+        has_newer_timer = not status.is_stalled and self._stall_timer.is_exceeded_by(checkpoint)
+        return rank < other_rank and not (status.has_client or has_newer_timer)
+
+    def _restart_stream(self, tokens: TokenRange, checkpoint: Checkpoint) -> None:
+        """Continue after another driver's tokens, which serve this node's clients while it reaches no pipeline."""
         self._stream.stop(is_finished=False)
-        self.state.append_tokens(token_ids, logprobs)
+        self._append_tokens(tokens)
         if self.state.output_text.is_stopped:
             self.handle_finish("stop")
             return
@@ -324,8 +302,17 @@ class Driver:
         self._record_delivery()
         self._stream = self._start_stream(checkpoint)
 
+    def _append_tokens(self, tokens: TokenRange) -> None:
+        if tokens.end_index > len(self.state.token_ids) and not self._tokens.conflicts_with(tokens):
+            self._stream.stop(is_finished=False)
+            new_tokens = tokens.copy_range(len(self.state.token_ids))
+            self.state.append_tokens(new_tokens.token_ids, new_tokens.logprobs)
+
     def _is_stalled(self) -> bool:
-        return self.outcome is None and (self._is_stall_timer_running or self._stream.status == "paused")
+        return self.proposal is None and (self._is_stall_timer_running or self._stream.status == "paused")
+
+    def _is_refusing(self) -> bool:
+        return self.proposal is not None and self.proposal.error_code == STAGE_UNAVAILABLE
 
     def _start_stream(self, checkpoint: Checkpoint) -> Stream:
         state, timer = self.state, self._stall_timer
@@ -333,74 +320,6 @@ class Driver:
         if stream.status == "paused":  # It may be taken over again before the dispatcher's next check.
             timer.record_interval(0.0, True)
         return stream
-
-    def _merge_stores(self, holders: StoreSet, recorded_on: StoreSet) -> None:
-        was_accepted = len(self.recorded_on) >= QUORUM_SIZE
-        self.holders = merge_store_sets(self.holders, holders)
-        self.recorded_on = merge_store_sets(self.recorded_on, recorded_on)
-        self.state.recorded_on = list(self.recorded_on)
-        if not was_accepted and len(self.recorded_on) >= QUORUM_SIZE:
-            if self._is_new_request:
-                self._stall_timer.restore(Checkpoint(is_stalled=self._stall_timer.is_running))
-            self._is_heartbeat_due = True
-            self._table.announce_acceptance(self)
-
-    async def _decide_outcome(self, outcome: Outcome) -> None:
-        refusal = None
-        if outcome.error_code == STAGE_UNAVAILABLE:
-            refusal = self._context.clock.call_later(REFUSAL_TIMEOUT_S, lambda: self._publish_undecided(outcome))
-        copy, checkpoint = self.build_copy(), None
-        try:
-            if self.acceptance is not None:
-                await self.acceptance
-            if self.state.is_detached:
-                return
-            if refusal is not None:
-                checkpoint = await self._find_advancing_driver()
-            elif outcome.error_code == ABANDONED and self._proposal is None:
-                checkpoint = await self._find_resumed_client()
-            if checkpoint is None:
-                latest = self.final_copy or self.build_copy()
-                agreement = Agreement(self._context, self._table.replicator, latest, asks_all=refusal is not None)
-                copy = await agreement.decide_outcome(self._choose_outcome, self.first_holders)
-        except UnavailableError:
-            pass  # The request stays undecided, and is taken over again.
-        finally:
-            if refusal is not None:
-                refusal.cancel()
-        if self.final_copy is not None:
-            return
-        if self.state.outcome is None and (checkpoint or self._choose_outcome(copy) is None):
-            self.outcome, token_count = None, len(self.state.token_ids)
-            self._stall_timer.restore(checkpoint or Checkpoint())
-            self._relay_tokens(copy.token_ids[token_count:], copy.logprobs[token_count:], self.update_state())
-            return
-        if outcome.status == "completed":
-            self._table.announce_completion(self)
-        self._table.remove_driver(self)
-        self._publish_undecided(outcome)
-
-    async def _find_advancing_driver(self) -> Checkpoint | None:
-        """Return the checkpoint of another driver that reaches a pipeline, and whose stall timer has not expired."""
-        result = await self._table.look_up_request(self.request_id)
-        if result.may_miss_driver:
-            raise UnavailableError("insufficient_entry_nodes", "too few stores answered to rule out another driver")
-        has_time_left = result.checkpoint.stalled_s < self._table.dispatcher.stall_timeout_s
-        return result.checkpoint if result.has_advancing_driver and has_time_left else None
-
-    async def _find_resumed_client(self) -> Checkpoint | None:
-        """Return the checkpoint to continue from if a client has resumed, possibly since the last heartbeat."""
-        result = await self._table.look_up_request(self.request_id)
-        if any(peer.store_id not in result.answering_stores for peer in self._context.stores.peers.values()):
-            await asyncio.sleep(SUBSCRIBE_TIMEOUT_S)  # By then, that peer has reported its client to the other holders.
-            result = await self._table.look_up_request(self.request_id)
-        is_resuming = any(map(self.state.record.belongs_to, result.client_owners))
-        return result.checkpoint if is_resuming or result.has_remote_client or self.has_client else None
-
-    def _choose_outcome(self, copy: RequestCopy) -> Outcome | None:
-        """A later token disproves `stage_unavailable`."""
-        has_advanced = max(len(copy.token_ids), self._delivered_count) > self._ended_token_count
-        return None if has_advanced and self.outcome and self.outcome.error_code == STAGE_UNAVAILABLE else self.outcome
 
     def _record_delivery(self) -> None:
         """Restart the stall timer if a client has tokens that none had. A reconnection alone defers nothing."""
@@ -411,38 +330,109 @@ class Driver:
             self._delivered_count = delivered_count
             self._stall_timer.reset()
 
-    def _update_stall_timeout(self) -> None:
-        """The previous driver may advance the request across a partition, so only a client's refusal is then due."""
-        store_ids = set[StoreId]()
-        if self.is_takeover_unconfirmed and not self.has_client:
-            store_ids = self._context.find_cut_off_stores().intersection(self.holders)
-        self._may_run_elsewhere = bool(store_ids) and (
-            self._may_run_elsewhere or self._table.unreachable_stages.can_form_pipeline()
+    def _advance_proposal(self) -> None:
+        if self.proposal is not None and self.phase is Phase.UNCONFIRMED:
+            self._end_provisionally(self.proposal)
+        elif self.proposal is not None and self.phase is Phase.RECORDED:
+            self._context.actor.spawn_task(self._decide_proposal(self.proposal))
+
+    async def _decide_proposal(self, proposal: Outcome) -> None:
+        clock, timer = self._context.clock, None
+        if self._is_refusing():
+            timer = clock.call_later(REFUSAL_TIMEOUT_S, self._publish_provisional, proposal)
+        try:
+            is_contested = proposal.status == "cancelled" and clock.now() < self._other_driver_until
+            if (is_contested or _is_refutable(proposal)) and not await self._consult_members(proposal):
+                return
+            while self.phase is Phase.RECORDED:
+                assert self._stored is not None
+                try:
+                    tokens = self._tokens.copy_range(0)
+                    if await self._table.decide_request(self._stored, self._record, proposal, tokens) is None:
+                        self._publish_provisional(proposal)
+                        self._handle_absence()
+                    return
+                except UnavailableError:
+                    self._end_provisionally(proposal)
+                await asyncio.sleep(RETRY_INTERVAL_S)
+        finally:
+            if timer is not None:
+                timer.cancel()
+
+    async def _consult_members(self, proposal: Outcome) -> bool:
+        """Return whether `proposal` stands. Another driver may have later tokens, a pipeline or a client."""
+        known = await self._table.queries.query_progress(self.request_id, self.state.digest)
+        if self.phase is Phase.REMOVED:
+            return False
+        if not _is_refutable(proposal):
+            self._append_tokens(known.tokens)
+            return True
+        if not self._is_refuted(known):
+            if not known.has_majority:
+                self._end_provisionally(proposal)
+            return known.has_majority
+        if self.state.outcome is None:
+            self.proposal = None
+            self._restart_stream(known.tokens, known.checkpoint)
+        else:
+            self.release_request()
+        return False
+
+    def _is_refuted(self, known: KnownProgress) -> bool:
+        others = [report for report in known.live_reports if report.driver.node_id != self._context.node_id]
+        if not self._is_refusing():
+            is_resuming = any(map(self._record.belongs_to, known.client_owners))
+            return is_resuming or self.has_client or any(report.driver.has_client for report in others)
+        known_count = max(len(self.state.token_ids), self._delivered_count)
+        has_time_left = known.checkpoint.stalled_s < self._table.dispatcher.stall_timeout_s
+        return has_time_left and (
+            max(known.tokens.end_index, known.checkpoint.delivered_count) > known_count or any(map(is_advancing, others))
         )
-        is_deferred = self._may_run_elsewhere or not all(map(self._context.stores.is_store_dead, store_ids))
-        self._stall_timer.timeout_s = math.inf if is_deferred else self._table.dispatcher.stall_timeout_s
 
-    def _publish_undecided(self, outcome: Outcome) -> None:
-        """An attached client gets its finish or its refusal, even if no second store can confirm it."""
-        if self.state.outcome is None and self._choose_outcome(self.build_copy()) is not None:
-            self.state.set_outcome(outcome)
+    def _end_provisionally(self, proposal: Outcome) -> None:
+        """Answer the clients without a majority. The request may advance elsewhere, so a refusal is not kept."""
+        if proposal.error_code != ABANDONED:
+            self._publish_provisional(proposal)
+        self.has_ended.set()
+        if _is_refutable(proposal):
+            self.release_request()
 
-    def _finish_request(self, copy: RequestCopy, outcome: Outcome) -> None:
-        state, own_copy = self.state, replace(self.build_copy(), proposal=None)
-        self.outcome, self.final_copy = outcome, copy
-        self._stream.stop()
+    def _publish_provisional(self, proposal: Outcome) -> None:
+        if self.state.outcome is None and not self.state.is_detached:
+            self.state.set_outcome(proposal, is_provisional=True)
+
+    def _handle_outcome(self, outcome: Outcome, tokens: TokenRange) -> None:
+        if outcome.erasure_reason is None:
+            is_longer = outcome.status == "completed" and len(self.state.token_ids) > tokens.end_index
+            if is_longer or self._tokens.conflicts_with(tokens):
+                outcome = create_mismatch_outcome(outcome.finished_at)
+            elif self.state.outcome is None:
+                self._append_tokens(tokens)
+            self._finish_request(outcome)
+        elif outcome.erasure_reason == "deleted" or not self._has_local_client:
+            self._finish_request(create_cancel_outcome(self._context.clock.get_unix_time()))
+        elif self.proposal is not None:  # Until then it runs, because its client has not received the expired answer.
+            self._publish_provisional(self.proposal)
+            self._finish_request(self.proposal)
+
+    def _handle_absence(self) -> None:
+        message, unix_time = f"no request has the id {self.request_id!r}", self._context.clock.get_unix_time()
+        self._finish_request(Outcome("failed", None, "request_not_found", message, unix_time))
+
+    def _finish_request(self, outcome: Outcome) -> None:
+        if self.phase is not Phase.REMOVED:
+            self._stream.stop()
+            self.proposal = self.proposal or outcome
+            self._remove_driver()
+            if self.state.outcome is None:
+                self.state.set_outcome(outcome)
+
+    def _remove_driver(self) -> None:
         self._table.remove_driver(self)
-        if state.outcome is not None:
-            return
-        if are_copies_conflicting(own_copy, copy):
-            outcome = create_mismatch_outcome(outcome.finished_at)
-        elif len(copy.token_ids) >= (token_count := len(state.token_ids)):
-            state.append_tokens(copy.token_ids[token_count:], copy.logprobs[token_count:])
-        elif not copy.is_tombstone and not copy.has_conflict:  # A client may have received the later tokens.
-            self._table.replicator.replicate_in_background(merge_copies(copy, own_copy))
-        state.set_outcome(outcome)
+        self.phase = Phase.REMOVED
+        self.has_ended.set()
 
-    def _report_request(self, outcome: Outcome) -> None:
-        if self.state.outcome is None:  # Another node completed the decision after this one had released the request.
-            self.state.set_outcome(outcome)
-        self._table.finish_reporter.report_request(self.state, self._first_token_at)
+
+def _is_refutable(proposal: Outcome) -> bool:
+    """Return whether `proposal` rests on the absence of a pipeline or of a client, which another node may have."""
+    return proposal.error_code in (STAGE_UNAVAILABLE, ABANDONED)

@@ -1,69 +1,80 @@
-"""The requests that this node drives, and the token batches that it sends to their other holders."""
+"""The requests that this node drives, their calls to the log, and the progress that they send to their groups."""
 
-from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Iterator
-from itertools import chain
+import functools
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.request_log.batching import MAX_MESSAGE_BYTES, split_items
-from stagewire.entry.request_log.copies import ABANDONED, RequestCopy, StoreId, count_output_bytes
-from stagewire.entry.request_log.log_context import LogContext
-from stagewire.entry.request_log.log_messages import Progress, ProgressBatch
-from stagewire.entry.request_log.lookup import LookupResult
-from stagewire.entry.request_log.replication import Replicator
-from stagewire.entry.requests.driver import Driver
+from stagewire.entry.records import Outcome, RequestRecord, encode_record
+from stagewire.entry.request_log.interface import Content, StoredRequest, get_lifetime_s
+from stagewire.entry.requests.context import RequestContext
+from stagewire.entry.requests.driver import Driver, Phase
 from stagewire.entry.requests.finish_reporter import FinishReporter
+from stagewire.entry.requests.follower import HEARTBEAT_INTERVAL_S
+from stagewire.entry.requests.messages import Progress, ProgressBatch, TokenRange
+from stagewire.entry.requests.progress_query import QueryTable
 from stagewire.entry.requests.request_state import RequestState
-from stagewire.entry.requests.unreachable_stages import UnreachableStages
 from stagewire.entry.scheduler import Dispatcher
+from stagewire.transport.interface import NodeId
 
 # A takeover recomputes the tokens of up to one interval, which adds that much to the client's gap.
 MIN_BATCH_INTERVAL_S = 0.01
 MAX_BATCH_INTERVAL_S = 0.05
 MAX_PROGRESS_PER_S = 4000  # Bounds the CPU time of shorter intervals.
-HEARTBEAT_INTERVAL_S = 0.5
 
 
 class DriverTable:
     def __init__(
         self,
-        context: LogContext,
+        context: RequestContext,
         dispatcher: Dispatcher,
-        replicator: Replicator,
-        unreachable_stages: UnreachableStages,
-        look_up_request: Callable[[str], Awaitable[LookupResult]],
-        handle_release: Callable[[Driver], None],
+        retention_s: float,
+        handle_local_batch: Callable[[NodeId, ProgressBatch], None],
     ) -> None:
         self.context = context
         self.dispatcher = dispatcher
-        self.replicator = replicator
-        self.unreachable_stages = unreachable_stages
-        self.look_up_request = look_up_request
-        self.finish_reporter = FinishReporter(context.environment)
+        self.queries = QueryTable(context)
+        self.finish_reporter = FinishReporter(context)
         self.drivers: dict[str, Driver] = {}
         self.token_times: dict[str, float] = {}  # By fingerprint: when this node last received a new token.
         self.received_token_count = 0
-        self._handle_release = handle_release
+        self._retention_s = retention_s
+        self._handle_local_batch = handle_local_batch
         self._pending_drivers: dict[Driver, None] = {}
-        self._accepted_drivers: list[Driver] = []
-        self._outcome_counts = Counter(completed=0, failed=0, cancelled=0, abandoned=0)
+        self._announced_drivers: dict[Driver, None] = {}
         context.actor.call_every(HEARTBEAT_INTERVAL_S, self._schedule_heartbeats)
 
-    def start_driver(self, state: RequestState, copy: RequestCopy, checkpoint: Checkpoint) -> Driver:
-        driver = self.drivers[copy.request_id] = Driver(self, state, copy, checkpoint)
+    def start_driver(self, record: RequestRecord, state: RequestState, checkpoint: Checkpoint, phase: Phase) -> Driver:
+        driver = self.drivers[record.request_id] = Driver(self, record, state, checkpoint, phase)
         if state.output_text.is_stopped:
-            driver.handle_finish("stop")
+            self.context.actor.call_later(0, driver.handle_finish, "stop")
         return driver
 
     def remove_driver(self, driver: Driver) -> None:
         del self.drivers[driver.request_id]
-        if driver.outcome is not None:
-            is_abandoned = driver.outcome.error_code == ABANDONED  # Its client caused it, so no alert may fire.
-            self._outcome_counts["abandoned" if is_abandoned else driver.outcome.status] += 1
-        if driver.final_copy is None:
-            self._handle_release(driver)
+
+    async def read_request(self, request_id: str) -> StoredRequest | None:
+        return self.observe_request(await self.context.log.read_request(request_id))
+
+    async def decide_request(
+        self, stored: StoredRequest, record: RequestRecord, outcome: Outcome, tokens: TokenRange
+    ) -> StoredRequest | None:
+        """Propose `outcome` with `tokens`, and return the decided request. Raises `UnavailableError`."""
+        outcome = replace(outcome, proposer_id=self.context.node_id)
+        content = Content(encode_record(record.drop_prompt(tokens.digest)), outcome, tokens.token_ids, tokens.logprobs)
+        lifetime_s = get_lifetime_s(min(self._retention_s, record.min_retention_s), record.is_stored)
+        return self.observe_request(await self.context.log.decide_request(stored, content, lifetime_s))
+
+    def observe_request(self, stored: StoredRequest | None) -> StoredRequest | None:
+        """Every result of the log passes here, because any call may complete a decision, or reveal one."""
+        if stored is not None:
+            if driver := self.drivers.get(stored.request_id):
+                driver.handle_stored_request(stored)
+            if stored.is_decided_here and stored.status == "decided":
+                self.finish_reporter.handle_decision(stored)
+        return stored
 
     def list_advancing_models(self) -> set[str]:
         """Return the fingerprints of the requests that a takeover by this node may help."""
@@ -71,14 +82,13 @@ class DriverTable:
         return set(filter(self.dispatcher.has_usable_pipeline, self.dispatcher.fingerprints)) - stalled
 
     def release_requests(self, *, keep_streaming: bool) -> None:
-        """Leave requests to their other holders. `keep_streaming` exempts those that send tokens to a client."""
-        statuses = {driver: driver.get_status() for driver in self.drivers.values()}
-        drivers = [
-            driver
-            for driver, status in statuses.items()
-            if not (keep_streaming and status.has_client and not status.is_stalled)
-        ]
-        self._send_progress(drivers, is_release=True)
+        """Leave requests to their groups. `keep_streaming` exempts those that serve a client or are being decided."""
+        drivers = []
+        for driver in self.drivers.values():
+            status = driver.get_status()
+            if not keep_streaming or status.is_stalled or not (status.has_client or driver.proposal):
+                drivers.append(driver)
+        self._send_progress(drivers, is_heartbeat=True, is_release=True)
         for driver in drivers:
             driver.release_request()
 
@@ -88,29 +98,22 @@ class DriverTable:
             self.context.actor.call_later(interval_s, self._flush_progress)
         self._pending_drivers[driver] = None
 
-    def announce_acceptance(self, driver: Driver) -> None:
-        """Tell the holders before the client, so that any one of them can serve a resume alone."""
-        if not self._accepted_drivers:
-            self.context.clock.call_soon(self._flush_acceptances)
-        self._accepted_drivers.append(driver)
+    def announce_driver(self, driver: Driver) -> None:
+        """Send a heartbeat in this iteration of the event loop, so that the members know before the client."""
+        if not self._announced_drivers:
+            self.context.clock.call_soon(self._flush_announcements)
+        self._announced_drivers[driver] = None
 
-    def announce_completion(self, driver: Driver) -> None:
-        """Give the holders a completion that their disks could not record, before a client receives it."""
-        driver.schedule_heartbeat(resend_tokens=True)
-        progress = driver.pop_progress()
-        progress.proposal = driver.get_completion()
-        for store_id in driver.holders:
-            self.send_batch(store_id, [progress], is_release=True)
+    def report_locally(self, request_ids: Iterable[str]) -> None:
+        """Bring this node's followers up to date with its own drivers."""
+        self._send_progress(filter(None, map(self.drivers.get, request_ids)), is_heartbeat=True)
 
-    def _flush_acceptances(self) -> None:
-        drivers, self._accepted_drivers = self._accepted_drivers, []
-        self._send_progress(drivers)
+    def _flush_announcements(self) -> None:
+        drivers, self._announced_drivers = self._announced_drivers, {}
+        self._send_progress(drivers, is_heartbeat=True)
 
     def _schedule_heartbeats(self) -> None:
-        writable_stores = set(self.context.stores.list_writable_stores())
         for driver in self.drivers.values():
-            driver.replace_lost_holders(writable_stores)
-            driver.check_proposal()
             driver.sample_stall_timer()
             driver.schedule_heartbeat()
 
@@ -118,45 +121,26 @@ class DriverTable:
         drivers, self._pending_drivers = self._pending_drivers, {}
         self._send_progress(drivers)
 
-    def _send_progress(self, drivers: Iterable[Driver], *, is_release: bool = False) -> None:
-        """Send a batch to each peer that holds any of the requests."""
-        batches: defaultdict[StoreId, list[Progress]] = defaultdict(list)
+    def _send_progress(self, drivers: Iterable[Driver], *, is_heartbeat: bool = False, is_release: bool = False) -> None:
+        batches: defaultdict[NodeId, list[Progress]] = defaultdict(list)
         for driver in drivers:
-            if driver.outcome is None and not driver.state.is_detached:
-                progress = driver.pop_progress()
-                for store_id in driver.holders:
-                    batches[store_id].append(progress)
-        for store_id, items in batches.items():
-            self.send_batch(store_id, items, is_release)
-
-    def send_batch(self, store_id: StoreId, items: list[Progress], is_release: bool) -> None:
-        if peer := self.context.stores.responsive_peers.get(store_id):
-            for part in split_items(chain.from_iterable(map(_split_progress, items)), _count_progress_bytes):
-                self.context.actor.send(peer.address, ProgressBatch(part, is_release))
+            if driver.phase is not Phase.REMOVED:
+                progress = driver.pop_progress(is_heartbeat=is_heartbeat)
+                for node_id in self.context.list_members(driver.request_id):
+                    batches[node_id].append(progress)
+        create_batch = functools.partial(ProgressBatch, is_release=is_release)
+        for node_id, items in batches.items():
+            if node_id == self.context.node_id:
+                self._handle_local_batch(node_id, create_batch(items))
+            else:
+                self.context.send_progress(node_id, items, create_batch)
 
     def get_statistics(self) -> dict[str, float]:
-        running_count = sum(driver.state.status == "running" for driver in self.drivers.values())
+        statuses = [driver.state.status for driver in self.drivers.values() if driver.state.outcome is None]
+        running_count = statuses.count("running")
         return {
             "tokens_received_total": self.received_token_count,
             "num_requests_running": running_count,
-            "num_requests_waiting": len(self.drivers) - running_count,
-            **{f"requests_{status}_total": count for status, count in self._outcome_counts.items()},
+            "num_requests_waiting": len(statuses) - running_count,
+            **{f"requests_{status}_total": count for status, count in self.finish_reporter.outcome_counts.items()},
         }
-
-
-def _count_progress_bytes(progress: Progress) -> int:
-    return count_output_bytes(progress.token_ids, progress.logprobs)
-
-
-def _split_progress(progress: Progress) -> Iterator[Progress]:
-    """Yield consecutive parts of at most `MAX_MESSAGE_BYTES`. Only the last has the status and the proposal."""
-    token_ids, logprobs, index = progress.token_ids, progress.logprobs, len(progress.token_ids) // 2
-    if not index or _count_progress_bytes(progress) <= MAX_MESSAGE_BYTES:
-        yield progress
-        return
-    first = replace(progress, token_ids=token_ids[:index], logprobs=logprobs[:index], driver=None, proposal=None)
-    yield from _split_progress(first)
-    start_index = progress.start_index + index
-    yield from _split_progress(
-        replace(progress, start_index=start_index, token_ids=token_ids[index:], logprobs=logprobs[index:])
-    )

@@ -133,9 +133,7 @@ class FollowerTable:
                 count += now - follower.created_at > HEARTBEAT_INTERVAL_S
         return count
 
-    def find_orphans(self, elapsed_s: float, advancing_models: set[str]) -> list[Follower]:
-        """Advance the timers by `elapsed_s`, and return the requests that this node should try to take over."""
-        now, orphans = self._context.get_running_time(), []
+    def advance_timers(self, elapsed_s: float, advancing_models: set[str]) -> None:
         for follower in self.followers.values():
             statuses = [driver.status for driver in follower.drivers.values()]
             is_avoidable = bool(statuses) and all(
@@ -143,11 +141,9 @@ class FollowerTable:
                 for status in statuses
             )
             follower.avoidable_stall_s = follower.avoidable_stall_s + elapsed_s if is_avoidable else 0.0
-            if now >= follower.check_at and (follower.has_mismatch or self.is_orphan(follower)):
-                orphans.append(follower)
-        return orphans
 
     def is_orphan(self, follower: Follower) -> bool:
+        """Return whether it is this member's turn to take the request over."""
         now, drivers = self._context.get_running_time(), follower.drivers
         silent_at = max((driver.heard_at for driver in drivers.values()), default=follower.created_at)
         overdue_s = max(now - silent_at - SILENT_DRIVER_TIMEOUT_S, follower.avoidable_stall_s - STALLED_DRIVER_TIMEOUT_S)
@@ -160,7 +156,7 @@ class FollowerTable:
     def _get_rank(self, request_id: str, driver_ids: Iterable[NodeId]) -> int:
         """Order the members differently for each request, which spreads a lost node's requests over them."""
         context = self._context
-        other_ids = set(filter(context.is_node_alive, context.list_members(request_id))).difference(driver_ids)
+        other_ids = set(filter(context.can_take_over, context.list_members(request_id))).difference(driver_ids)
         candidates = sorted({context.node_id, *other_ids})
         return (candidates.index(context.node_id) + zlib.crc32(request_id.encode())) % len(candidates)
 

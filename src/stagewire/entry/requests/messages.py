@@ -47,7 +47,7 @@ class TokenRange(msgspec.Struct, array_like=True, gc=False):
     def conflicts_with(self, other: "TokenRange") -> bool:
         """Compare the overlap with `other`, which must not start before this range."""
         overlap = self.token_ids[other.start_index - self.start_index : other.end_index - self.start_index]
-        return self.digest != other.digest or overlap != other.token_ids[: len(overlap)]
+        return bool(other.token_ids) and (self.digest != other.digest or overlap != other.token_ids[: len(overlap)])
 
     def extend_range(self, other: "TokenRange") -> bool:
         """Append the later tokens of `other`. Return False if tokens are missing between the two."""
@@ -137,6 +137,17 @@ class CancelRequest(Message, tag="cancel_request"):
 
 class CancelReply(Message, tag="cancel_reply"):
     pass
+
+
+class ClaimReport(Message, tag="claim_report"):
+    """Asks the proposer of an outcome whether the sender is the first that has completed its decision."""
+
+    request_id: str
+    finished_at: float
+
+
+class ClaimReply(Message, tag="claim_reply"):
+    is_granted: bool
 
 
 def split_batch(items: Iterable[T], get_tokens: Callable[[T], TokenRange]) -> Iterator[list[T]]:

@@ -13,14 +13,16 @@ from stagewire.model.output_text import OutputText
 class RequestState:
     """`token_ids`, `logprobs` and `texts` are append-only and have the same length. `outcome` is set at most once."""
 
-    def __init__(self, record: RequestRecord, detokenizer: Detokenizer) -> None:
+    def __init__(self, record: RequestRecord, detokenizer: Detokenizer, digest: str = "") -> None:
         self.record = record
+        self.digest = digest or record.compute_digest()
         self.output_text = OutputText(detokenizer, record.sampling)
         self.token_ids: list[int] = []
         self.logprobs: list[bytes] = []  # Opaque, and empty for each token unless the request asks for them.
         self.texts = self.output_text.texts
         self.final_text = ""  # Held back as a possible stop string, and released by the finish chunk.
         self.outcome: Outcome | None = None
+        self.is_provisional = False  # No majority has recorded `outcome`, so the request's status may differ.
         self.status = "queued"
         self.pipeline: int | None = None
         self.recorded_on: list[str] = []
@@ -57,7 +59,8 @@ class RequestState:
             outcome, status="failed", finish_reason=None, error_code="generation_failed", error_message=message
         )
 
-    def set_outcome(self, outcome: Outcome) -> None:
+    def set_outcome(self, outcome: Outcome, *, is_provisional: bool = False) -> None:
+        self.is_provisional = is_provisional
         self.outcome = outcome = self.check_completion(outcome)
         self.status = outcome.status
         self.cached_token_count = outcome.cached_token_count

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.request_log.copies import RequestCopy
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.scheduler import ServedModel
 
@@ -34,15 +33,7 @@ class StateFactory:
         """The state of a request that this node cannot decode has no text and matches no pipeline, so it stalls."""
         if model := self._find_model(record):
             return RequestState(record, model.tokenizer.create_detokenizer())
-        return RequestState(replace(record, fingerprint=""), _EmptyDetokenizer())
-
-    def create_snapshot(self, record: RequestRecord, copy: RequestCopy) -> RequestState:
-        state = self.create_state(record)
-        if self.can_decode(record):
-            state.append_tokens(copy.token_ids, copy.logprobs)
-        if copy.outcome is not None:
-            state.set_outcome(copy.outcome)
-        return state
+        return RequestState(replace(record, fingerprint=""), _EmptyDetokenizer(), record.compute_digest())
 
     def _find_model(self, record: RequestRecord) -> ServedModel | None:
         return next((model for model in self.models if model.backend.shares_tokenizer(record.fingerprint)), None)

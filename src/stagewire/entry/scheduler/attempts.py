@@ -5,7 +5,7 @@ from collections import Counter, deque
 
 from stagewire.actor import Actor
 from stagewire.config import EntryConfig
-from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
+from stagewire.entry.request_log.interface import get_lifetime_s
 from stagewire.entry.scheduler.locations import hash_prefixes, list_successors, select_announced_hashes
 from stagewire.entry.scheduler.pipeline_view import PipelineView, UnreportedAttempt
 from stagewire.entry.scheduler.reasons import AttemptReason
@@ -160,7 +160,7 @@ class AttemptTable:
         due_in_s = stream.due_at + compute_queue_offset(count * position_time_s, stream.is_replay) - view.received_at
         prefill = Prefill(attempt_id, due_in_s, count, False, now - stream.waiting_since, False, count)
         view.record_attempt(UnreportedAttempt(number, prefill, stream.block_count))
-        retention = RetentionPolicy(min(self._config.retention_s, record.min_retention_s))
+        retention_s = min(self._config.retention_s, record.min_retention_s)
         spec = SequenceSpec(
             record.request_id,
             attempt_id,
@@ -170,7 +170,7 @@ class AttemptTable:
             stream.cache_namespace,
             block_sources=list(stream.locations),
             is_isolated=stream.is_isolated,
-            cache_lifetime_s=retention.get_lifetime_s(RowKind.STORED if record.is_stored else RowKind.NOT_STORED),
+            cache_lifetime_s=get_lifetime_s(retention_s, record.is_stored),
         )
         if stream.is_taken_over and stream.pipeline in (None, status.pipeline):  # Its last copy targets are unknown.
             spec.block_sources.append(list_successors(view.location))

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterable
 
 from stagewire.entry.records import RequestRecord
-from stagewire.entry.request_log.copies import ABANDONED
+from stagewire.entry.errors import ABANDONED
 from stagewire.entry.scheduler.attempts import AttemptTable
 from stagewire.entry.scheduler.failover import FailoverPolicy
 from stagewire.entry.scheduler.reasons import AttemptReason
