@@ -13,6 +13,13 @@ class HubHandler(http.server.BaseHTTPRequestHandler):
 
     def do_HEAD(self):
         commits, path = self.server.commits, self.path.partition("?")[0]
+        if error := self.server.select_error(self.command, path):
+            status, headers = error
+            self.send_response(status)
+            for name, value in (headers | {"Content-Length": "0"}).items():
+                self.send_header(name, value)
+            self.end_headers()
+            return b""
         commit = next((commit for commit in commits if commit in path), [*commits][-1])
         if path.startswith("/api/"):
             siblings = [{"rfilename": name} for name in commits[commit]]
@@ -33,10 +40,13 @@ class HubHandler(http.server.BaseHTTPRequestHandler):
 
 
 @contextlib.contextmanager
-def serve_hub(commits):
-    """`commits` has the files of each commit, and `main` is its last. Yields the variables that select this Hub."""
+def serve_hub(commits, select_error=lambda method, path: None):
+    """`commits` has the files of each commit, and `main` is its last. Yields the variables that select this Hub.
+
+    `select_error` sees each request, and may return the status and the headers of an error.
+    """
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), HubHandler) as server:
-        server.commits = commits
+        server.commits, server.select_error = commits, select_error
         threading.Thread(target=server.serve_forever).start()
         try:
             yield {"HF_ENDPOINT": f"http://127.0.0.1:{server.server_port}", "NO_PROXY": "127.0.0.1"}

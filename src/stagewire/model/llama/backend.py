@@ -10,6 +10,7 @@ from stagewire.model.interface import KvBlock, StageModel
 from stagewire.model.llama.architecture import ACTIVATION_TYPE, parse_architecture
 from stagewire.model.llama.files import CONFIG_FILE, HubFiles, open_model_files, read_json_file, require_file
 from stagewire.model.llama.fingerprint import Fingerprints
+from stagewire.model.llama.hub_retries import use_sleep_function
 from stagewire.model.llama.kv_cache import KvLayout
 from stagewire.model.llama.tokenizer import TransformersTokenizer
 
@@ -34,7 +35,7 @@ class TransformersBackend:
         self._fingerprints = Fingerprints(self._files, architecture)
         self.fingerprint = self._fingerprints.compute_fingerprint(self._stage_layers, config.weight_format)
         self._load_lock = threading.Lock()
-        self._latest_load = object()
+        self._latest_superseded = threading.Event()
 
     def shares_tokenizer(self, fingerprint: str) -> bool:
         return self._fingerprints.has_same_files(fingerprint)
@@ -43,15 +44,20 @@ class TransformersBackend:
         return TransformersTokenizer(self._files, self._architecture.vocab_size)
 
     def load_stage(self, stage_index: int) -> StageModel:
-        """A later call ends this one at its next tensor and waits for that, so two stages never fill memory at once."""
+        """A later call ends this one at its next tensor or delay and waits, so two stages never fill memory at once."""
         from stagewire.model.llama.checkpoint import LoadSupersededError
 
-        load = self._latest_load = object()
-        with self._load_lock, contextlib.suppress(LoadSupersededError):
-            return self._build_stage(stage_index, load)
+        def sleep_unless_superseded(delay_s: float) -> None:
+            if superseded.wait(delay_s):
+                raise LoadSupersededError
+
+        previous_superseded, self._latest_superseded = self._latest_superseded, (superseded := threading.Event())
+        previous_superseded.set()
+        with self._load_lock, contextlib.suppress(LoadSupersededError), use_sleep_function(sleep_unless_superseded):
+            return self._build_stage(stage_index, superseded)
         raise LoadSupersededError  # The traceback of the first error refers to the weights.
 
-    def _build_stage(self, stage_index: int, load: object) -> StageModel:
+    def _build_stage(self, stage_index: int, superseded: threading.Event) -> StageModel:
         # These import numba and safetensors, which entry nodes do not need.
         from stagewire.model.llama.checkpoint import Checkpoint
         from stagewire.model.llama.sampling import load_sampler
@@ -60,9 +66,7 @@ class TransformersBackend:
 
         check_arithmetic(self._weight_format)
         self._files.digests.clear_cache()  # Damage on a disk changes no metadata.
-        checkpoint = Checkpoint(
-            self._files, self._architecture.transformers_weights, lambda: self._latest_load is not load
-        )
+        checkpoint = Checkpoint(self._files, self._architecture.transformers_weights, superseded.is_set)
         sampler = load_sampler(self._files) if stage_index == len(self._stage_layers) - 1 else None
         layers = self._stage_layers[stage_index]
         stage = LlamaStage(self._architecture, checkpoint, layers, sampler, self._weight_format)

@@ -34,6 +34,7 @@ class Checkpoint:
         self._is_superseded = is_superseded
         self._loaded_names: set[str] = set()
         if file_name is None:
+            files.confirm_absence(WEIGHTS_FILE, WEIGHT_INDEX_FILE)
             is_sharded = files.has_file(WEIGHT_INDEX_FILE) and not files.has_file(WEIGHTS_FILE)
             file_name = WEIGHT_INDEX_FILE if is_sharded else WEIGHTS_FILE
         if file_name.endswith(".index.json"):

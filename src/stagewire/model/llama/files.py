@@ -4,26 +4,27 @@ import contextlib
 import functools
 import hashlib
 import logging
-import os
-import secrets
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol, TypeVar
 
 import msgspec
-from huggingface_hub import (
-    constants,
-    get_hf_file_metadata,
-    hf_hub_download,
-    hf_hub_url,
-    model_info,
-    try_to_load_from_cache,
-)
+from huggingface_hub import constants, get_hf_file_metadata, hf_hub_download, hf_hub_url
 from huggingface_hub.utils.tqdm import disable_progress_bars
 
 from stagewire.errors import UsageError
-from stagewire.model.backends import COMMIT_VARIABLE
 from stagewire.model.llama.file_digests import DIGEST_PATTERN, FileDigests
+from stagewire.model.llama.hub_commits import (
+    HUB_TIMEOUT_S,
+    Commit,
+    fetch_commit,
+    get_cache_directory,
+    get_record_directory,
+    read_tree,
+    replace_file,
+    select_commit,
+)
+from stagewire.model.llama.hub_retries import TransientHubError, retry_hub_operation, translate_hub_errors
 
 CONFIG_FILE = "config.json"
 GENERATION_CONFIG_FILE = "generation_config.json"
@@ -36,13 +37,12 @@ OPTIONAL_TOKENIZER_FILES = (
     "added_tokens.json",
     "chat_template.jinja",
 )
+FINGERPRINTED_FILES = (GENERATION_CONFIG_FILE, *OPTIONAL_TOKENIZER_FILES)  # The fingerprint says which exist.
 TEMPLATE_FILES = {"default": "chat_template.jinja", "tool_use": "additional_chat_templates/tool_use.jinja"}
-_DEFAULT_RECORD_NAME = ".default"  # No Git revision begins with a dot.
 _NO_CHECKSUM = (
     "matches no checksum in the cache (restart with access to the Hub, copy the cache again with its blobs, or set "
     "model.name to a directory on every node)"
 )
-_HUB_TIMEOUT_S = 10.0
 _MAX_POLL_TIMEOUT_S = (2**31 - 1) // 1000  # epoll takes 32 bits of milliseconds.
 _Content = TypeVar("_Content")
 
@@ -53,15 +53,13 @@ class ModelFiles(Protocol):
     digests: FileDigests
 
     def has_file(self, file_name: str) -> bool:
-        """Downloads nothing."""
+        """Downloads nothing. Without the Hub, it may know only the files of a cache."""
+
+    def confirm_absence(self, *file_names: str) -> None:
+        """If `has_file` is false for all `file_names`, make its answers true of the model, or raise `UsageError`."""
 
     def find_file(self, file_name: str) -> Path | None:
         """Return a path whose content belongs to `identity`, or None if the model has no such file."""
-
-
-class _Commit(msgspec.Struct):
-    sha: str
-    file_names: list[str]
 
 
 class HubFiles:
@@ -74,8 +72,7 @@ class HubFiles:
         constants.HF_HUB_ETAG_TIMEOUT = min(constants.HF_HUB_ETAG_TIMEOUT, _MAX_POLL_TIMEOUT_S)
         constants.HF_HUB_DOWNLOAD_TIMEOUT = min(constants.HF_HUB_DOWNLOAD_TIMEOUT, _MAX_POLL_TIMEOUT_S)
         self.name = repository
-        with _translate_hub_errors(f"model.name {repository!r} is not a directory, and its lookup on the Hub failed"):
-            self._commit = _resolve_revision(repository, revision) if revision else _select_default_commit(repository)
+        self._commit = retry_hub_operation(f"look up {repository}", lambda: select_commit(repository, revision))
         self.identity = self._commit.sha
         self.digests = FileDigests()
         self._expected_digests: dict[str, str] = {}
@@ -85,10 +82,30 @@ class HubFiles:
     def has_file(self, file_name: str) -> bool:
         return file_name in self._commit.file_names
 
+    def confirm_absence(self, *file_names: str) -> None:
+        if not self._commit.is_partial or any(map(self.has_file, file_names)):
+            return
+
+        def fetch_listing() -> Commit:
+            problem = f"the cache of the model {self.name!r} has no {' or '.join(file_names)}"
+            with translate_hub_errors(f"{problem}, and the lookup on the Hub failed"):
+                return fetch_commit(self.name, self.identity)
+
+        commit = retry_hub_operation(f"look up {self.name}", fetch_listing)
+        if names := [name for name in FINGERPRINTED_FILES if name in commit.file_names and not self.has_file(name)]:
+            raise UsageError(
+                f"the cache of the model {self.name!r} had no {names[0]} when this process computed the model "
+                "fingerprint without the Hub: restart the process"
+            )
+        self._commit = commit
+
     def find_file(self, file_name: str) -> Path | None:
         """A config.json without a checksum gives a fingerprint, but no weights or tokenizer are loaded with it."""
         if not self.has_file(file_name):
             return None
+        return retry_hub_operation(f"download {file_name} of {self.name}", lambda: self._find_verified_file(file_name))
+
+    def _find_verified_file(self, file_name: str) -> Path:
         if digest := self._unverified_config_digest:
             path = self._download_verified_file(CONFIG_FILE)
             if not self.digests.has_digest(path, digest):
@@ -98,13 +115,13 @@ class HubFiles:
 
     def _download_verified_file(self, file_name: str, *, may_lack_checksum: bool = False) -> Path:
         download_file = functools.partial(hf_hub_download, self.name, file_name, revision=self._commit.sha)
-        with _translate_hub_errors(f"cannot download {file_name} of the model {self.name!r}"):
+        with translate_hub_errors(f"cannot download {file_name} of the model {self.name!r}"):
             digest = self._find_expected_digest(file_name, path := Path(download_file()))
             if digest and self._verify_file(file_name, path, digest):
                 return path
         problem = f"{path} differs from the Hub's checksum" if digest else f"{path} {_NO_CHECKSUM}"
         try:
-            with _translate_hub_errors(f"{problem}, and a new download failed"):
+            with translate_hub_errors(f"{problem}, and a new download failed"):
                 path = Path(download_file(force_download=True))
                 # If a mirror's ETags are no digests, the new download defines the digest.
                 digest = digest or self._find_expected_digest(file_name, path) or self.digests.compute_digest(path)
@@ -113,7 +130,7 @@ class HubFiles:
         except UsageError:
             if digest or not may_lack_checksum:
                 raise
-            with _translate_hub_errors(f"cannot read {path}"):
+            with translate_hub_errors(f"cannot read {path}"):
                 self._unverified_config_digest = self.digests.compute_digest(path)
         return path
 
@@ -122,29 +139,29 @@ class HubFiles:
         if (is_intact := self.digests.has_digest(path, digest)) and file_name not in self._expected_digests:
             self._expected_digests[file_name] = digest
             with contextlib.suppress(OSError):  # The cache may be read-only.
-                _replace_file(self._get_record_path(file_name), digest.encode())
+                replace_file(self._get_record_path(file_name), digest.encode())
                 if file_name in self._fetched_names:  # The Hub answers, and its ETags are digests.
                     self._record_copied_digests()
         return is_intact
 
     def _record_copied_digests(self) -> None:
         """Record the digest of each cached file that is no link, because this node may serve any stage offline."""
-        snapshot = _get_cache_directory(self.name) / "snapshots" / self._commit.sha
-        with contextlib.suppress(Exception):  # As in `_translate_hub_errors`.
+        snapshot = get_cache_directory(self.name) / "snapshots" / self._commit.sha
+        with contextlib.suppress(Exception):  # As in `translate_hub_errors`.
             for file_name in self._commit.file_names:
                 path, record_path = snapshot / file_name, self._get_record_path(file_name)
                 needs_record = path.is_file() and not path.is_symlink() and not record_path.exists()
                 if needs_record and DIGEST_PATTERN.fullmatch(digest := self._fetch_digest(file_name)):
-                    _replace_file(record_path, digest.encode())
+                    replace_file(record_path, digest.encode())
 
     def _fetch_digest(self, file_name: str) -> str:
         url = hf_hub_url(self.name, file_name, revision=self._commit.sha)
-        etag = get_hf_file_metadata(url, timeout=_HUB_TIMEOUT_S).etag
+        etag = get_hf_file_metadata(url, timeout=HUB_TIMEOUT_S).etag
         self._fetched_names.add(file_name)
         return etag or ""
 
     def _get_record_path(self, file_name: str) -> Path:
-        return _list_commit_paths(self.name, self._commit.sha)[0].with_name("digests") / file_name
+        return get_record_directory(self.name, self._commit.sha) / "digests" / file_name
 
     def _find_expected_digest(self, file_name: str, path: Path) -> str | None:
         """The Hub's ETag is the file's digest, and the cache links `path` to a blob of that name."""
@@ -152,26 +169,30 @@ class HubFiles:
             lambda: self._expected_digests[file_name],
             lambda: path.readlink().name,
             self._get_record_path(file_name).read_text,
-            lambda: self._fetch_digest(file_name),
             lambda: self._read_listed_digest(file_name),
+            lambda: self._fetch_digest(file_name),
             lambda: self._find_blob_name(path),
         ]
+        transient_error = None
         for read_digest in sources:
-            with contextlib.suppress(Exception):  # As in `_translate_hub_errors`.
-                if DIGEST_PATTERN.fullmatch(digest := read_digest()):
-                    return digest
+            try:
+                with contextlib.suppress(UsageError), translate_hub_errors(file_name):
+                    if DIGEST_PATTERN.fullmatch(digest := read_digest()):
+                        return digest
+            except TransientHubError as error:
+                transient_error = error
+        if transient_error:
+            raise transient_error
         return None
 
     def _read_listed_digest(self, file_name: str) -> str:
-        """`snapshot_download` saves the listing of a commit."""
-        path = _get_cache_directory(self.name) / "trees" / f"{self._commit.sha}.json"
-        entry = read_json_file(path, dict)["files"][file_name]
+        entry = read_tree(self.name, self._commit.sha)[file_name]
         return str(entry.get("lfs_sha256") or entry["blob_id"])
 
     def _find_blob_name(self, path: Path) -> str:
         """A copy that follows the links keeps the blobs, and the digest of a damaged file names none of them."""
         digests = (self.digests.compute_digest(path, is_git_blob=is_git_blob) for is_git_blob in (False, True))
-        return next((item for item in digests if (_get_cache_directory(self.name) / "blobs" / item).exists()), "")
+        return next((item for item in digests if (get_cache_directory(self.name) / "blobs" / item).exists()), "")
 
 
 class DirectoryFiles:
@@ -194,6 +215,9 @@ class DirectoryFiles:
 
     def has_file(self, file_name: str) -> bool:
         return file_name in self._expected_digests
+
+    def confirm_absence(self, *file_names: str) -> None:
+        """A directory is the whole model."""
 
     def find_file(self, file_name: str) -> Path | None:
         if not self.has_file(file_name):
@@ -221,6 +245,7 @@ def open_model_files(name: str, revision: str | None) -> ModelFiles:
 
 
 def require_file(files: ModelFiles, file_name: str) -> Path:
+    files.confirm_absence(file_name)
     path = files.find_file(file_name)
     if path is None:
         raise UsageError(f"the model {files.name!r} has no {file_name}")
@@ -232,77 +257,3 @@ def read_json_file(path: Path, content_type: type[_Content]) -> _Content:
         return msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=content_type)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise UsageError(f"cannot read {path}: {error}") from error
-
-
-def _resolve_revision(repository: str, revision: str) -> _Commit:
-    """Ask the Hub. If it does not answer, use its previous answer, or else the files in the Hugging Face cache."""
-    try:
-        model = model_info(repository, revision=revision, timeout=_HUB_TIMEOUT_S)
-    except Exception:
-        if commit := _read_commit(repository, revision):
-            return commit
-        config_path = try_to_load_from_cache(repository, CONFIG_FILE, revision=revision)
-        if not isinstance(config_path, str):
-            raise
-        snapshot = Path(config_path).parent
-        return _Commit(snapshot.name, [str(path.relative_to(snapshot)) for path in snapshot.rglob("*")])
-    commit = _Commit(model.sha, [file.rfilename for file in model.siblings])
-    _record_commit(repository, revision, commit)
-    return commit
-
-
-def _select_default_commit(repository: str) -> _Commit:
-    """Return the cluster's commit, or else the one last used here, so that a restart keeps the fingerprint."""
-    name, _, sha = os.environ.get(COMMIT_VARIABLE, "").rpartition("@")
-    if name != repository and (commit := _read_commit(repository, _DEFAULT_RECORD_NAME)):
-        return commit
-    revision = sha if name == repository else "main"
-    commit = _read_commit(repository, revision) or _resolve_revision(repository, revision)
-    if _read_commit(repository, revision):  # Otherwise `commit` lists only the files of a cache, which may lack some.
-        _record_commit(repository, _DEFAULT_RECORD_NAME, commit)
-    return commit
-
-
-def _read_commit(repository: str, revision: str) -> _Commit | None:
-    for path in _list_commit_paths(repository, revision):
-        with contextlib.suppress(UsageError):
-            return read_json_file(path, _Commit)
-    return None
-
-
-def _record_commit(repository: str, revision: str, commit: _Commit) -> None:
-    with contextlib.suppress(OSError):  # The cache may be read-only.
-        _replace_file(_list_commit_paths(repository, revision)[0], msgspec.json.encode(commit))
-
-
-def _get_cache_directory(repository: str) -> Path:
-    return Path(constants.HF_HUB_CACHE, f"models--{repository.replace('/', '--')}")
-
-
-def _list_commit_paths(repository: str, revision: str) -> list[Path]:
-    """The first is beside the model's files, so it is shared and copied with them. Release 0.3.0 wrote the second."""
-    repository_name, revision_name = repository.replace("/", "--"), revision.replace("/", "--")
-    directories = [
-        _get_cache_directory(repository) / "stagewire",
-        Path(constants.HF_ASSETS_CACHE, "stagewire", repository_name),
-    ]
-    return [directory / revision_name / "commit.json" for directory in directories]
-
-
-def _replace_file(path: Path, content: bytes) -> None:
-    """Write atomically, with the mode that the umask gives. The `tempfile` module's files are private."""
-    path.parent.mkdir(parents=True, exist_ok=True)
-    temporary_path = path.with_suffix(f".{secrets.token_hex(8)}")
-    try:
-        temporary_path.write_bytes(content)
-        temporary_path.replace(path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
-
-
-@contextlib.contextmanager
-def _translate_hub_errors(description: str) -> Iterator[None]:
-    try:
-        yield
-    except Exception as error:  # The library passes on the exceptions of its HTTP client, which differs by version.
-        raise UsageError(f"{description}: {' '.join(str(error).split())}") from error

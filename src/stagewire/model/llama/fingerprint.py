@@ -4,7 +4,7 @@ import hashlib
 from importlib.metadata import version
 
 from stagewire.model.llama.architecture import Architecture
-from stagewire.model.llama.files import GENERATION_CONFIG_FILE, OPTIONAL_TOKENIZER_FILES, ModelFiles
+from stagewire.model.llama.files import FINGERPRINTED_FILES, ModelFiles
 
 # The results of the self-test for each weight format, so a change to the arithmetic separates old nodes from new ones.
 ARITHMETIC_DIGESTS = {"checkpoint": "71c58acbdfe26874", "int8": "fbd42028058b54fd"}
@@ -18,7 +18,7 @@ class Fingerprints:
         self._identity = files.identity
         self._architecture = architecture
         # An offline node knows only the files in its cache, and must not pass for complete if that lacks one.
-        optional_files = list(filter(files.has_file, (GENERATION_CONFIG_FILE, *OPTIONAL_TOKENIZER_FILES)))
+        optional_files = list(filter(files.has_file, FINGERPRINTED_FILES))
         self._files_hash = _hash_text(f"{files.identity}/{optional_files}")
 
     def compute_fingerprint(self, stage_layers: list[range], weight_format: str) -> str:

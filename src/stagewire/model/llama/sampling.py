@@ -155,6 +155,7 @@ def _get_history(state: SamplingState, token_count: int) -> _History:
 
 def load_sampler(files: ModelFiles) -> TokenSampler:
     eos_token_ids = read_eos_token_ids(files)
+    files.confirm_absence(TOKENIZER_FILE)
     if not files.has_file(TOKENIZER_FILE):
         return TokenSampler(eos_token_ids)
     return TokenSampler(eos_token_ids, create_grammar_tokenizer(load_encoder(files), eos_token_ids))
