@@ -150,3 +150,17 @@ def test_datagrams_are_lost_duplicated_and_reordered_but_pass_a_tcp_cut(pair):
 def test_oversized_datagram_is_refused(pair):
     with pytest.raises(ValueError, match="the limit is"):
         pair.client.endpoint.send_datagram(pair.server.address, bytes(MAX_DATAGRAM_PAYLOAD_BYTES + 1))
+
+
+def test_rejected_link_resets_its_connections_and_refuses_new_ones_until_it_heals(pair):
+    connection = pair.connect()
+    pair.network.reject_connections("client", "server")
+    connection.send_frame(b"rejected")
+    pair.world.run_for(0.01)
+    assert pair.client_handler.close_reason == CloseReason.RESET
+    pair.connect()
+    assert pair.client_handler.close_reason == CloseReason.REFUSED
+    pair.network.heal()
+    pair.connect().send_frame(b"delivered")
+    pair.world.run_for(0.01)
+    assert pair.server_handler.headers == [b"delivered"]

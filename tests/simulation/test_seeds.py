@@ -8,7 +8,7 @@ import typer
 from stagewire.cli.simulate import parse_seed_range, run_simulate
 from stagewire.errors import UsageError
 from stagewire.testing.simulation.run import run_seed
-from stagewire.testing.simulation.shape import FIRST_DEGRADATION_SEED, FIRST_REQUEST_LOG_SEED
+from stagewire.testing.simulation.shape import FIRST_DEGRADATION_SEED, FIRST_REQUEST_LOG_SEED, FIRST_STORE_SEED
 from tests.support import mutations
 from tests.support.known_bugs import KnownBugError, expect_symptom
 
@@ -42,6 +42,15 @@ def test_seed_with_a_full_restart_just_after_two_losses_keeps_every_invariant():
     assert set(violations) <= {"I9: request-1 has no client, no outcome and no progress"}
     with expect_symptom():
         assert violations == []
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a reported status or token count changes later")
+def test_store_seeds_keep_every_invariant():
+    for seed in range(FIRST_STORE_SEED, FIRST_STORE_SEED + 20):
+        violations = run_seed(seed).violations
+        with expect_symptom(match="and later|at only one site"):
+            assert not violations, "\n".join(violations)
 
 
 @pytest.mark.extended

@@ -15,6 +15,7 @@ from stagewire.entry.requests.request_state import RequestState, StreamCursor
 from stagewire.testing.history import StreamRecord
 from stagewire.testing.simulation.backend import FIRST_FAILING_TOKEN_ID
 from stagewire.testing.simulation.machine import EntryMachine
+from stagewire.testing.simulation.status_reports import Report, StatusReports
 from stagewire.testing.simulation.world import World
 
 POLL_INTERVAL_S = 0.25
@@ -43,8 +44,11 @@ class SimulatedClient:
         self.is_cancel_requested = False
         self.is_cancel_acknowledged = False
         self.is_delete_requested = False
+        self.is_provisional = False  # The end of the stream was marked as one that may differ from the status.
         self.reported_status: str | None = None  # The outcome that a lookup or a cancel returned, or "deleted".
         self.status_changes: list[str] = []
+        self.reports = StatusReports()
+        self.handle_tokens: Callable[[SimulatedClient], None] = lambda client: None
         self.handle_acceptance: Callable[[SimulatedClient], None] = lambda client: None
         self._world = world
         self._random = world.create_random()
@@ -102,6 +106,15 @@ class SimulatedClient:
         """Read the request's state at `entry`, without a takeover."""
         return entry.process.spawn(self._read_status(entry, entry.node.service.find_request))
 
+    def retry(self, entry: EntryMachine) -> None:
+        """Send the prompt again with its idempotency key, as a second client that reads only the status."""
+
+        def submit_again(request_id: str, owner: str) -> Coroutine[Any, Any, RequestState]:
+            record = replace(self.record, created_at=entry.process.clock.get_unix_time())
+            return entry.node.service.submit_request(record, is_idempotent=True)
+
+        entry.process.spawn(self._read_status(entry, submit_again))
+
     async def _cancel_request(self, entry: EntryMachine) -> None:
         response = await self._read_status(entry, entry.node.service.cancel_request)
         if isinstance(response, RequestState) and response.status == "cancelled":
@@ -112,13 +125,15 @@ class SimulatedClient:
         with suppress(EntryError):
             await entry.node.service.delete_request(self.record.request_id, self.record.principal)
             self.reported_status = "deleted"
+            self.reports.add_deletion(f"a delete at {entry.host}")
             entry.process.write_event("client_deleted", request_id=self.record.request_id)
 
     async def _read_status(self, entry: EntryMachine, method: ServiceMethod) -> Response:
         """Record a response that contradicts one which was received before this call began."""
-        expected = self.reported_status
+        expected, expected_report = self.reported_status, self.reports.get_final_report()
         response = await self._call_service(entry, method)
         if isinstance(response, RequestState):
+            self.reports.add_state(response, f"a read at {entry.host}", expected_report)
             if expected not in (None, response.status):
                 entry.process.write_event("client_status_changed", request_id=self.record.request_id)
                 self.status_changes.append(f"was {expected}, and later {response.status} at {entry.host}")
@@ -126,6 +141,7 @@ class SimulatedClient:
                 self.reported_status = self.reported_status or response.status
         elif isinstance(response, RequestNotFoundError) and self.is_delete_requested:
             self.reported_status = "deleted"
+            self.reports.add_deletion(f"a read at {entry.host}")
         return response
 
     async def _call_service(self, entry: EntryMachine, method: ServiceMethod) -> Response:
@@ -174,7 +190,11 @@ class SimulatedClient:
             stream.token_indexes.append(index)
             stream.token_times.append(now)
             stream.texts.append(text)
+        self.handle_tokens(self)
         if outcome := state.outcome:
+            if not self.is_provisional:
+                token_count = len(stream.texts) if outcome.status == "completed" else None
+                self.reports.add_outcome(Report(outcome.status, token_count, f"a stream at {self.entry.host}"))
             stream.outcome = "completed" if outcome.status == "completed" else "failed"
             stream.error_code = "cancelled" if outcome.status == "cancelled" else outcome.error_code
             stream.error_message, stream.finish_reason = outcome.error_message, outcome.finish_reason

@@ -136,7 +136,7 @@ class SimulatedConnection:
             return
         round_trip_s = network.sample_delay(forward) + network.sample_delay(backward)
         listener = endpoint.listeners.get(address)
-        if listener is None:
+        if listener is None or forward.rejects_tcp:
             self._scheduler.schedule(now + round_trip_s, endpoint.loop, self._fail, (CloseReason.REFUSED,))
             return
         endpoint.sent_stream_bytes += HANDSHAKE_BYTES
@@ -182,6 +182,9 @@ class SimulatedConnection:
             self._unsent_segments.append(segment)
             return
         forward = network.get_conditions(self._endpoint.host, peer._endpoint.host)
+        if forward.rejects_tcp:
+            self._scheduler.schedule(now, self._endpoint.loop, self._fail, (CloseReason.RESET,))
+            return
         is_blocked = _is_blocked(segment, forward)
         if self._unacknowledged_since is None:
             if not is_blocked and self._can_acknowledge(peer):

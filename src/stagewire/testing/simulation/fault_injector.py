@@ -62,7 +62,8 @@ class FaultInjector:
         self._undo_functions: dict[int, Undo] = {}
         self._entry_fault_numbers: list[int] = []
         self._snapshots: dict[SimulatedDisk, list[SimulatedDisk]] = {}
-        self._disk_lost_at = float("-inf")
+        self._disk_lost_at = self._fault_undone_at = float("-inf")
+        self._abandoned_entries: list[EntryMachine] = []  # An empty disk has replaced each one's.
         self._discarded_disks: list[SimulatedDisk] = []
         self._damaged_values: set[bytes] = set()
         self._displaced_stages: dict[int, StageMachine] = {}  # By pipeline.
@@ -76,6 +77,11 @@ class FaultInjector:
 
     def has_entry_fault_after(self, fault_number: int) -> bool:
         return any(number > fault_number for number in self._entry_fault_numbers)
+
+    def has_recent_fault(self) -> bool:
+        """Return whether the cluster may still be recovering from a fault, or from the start of its nodes."""
+        ended_at = max(self._fault_undone_at, self._shape.start_spread_s)
+        return bool(self._undo_functions) or self._world.now < ended_at + MIN_DISK_LOSS_INTERVAL_S
 
     def find_damaged_copies(self) -> list[str]:
         return [
@@ -121,10 +127,10 @@ class FaultInjector:
             self._snapshots.setdefault(entry.disk, []).append(entry.disk.create_snapshot())
         kind = random.choices(list(shape.fault_weights), list(shape.fault_weights.values()))[0]
         machines: Sequence[Machine] = self._cluster.live_machines
-        if kind.endswith("_disk") or kind in ("clock_step", "clock_ahead", "drain_command"):
-            machines = self._cluster.entries
-        elif kind in _STAGE_KINDS:
+        if kind in _STAGE_KINDS:
             machines = self._cluster.stages
+        elif shape.targets_stores or kind.endswith("_disk") or kind in ("clock_step", "clock_ahead", "drain_command"):
+            machines = self._cluster.entries
         targets = [machine for machine in machines if machine.is_started and not machine.is_draining]
         if not targets:
             return
@@ -141,6 +147,7 @@ class FaultInjector:
     def _undo_fault(self, number: int) -> None:
         if undo := self._undo_functions.pop(number, None):
             self._world.write_event("fault_undone", number=number)
+            self._fault_undone_at = self._world.now
             undo()
 
     def _inject_kill(self, target: Machine) -> Undo:
@@ -290,11 +297,12 @@ class FaultInjector:
         self._damaged_values.add(value[:index] + bytes([value[index] ^ 1]) + value[index + 1 :])
         return self._plan_replacement(target)
 
-    def _can_lose_copies(self, target: EntryMachine) -> bool:
+    def _can_lose_copies(self, *targets: EntryMachine) -> bool:
         """The previous loss must have been repaired, and the last copy of an outcome is never destroyed."""
         disks = [entry.disk for entry in self._cluster.entries if entry.disk not in self._discarded_disks]
         copy_counts, precedences = count_durable_copies(disks), read_highest_precedences(disks)
-        remaining_precedences = read_highest_precedences(other for other in disks if other is not target.disk)
+        lost_disks = [target.disk for target in targets]
+        remaining_precedences = read_highest_precedences(disk for disk in disks if disk not in lost_disks)
         accepted_ids = [client.record.request_id for client in self._cluster.clients if client.is_accepted]
         is_repaired = all(
             (copy_counts[request_id] >= 2 or precedences.get(request_id) == TOMBSTONE_PRECEDENCE)
@@ -303,6 +311,42 @@ class FaultInjector:
         )
         is_due = self._world.now - self._disk_lost_at >= MIN_DISK_LOSS_INTERVAL_S
         return is_due and is_repaired and not self.find_damaged_copies()
+
+    def _inject_double_loss(self, target: EntryMachine) -> Undo | None:
+        others = [entry for entry in self._cluster.entries if entry is not target]
+        if len(others) < 4:
+            return None
+        victims = [target, self._random.choice(others)]
+        return self._destroy_machines(victims) if self._can_lose_copies(*victims) else None
+
+    def _inject_site_loss(self, target: EntryMachine) -> Undo | None:
+        """Only in a cluster with no recent fault, because an acknowledgement does not wait for silent sites."""
+        if len(self._sites.hosts) < 3 or self.has_recent_fault():
+            return None
+        return self._destroy_machines([each for each in self._cluster.live_machines if each.site == target.site])
+
+    def _destroy_machines(self, machines: Sequence[Machine]) -> Undo:
+        """Their disks and their packets in flight are lost too."""
+        self._disk_lost_at = self._world.now
+        for machine in machines:
+            machine.process.kill(silent=True)
+        node_ids = {machine.node_id for machine in machines}
+        for other in self._cluster.live_machines:
+            for connection in other.process.endpoint.connections:
+                if connection.peer_id in node_ids:
+                    connection.reset()
+        undo_functions = [self._plan_replacement(machine, SimulatedDisk(self._world)) for machine in machines]
+        return lambda: [undo() for undo in undo_functions]
+
+    def _inject_returning_disk(self, target: EntryMachine) -> Undo | None:
+        """A disk that was drained or given up as lost starts again, at a new address."""
+        if not self._abandoned_entries:
+            return None
+        entry = self._abandoned_entries.pop(self._random.randrange(len(self._abandoned_entries)))
+        entry.disk.lose_power()
+        self._discarded_disks = [disk for disk in self._discarded_disks if disk is not entry.disk]
+        self._cluster.start_entry(entry.disk, host=self._sites.add_host("entry", entry.site), site=entry.site)
+        return lambda: None
 
     def _inject_failing_disk(self, target: EntryMachine) -> Undo:
         target.disk.failing_fsync_count = self._random.choice((1, 1, 3, 20))
@@ -357,6 +401,14 @@ class FaultInjector:
         count = min(self._random.choice((1, 2, len(others))), len(others))
         return self._cut_links([target.host], self._random.sample(others, count), udp=False)
 
+    def _inject_tcp_reject(self, target: Machine) -> Undo | None:
+        """A firewall resets the connections to some entry nodes."""
+        if not (others := [entry.host for entry in self._cluster.entries if entry is not target]):
+            return None
+        hosts = self._random.sample(others, self._random.randint(1, len(others)))
+        self._world.write_event("links_rejected", sources=[target.host], destinations=hosts)
+        return partial(self._network.remove_rule, self._network.reject_connections(target.host, hosts))
+
     def _inject_connection_reset(self, target: Machine) -> Undo:
         probability = self._random.choice((0.2, 1.0))
         for connection in list(target.process.endpoint.connections):
@@ -407,6 +459,8 @@ class FaultInjector:
                 if is_interrupted := target.disk in self._discarded_disks and not target.has_drained:
                     self._discarded_disks.remove(target.disk)
                 next_disk = target.disk if disk is None or is_interrupted else disk
+                if not next_disk.image and next_disk is not target.disk:
+                    self._abandoned_entries.append(target)
                 entry = self._cluster.start_entry(next_disk, host=host, site=target.site)
                 entry.process.clock.unix_offset_s += clock_offset_s
 

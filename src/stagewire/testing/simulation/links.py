@@ -20,10 +20,11 @@ class LinkConditions:
     # The next two concern frames with an attached buffer: activations and KV blocks, which are large in production.
     payload_bytes_per_s: float = float("inf")  # Shared by all of the sender's connections.
     blocks_payloads: bool = False  # As in a path MTU black hole. Later frames of that connection wait too.
+    rejects_tcp: bool = False  # A firewall answers every segment with a reset.
 
     @property
     def is_cut(self) -> bool:
-        return self.blocks_tcp or self.blocks_udp or self.blocks_payloads
+        return self.blocks_tcp or self.blocks_udp or self.blocks_payloads or self.rejects_tcp
 
     def combine_with(self, other: "LinkConditions") -> "LinkConditions":
         return LinkConditions(
@@ -36,6 +37,7 @@ class LinkConditions:
             self.blocks_udp or other.blocks_udp,
             min(self.payload_bytes_per_s, other.payload_bytes_per_s),
             self.blocks_payloads or other.blocks_payloads,
+            self.rejects_tcp or other.rejects_tcp,
         )
 
 
@@ -107,6 +109,10 @@ class LinkTable:
         """Silently drop the traffic between `sources` and `destinations` (by default every other host)."""
         conditions = LinkConditions(blocks_tcp=tcp, blocks_udp=udp)
         return self.add_conditions(conditions, sources, destinations, one_way=one_way)
+
+    def reject_connections(self, sources: Hosts, destinations: Hosts | None = None) -> LinkRule:
+        """Answer the TCP traffic between `sources` and `destinations` with resets. Datagrams pass."""
+        return self.add_conditions(LinkConditions(rejects_tcp=True), sources, destinations)
 
     def partition(self, *sides: Hosts) -> list[LinkRule]:
         """Cut every link between different `sides`. A host on no side reaches all."""

@@ -20,6 +20,7 @@ from stagewire.testing.simulation.shape import SHORT_SUSPICION_SETTINGS, RunShap
 from stagewire.testing.simulation.sites import SiteTable
 from stagewire.testing.simulation.storage_checks import (
     count_durable_copies,
+    find_contradictions,
     find_lookup_violations,
     find_status_changes,
     find_unrepaired_requests,
@@ -53,7 +54,7 @@ class SeededRun:
         self._random = cluster.world.create_random()
         self._violations: list[str] = []
         self._outages: list[checks.Interval] = []
-        self._sites = SiteTable(cluster, shape.site_delay_s)
+        self._sites = SiteTable(cluster, shape.site_delay_s, shape.site_count)
         self._views = ViewChecker(cluster, self._violations)
         self._injector = FaultInjector(cluster, shape, self._sites, self._violations)
         self._workload = Workload(cluster, shape)
@@ -95,6 +96,8 @@ class SeededRun:
 
     def _schedule_start(self, role: str, start_machine: Callable[..., Machine], *arguments: object) -> None:
         site = self._random.choice(list(self._sites.hosts))
+        if self.shape.targets_stores:  # The sites have equal shares of the entry nodes, which are scheduled first.
+            site = min(self._sites.hosts, key=lambda name: len(self._sites.hosts[name]))
         host = self._sites.add_host(role, site)
         delay_s = self._random.uniform(0, self.shape.start_spread_s)
         self._world.call_later(delay_s, lambda: start_machine(*arguments, host=host, site=site))
@@ -141,6 +144,8 @@ class SeededRun:
         if not self._violations:
             self._world.run_for(max(0.0, healed_at + _RECONNECT_TIME_S - self._world.now))
             self._violations += find_lookup_violations(self.cluster) + find_status_changes(self.cluster)
+            if self.shape.targets_stores:
+                self._violations += find_contradictions(self.cluster)
 
     def _wait_for_no_violation(self, find_violations: Callable[[], list[str]], timeout_s: float) -> None:
         if not self._world.run_until(lambda: self._violations or not find_violations(), timeout_s, _CHECK_INTERVAL_S):
@@ -189,6 +194,12 @@ class SeededRun:
         copy_count = count_durable_copies(disks)[client.record.request_id]
         if copy_count < checks.REQUIRED_COPY_COUNT:
             self._violations.append(f"I7: {client.record.request_id} was accepted with {copy_count} fsynced copies")
+        if self.shape.targets_stores and len(self._sites.hosts) > 1 and not self._injector.has_recent_fault():
+            entries = [
+                each for each in self.cluster.entries if count_durable_copies([each.disk])[client.record.request_id]
+            ]
+            if len({entry.site for entry in entries}) < 2:
+                self._violations.append(f"I7: {client.record.request_id} was accepted with copies at only one site")
 
     def _check_streams(self, healed_at: float) -> None:
         if self._violations:

@@ -1,5 +1,6 @@
 """The cluster, the workload and the fault rates that one seed selects."""
 
+import dataclasses
 from dataclasses import dataclass
 from random import Random
 
@@ -49,6 +50,30 @@ FIRST_DEGRADATION_SEED = 1000
 DEGRADATION_KINDS = ("slow_stage", "stutter", "flap")
 FIRST_REQUEST_LOG_SEED = 100_000  # From this seed on, clients also delete requests.
 REQUEST_LOG_KINDS = ("hung_disk", "clock_ahead", "drain_command", "mass_drain", "entry_partition")
+FIRST_STORE_SEED = 1_000_000  # From this seed on, the faults and the clients concentrate on the request log.
+STORE_KINDS = (
+    "kill",
+    "silent_loss",
+    "pause",
+    "drain",
+    "drain_command",
+    "power_loss",
+    "empty_disk",
+    "old_disk",
+    "full_disk",
+    "slow_disk",
+    "failing_disk",
+    "returning_disk",
+    "double_loss",
+    "site_loss",
+    "tcp_reject",
+    "tcp_cut",
+    "one_way_cut",
+    "partition",
+    "entry_partition",
+    "clock_step",
+    "load_hang",
+)
 
 # Declares a member dead well within its lease. Safety must not depend on the accuracy of failure detection.
 SHORT_SUSPICION_SETTINGS = replace(
@@ -69,7 +94,7 @@ class RunShape:
     placement: Placement
     entry_count: int
     spare_count: int
-    site_delay_s: float | None  # One way, between two sites. None for a single site.
+    site_delay_s: float | None  # One way, between any two sites. None for a single site.
     start_spread_s: float
     request_count: int
     shared_prefix_tokens: int
@@ -85,6 +110,8 @@ class RunShape:
     link_rate_range: float  # Each uplink is up to this many times faster than the minimum.
     failing_request_probability: float
     delete_probability: float = 0.0
+    site_count: int = 2
+    targets_stores: bool = False  # Faults hit entry nodes, and clients cancel, read, retry and delete more often.
 
 
 def scale_delays(compute: ComputeConfig, factor: float) -> ComputeConfig:
@@ -108,6 +135,43 @@ def _choose_fault_weights(random: Random, seed: int) -> dict[str, int]:
 
 def choose_shape(seed: int) -> RunShape:
     """Each run enables a random subset of the fault kinds, because one kind can mask the bugs that another finds."""
+    return _choose_store_shape(seed) if seed >= FIRST_STORE_SEED else _choose_general_shape(seed)
+
+
+def _choose_store_shape(seed: int) -> RunShape:
+    """The pipelines are small and have ample capacity, so that most of the run's time goes to the entry nodes."""
+    random, shape = Random(f"store shape {seed}"), _choose_general_shape(seed)
+    config = replace(
+        shape.config,
+        cluster=ClusterConfig(),
+        model=replace(shape.config.model, stage_count=random.choice((1, 2))),
+        compute=ComputeConfig(random.choice((2.0, 10.0, 50.0)), 0.0, 0.0),
+        entry=EntryConfig(max_streams_per_pipeline=50, stall_timeout_s=random.choice((15.0, 60.0))),
+        stage=StageConfig(),
+    )
+    return dataclasses.replace(
+        shape,
+        config=config,
+        pipeline_count=random.choice((1, 2)),
+        placement="pinned",
+        entry_count=random.choice((2, 3, 3, 4, 5, 5, 9)),
+        spare_count=0,
+        site_delay_s=random.choice((None, None, 0.005, 0.15)),
+        site_count=random.choice((2, 3, 3)),
+        request_count=random.randint(15, 40),
+        fault_phase_s=random.uniform(20, 70),
+        mean_fault_interval_s=random.choice((1.0, 3.0, 10.0)),
+        max_fault_duration_s=random.choice((4.0, 15.0, 40.0)),
+        fault_weights={kind: random.randint(1, 4) for kind in random.sample(STORE_KINDS, random.randint(1, 6))},
+        has_short_suspicions=False,
+        stage_speed_range=1.0,
+        min_activations_per_s=None,
+        delete_probability=0.4,
+        targets_stores=True,
+    )
+
+
+def _choose_general_shape(seed: int) -> RunShape:
     random = Random(f"shape {seed}")
     pipeline_count = random.choice((1, 1, 2, 2, 2, 3))
     stage_count = random.choice((1, 2, 2, 2, 3, 3, 3, 4, 8 if pipeline_count == 1 else 3))

@@ -57,6 +57,14 @@ def find_status_changes(cluster: SimulatedCluster) -> list[str]:
     ]
 
 
+def find_contradictions(cluster: SimulatedCluster) -> list[str]:
+    return [
+        f"I7: {client.record.request_id} {message}"
+        for client in cluster.clients
+        for message in client.reports.contradictions
+    ]
+
+
 def find_lookup_violations(cluster: SimulatedCluster) -> list[str]:
     """Look up every request on every entry node. Call it once the cluster is idle and has no faults."""
     messages = []

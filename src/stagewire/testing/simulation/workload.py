@@ -77,9 +77,27 @@ class Workload:
             actions.append((client.connect, 0.25))
         if self._shape.delete_probability:
             actions += [(client.delete, self._shape.delete_probability), *[(client.look_up, 0.7)] * 3]
+        if self._shape.targets_stores:
+            actions += [(client.retry, 0.4), (client.cancel, 0.2)]
+            self._plan_races(client)
         for action, probability in actions:
             if random.random() < probability:
                 self._world.call_later(30 * random.random() ** 3, self._call_random_entry, action)
+
+    def _plan_races(self, client: SimulatedClient) -> None:
+        """Cancel or delete the request just before its last token or after it, and read it on many entry nodes."""
+        random = self._random
+        action = random.choice((client.cancel, client.cancel, client.delete, client.look_up))
+        token_count = client.record.sampling.max_tokens - (0 if action == client.delete else random.randint(0, 4))
+
+        def start_race(client: SimulatedClient) -> None:
+            if len(client.stream.texts) >= token_count:
+                client.handle_tokens = lambda client: None
+                self._world.call_later(random.random() ** 4, self._call_random_entry, action)
+                for _ in range(6):
+                    self._world.call_later(3 * random.random() ** 2, self._call_random_entry, client.look_up)
+
+        client.handle_tokens = start_race
 
     def _call_random_entry(self, action: Callable[[EntryMachine], object]) -> None:
         if entries := [entry for entry in self._cluster.entries if entry.is_started]:
