@@ -15,7 +15,7 @@ from stagewire.errors import UsageError
 MAX_ACTIVATION_BYTES = 2**20
 MAX_STAGE_COUNT = 128
 MAX_CONFIG_FILE_CHARACTERS = 2**20
-DEFAULT_OUTPUT_TOKENS = 512
+SYNTHETIC_OUTPUT_TOKENS = 512
 
 # The upper bounds also exclude TOML's inf and nan.
 Count = Annotated[int, Meta(ge=1, le=2**24)]
@@ -41,15 +41,9 @@ class ModelConfig(msgspec.Struct, frozen=True):
     aliases: tuple[Name, ...] = ()  # Further ids of the model in the HTTP API.
     weight_format: Literal["checkpoint", "int8"] = "checkpoint"  # For `transformers`.
 
-    @property
-    def default_output_tokens(self) -> int:
-        """For a request that gives no limit. The rest of the context would reserve KV blocks that few answers use."""
-        return self.max_output_tokens or DEFAULT_OUTPUT_TOKENS
-
     def get_output_limit(self, context_tokens: int) -> int:
-        """Return the largest limit that a request may give to a model with a context of `context_tokens`."""
-        is_limited = self.max_output_tokens or self.backend == "synthetic"
-        return self.default_output_tokens if is_limited else context_tokens
+        """Return the largest and default output limit of a model with a context of `context_tokens`."""
+        return self.max_output_tokens or (SYNTHETIC_OUTPUT_TOKENS if self.backend == "synthetic" else context_tokens)
 
 
 class ComputeConfig(msgspec.Struct, frozen=True):

@@ -178,17 +178,17 @@ def test_default_seed_derives_from_the_request_id():
     assert get_seed("cmpl-1", seed=0) == get_seed("cmpl-1", temperature=0) == get_seed("cmpl-1", TOKENIZER) == 0
 
 
-@pytest.mark.parametrize("fields", [{"prompt": "a " * CONTEXT_TOKENS}, {"prompt": "a " * 32_700, "max_tokens": 99}])
+@pytest.mark.parametrize("fields", [{}, {"max_tokens": 99}])
 def test_context_overflow_has_the_words_that_clients_search_for(fields):
-    error = capture_error(fields)
+    error = capture_error({"prompt": "a " * CONTEXT_TOKENS, **fields})
     assert error.code == "context_length_exceeded" and error.code in error.message
     assert error.message.startswith(f"This model's maximum context length is {CONTEXT_TOKENS} tokens")
 
 
-def test_default_limit_shrinks_to_fit_the_context():
+def test_limit_shrinks_to_fit_the_context():
     prompt = "a " * (CONTEXT_TOKENS - 3)
     assert parse_request({"prompt": prompt}).sampling.max_tokens == 3
-    assert capture_error({"prompt": prompt, "max_tokens": 4}).code == "context_length_exceeded"
+    assert parse_request({"prompt": prompt, "max_tokens": 4}).sampling.max_tokens == 3
 
 
 def test_reasoning_of_the_last_turn_counts_towards_the_early_refusal():
@@ -270,7 +270,7 @@ def test_body_with_a_schema_is_not_parsed_on_the_event_loop(name):
 
 
 @pytest.mark.parametrize("name", ["max_tokens", "max_completion_tokens", "max_output_tokens"])
-def test_real_model_accepts_any_output_limit_that_fits_its_context(name):
+def test_real_model_clamps_an_output_limit_to_its_context_and_configuration(name):
     backend = SimpleNamespace(model_id="real", max_context_tokens=8192)
 
     def parse_limit(limit, **options):
@@ -278,10 +278,6 @@ def test_real_model_accepts_any_output_limit_that_fits_its_context(name):
         body = json.dumps({"prompt": "Hello", name: limit}).encode()
         return parse_generation_request(body, None, backend, TOKENIZER, config).sampling.max_tokens
 
-    assert [parse_limit(limit) for limit in (1000, 4096, 8191, None)] == [1000, 4096, 8191, 512]
-    assert parse_limit(None, max_output_tokens=2000) == 2000
-    with pytest.raises(ApiError, match="limit of 2000"):
-        parse_limit(4096, max_output_tokens=2000)
-    for limit in (8192, 10**6):
-        with pytest.raises(ApiError, match="context_length_exceeded"):
-            parse_limit(limit)
+    assert [parse_limit(limit) for limit in (1000, 4096, 8191, 8192, 10**6, None)] == [1000, 4096, *[8191] * 4]
+    assert [parse_limit(limit, max_output_tokens=2000) for limit in (1999, 4096, None)] == [1999, 2000, 2000]
+    assert parse_limit(None, max_output_tokens=9000) == 8191

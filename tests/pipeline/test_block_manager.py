@@ -27,13 +27,6 @@ def test_eviction_takes_finished_blocks_then_copies_and_never_pinned_blocks():
         assert keys - set(manager.blocks) == expected_keys
 
 
-def test_unused_reservation_evicts_no_copy():
-    manager, _ = create_manager(5, 5)
-    manager.retain_blocks("live", [(b"copy", b"")])
-    manager.reserve_blocks(5)
-    assert list(manager.blocks) == [b"copy"]
-
-
 def test_new_copies_evict_the_blocks_of_the_least_recently_extended_request():
     manager, _ = create_manager(4, 0)
     manager.retain_blocks("live", [(b"live-0", b"")])

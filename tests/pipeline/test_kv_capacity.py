@@ -132,7 +132,7 @@ def test_preempted_request_does_not_start_again_at_each_heartbeat(prefill_delay_
     with SimulatedCluster(config=config).start() as cluster:
         start_streams(cluster, 1, 1, 150)[0].disconnect()
         cluster.world.run_for(0.3)
-        start_streams(cluster, 1, 1, 1830)
+        start_streams(cluster, 1, 807, 1024)
         cluster.world.run_for(5)
         assert [event["reason"] for event in cluster.world.get_events("attempt_started")].count("preempted") == 1
 

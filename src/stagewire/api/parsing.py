@@ -8,7 +8,7 @@ from stagewire.api.errors import ApiError, InvalidRequestError
 from stagewire.api.field_types import StreamOptions
 from stagewire.api.fields import MAX_STRUCTURED_FIELD_BYTES, Endpoint, RequestFields, create_unsupported_error
 from stagewire.api.json_depth import MAX_JSON_DEPTH, exceeds_depth
-from stagewire.api.prompts import PROMPT_FIELDS, UNSUPPORTED_BY_MODEL, create_context_error, encode_prompt
+from stagewire.api.prompts import PROMPT_FIELDS, UNSUPPORTED_BY_MODEL, encode_prompt
 from stagewire.config import Config, ModelConfig
 from stagewire.model.chat import GrammarCompilation, OutputSyntax, Prompt, find_special_tokens, is_chat_tokenizer
 from stagewire.model.interface import ModelBackend, SamplingParams, Tokenizer
@@ -157,16 +157,13 @@ def _check_instruction_length(fields: RequestFields, prompt_tokens: int) -> None
 
 
 def _read_max_tokens(fields: RequestFields, prompt_tokens: int, context_tokens: int, config: ModelConfig) -> int:
+    """Clients send one large limit to every model, so it is clamped. The synthetic model refuses one above its own."""
+    limit = config.get_output_limit(context_tokens)
     name = next((name for name in _LIMIT_FIELDS if name in fields), None)
-    if name is None:
-        return min(config.default_output_tokens, context_tokens - prompt_tokens)
-    max_tokens: int = fields.read_value(name)
-    if (limit := config.get_output_limit(context_tokens)) < min(max_tokens, context_tokens):
+    max_tokens: int = limit if name is None else fields.read_value(name)
+    if config.backend == "synthetic" and limit < min(max_tokens, context_tokens):
         raise InvalidRequestError(name, f"`{name}` is {max_tokens}, above this cluster's limit of {limit}.")
-    if prompt_tokens + max_tokens > context_tokens:
-        detail = f"The prompt has {prompt_tokens} tokens, and `{name}` is {max_tokens}."
-        raise create_context_error(name, context_tokens, detail)
-    return max_tokens
+    return min(max_tokens, limit, context_tokens - prompt_tokens)
 
 
 def _read_sampling(

@@ -43,7 +43,7 @@ def run_reference(
         typer.Option(metavar="FILE", help="Request bodies as JSON Lines, or - for standard input. Prints JSON Lines."),
     ] = None,
     chat: Annotated[bool, typer.Option("--chat", help="Send PROMPT as a user message.")] = False,
-    max_tokens: Annotated[int | None, typer.Option(help="Default: model.max_output_tokens, or 512.")] = None,
+    max_tokens: Annotated[int | None, typer.Option(help="Default: that of a request with no limit.")] = None,
     min_tokens: Annotated[int | None, typer.Option(help="Suppress the end of sequence until then.")] = None,
     seed: Annotated[int | None, typer.Option(help="The sampling seed. Default: 0.")] = None,
     temperature: Annotated[float | None, typer.Option(help="0 selects greedy decoding.")] = None,

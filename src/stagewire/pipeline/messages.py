@@ -18,6 +18,9 @@ BULK_LANES = range(16, 24)  # Prompt chunks and KV blocks are striped over these
 TOKEN_ID_BYTES = 4
 MAX_SEQUENCE_POSITIONS = 7 * 2**20  # Their ids leave 4 MiB of `MAX_FRAME_BYTES` for the rest of a `SequenceSpec`.
 MAX_RUNNING_ATTEMPTS = 512  # On one pipeline.
+OUTPUT_RESERVE_TOKENS = (
+    1024  # Of a request's future output. Few answers are longer, but its limit may be a whole context.
+)
 PROMISED_WAIT_S = 30.0  # For a token, on a pipeline that works.
 MAX_TOKEN_WAIT_S = 20.0  # As planned. The rest of the promised 30 s is for wrong estimates and for a failover.
 MAX_QUEUE_TIME_S = MAX_TOKEN_WAIT_S / 2  # A longer queue would add no throughput, and leave no time for a failover.
@@ -47,6 +50,15 @@ def compute_input_digest(packed_prompt: bytes, sampling: SamplingParams) -> byte
 
 def count_blocks(position_count: int) -> int:
     return -(-position_count // BLOCK_POSITIONS)
+
+
+def count_reserved_tokens(output_count: int, max_tokens: int) -> int:
+    """Return the output tokens for which a request with `output_count` tokens has capacity reserved."""
+    return min(max_tokens, output_count + OUTPUT_RESERVE_TOKENS)
+
+
+def count_reserved_blocks(prompt_count: int, output_count: int, max_tokens: int) -> int:
+    return count_blocks(prompt_count + count_reserved_tokens(output_count, max_tokens))
 
 
 def count_replayable_blocks(cost: PipelineCost, block_count: int) -> float:
@@ -121,9 +133,8 @@ class SequenceSpec(msgspec.Struct, array_like=True):
     is_isolated: bool = False  # It shares no forward pass until its first token.
     cache_lifetime_s: float = 0.0  # For which other requests find its KV blocks after its last position.
 
-    @property
-    def max_block_count(self) -> int:
-        return count_blocks(self.prompt_count + self.sampling.max_tokens)
+    def count_reserved_blocks(self, position_count: int) -> int:
+        return count_reserved_blocks(self.prompt_count, position_count - self.prompt_count, self.sampling.max_tokens)
 
     @property
     def input_count(self) -> int:

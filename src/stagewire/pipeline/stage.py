@@ -147,7 +147,7 @@ class StageActor(Actor):
     def get_statistics(self) -> dict[str, float]:
         manager = self._table.manager
         return {
-            "kv_cache_usage_perc": manager.reserved_count / manager.capacity,
+            "kv_cache_usage_perc": min(1.0, self._table.count_reserved_blocks() / manager.capacity),
             "kv_blocks_stored": len(manager.blocks),
             "kv_blocks_pinned": sum(block.pin_count != 0 for block in manager.blocks.values()),
             "kv_blocks_above_budget": max(0, len(manager.blocks) - manager.capacity),

@@ -72,7 +72,8 @@ class Workload:
     def __init__(self, spec: WorkloadSpec, model: ModelConfig, worker_index: int = 0, worker_count: int = 1) -> None:
         self._spec = spec
         self._model = model
-        self._output_limit = min(MAX_OUTPUT_TOKENS, model.default_output_tokens, model.max_context_tokens // 2)
+        context_tokens = model.max_context_tokens
+        self._output_limit = min(MAX_OUTPUT_TOKENS, model.get_output_limit(context_tokens), context_tokens // 2)
         self._worker_slice = worker_index, None, worker_count
         self._random = random.Random(f"{spec.seed}/{worker_index}")
         self._trace = load_trace(Path(spec.trace_path)) if spec.trace_path else sample_trace(spec.seed)

@@ -26,7 +26,7 @@ from stagewire.pipeline.messages import (
     Location,
     PositionRange,
     Token,
-    count_blocks,
+    count_reserved_blocks,
     pack_token_ids,
 )
 
@@ -135,7 +135,6 @@ class Stream:
         self.packed_prompt = pack_token_ids(record.prompt_ids)
         self.cache_namespace = get_cache_namespace(record)
         self.sampling_fields = list_used_fields(record.sampling)
-        self.block_count = count_blocks(len(record.prompt_ids) + record.sampling.max_tokens)
         self.waiting_since = now - checkpoint.waited_s  # Its arrival, and then its latest token.
         self.postponement_s = 0.0  # For which the prompts of lighter users that arrive later overtake its prompt.
         self.stored_count = 0  # Positions whose KV state some node is believed to store.
@@ -190,6 +189,11 @@ class Stream:
     @property
     def position_count(self) -> int:
         return len(self.record.prompt_ids) + len(self.token_ids)
+
+    @property
+    def block_count(self) -> int:
+        """The KV blocks that an attempt would reserve."""
+        return count_reserved_blocks(len(self.record.prompt_ids), len(self.token_ids), self.record.sampling.max_tokens)
 
     @property
     def missing_token_count(self) -> int:

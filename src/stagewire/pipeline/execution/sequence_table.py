@@ -54,7 +54,6 @@ class SequenceTable:
         source_ids = self._select_peers(wiring, spec.block_sources)
         sequence = self.sequences[spec.attempt_id] = Sequence(spec, spec.input_count, chain)
         sequence.active_at = self._context.environment.clock.now()
-        self.manager.reserve_blocks(spec.max_block_count)
         self.copies.add_chain(chain, source_ids)
         chain.blocks += self.manager.pin_prefix(keys, chain.request_id)
         self.copies.set_targets(chain, self._select_peers(wiring, spec.copy_targets))
@@ -115,7 +114,6 @@ class SequenceTable:
             chain, sequence.is_closed = sequence.chain, True
             self._fetcher.cancel_fetch(chain)
             self.copies.remove_chain(chain, is_finished=is_finished)
-            self.manager.cancel_reservation(sequence.spec.max_block_count)
             # A stage that was paused or cut off learns late that the request has ended.
             idle_s = self._context.environment.clock.now() - sequence.active_at
             self.manager.unpin_blocks(chain.blocks, chain.request_id, chain.cache_lifetime_s - idle_s)
@@ -127,6 +125,9 @@ class SequenceTable:
     def find_tokens(self, entry: ActorAddress, query: FindTokens) -> None:
         if answer := self.archive.find_tokens(query, self.sequences.values()):
             self._context.actor.send(entry, answer)
+
+    def count_reserved_blocks(self) -> int:
+        return sum(item.spec.count_reserved_blocks(len(item.chain.token_ids)) for item in self.sequences.values())
 
     def has_movable_sequences(self) -> bool:
         """Return whether any sequence has, or may yet get, a standby in another pipeline."""

@@ -35,6 +35,14 @@ class HeadAttempt:
     logprobs: list[bytes] = field(default_factory=list)  # Of those tokens, if the request asks for them.
 
     @property
+    def position_count(self) -> int:
+        return self.spec.input_count + len(self.token_ids)
+
+    @property
+    def reserved_block_count(self) -> int:
+        return self.spec.count_reserved_blocks(self.position_count)
+
+    @property
     def may_crash_stage(self) -> bool:
         return not self.has_token and self.processed_position < self.request.crash_position
 

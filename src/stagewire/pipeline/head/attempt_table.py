@@ -64,17 +64,16 @@ class HeadAttemptTable:
         self._archive = archive
         self._max_running_count = min(DECODE_WINDOW_BYTES // context.backend.activation_bytes, MAX_RUNNING_ATTEMPTS)
         self._waiting: list[HeadAttempt] = []  # For KV capacity.
-        self._running_block_count = 0
 
     def open_attempt(self, entry: ActorAddress, request: OpenAttempt) -> None:
         spec, now = request.spec, self._clock.now()
+        attempt = HeadAttempt(spec, request, entry, request.token_limit, now, now, request.is_preemptible)
         if request.max_backlog_count is not None and (
             sum(prefill.position_count for prefill in self.list_prefills()) > request.max_backlog_count
-            or not can_admit_blocks(self.batcher.cost, self.count_free_blocks(), spec.max_block_count)
+            or not can_admit_blocks(self.batcher.cost, self.count_free_blocks(), attempt.reserved_block_count)
         ):
             self.report_end(entry, spec.attempt_id, EndReason.DECLINED)
             return
-        attempt = HeadAttempt(spec, request, entry, request.token_limit, now, now, request.is_preemptible)
         self.attempts[spec.attempt_id] = attempt
         self.outbox.add_attempt(entry)
         self._waiting.append(attempt)
@@ -82,7 +81,7 @@ class HeadAttemptTable:
 
     def count_free_blocks(self) -> int:
         """Attempts without a client yield their blocks, so those count as free."""
-        used_count = sum(item.spec.max_block_count for item in self.attempts.values() if not item.is_preemptible)
+        used_count = sum(item.reserved_block_count for item in self.attempts.values() if not item.is_preemptible)
         return self.batcher.cost.kv_capacity - used_count
 
     def list_prefills(self) -> list[Prefill]:
@@ -172,6 +171,7 @@ class HeadAttemptTable:
             return
         batcher, now = self.batcher, self._clock.now()
         batcher.finish_batch(message.number, now)
+        has_new_block = False
         for token in message.tokens:
             attempt_id, index, token_id, logprobs = token
             if (attempt := self.attempts.get(attempt_id)) is None:
@@ -188,6 +188,9 @@ class HeadAttemptTable:
             attempt.next_token_id, attempt.is_held = token_id, index + 1 >= attempt.token_limit
             if not attempt.is_held:
                 batcher.add_token(attempt)
+            has_new_block |= attempt.position_count % BLOCK_POSITIONS == 1
+        if has_new_block:
+            self._preempt_for_growth()
         batcher.send_batches()
         self.outbox.report_progress(now)
 
@@ -231,7 +234,6 @@ class HeadAttemptTable:
                 self._end_attempt(victim, EndReason.PREEMPTED)
                 continue
             self._waiting.remove(attempt)
-            self._running_block_count += attempt.spec.max_block_count
             wiring, cost = self._wiring, self.batcher.cost
             attempt.unopened_count, attempt.started_at = len(wiring.members), self._clock.now()
             spec = attempt.spec
@@ -249,9 +251,10 @@ class HeadAttemptTable:
 
     def _has_room(self, attempt: HeadAttempt) -> bool:
         """No attempt starts that `_preempt_for_copies` would end (S8)."""
-        has_blocks = not self._running_block_count or (
-            self._running_block_count + attempt.spec.max_block_count <= self.batcher.cost.kv_capacity
-            and not self._evicts_needed_copies([attempt, *self._list_running_attempts()])
+        attempts = [attempt, *self._list_running_attempts()]
+        has_blocks = len(attempts) == 1 or (
+            sum(item.reserved_block_count for item in attempts) <= self.batcher.cost.kv_capacity
+            and not self._evicts_needed_copies(attempts)
         )
         return has_blocks and len(self.attempts) - len(self._waiting) < self._max_running_count
 
@@ -260,15 +263,25 @@ class HeadAttemptTable:
 
         Only the blocks that they have filled count, so `_preempt_for_copies` repeats the check as they grow.
         """
-        reserved_counts = [item.spec.max_block_count for item in attempts if not item.is_preemptible]
-        filled_count = sum(
-            count_blocks(item.spec.input_count + len(item.token_ids)) for item in attempts if item.is_preemptible
-        )
+        reserved_counts = [item.reserved_block_count for item in attempts if not item.is_preemptible]
+        filled_count = sum(count_blocks(item.position_count) for item in attempts if item.is_preemptible)
         if not (reserved_counts and filled_count):
             return False
         cost, reserved_count = self.batcher.cost, sum(reserved_counts)
         is_replay_late = reserved_count > count_replayable_blocks(cost, max(reserved_counts))
         return is_replay_late and reserved_count + filled_count > cost.kv_capacity / 2
+
+    def _preempt_for_growth(self) -> None:
+        """If the attempts outgrow the capacity, end those without a client and then the newest, so the oldest finishes.
+
+        An attempt starts only if every reservation fits, so a whole reserve is decoded before this recurs.
+        """
+        running = self._list_running_attempts()
+        excess_count = sum(count_blocks(item.position_count) for item in running) - self.batcher.cost.kv_capacity
+        while excess_count > 0 and len(running) > 1:
+            running.remove(victim := max(running, key=lambda item: (item.is_preemptible, item.started_at)))
+            excess_count -= count_blocks(victim.position_count)
+            self._end_attempt(victim, EndReason.PREEMPTED)
 
     def _preempt_for_copies(self) -> None:
         while self._evicts_needed_copies(running := self._list_running_attempts()):
@@ -280,7 +293,7 @@ class HeadAttemptTable:
     def _choose_victim(self, waiting: HeadAttempt) -> HeadAttempt | None:
         """Attempts without a client yield at once. Others take turns only to keep the promise of a token in 30 s.
 
-        Admission reserves KV, so that happens only after a fault has taken capacity away.
+        Admission reserves KV, so that happens only after a fault, or if many outputs outgrow their reserves.
         """
         if waiting.is_preemptible:
             return None
@@ -308,7 +321,6 @@ class HeadAttemptTable:
         if attempt.unopened_count is None:
             self._waiting.remove(attempt)
         else:
-            self._running_block_count -= spec.max_block_count
             self._broadcast(CloseSequence(wiring.pipeline, wiring.epoch, spec.attempt_id, is_finished))
 
     def _broadcast(self, message: EpochMessage) -> None:

@@ -51,19 +51,12 @@ class BlockManager:
 
     def __init__(self, clock: Clock, capacity: int, cache_capacity: int) -> None:
         self.capacity = capacity
-        self.reserved_count = 0
         self.blocks: dict[bytes, Block] = {}
         self.row_copies: dict[str, RowCopy] = {}  # By request id.
         self._clock = clock
         self._cache_capacity = cache_capacity
         self._cached: OrderedDict[bytes, None] = OrderedDict()
         self._retentions: OrderedDict[str, tuple[float, dict[bytes, None]]] = OrderedDict()
-
-    def reserve_blocks(self, count: int) -> None:
-        self.reserved_count += count
-
-    def cancel_reservation(self, count: int) -> None:
-        self.reserved_count -= count
 
     def pin_block(self, key: bytes, data: KvBlock) -> Block:
         block = self._insert_block(key, data)
