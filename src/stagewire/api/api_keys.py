@@ -32,6 +32,7 @@ _KEY_FILE_PATTERN = re.compile(r"(\.\.?|~\w*)/.*|.*\.(toml|keys|txt)", re.IGNORE
 
 class _KeyTable(KeyPolicy, frozen=True, kw_only=True):
     key: str | Annotated[list[str], Meta(min_length=1)]  # Several keys share a name during a rotation.
+    personal: bool = False
 
 
 class _KeyDocument(msgspec.Struct, forbid_unknown_fields=True):
@@ -43,6 +44,7 @@ class ApiKey:
     token: str = field(repr=False)
     name: str = UNNAMED_KEY_NAME
     policy: KeyPolicy = field(default_factory=KeyPolicy, repr=False)
+    is_personal: bool = field(default=False, repr=False)  # One person holds it, so its requests share a cache.
 
 
 def generate_api_key() -> str:
@@ -143,7 +145,8 @@ def _parse_named_keys(text: str) -> list[ApiKey]:
             raise UsageError(f"[keys.{label}]: {_redact_keys(error)} (the fields are {expected})") from None
         policy = KeyPolicy(**{field_name: getattr(table, field_name) for field_name in KeyPolicy.__struct_fields__})
         for token in [table.key] if isinstance(table.key, str) else table.key:
-            api_key = api_keys.setdefault(token, ApiKey(_check_token(token, f"keys.{label}.key"), name, policy))
+            _check_token(token, f"keys.{label}.key")
+            api_key = api_keys.setdefault(token, ApiKey(token, name, policy, table.personal))
             if token in name:
                 raise UsageError(f"the name of [keys.{label}] contains its key, but names appear in logs and metrics")
             if api_key.name != name:

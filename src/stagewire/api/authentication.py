@@ -1,5 +1,6 @@
 """API keys, the request ids derived from them, and the browser checks that replace them on loopback."""
 
+import copy
 import hashlib
 import hmac
 import ipaddress
@@ -11,6 +12,7 @@ import msgspec
 from aiohttp import web
 
 from stagewire.api.api_keys import UNNAMED_KEY_NAME, ApiKey
+from stagewire.api.conversation_ids import read_conversation_headers
 from stagewire.api.errors import ApiError
 from stagewire.api.parsing import Endpoint, ParsedRequest
 from stagewire.entry.records import format_owner
@@ -31,14 +33,23 @@ class Caller:
         # Requests belong to the name, so that they outlast a rotation of its key.
         self.owner = self.principal if self.name == UNNAMED_KEY_NAME else format_owner(self.principal, self.name)
         self.weight = api_key.policy.weight
+        self.conversation_ids: frozenset[str] = frozenset()  # From the headers of one request.
+        self._is_personal = api_key.is_personal
 
     def create_cache_namespace(self, parsed: ParsedRequest, request_id: str) -> str:
-        """Requests of this key share cached prefixes if their cache keys are equal, and their salts or else users."""
+        """Requests of this key share cached prefixes if their salts, or else their users, are equal.
+
+        Unless the key is personal, so must be their cache keys, or else all of their conversation ids: one of those may
+        be a placeholder that many people send.
+        """
         scope = ["cache_salt", parsed.cache_salt] if parsed.cache_salt else ["user", parsed.user]
-        if parsed.prompt_cache_key:
-            scope += ["prompt_cache_key", parsed.prompt_cache_key]
-        elif not (parsed.cache_salt or parsed.user):  # Nothing tells its user from the others.
-            return request_id
+        if not self._is_personal:
+            if parsed.prompt_cache_key:
+                scope += ["prompt_cache_key", parsed.prompt_cache_key]
+            elif conversation_ids := self.conversation_ids | parsed.conversation_ids:
+                scope += ["prompt_cache_key", *sorted(conversation_ids)]
+            elif not (parsed.cache_salt or parsed.user):  # Nothing tells its user from the others.
+                return request_id
         return hashlib.sha256(msgspec.json.encode((self.principal, *scope))).digest()[:16].hex()
 
     def create_request_id(self, endpoint: Endpoint, idempotency_key: str | None, body: bytes) -> str:
@@ -78,6 +89,9 @@ class Authenticator:
             message = "The API key is missing or invalid. Send the header `Authorization: Bearer KEY`."
             raise ApiError(401, "invalid_api_key", message, headers={"WWW-Authenticate": "Bearer"})
         request[_KEY_NAME] = caller.name
+        if conversation_ids := read_conversation_headers(request.headers):
+            caller = copy.copy(caller)
+            caller.conversation_ids = conversation_ids
         return caller
 
 

@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Meta
 
 from stagewire.api import field_types
+from stagewire.api.conversation_ids import CONVERSATION_FIELDS, decode_conversation_ids
 from stagewire.api.errors import InvalidRequestError
 from stagewire.api.json_depth import MAX_JSON_DEPTH, exceeds_depth
 
@@ -102,7 +103,7 @@ _IGNORED_FIELDS = frozenset(
     [
         *("service_tier", "priority", "prediction", "keep_alive", "max_tool_calls", "cache_prompt", "cache_control"),
         *("prompt_cache_options", "prompt_cache_retention"),
-        *("client_metadata", "request_id", "chat_id", "session_id"),
+        *("client_metadata", "request_id", *CONVERSATION_FIELDS),
     ]
 )
 
@@ -148,6 +149,9 @@ class RequestFields:
         """Return the field as the client sent it, if it is valid."""
         self.read_value(name)
         return self._decode_value(name, _JSON_DECODER)
+
+    def read_conversation_ids(self) -> frozenset[str]:
+        return decode_conversation_ids(self._values[name] for name in CONVERSATION_FIELDS if name in self._values)
 
     def read_items(self, name: str) -> list[field_types.InputItem]:
         """Return `messages` or `input` as a list, and refuse an item with a field that is not supported."""

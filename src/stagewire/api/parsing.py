@@ -54,6 +54,7 @@ class ParsedRequest(msgspec.Struct, frozen=True):
     user: str
     cache_salt: str
     prompt_cache_key: str
+    conversation_ids: frozenset[str]
     is_stored: bool
     has_date: bool
     compile_grammar: GrammarCompilation | None = None  # If set, its result must replace `sampling.grammar`.
@@ -94,6 +95,7 @@ def parse_generation_request(
         user=fields.read_value("user") or fields.read_value("safety_identifier", ""),
         cache_salt=fields.read_value("cache_salt", ""),
         prompt_cache_key=fields.read_value("prompt_cache_key", ""),
+        conversation_ids=fields.read_conversation_ids(),
         is_stored=fields.read_value("store", True),
         has_date=prompt.has_date,
         compile_grammar=prompt.compile_grammar,
