@@ -5,16 +5,11 @@ import socket
 import time
 from types import SimpleNamespace
 
-import pytest
 import uvloop
 
 from stagewire.client.liveness import ResponseTimeout
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
-@pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="after a pause, a read times out although bytes have arrived"
-)
 def test_bytes_that_arrived_during_a_pause_are_read():
     async def read_after_pause(sender, receiver):
         def pause_process():
@@ -31,5 +26,4 @@ def test_bytes_that_arrived_during_a_pause_are_read():
     sender, receiver = socket.socketpair()
     with sender, receiver:
         receiver.setblocking(False)
-        with expect_symptom(TimeoutError):
-            assert uvloop.run(read_after_pause(sender, receiver)) == b"token"
+        assert uvloop.run(read_after_pause(sender, receiver)) == b"token"

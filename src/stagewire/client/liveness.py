@@ -12,12 +12,15 @@ from stagewire.client.entry_pool import EntryPool
 LIVENESS_INTERVAL_S = 1.0  # Between the probes of a node that is working on a request.
 # A probe waits once for an entry node's event loop. A response waits about this often, in its lookup and its writes.
 RESPONSE_DELAY_FACTOR = 20
+# After a pause of this process, an overdue timer fires before the sockets are polled.
+POLL_DELAY_S = 0.005
 
 
 class ResponseTimeout:
     """Like `asyncio.timeout`, but longer while most entry nodes answer late.
 
     Another node would then respond no sooner, and each repeated request would delay all of them further (S8).
+    It expires only after the sockets have been polled past the deadline, so bytes that have arrived are read.
     """
 
     _timer: asyncio.TimerHandle
@@ -52,7 +55,7 @@ class ResponseTimeout:
         if allowance_s and (remaining_s := deadline + allowance_s - self._loop.time()) > 0:
             self._timer = self._loop.call_later(min(remaining_s, LIVENESS_INTERVAL_S), self._check_deadline, deadline)
         else:
-            self._timeout.reschedule(0)
+            self._timer = self._loop.call_later(POLL_DELAY_S, self._timeout.reschedule, 0)
 
 
 @contextlib.asynccontextmanager
