@@ -100,6 +100,11 @@ def test_systemd_accepts_the_units(tmp_path):
     assert (result.returncode, [line for line in result.stderr.splitlines() if "stagewire" in line]) == (0, [])
 
 
+@pytest.mark.parametrize("role", ["entry", "stage"])
+def test_unit_outlives_an_out_of_memory_kill_of_a_child_process(role):
+    assert "OOMPolicy=continue" in (DEPLOY_DIRECTORY / f"stagewire-{role}.service").read_text().splitlines()
+
+
 def replace_patterns(text, replacements):
     for pattern, replacement in replacements.items():
         text = re.sub(pattern, replacement, text)
