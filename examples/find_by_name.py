@@ -16,7 +16,8 @@ class Greeter(Actor):
     message_types = (Greeting,)
 
     def receive(self, sender: ActorAddress, message: Greeting, payload: memoryview | None) -> None:
-        print(message.text, flush=True)
+        sys.stdout.write(f"{message.text}\n")  # One write, because both processes may share an output.
+        sys.stdout.flush()
 
 
 async def run_node(name: str, peer_name: str, listen_address: str, seed_address: str) -> None:
