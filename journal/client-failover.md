@@ -37,3 +37,21 @@ To deliver events without an id exactly once, the first version held all of them
 `response.created` from a Responses client behind the proxy, which then had no id with which to cancel a paused request.
 The opening events are now delivered at once. Deduplicating them by name dropped the second item of a response with tool
 calls, so they are deduplicated by sequence number. [silent-entry-node.md](silent-entry-node.md) replaces the fixed timeouts.
+
+## A 429 for a prompt that ran
+
+With one entry node paused for 2 s under overload, 21 of 72 prompts that got 429 through the proxy ran. The attempt was
+already in the paused node's socket when the proxy tried the next node, whose lookup correctly found nothing.
+
+| Option | Result |
+|---|---|
+| The node checks for a closed connection before it accepts | Not built: a node can pause after the check. Its test passed while the bug was present. |
+| The refusal writes a tombstone for the key | Not built: it costs an fsync for each 429, and forbids a retry with that key. |
+| Repeat for the whole 120 s | Not built: under overload, a refusal would take minutes. |
+| Count the attempts that no response has ruled out; repeat for 5 s, then report 503 with `X-Request-May-Exist` | Chosen. The error carries the key, because the proxy's callers often have none. |
+
+## A paused client dropped an answer that it had received
+
+After a pause of 75 s, 11 of 12 proxies and Python clients lost a `store: false` answer. libuv runs overdue timers before
+it polls, so the read timeout discarded a connection with unread bytes, and the resume found a tombstone. A timeout now
+expires only after one more poll. Subtracting the timer's lateness would miss a pause that ends at the deadline.

@@ -57,7 +57,7 @@ async def test_new_stream_survives_the_loss_of_an_entry_node_behind_a_gateway(fi
     assert len({request.headers["Idempotency-Key"] for request in entries.requests}) == 1
 
 
-@pytest.mark.parametrize("scripts", [[503], [502, 429]])
+@pytest.mark.parametrize("scripts", [[503], [429], [502, 400]])
 async def test_refusal_of_a_new_stream_is_not_repeated(scripts):
     async with serve_scripts(*scripts, entry_count=1) as entries:
         with pytest.raises(StatusError, match=str(scripts[-1])):

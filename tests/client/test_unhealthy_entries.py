@@ -56,7 +56,7 @@ async def test_only_the_loss_of_a_live_node_restarts_the_resume_timeout(monkeypa
     async def send_request(request):
         submission.record_liveness()
         statuses.append(status if statuses else 502)
-        return SimpleNamespace(status=statuses[-1])
+        return SimpleNamespace(status=statuses[-1], headers={})
 
     async def send_attempt():
         response = await submission.observe_request(None, send_request)

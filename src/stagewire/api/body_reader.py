@@ -7,7 +7,14 @@ from collections.abc import AsyncIterator, Callable
 from aiohttp import StreamReader, web
 from aiohttp.http import HttpProcessingError
 
-from stagewire.api.errors import MAY_EXIST_HEADERS, RETRY_HEADERS, ApiError, InvalidRequestError
+from stagewire.api.errors import (
+    IDEMPOTENCY_HEADER,
+    MAY_EXIST_HEADERS,
+    RETRY_HEADERS,
+    ApiError,
+    InvalidRequestError,
+    RefusalError,
+)
 
 MAX_BODY_BYTES = 8 * 2**20
 SMALL_BODY_BYTES = 16 * 2**10
@@ -64,7 +71,7 @@ class BodyReader:
             if content.is_eof() and content.total_bytes <= SMALL_BODY_BYTES:
                 body = content.read_nowait()
             else:
-                body = await self._receive_upload(content)
+                body = await self._receive_upload(content, may_exist=bool(request.headers.get(IDEMPOTENCY_HEADER)))
         except (web.RequestPayloadError, HttpProcessingError):
             raise InvalidRequestError(None, "The body's transfer encoding is malformed.", "invalid_body") from None
         self._buffered_bytes += len(body)
@@ -73,7 +80,7 @@ class BodyReader:
         finally:
             self._buffered_bytes -= len(body)
 
-    async def _receive_upload(self, content: StreamReader) -> bytes:
+    async def _receive_upload(self, content: StreamReader, *, may_exist: bool) -> bytes:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + BODY_TOTAL_TIMEOUT_S
         timeout = asyncio.timeout(BODY_IDLE_TIMEOUT_S)
@@ -86,12 +93,12 @@ class BodyReader:
                         self._append_chunk(timeout, await self._pacer.read_chunk(content))
             if timeout not in self._uploads:
                 message = _BUDGET_TEMPLATE.format(self._get_budget_bytes())
-                error = ApiError(429, "body_budget_exceeded", message, headers=RETRY_HEADERS | MAY_EXIST_HEADERS)
+                error = RefusalError("body_budget_exceeded", message, RETRY_HEADERS, may_exist=may_exist)
                 self._record_refusal(error)
                 raise error
             if timeout.expired():
                 message = f"The body stalled for {BODY_IDLE_TIMEOUT_S:g} s, or took over {BODY_TOTAL_TIMEOUT_S:g} s."
-                raise ApiError(408, "request_timeout", message, headers=MAY_EXIST_HEADERS)
+                raise ApiError(408, "request_timeout", message, headers=MAY_EXIST_HEADERS if may_exist else {})
             return bytes(buffer)
         finally:
             self._release_upload(timeout)

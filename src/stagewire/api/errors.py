@@ -6,7 +6,8 @@ import msgspec
 
 RETRY_HEADERS = {"Retry-After": "1"}
 ERASED_HEADER = "X-Request-Erased"  # Tells the 404 of an erased request from that of an unknown or foreign one.
-MAY_EXIST_HEADER = "X-Request-May-Exist"  # On a 408 or 429 that does not rule out an earlier attempt's acceptance.
+IDEMPOTENCY_HEADER = "Idempotency-Key"
+MAY_EXIST_HEADER = "X-Request-May-Exist"  # On a 408 or 503 after which an attempt of the prompt may still run.
 MAY_EXIST_HEADERS = {MAY_EXIST_HEADER: "true"}
 _ERROR_TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
 
@@ -34,6 +35,16 @@ class ApiError(Exception):
         error_type = "server_error" if self.status >= 500 else _ERROR_TYPES.get(self.status, "invalid_request_error")
         error = {"message": self.message, "type": error_type, "param": self.parameter, "code": self.code}
         return msgspec.json.encode({"error": error})
+
+
+class RefusalError(ApiError):
+    """429 promises that the prompt will not run. If an earlier attempt `may_exist`, the status is 503 instead."""
+
+    def __init__(self, code: str, message: str, headers: Mapping[str, str], *, may_exist: bool) -> None:
+        if may_exist:
+            message += f" An earlier attempt may still run, so retry with the same `{IDEMPOTENCY_HEADER}`."
+            headers = {**headers, **MAY_EXIST_HEADERS}
+        super().__init__(503 if may_exist else 429, code, message, headers=headers)
 
 
 class InvalidRequestError(ApiError):

@@ -11,7 +11,7 @@ from stagewire.api.body_reader import BodyReader
 from stagewire.api.certificate import ServerCertificate
 from stagewire.api.cluster_view.activity import ActivitySampler
 from stagewire.api.context import ApiContext
-from stagewire.api.errors import ERASED_HEADER, MAY_EXIST_HEADERS, RETRY_HEADERS, ApiError
+from stagewire.api.errors import ERASED_HEADER, MAY_EXIST_HEADERS, RETRY_HEADERS, ApiError, RefusalError
 from stagewire.api.generation_routes import GenerationRoutes
 from stagewire.api.latency import LatencyMetrics
 from stagewire.api.listener import serve_routes
@@ -68,10 +68,9 @@ def _translate_error(log: EventLog, sampler: ActivitySampler, error: Exception) 
     if isinstance(error, OverloadedError):
         sampler.record_refusal(error)
         headers = {"Retry-After": str(max(1, math.ceil(error.retry_after_s)))}
-        return ApiError(
-            429, error.code, error.message, headers=headers | (MAY_EXIST_HEADERS if error.may_exist else {})
-        )
+        return RefusalError(error.code, error.message, headers, may_exist=error.may_exist)
     if isinstance(error, EntryError):
-        return ApiError(503, error.code, error.message, headers=RETRY_HEADERS)
+        headers = RETRY_HEADERS | (MAY_EXIST_HEADERS if error.may_exist else {})
+        return ApiError(503, error.code, error.message, headers=headers)
     log.write_event("http_handler_failed", error_type=type(error).__name__, traceback=list_error_locations(error))
     return ApiError(500, "internal_error", "The entry node failed. Its log has an `http_handler_failed` event.")

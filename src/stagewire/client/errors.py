@@ -21,6 +21,8 @@ class ClientError(Exception):
 class UnreachableError(ClientError):
     """No entry node answered."""
 
+    headers: Mapping[str, str] = {}  # `X-Request-May-Exist` and `Idempotency-Key`, if the prompt may still run.
+
 
 class ClientClosedError(ClientError):
     """The client was closed before or during the call."""

@@ -12,7 +12,7 @@ from typing import Self
 import aiohttp
 import msgspec
 
-from stagewire.api.errors import ERASED_HEADER
+from stagewire.api.errors import ERASED_HEADER, IDEMPOTENCY_HEADER
 from stagewire.api.sse import DIGEST_HEADER
 from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, EntryMonitor, Health
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, release_frames
@@ -73,7 +73,7 @@ class EventStream:
         self._body = body
         self._headers = headers
         self._retries = RetrySchedule(resume_timeout_s)
-        self._submission = SubmissionRetry(resume_timeout_s)
+        self._submission = SubmissionRetry(resume_timeout_s, headers.get(IDEMPOTENCY_HEADER, ""))
         self._connection: _Connection | None = None
         self._hedge: asyncio.Task[_Connection | None] | None = None
         self._last_entry: Entry | None = None
@@ -176,6 +176,7 @@ class EventStream:
                     data=body,
                     headers=headers,
                     middlewares=[self._submission.observe_request],
+                    trace_request_ctx={"handle_sending": self._submission.record_sending},
                 )
         finally:
             self._submission.has_timed_out |= timeout.has_expired or total_timeout.has_expired

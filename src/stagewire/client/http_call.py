@@ -7,7 +7,7 @@ from pathlib import PurePosixPath
 
 import msgspec
 
-from stagewire.api.errors import ERASED_HEADER
+from stagewire.api.errors import ERASED_HEADER, IDEMPOTENCY_HEADER
 from stagewire.client.entry_monitor import Entry, Health
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, HttpResponse
 from stagewire.client.errors import StatusError
@@ -33,7 +33,7 @@ class HttpCall:
         self._headers = headers
         self._is_generation = method == "POST" and self._route.name != "cancel"
         self._timeout_s = max(CALL_TIMEOUT_S, resume_timeout_s if self._is_generation else 0.0)
-        self._retry = SubmissionRetry(resume_timeout_s)
+        self._retry = SubmissionRetry(resume_timeout_s, headers.get(IDEMPOTENCY_HEADER, ""))
         self._has_server_error = False  # A write may take effect despite its 503.
 
     async def fetch_response(self) -> HttpResponse:
@@ -46,6 +46,7 @@ class HttpCall:
         was_reachable, self._retry.may_run_silently = entry.health != Health.UNREACHABLE, False
 
         def handle_sending() -> None:
+            self._retry.record_sending()
             self._retry.may_run_silently = was_reachable or not self._is_generation
 
         timeout = ResponseTimeout(self._pool.monitor, CALL_TIMEOUT_S if self._retry.has_timed_out else self._timeout_s)

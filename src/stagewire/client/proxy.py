@@ -11,7 +11,14 @@ from aiohttp import HttpVersion11, web
 
 from stagewire.api.authentication import REQUEST_ID_PREFIXES, check_local_origin, read_bearer_token
 from stagewire.api.body_reader import BodyReader
-from stagewire.api.errors import ERASED_HEADER, MAY_EXIST_HEADER, RETRY_HEADERS, ApiError, InvalidRequestError
+from stagewire.api.errors import (
+    ERASED_HEADER,
+    IDEMPOTENCY_HEADER,
+    MAY_EXIST_HEADER,
+    RETRY_HEADERS,
+    ApiError,
+    InvalidRequestError,
+)
 from stagewire.api.listener import Listener, serve_routes
 from stagewire.api.sse import (
     DIGEST_HEADER,
@@ -27,7 +34,7 @@ from stagewire.client.errors import ClientError, StatusError, UnreachableError
 from stagewire.client.event_stream import EventStream
 
 _FORWARDED_HEADERS = (
-    *("Content-Type", "X-Request-Id", DIGEST_HEADER, ERASED_HEADER, MAY_EXIST_HEADER),
+    *("Content-Type", "X-Request-Id", DIGEST_HEADER, ERASED_HEADER, MAY_EXIST_HEADER, IDEMPOTENCY_HEADER),
     *("Retry-After", "x-should-retry", "WWW-Authenticate", "Allow"),
 )
 _KEY_CHECK_INTERVAL_S = 5.0
@@ -50,7 +57,7 @@ class _Proxy:
         _check_header_encoding(request)
         path = str(request.rel_url)
         api_key = read_bearer_token(request)
-        idempotency_key = request.headers.get("Idempotency-Key")
+        idempotency_key = request.headers.get(IDEMPOTENCY_HEADER)
         async with contextlib.AsyncExitStack() as exit_stack:
             async with self._body_reader.read_body(request) as content:
                 body = content if request.method == "POST" else None
@@ -163,7 +170,7 @@ async def _relay_stream(request: web.Request, stream: EventStream) -> web.Stream
 
 def _check_header_encoding(request: web.Request) -> None:
     """aiohttp cannot send bytes that are not UTF-8, and dropping them would make different keys equal."""
-    for name in ("Authorization", "Idempotency-Key", DIGEST_HEADER):
+    for name in ("Authorization", IDEMPOTENCY_HEADER, DIGEST_HEADER):
         try:
             request.headers.get(name, "").encode()
         except UnicodeError:
@@ -189,7 +196,7 @@ def _translate_error(error: Exception) -> ApiError:
     if isinstance(error, StatusError):
         return _ForwardedError(error)
     if isinstance(error, UnreachableError):
-        return ApiError(503, "entry_unreachable", str(error), headers=RETRY_HEADERS)
+        return ApiError(503, "entry_unreachable", str(error), headers={**RETRY_HEADERS, **error.headers})
     if isinstance(error, ClientError):
         return ApiError(502, "invalid_entry_response", str(error))
     return ApiError(500, "internal_error", f"The proxy failed with {type(error).__name__}.")

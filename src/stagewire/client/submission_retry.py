@@ -6,35 +6,66 @@ from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
 
 import aiohttp
+from multidict import CIMultiDict
 
-from stagewire.api.errors import MAY_EXIST_HEADER
+from stagewire.api.errors import IDEMPOTENCY_HEADER, MAY_EXIST_HEADER, MAY_EXIST_HEADERS, RefusalError
 from stagewire.client.entry_monitor import GATEWAY_STATUSES
 from stagewire.client.errors import StatusError, UnreachableError
 from stagewire.client.retry import RetrySchedule
+
+# A refusal is repeated for this long while an unanswered attempt may still be accepted by a node that was stalled.
+REFUSAL_TIMEOUT_S = 5.0
 
 T = TypeVar("T")
 
 
 class SubmissionRetry:
-    def __init__(self, timeout_s: float) -> None:
+    def __init__(self, timeout_s: float, idempotency_key: str = "") -> None:
         self.is_interrupted = False  # An attempt reached a node, and got no complete response.
         self.has_timed_out = False
         self.may_run_silently = False  # The current attempt's node may be running the request without a response.
+        self._idempotency_key = idempotency_key
+        self._undecided_count = 0  # Attempts that were sent, and that no response has ruled out.
         self._has_live_node = False  # The node of the current attempt has answered a probe during it.
         self._retries = RetrySchedule(timeout_s)
+        self._refusal_retries = RetrySchedule(min(timeout_s, REFUSAL_TIMEOUT_S))
 
     async def repeat_call(self, call: Callable[[], Awaitable[T]]) -> T:
+        """Return the first success of `call`. The last error says whether the prompt may still run."""
+        try:
+            return await self._repeat_call(call)
+        except (StatusError, UnreachableError) as error:
+            if self._undecided_count:
+                headers = CIMultiDict(error.headers)
+                headers.update({**MAY_EXIST_HEADERS, IDEMPOTENCY_HEADER: self._idempotency_key})
+                if isinstance(error, StatusError) and error.status == 429:
+                    refusal = RefusalError(error.code or "overloaded", error.message, {}, may_exist=True)
+                    raise StatusError(refusal.status, headers, refusal.render_body()) from None
+                if isinstance(error, UnreachableError) or error.is_retryable:
+                    error.headers = headers
+            raise
+
+    async def _repeat_call(self, call: Callable[[], Awaitable[T]]) -> T:
         """Repeat a failed `call` for up to `timeout_s`, if an attempt was interrupted and none has timed out."""
         while True:
             try:
                 return await call()
             except (StatusError, UnreachableError) as error:
-                is_final = isinstance(error, StatusError) and not (
-                    error.is_retryable or MAY_EXIST_HEADER in error.headers
-                )
-                if is_final or self.has_timed_out or not self.is_interrupted:
+                retries = self._retries
+                if isinstance(error, StatusError) and error.status == 429:
+                    retries = self._refusal_retries
+                    should_repeat = self._undecided_count > 0 and not retries.has_timed_out()
+                else:
+                    is_final = isinstance(error, StatusError) and not (
+                        error.is_retryable or MAY_EXIST_HEADER in error.headers
+                    )
+                    should_repeat = self.is_interrupted and not is_final
+                if self.has_timed_out or not should_repeat:
                     raise
-            await self._retries.wait_for_retry("the request")
+            await retries.wait_for_retry("the request")
+
+    def record_sending(self) -> None:
+        self._undecided_count += 1
 
     async def observe_request(
         self, request: aiohttp.ClientRequest, send_request: aiohttp.ClientHandlerType
@@ -45,6 +76,8 @@ class SubmissionRetry:
             response = await send_request(request)
         if response.status in GATEWAY_STATUSES:
             self._record_interruption()
+        elif response.status >= 400 and MAY_EXIST_HEADER not in response.headers:
+            self._undecided_count -= 1
         return response
 
     @contextlib.contextmanager

@@ -6,15 +6,15 @@ class EntryError(Exception):
         super().__init__(message)
         self.code = code
         self.message = message
+        self.may_exist = False  # This attempt of the prompt, or an earlier one, may run despite the error.
 
 
 class OverloadedError(EntryError):
-    """Admission refused the request before it was recorded (HTTP 429)."""
+    """Admission refused the request before it was recorded (HTTP 429, or 503 if `may_exist`)."""
 
     def __init__(self, code: str, message: str, retry_after_s: float = 1.0) -> None:
         super().__init__(code, message)
         self.retry_after_s = retry_after_s
-        self.may_exist = False  # Stores that did not answer may have accepted an earlier attempt.
 
 
 class UnavailableError(EntryError):

@@ -289,6 +289,7 @@ class EntryService:
         except UnavailableError as error:
             if len(driver.recorded_on) < QUORUM_SIZE:
                 self._withdraw_request(driver, error, is_idempotent)
+            error.may_exist = is_idempotent
             raise
         finally:
             write_ended.set()
