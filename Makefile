@@ -1,7 +1,7 @@
 PYTHON ?= python3
 VENV ?= .venv
 
-.PHONY: install demo test lint
+.PHONY: install demo test test-quick lint
 
 install: $(VENV)/.installed
 
@@ -11,6 +11,9 @@ demo: $(VENV)/.installed
 # nproc respects the CPU affinity, which "--numprocesses auto" ignores.
 test: $(VENV)/.installed-test
 	$(VENV)/bin/pytest --numprocesses $$(nproc) --maxprocesses 8
+
+test-quick: $(VENV)/.installed-test
+	$(VENV)/bin/pytest --numprocesses $$(nproc) --maxprocesses 8 -m quick
 
 lint: $(VENV)/.installed-lint
 	$(VENV)/bin/ruff check .

@@ -45,6 +45,7 @@ def run_saturation(directory, pipeline_count, *arguments):
     raises=KnownBugError,
     reason="with 480 stage processes on one saturated host, some runs have too many sockets, a false death or a pause",
 )
+@pytest.mark.full_size
 @pytest.mark.parametrize("core_count", [None, MIN_CORE_COUNT], ids=["all-cores", "16-cores"])
 def test_480_unpinned_stages_complete_900_streams_and_create_no_work(tmp_path, core_count):
     if get_core_count() < MIN_CORE_COUNT:
@@ -69,6 +70,7 @@ def test_480_unpinned_stages_complete_900_streams_and_create_no_work(tmp_path, c
 @pytest.mark.xfail(
     strict=False, raises=KnownBugError, reason="with 67 processes on one core, some runs miss 30 s for a token"
 )
+@pytest.mark.one_core
 def test_8_pipelines_on_one_core_accept_only_prompts_that_start_in_time(tmp_path):
     workload = "--streams", 40, "--prompt-tokens", 1000, "--output-tokens", 128, "--retry-timeout", 45
     figures = run_saturation(tmp_path, 8, "--entries", 3, "--placement", "pinned", "--cores", 1, *workload)

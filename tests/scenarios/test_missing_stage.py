@@ -9,7 +9,7 @@ from stagewire.testing.scenario import open_scenario
 from stagewire.testing.workloads import WorkloadSpec
 from tests.support.scenarios import print_measurement, verify_scenario, wait_for_tokens
 
-pytestmark = [pytest.mark.extended, pytest.mark.parametrize("phase", ["prefill", "decode"])]
+pytestmark = [pytest.mark.extended, pytest.mark.missing_stage, pytest.mark.parametrize("phase", ["prefill", "decode"])]
 
 
 def run_outage(directory, phase, replacement_delay_s):

@@ -47,6 +47,7 @@ def get_seed_nodes(cluster):
 
 
 @requires_network
+@pytest.mark.long_partitions
 @pytest.mark.timeout(600)
 @pytest.mark.parametrize("placement", ["pinned", "free"])
 def test_cluster_merges_after_a_5_minute_split(tmp_path, placement):
