@@ -28,10 +28,11 @@ async def post_input(api, items, headers=None, **fields):
     return response.status, await response.json()
 
 
-async def test_reference_gives_the_prompt_of_the_item_itself():
+@pytest.mark.parametrize("fields", [{"type": "item_reference"}, {"type": None}, {}])
+async def test_reference_gives_the_prompt_of_the_item_itself(fields):
     async with serve_scripted_api() as api:
         [item] = (await post_input(api, [QUESTION]))[1]["output"]
-        status, response = await post_input(api, [QUESTION, create_reference(item["id"]), FOLLOW_UP])
+        status, response = await post_input(api, [QUESTION, {"id": item["id"], **fields}, FOLLOW_UP])
     assert status == 200
     expected = compute_reference_text(input=[QUESTION, item, FOLLOW_UP], max_output_tokens=5)
     assert response["output"][0]["content"][0]["text"] == expected

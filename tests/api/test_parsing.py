@@ -163,6 +163,25 @@ def test_chat_field_is_refused_with_a_plain_prompt(name):
     assert capture_error({"prompt": "a", name: "high"}).parameter == name
 
 
+@pytest.mark.parametrize(
+    "fields",
+    [
+        *({"reasoning": {"context": context}} for context in ("auto", "current_turn", "all_turns")),
+        *({"reasoning": {name: "detailed"}} for name in ("summary", "generate_summary")),
+        {"reasoning": {"summary": "concise", "mode": "standard"}},
+        {"include": ["file_search_call.results", "reasoning.encrypted_content"]},
+    ],
+)
+def test_option_of_the_sdk_that_needs_no_feature_is_accepted(fields):
+    assert parse_request({"input": "a", **fields}).prompt_ids == parse_request({"input": "a"}).prompt_ids
+
+
+@pytest.mark.parametrize("fields", [{"refusal": "No"}, {"content": [{"type": "refusal", "refusal": "No"}]}])
+def test_refusal_is_content(fields):
+    prompts = [parse_request({"messages": [{"role": "assistant", **item}]}) for item in (fields, {"content": "No"})]
+    assert prompts[0].prompt_ids == prompts[1].prompt_ids
+
+
 def test_background_response_must_be_stored():
     assert capture_error({"input": "a", "background": True, "store": False}).parameter == "background"
 

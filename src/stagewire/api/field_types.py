@@ -5,15 +5,32 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
-from stagewire.model.chat import JsonObject
+from stagewire.model.chat import JsonObject, ResponseSchema
 
 ToolName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:/-]{1,128}\Z")]  # Nothing that JSON would escape.
 CallId = Annotated[str, Meta(max_length=512)]
+_SummaryLevel = Literal["auto", "concise", "detailed"]
+# All but the first describe items that no response has.
+Includable = Literal[
+    "message.output_text.logprobs",
+    "reasoning.encrypted_content",
+    "file_search_call.results",
+    "web_search_call.results",
+    "web_search_call.action.sources",
+    "message.input_image.image_url",
+    "computer_call_output.output.image_url",
+    "code_interpreter_call.outputs",
+]
 
 
 class ContentPart(msgspec.Struct):
-    type: Literal["text", "input_text", "output_text", "reasoning_text"]
-    text: str
+    type: Literal["text", "input_text", "output_text", "reasoning_text", "refusal"]
+    text: str | None = None
+    refusal: str | None = None
+
+    def __post_init__(self) -> None:
+        if getattr(self, name := "refusal" if self.type == "refusal" else "text") is None:
+            raise ValueError(f"Object missing required field `{name}`")
 
 
 class FunctionCall(msgspec.Struct):
@@ -30,29 +47,37 @@ class ToolCallItem(msgspec.Struct):
 class InputItem(msgspec.Struct):
     type: Literal["message", "function_call", "function_call_output", "reasoning", "item_reference"] | None = None
     id: str | None = None
-    role: Literal["system", "developer", "user", "assistant", "tool"] | None = None
+    role: Literal["system", "developer", "user", "assistant", "tool", "function"] | None = None
     content: str | list[ContentPart] | UnsetType | None = UNSET
     name: str | None = None
     refusal: str | None = None
     reasoning: str | None = None
     reasoning_content: str | None = None
     tool_calls: list[ToolCallItem] | None = None
+    function_call: FunctionCall | None = None
     tool_call_id: CallId | None = None
     call_id: CallId | None = None
     arguments: str | None = None
     output: str | list[ContentPart] | None = None
 
     def __post_init__(self) -> None:
-        for name in ("tool_call_id",) if self.role == "tool" else _REQUIRED_ITEM_FIELDS[self.type or "message"]:
+        if self.type is None and self.role is None and self.content is UNSET and self.id is not None:
+            self.type = "item_reference"
+        for name in _REQUIRED_ITEM_FIELDS.get(self.role or "") or _REQUIRED_ITEM_FIELDS[self.type or "message"]:
             if getattr(self, name) is None:
                 raise ValueError(f"Object missing required field `{name}`")
-        if self.role is not None and self.content is UNSET and not self.tool_calls:
+        has_calls = self.tool_calls or self.function_call
+        is_complete = has_calls or self.refusal or self.reasoning or self.reasoning_content
+        if self.role is not None and self.content is UNSET and not is_complete:
             raise ValueError("Object missing required field `content`")
-        if self.tool_calls and self.role != "assistant":
-            raise ValueError("Only an assistant message can have `tool_calls`")
+        if has_calls and self.role != "assistant":
+            raise ValueError("Only an assistant message can have `tool_calls` or `function_call`")
 
 
+# By role, or else by type.
 _REQUIRED_ITEM_FIELDS: dict[str, tuple[str, ...]] = {
+    "tool": ("tool_call_id",),
+    "function": ("name",),
     "message": ("role",),
     "reasoning": (),
     "item_reference": ("id",),
@@ -64,7 +89,7 @@ ACCEPTED_ITEM_FIELDS = frozenset(
     [
         *InputItem.__struct_fields__,
         *("status", "phase", "annotations", "summary", "encrypted_content", "cache_control"),
-        *("parsed", "parsed_arguments", "provider_specific_fields"),
+        *("parsed", "parsed_arguments", "caller", "provider_specific_fields"),
     ]
 )
 
@@ -115,9 +140,13 @@ class ResponseFormat(SchemaDefinition, kw_only=True):
         if self.type == "json_schema" and self.get_schema() is None:
             raise ValueError("Object missing required field `schema`")
 
-    def get_schema(self) -> JsonObject | None:
-        schema = (self.json_schema or self).schema
-        return {"type": "object"} if schema is None and self.type == "json_object" else schema
+    def get_schema(self) -> ResponseSchema | None:
+        definition = self.json_schema or self
+        if definition.schema is not None:
+            return ResponseSchema(definition.schema, bool(definition.strict))
+        # In chat completions, `json_schema` may have only a `name`.
+        is_object = self.type == "json_object" or (self.type == "json_schema" and self.json_schema is not None)
+        return ResponseSchema({"type": "object"}) if is_object else None
 
 
 class TextOptions(msgspec.Struct, forbid_unknown_fields=True):
@@ -127,7 +156,10 @@ class TextOptions(msgspec.Struct, forbid_unknown_fields=True):
 
 class ReasoningOptions(msgspec.Struct, forbid_unknown_fields=True):
     effort: Annotated[str, Meta(max_length=64)] | None = None
-    summary: Literal["auto"] | None = None  # The whole reasoning is returned instead.
+    summary: _SummaryLevel | None = None  # The whole reasoning is returned instead.
+    generate_summary: _SummaryLevel | None = None
+    context: Literal["auto", "current_turn", "all_turns"] | None = None
+    mode: Literal["standard"] | None = None
 
 
 class StreamOptions(msgspec.Struct):

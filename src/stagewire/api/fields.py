@@ -60,7 +60,7 @@ _FIELD_TYPES: dict[str, Any] = {
     "presence_penalty": _Penalty,
     "logprobs": bool | _TopCount,
     "top_logprobs": _TopCount,
-    "include": list[Literal["reasoning.encrypted_content", "message.output_text.logprobs"]],
+    "include": list[field_types.Includable],
     "stop": _ShortString | Annotated[list[_ShortString], Meta(max_length=16)],
     "parallel_tool_calls": bool,
     "enable_thinking": bool,

@@ -7,11 +7,11 @@ from concurrent.futures import Executor
 import msgspec
 
 from stagewire.api.body_reader import MAX_BODY_BYTES
-from stagewire.api.conversation import REFERENCE_REMEDY, create_reference_error
 from stagewire.api.errors import RETRY_HEADERS, ApiError
 from stagewire.api.field_types import InputItem
 from stagewire.api.fields import RequestFields
 from stagewire.api.formats.responses import find_response_id
+from stagewire.api.history import REFERENCE_REMEDY, create_reference_error
 from stagewire.api.render_queue import RenderQueue
 from stagewire.api.rendering import create_format
 from stagewire.entry.errors import RequestNotFoundError
@@ -27,7 +27,7 @@ async def resolve_references(
     body: bytes, find_request: FindRequest, executor: Executor | None, render_queue: RenderQueue | None = None
 ) -> bytes:
     """Return `body` with the referenced items. Raises `ApiError`, or the `EntryError` of a lookup."""
-    if b'"item_reference"' not in body:
+    if b'"id"' not in body:  # A reference may omit its `type`.
         return body
     loop = asyncio.get_running_loop()
     fields, item_ids = await loop.run_in_executor(executor, _read_references, body)

@@ -36,6 +36,14 @@ class ToolCall(msgspec.Struct, frozen=True):
     name: str
     arguments: str  # JSON, unless the call was truncated.
 
+    def decode_arguments(self) -> object:
+        """Templates expect a JSON value. Blank text and null mean no arguments, and invalid JSON stays a string."""
+        try:
+            value = msgspec.json.decode(self.arguments.strip() or "null")
+        except msgspec.DecodeError:
+            return self.arguments
+        return {} if value is None else value
+
 
 class ChatMessage(msgspec.Struct, frozen=True):
     role: Literal["system", "user", "assistant", "tool"]
@@ -57,6 +65,11 @@ class Tool(msgspec.Struct, frozen=True):
     is_strict: bool = False  # An unsupported keyword is an error. Otherwise it is ignored.
 
 
+class ResponseSchema(msgspec.Struct, frozen=True):
+    document: JsonObject
+    is_strict: bool = False  # As for a `Tool`.
+
+
 class ToolChoice(msgspec.Struct, frozen=True):
     tools: tuple[Tool, ...] = ()  # Those that the answer may call.
     is_required: bool = False
@@ -64,10 +77,10 @@ class ToolChoice(msgspec.Struct, frozen=True):
 
 
 class Conversation(msgspec.Struct, frozen=True):
-    messages: list[ChatMessage]
+    messages: list[ChatMessage]  # The results of a message's calls follow it, in the order of the calls.
     tools: tuple[Tool, ...] = ()  # Those that the prompt describes.
     tool_choice: ToolChoice = ToolChoice()
-    response_schema: JsonObject | None = None
+    response_schema: ResponseSchema | None = None
     template_variables: JsonObject = {}
     reasoning_effort: str | None = None
     created_at: float | None = None  # Unix seconds, for templates that print the date. None is now.
@@ -116,7 +129,7 @@ class ChatTokenizer(Tokenizer, Protocol):
 
     def encode_conversation(self, conversation: Conversation) -> Prompt: ...
 
-    def build_json_grammar(self, schema: JsonObject) -> str | GrammarCompilation: ...
+    def build_json_grammar(self, schema: ResponseSchema) -> str | GrammarCompilation: ...
 
 
 def find_special_tokens(tokenizer: Tokenizer, texts: Iterable[str]) -> tuple[tuple[int, str], ...]:

@@ -33,7 +33,7 @@ def model(tmp_path_factory):
 
 
 def parse_schema(model, schema, **fields):
-    response_format = {"type": "json_schema", "schema": schema}
+    response_format = {"type": "json_schema", "schema": schema, "strict": True}
     return model.parse_request(prompt="Hi", response_format=response_format, **fields)
 
 
@@ -171,6 +171,22 @@ def test_tool_that_is_not_strict_loses_only_the_unsupported_keyword(model, unsup
     request = model.parse_request(input="Hi", tools=[tool], tool_choice="required")
     texts = [f'{{"name": "f", "arguments": {text}}}' for text in ('{"tags": ["a"]}', "{}", '{"tags": [1]}')]
     assert [is_copied(model, request, text) for text in texts] == [True, False, False]
+
+
+@pytest.mark.parametrize("strictness", [{"strict": False}, {}])
+@pytest.mark.parametrize(
+    "unsupported",
+    [{"uniqueItems": True}, {"format": "uuid4"}, {"propertyNames": STRING}, {"pattern": "(?=a)"}, {"oneOf": [{}, {}]}],
+)
+def test_response_format_that_is_not_strict_loses_only_the_unsupported_keyword(model, unsupported, strictness):
+    tags = {"type": ["array", "string"], "items": STRING, **unsupported}
+    definition = {"name": "result", "schema": {"properties": {"tags": tags}, "required": ["tags"]}, **strictness}
+    for fields in (
+        {"prompt": "Hi", "response_format": {"type": "json_schema", "json_schema": definition}},
+        {"input": "Hi", "text": {"format": {"type": "json_schema", **definition}}},
+    ):
+        request, texts = model.parse_request(**fields), ('{"tags": ["a"]}', "{}", '{"tags": [1]}')
+        assert [is_copied(model, request, text) for text in texts] == [True, False, False]
 
 
 @pytest.mark.parametrize(

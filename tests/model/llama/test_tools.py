@@ -148,7 +148,10 @@ def test_template_that_keeps_the_system_message_receives_the_messages_unchanged(
 
 
 def test_generic_format_asks_for_the_answer_after_the_results(models):
-    prompt = models["plain"].decode_prompt(messages=[*MESSAGES, *CALL_AND_RESULT, CALL_AND_RESULT[1]], tools=TOOLS)
+    calls = [{"id": call_id, "function": {"name": "get_time", "arguments": "{}"}} for call_id in "cd"]
+    results = [CALL_AND_RESULT[1] | {"tool_call_id": call_id} for call_id in "cd"]
+    messages = [*MESSAGES, {"role": "assistant", "tool_calls": calls}, *results]
+    prompt = models["plain"].decode_prompt(messages=messages, tools=TOOLS)
     assert "noon\nAnswer the user" in prompt and prompt.count("Answer the user") == 1
 
 
@@ -231,7 +234,8 @@ def test_both_apis_give_one_prompt_for_calls_and_results(models, family):
 )
 def test_unsupported_schema_is_refused_unless_a_tool_is_not_strict(models, schema, expected_message):
     model, tool = models["qwen"], {"type": "function", "name": "f", "parameters": schema}
-    formats = {"text": {"format": {"type": "json_schema", "schema": schema}}, "tools": [{**tool, "strict": True}]}
+    response_format = {"type": "json_schema", "schema": schema, "strict": True}
+    formats = {"text": {"format": response_format}, "tools": [{**tool, "strict": True}]}
     for name, value in formats.items():
         with pytest.raises(ApiError, match=expected_message) as raised:
             model.parse_request(input="Hello", **{name: value})

@@ -13,10 +13,11 @@ from stagewire.model.llama.grammar import GrammarSource
 from stagewire.model.llama.grammar_process import GrammarCompiler
 from stagewire.model.llama.tool_syntax import (
     GENERIC,
-    PROBE_CALL_MESSAGES,
     describe_tool,
     detect_tool_syntax,
     inline_tools,
+    list_probe_messages,
+    split_parallel_calls,
 )
 from stagewire.model.output_parser import format_call_header
 
@@ -45,7 +46,8 @@ class ChatFormat:
         self._has_names = "probe-name" in template.probe_chat([{**question, "name": "probe-name"}])
         opening = [{"role": "system", "content": "probe-text"}, question]
         self._has_system_role = "probe-text" in template.probe_chat(opening)
-        endings: list[list[JsonObject]] = [[], [{"role": "assistant", "content": "answer"}], PROBE_CALL_MESSAGES]
+        answer = {"role": "assistant", "content": "answer"}
+        endings: list[list[JsonObject]] = [[], [answer], list_probe_messages("probe")]
         texts = (template.probe_chat([*opening, *ending]) for ending in endings)
         self._drops_system_message = any(text and "probe-text" not in text for text in texts)
         self._keeps_system_in_dialogue = "probe-text" in template.probe_chat([*opening, *endings[1], question])
@@ -54,11 +56,20 @@ class ChatFormat:
         self._keeps_one_system_message = any(
             text and not ("probe-text" in text and "probe-note" in text) for text in texts
         )
+        text = template.probe_chat([question, *list_probe_messages("probe-first", "probe-second")])
+        self._writes_parallel_calls = "probe-first" in text and "probe-second" in text
+        content = f"{_REASONING_START}probe-thought{_REASONING_END}probe-answer"
+        text = template.probe_chat([question, answer | {"content": content}, question])
+        self._extracts_reasoning = "probe-answer" in text and "probe-thought" not in text
 
     def encode_conversation(self, conversation: Conversation) -> Prompt:
         messages, tools, choice = conversation.messages, conversation.tools, conversation.tool_choice
+        if self._extracts_reasoning:
+            messages = list(map(_extract_reasoning, messages))
         if self._tool_syntax is GENERIC:
             messages, tools = inline_tools(messages, tools, self._has_system_role), ()
+        elif not self._writes_parallel_calls:
+            messages = split_parallel_calls(messages)
         if self._would_drop_system_message(messages):
             messages = _merge_system_messages(messages)
         elif self._keeps_one_system_message and any(message.role == "system" for message in messages[1:]):
@@ -99,7 +110,7 @@ class ChatFormat:
                 {
                     "id": self._convert_call_id(call.call_id),
                     "type": "function",
-                    "function": {"name": call.name, "arguments": _decode_arguments(call.arguments)},
+                    "function": {"name": call.name, "arguments": call.decode_arguments()},
                 }
                 for call in message.tool_calls
             ]
@@ -153,9 +164,10 @@ def _merge_system_messages(messages: list[ChatMessage]) -> list[ChatMessage]:
     return merged
 
 
-def _decode_arguments(arguments: str) -> object:
-    """Templates expect an object. Text that is not one, such as a truncated call, is passed as a string."""
-    try:
-        return msgspec.json.decode(arguments or "{}", type=dict)
-    except msgspec.DecodeError:
-        return arguments
+def _extract_reasoning(message: ChatMessage) -> ChatMessage:
+    """Do what the template would do with reasoning in the content. It cannot find the markers once they are escaped."""
+    if message.role != "assistant" or message.reasoning or _REASONING_END not in message.content:
+        return message
+    first, *_, last = message.content.split(_REASONING_END)
+    reasoning = first.rpartition(_REASONING_START)[2].strip("\n")
+    return msgspec.structs.replace(message, content=last.lstrip("\n"), reasoning=reasoning)

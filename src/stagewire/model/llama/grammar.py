@@ -8,7 +8,7 @@ from collections.abc import Iterator
 import msgspec
 from llguidance import LLTokenizer
 
-from stagewire.model.chat import InputError, InputName, JsonObject, OutputSyntax, Tool, ToolChoice
+from stagewire.model.chat import InputError, InputName, JsonObject, OutputSyntax, ResponseSchema, Tool, ToolChoice
 from stagewire.model.llama.matcher import check_grammar, walk_grammar
 from stagewire.model.llama.schema.compiler import SchemaCompiler
 from stagewire.model.llama.schema.rules import RuleSet, SchemaError
@@ -21,7 +21,7 @@ _MAX_REASON_CHARACTERS = 300
 
 
 class GrammarSource(msgspec.Struct, frozen=True):
-    schema: JsonObject | None
+    schema: ResponseSchema | None
     choice: ToolChoice = ToolChoice()
     syntax: OutputSyntax = OutputSyntax()
     tool_syntax: ToolSyntax = GENERIC
@@ -48,14 +48,16 @@ class GrammarBuilder:
             compiler = SchemaCompiler(rules := RuleSet(functools.partial(walk_grammar, self._tokenizer)))
             symbols, names = {}, [tool.name for tool in choice.tools if self._tool_syntax.is_marker_optional]
             if schema is not None:
-                symbols["value"] = compiler.compile_schema(schema, is_strict=True, competing_texts=names)
+                symbols["value"] = compiler.compile_schema(
+                    schema.document, is_strict=schema.is_strict, competing_texts=names
+                )
             symbols |= {f"arguments{index}": _compile_tool(compiler, tool) for index, tool in enumerate(choice.tools)}
             lines = [self._format_grammar(choice, schema, syntax), *(": ".join(item) for item in symbols.items())]
             grammar = "\n".join([*lines, *rules.list_definitions(" ".join(symbols.values()))])
             check_grammar(self._tokenizer, grammar)
         return grammar
 
-    def _format_grammar(self, choice: ToolChoice, schema: JsonObject | None, syntax: OutputSyntax) -> str:
+    def _format_grammar(self, choice: ToolChoice, schema: ResponseSchema | None, syntax: OutputSyntax) -> str:
         """The result refers to the rules `value` and `arguments0`, `arguments1` and so on."""
         is_free_text = schema is None and not choice.is_required
         rules, answers = ["TEXT: /(?s:.+)/", r"NEWLINES: /\n{1,2}/"], []
@@ -101,7 +103,7 @@ class GrammarBuilder:
 def check_schema_sizes(source: GrammarSource) -> None:
     """Check the limits that need no compilation. Raises `InputError`."""
     with _translate_schema_error("response_format"):
-        _check_size(source.schema or {})
+        _check_size(source.schema.document if source.schema else {})
     for tool in source.choice.tools:
         with _translate_schema_error("tools", tool):
             _check_size(tool.parameters)

@@ -11,8 +11,8 @@ from stagewire.model.chat import (
     Conversation,
     GrammarCompilation,
     InputError,
-    JsonObject,
     Prompt,
+    ResponseSchema,
 )
 from stagewire.model.llama.chat_format import ChatFormat
 from stagewire.model.llama.chat_template import load_chat_templates
@@ -95,7 +95,7 @@ class TransformersTokenizer:
             raise InputError("messages", "the model has no chat template: use /v1/completions")
         return chat_format.encode_conversation(conversation)
 
-    def build_json_grammar(self, schema: JsonObject) -> str | GrammarCompilation:
+    def build_json_grammar(self, schema: ResponseSchema) -> str | GrammarCompilation:
         return self._grammar_compiler.prepare_grammar(GrammarSource(schema))
 
     def create_detokenizer(self) -> IncrementalDetokenizer:

@@ -54,11 +54,16 @@ If you need no function, or have its result, answer the user directly."""
 # Without it, a model that was not trained for this syntax repeats its call. See journal/tool-call-formats.md.
 _GENERIC_REMINDER = "Answer the user in plain text, unless you still lack information."
 
-_PROBE_CALL = {"id": "123456789", "type": "function", "function": {"name": "probe", "arguments": {}}}
-PROBE_CALL_MESSAGES: list[JsonObject] = [
-    {"role": "assistant", "content": "", "tool_calls": [_PROBE_CALL]},
-    {"role": "tool", "content": "result", "tool_call_id": _PROBE_CALL["id"]},
-]
+
+def list_probe_messages(*names: str) -> list[JsonObject]:
+    """Return an assistant message that calls the functions `names`, and the results."""
+    call_ids = [f"{index:09}" for index in range(len(names))]
+    calls = [
+        {"id": call_id, "type": "function", "function": {"name": name, "arguments": {}}}
+        for call_id, name in zip(call_ids, names, strict=True)
+    ]
+    results = ({"role": "tool", "content": "result", "tool_call_id": call_id} for call_id in call_ids)
+    return [{"role": "assistant", "content": "", "tool_calls": calls}, *results]
 
 
 def describe_tool(tool: Tool) -> JsonObject:
@@ -80,7 +85,7 @@ def format_header_expression(names: Sequence[str]) -> str:
 
 def detect_tool_syntax(template: ChatTemplate, control_token_ids: Mapping[str, int]) -> ToolSyntax:
     """Render a conversation with a call, and return the syntax in which the template wrote it."""
-    messages = [{"role": "user", "content": "question"}, *PROBE_CALL_MESSAGES]
+    messages = [{"role": "user", "content": "question"}, *list_probe_messages("probe")]
     text = template.probe_chat(messages, [describe_tool(Tool("probe", "probe-description", {"type": "object"}))])
     for syntax in (QWEN, MISTRAL, LLAMA):
         expected_text = syntax.signature + format_call_header("probe", syntax.arguments_key)
@@ -92,11 +97,11 @@ def detect_tool_syntax(template: ChatTemplate, control_token_ids: Mapping[str, i
 
 def inline_tools(messages: Sequence[ChatMessage], tools: Sequence[Tool], has_system_role: bool) -> list[ChatMessage]:
     """Return the conversation in the `GENERIC` syntax, with tools, calls and results as ordinary content."""
-    names = {call.call_id: call.name for message in messages for call in message.tool_calls}
+    calls = (call for message in messages for call in message.tool_calls)
     inlined: list[ChatMessage] = []
     for is_result, group in itertools.groupby(messages, lambda message: message.role == "tool"):
         if is_result:
-            results = (f"Result of {names.get(item.tool_call_id, 'the function')}: {item.content}" for item in group)
+            results = (f"Result of {next(calls).name}: {item.content}" for item in group)
             inlined.append(ChatMessage("user", "\n".join([*results, _GENERIC_REMINDER])))
         else:
             inlined += map(_inline_calls, group)
@@ -109,6 +114,18 @@ def inline_tools(messages: Sequence[ChatMessage], tools: Sequence[Tool], has_sys
     return [msgspec.structs.replace(inlined[0], content=f"{inlined[0].content}\n\n{instructions}"), *inlined[1:]]
 
 
+def split_parallel_calls(messages: Sequence[ChatMessage]) -> list[ChatMessage]:
+    """Return the conversation with one call in each assistant message, which its result follows."""
+    split: list[ChatMessage] = []
+    remaining = iter(messages)
+    for message in remaining:
+        split.append(msgspec.structs.replace(message, tool_calls=message.tool_calls[:1]))
+        for call in message.tool_calls[1:]:
+            split += [next(remaining), ChatMessage("assistant", "", message.name, tool_calls=(call,))]
+    return split
+
+
 def _inline_calls(message: ChatMessage) -> ChatMessage:
-    calls = [format_call_header(call.name, GENERIC.arguments_key) + call.arguments + "}" for call in message.tool_calls]
+    objects = ({"name": call.name, GENERIC.arguments_key: call.decode_arguments()} for call in message.tool_calls)
+    calls = (json.dumps(item, ensure_ascii=False) for item in objects)
     return msgspec.structs.replace(message, content="\n".join(filter(None, [message.content, *calls])), tool_calls=())
