@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: The cluster has a critical problem, such as an expired certificate or a refused key file.
           description: "`stagewire status` names the cause and the remedy."
+      - alert: StagewireStoreMissing
+        expr: max by (address) (stagewire_missing_store_groups) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Stored requests get 503, because their groups have no majority without {{ $labels.address }}."
+          description: Restart that entry node, or restore the network. Run `stagewire forget` only if it is gone for good.
       - alert: StagewirePipelinesMissing
         expr: max(stagewire_pipelines_expected) - max(stagewire_pipelines_ready) > 0
         for: 5m

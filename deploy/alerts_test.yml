@@ -49,6 +49,21 @@ tests:
               summary: entry does not answer or cannot work.
               description: GET /health at that address gives the reason.
 
+  - name: A group without a majority names its missing store
+    interval: 15s
+    input_series:
+      - {series: 'stagewire_missing_store_groups{instance="first", address="10.0.0.2:7000"}', values: 5x20}
+      - {series: 'stagewire_missing_store_groups{instance="second", address="10.0.0.2:7000"}', values: 5x20}
+    alert_rule_test:
+      - {alertname: StagewireStoreMissing, eval_time: 45s, exp_alerts: []}
+      - alertname: StagewireStoreMissing
+        eval_time: 1m15s
+        exp_alerts:
+          - exp_labels: {severity: critical, address: "10.0.0.2:7000"}
+            exp_annotations:
+              summary: Stored requests get 503, because their groups have no majority without 10.0.0.2:7000.
+              description: Restart that entry node, or restore the network. Run `stagewire forget` only if it is gone for good.
+
   - name: A degraded cluster fires every alert but the outage
     interval: 1m
     input_series:

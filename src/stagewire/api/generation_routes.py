@@ -9,12 +9,13 @@ import re
 import weakref
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import Executor
+from contextlib import suppress
 from time import monotonic
 from typing import NamedTuple, TypeVar
 
 import msgspec
 from aiohttp import web
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from stagewire.api.authentication import REQUEST_ID_BYTES, REQUEST_ID_PREFIXES, Caller
 from stagewire.api.body_reader import SMALL_BODY_BYTES, BodyReader
@@ -23,32 +24,46 @@ from stagewire.api.compilation_queue import CompilationQueue
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import ApiError, InvalidRequestError
 from stagewire.api.fields import RequestFields, may_have_schema
-from stagewire.api.formats.interface import OutputFormat, get_error
+from stagewire.api.formats.interface import OutputFormat, get_error, get_provisional_fields
 from stagewire.api.item_references import resolve_references
 from stagewire.api.latency import LatencyMetrics, RequestTimer
 from stagewire.api.parsing import Endpoint, ParsedRequest
 from stagewire.api.render_queue import RenderQueue
 from stagewire.api.rendering import create_format, describe_request, find_last_event_id, is_event_unknown
+from stagewire.api.request_digest import DigestCodec, RequestOrigin
 from stagewire.api.sse import DIGEST_HEADER, FAILURE_SEQUENCE_NUMBER, parse_index, read_last_event_id
 from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, wait_for_outcome
 from stagewire.api.submission import create_record
-from stagewire.entry.errors import EntryError, OverloadedError
+from stagewire.entry.errors import EntryError, OverloadedError, UnavailableError
 from stagewire.entry.records import RequestRecord
+from stagewire.entry.request_log.ids import parse_request_id
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.scheduler import ServedModel
 from stagewire.entry.tenancy.quotas import Quotas
+from stagewire.entry.tenancy.request_service import RecordBuilder
 
-_REQUEST_ID_PATTERN = re.compile(f"({'|'.join(REQUEST_ID_PREFIXES.values())})[0-9a-f]{{{2 * REQUEST_ID_BYTES}}}")
+_KEY_PATTERN = re.compile(f"({'|'.join(REQUEST_ID_PREFIXES.values())})[0-9a-f]{{{2 * REQUEST_ID_BYTES}}}")
 _BYTES_PER_TOKEN = 4  # Estimates the length of a prompt before its model, and so its tokenizer, is chosen.
 
 T = TypeVar("T")
+
+
+class _Source(NamedTuple):
+    """What a record is made of."""
+
+    caller: Caller
+    endpoint: Endpoint
+    key: str  # The request id without its group.
+    is_idempotent: bool
+    body: bytes
 
 
 class _Submission(NamedTuple):
     request_id: str
     is_streaming: bool
     is_background: bool
-    record: RequestRecord | None  # None for a request that exists, and whose body this node refuses.
+    record: RequestRecord | None  # None for a resume.
+    rebuild_record: RecordBuilder | None = None
 
 
 class GenerationRoutes:
@@ -71,9 +86,8 @@ class GenerationRoutes:
         self._body_reader = body_reader
         self._flush_queue = FlushQueue()
         self._render_queue = RenderQueue()
-        self._cache_generations = CacheGenerations(
-            context.exchange, context.membership, context.config.entry.retention_s
-        )
+        self._cache_generations = CacheGenerations(context.exchange, context.service.log)
+        self._digest_codec = DigestCodec(context.get_cluster_keys)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -94,97 +108,107 @@ class GenerationRoutes:
         caller = self._authenticator.identify_caller(request)
         is_idempotent = bool(request.headers.get("Idempotency-Key"))
         last_event_id = read_last_event_id(request.headers)
-        is_resume = last_event_id is not None
-        if is_resume and not is_idempotent:
+        if last_event_id is not None and not is_idempotent:
             raise InvalidRequestError("Last-Event-ID", "A POST with `Last-Event-ID` requires `Idempotency-Key`.")
-        request_id, is_streaming, is_background, record = await self._read_submission(
+        is_resume = is_idempotent and (last_event_id is not None or bool(request.headers.get(DIGEST_HEADER)))
+        request_id, is_streaming, is_background, record, rebuild_record = await self._read_submission(
             request, endpoint, caller, is_resume
         )
         if is_streaming:
             check_stream_framing(request)
         with self._quotas.attach_client(request_id, caller.owner):
-            if is_resume or record is None:
-                state = await self._resume_request(request, request_id, caller.owner, last_event_id)
+            if record is None:
+                state = await self._resume_request(request, request_id, caller.owner, last_event_id, rebuild_record)
             else:
-                record = self._cache_generations.assign_namespace(record)
-                state = await _shield_call(self._quotas.submit_request(record, is_idempotent=is_idempotent))
+                state = await _shield_call(self._accept_request(record, is_idempotent))
+        del record, rebuild_record  # They hold the prompt and the body.
+        request_id = state.record.request_id
+        with self._quotas.attach_client(request_id, caller.owner):
             timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
             if is_streaming:
-                output_format = await self._create_stream_format(state, last_event_id)
-                stream = SseWriter(request, state, output_format, last_event_id, timer)
-                return await stream.send_response(self._flush_queue)
+                return await self._send_stream(request, state, last_event_id, timer)
             if not is_background:
                 outcome = await wait_for_outcome(state, timer)
                 if outcome.status != "completed":
                     headers = {"X-Request-Id": request_id, "x-should-retry": "false"}
-                    raise ApiError(503, *get_error(outcome), headers=headers)
+                    raise ApiError(503, *get_error(outcome), headers=headers, extra_fields=get_provisional_fields(state))
             return _create_response(state, await self._build_result(state))
+
+    async def _accept_request(self, record: RequestRecord, is_idempotent: bool) -> RequestState:
+        record = await self._cache_generations.assign_namespace(record)
+        return await self._quotas.submit_request(record, is_idempotent=is_idempotent)
 
     async def _read_submission(
         self, request: web.Request, endpoint: Endpoint, caller: Caller, is_resume: bool
     ) -> _Submission:
-        context, idempotency_key = self._context, request.headers.get("Idempotency-Key")
+        idempotency_key = request.headers.get("Idempotency-Key")
         async with self._body_reader.read_body(request) as body:
-            create_id = functools.partial(caller.create_request_id, endpoint, idempotency_key, body)
-            request_id = create_id() if len(body) <= SMALL_BODY_BYTES else await asyncio.to_thread(create_id)
+            key = await _run_for_body(body, functools.partial(caller.create_request_id, endpoint, idempotency_key, body))
+            source = _Source(caller, endpoint, key, bool(idempotency_key), body)
             if not is_resume:
-                is_retry = functools.partial(self._service.has_request, request_id)
-                await context.wait_for_stage_nodes(is_retry if idempotency_key else None)
-            try:
-                parsed, record = await self._parse_body(
-                    caller, endpoint, request_id, bool(idempotency_key), body, is_resume
-                )
-            except (ApiError, OverloadedError) as error:
-                if isinstance(error, OverloadedError):
-                    error.may_exist = bool(idempotency_key)  # `has_request` is also false if the holders are silent.
-                # A body that was accepted may be refused later: by another release, or for a deleted item.
-                if not idempotency_key or not await self._service.has_request(request_id):
-                    raise
-                fields = await self._run_parser(caller, functools.partial(RequestFields, body))
-                return _Submission(
-                    request_id, fields.read_value("stream", False), fields.read_value("background", False), None
-                )
-            return _Submission(request_id, parsed.is_streaming, parsed.presentation.background, record)
+                is_retry = functools.partial(self._service.has_request, key)
+                await self._context.wait_for_stage_nodes(is_retry if idempotency_key else None)
+                try:
+                    parsed, record = await self._parse_body(source)
+                    return _Submission(key, parsed.is_streaming, parsed.presentation.background, record)
+                except (ApiError, OverloadedError) as error:
+                    if isinstance(error, OverloadedError):
+                        error.may_exist = bool(idempotency_key)  # `has_request` is also false if a group is silent.
+                    # A body that was accepted may be refused later: by another release, or for a deleted item.
+                    if not idempotency_key or not await self._service.has_request(key):
+                        raise
+            fields = await _run_for_body(body, functools.partial(RequestFields, body))
+        is_streaming, is_background = fields.read_value("stream", False), fields.read_value("background", False)
+        digest, origin = self._digest_codec.decode_header(request.headers.get(DIGEST_HEADER))
+        if digest is None or origin is None or parse_request_id(origin.request_id)[0] != key:
+            return _Submission(key, is_streaming, is_background, None)
+        rebuild_record = functools.partial(self._rebuild_record, source, origin, digest)
+        return _Submission(origin.request_id, is_streaming, is_background, None, rebuild_record)
 
-    async def _parse_body(
-        self, caller: Caller, endpoint: Endpoint, request_id: str, is_idempotent: bool, body: bytes, is_resume: bool
-    ) -> tuple[ParsedRequest, RequestRecord]:
-        context = self._context
-        if endpoint == "responses":
-            body = await resolve_references(
-                body,
-                lambda response_id: _shield_call(self._service.find_request(response_id, caller.owner)),
-                self._parser_executor,
-                self._render_queue,
-            )
-        position_count, result = len(body) // _BYTES_PER_TOKEN, None
+    async def _parse_body(self, source: _Source) -> tuple[ParsedRequest, RequestRecord]:
+        source = await self._resolve_references(source)
+        position_count, result = len(source.body) // _BYTES_PER_TOKEN, None
         while True:  # The chosen model may retire while its record waits for the parser or the compiler.
-            models = context.models if is_resume else context.rank_models(position_count)
+            models = self._context.rank_models(position_count)
             if result and any(model.backend.fingerprint == result[1].fingerprint for model in models):
                 return result
-            result = await self._create_record(caller, endpoint, request_id, is_idempotent, body, is_resume, models)
+            result = await self._create_record(source, models)
+
+    async def _rebuild_record(self, source: _Source, origin: RequestOrigin, digest: str) -> RequestRecord:
+        """Return the record with `digest` that another node made of the same body."""
+        for model in self._context.models:
+            with suppress(ApiError):
+                try:
+                    _, record = await self._create_record(await self._resolve_references(source), [model], origin.created_at)
+                except OverloadedError as error:
+                    raise UnavailableError("schema_compiler_unavailable", error.message) from error
+                if record.compute_digest() == digest:
+                    return replace(record, **asdict(origin))
+        message = "no majority of the request's group answers, and this entry node makes another prompt of its body"
+        raise UnavailableError("request_conflict", message)
+
+    async def _resolve_references(self, source: _Source) -> _Source:
+        if source.endpoint != "responses":
+            return source
+        body = await resolve_references(
+            source.body,
+            lambda response_id: _shield_call(self._service.find_request(response_id, source.caller.owner)),
+            self._parser_executor,
+            self._render_queue,
+        )
+        return source._replace(body=body)
 
     async def _create_record(
-        self,
-        caller: Caller,
-        endpoint: Endpoint,
-        request_id: str,
-        is_idempotent: bool,
-        body: bytes,
-        is_resume: bool,
-        models: Sequence[ServedModel],
+        self, source: _Source, models: Sequence[ServedModel], created_at: float | None = None
     ) -> tuple[ParsedRequest, RequestRecord]:
-        context = self._context
-        parse_body = functools.partial(
-            create_record, context, caller, endpoint, request_id, is_idempotent, body, models
-        )
-        if len(body) <= SMALL_BODY_BYTES and not may_have_schema(body):
+        parse_body = functools.partial(create_record, self._context, *source, models, created_at)
+        if len(source.body) <= SMALL_BODY_BYTES and not may_have_schema(source.body):
             parsed, record = parse_body()
         else:
-            parsed, record = await self._run_parser(caller, parse_body)
-        if parsed.compile_grammar is not None and not is_resume:  # A resume uses the stored record.
+            parsed, record = await self._run_parser(source.caller, parse_body)
+        if parsed.compile_grammar is not None:
             grammar = await self._compilation_queue.run_compilation(
-                caller.principal, parsed.user, parsed.compile_grammar
+                source.caller.principal, parsed.user, parsed.compile_grammar
             )
             record = replace(record, sampling=replace(record.sampling, grammar=grammar))
         return parsed, record
@@ -229,7 +253,7 @@ class GenerationRoutes:
             starting_after = parse_index("starting_after", request.query.get("starting_after"))
         is_resume = starting_after < FAILURE_SEQUENCE_NUMBER
         if starting_after >= 0:
-            state = await _shield_call(self._service.find_request(request_id, owner, is_resume=is_resume))
+            state = await _shield_call(self._service.find_request(request_id, owner))
             token_index = last_event_id = find_last_event_id(state.record, last_event_id, starting_after)
             if token_index is None:  # -1 stands for a client that has events, but whose token count is unknown.
                 is_ahead = is_event_unknown(await self._parse_output(state), starting_after)
@@ -243,22 +267,32 @@ class GenerationRoutes:
             )
             raise InvalidRequestError("starting_after", message, "invalid_cursor")
         timer = RequestTimer(self._latency, state, None)
-        output_format = await self._create_stream_format(state, last_event_id, starting_after)
-        return await SseWriter(request, state, output_format, last_event_id, timer).send_response(self._flush_queue)
+        return await self._send_stream(request, state, last_event_id, timer, starting_after)
 
     async def _resume_request(
-        self, request: web.Request, request_id: str, owner: str, last_event_id: int | None
+        self,
+        request: web.Request,
+        request_id: str,
+        owner: str,
+        last_event_id: int | None,
+        rebuild_record: RecordBuilder | None = None,
     ) -> RequestState:
-        digest = request.headers.get(DIGEST_HEADER)
-        return await _shield_call(self._quotas.resume_request(request_id, owner, last_event_id, digest))
+        digest, _ = self._digest_codec.decode_header(request.headers.get(DIGEST_HEADER))
+        return await _shield_call(self._quotas.resume_request(request_id, owner, last_event_id, digest, rebuild_record))
 
-    async def _create_stream_format(
-        self, state: RequestState, last_event_id: int | None, starting_after: int = -1
-    ) -> OutputFormat:
+    async def _send_stream(
+        self,
+        request: web.Request,
+        state: RequestState,
+        last_event_id: int | None,
+        timer: RequestTimer,
+        starting_after: int = -1,
+    ) -> web.StreamResponse:
         output_format = create_format(state, last_event_id, starting_after)
         if last_event_id is not None:
             await self._render_queue.prepare_tokens(output_format, min(last_event_id + 1, len(state.texts)))
-        return output_format
+        writer = SseWriter(request, state, output_format, last_event_id, timer)
+        return await writer.send_response(self._flush_queue, self._digest_codec.encode_header(state))
 
     async def _parse_output(self, state: RequestState) -> OutputFormat:
         output_format = create_format(state)
@@ -273,9 +307,14 @@ class GenerationRoutes:
         owner = self._authenticator.identify_caller(request).owner
         request_id = request.match_info["id"]
         expected_prefix = REQUEST_ID_PREFIXES["responses"] if request.path.startswith("/v1/responses/") else ""
-        if not _REQUEST_ID_PATTERN.fullmatch(request_id) or not request_id.startswith(expected_prefix):
+        if not _KEY_PATTERN.fullmatch(parse_request_id(request_id)[0]) or not request_id.startswith(expected_prefix):
             raise ApiError(404, "request_not_found", f"No request has the id {request_id[:64]!r}.")
         return request_id, owner
+
+
+async def _run_for_body(body: bytes, function: Callable[[], T]) -> T:
+    """Run a pass over `body` that must not wait for the parser's thread."""
+    return function() if len(body) <= SMALL_BODY_BYTES else await asyncio.to_thread(function)
 
 
 async def _shield_call(call: Awaitable[T]) -> T:

@@ -17,7 +17,7 @@ MAX_LISTED_PIPELINES = 8
 _EXPLANATIONS = {
     "draining": "This node is handing over its work and will stop.",
     "insufficient_entry_nodes": "Fewer than 2 entry nodes can record a request, so new prompts are refused.",
-    "entry_node_syncing": "This entry node is copying requests from the other entry nodes.",
+    "entry_node_syncing": "This entry node has not learned the groups of the request log yet.",
     "model_retiring": "The last pipeline is draining, so new prompts are refused.",
     "no_pipeline_ready": "No pipeline is ready.",
 }
@@ -47,5 +47,5 @@ def build_health_body(
         sentences += [f"Pipeline {summary.pipeline}: {summary.reason}." for summary in summaries]
     body = {"status": "unavailable", "reason": reason, "detail": " ".join(sentences)}
     if reason not in ("draining", "no_pipeline_ready") and any(summary.ready for summary in describe_pipelines()):
-        body["pipeline_status"] = "ready"  # This node can continue the requests that it holds.
+        body["pipeline_status"] = "ready"  # This node can continue the streams of clients that resume by POST.
     return body

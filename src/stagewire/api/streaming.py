@@ -12,7 +12,6 @@ from stagewire.api.formats.interface import OutputFormat
 from stagewire.api.latency import RequestTimer
 from stagewire.api.sse import DIGEST_HEADER, KEEP_ALIVE_FRAME, KEEP_ALIVE_INTERVAL_S, SSE_HEADERS
 from stagewire.entry.records import Outcome
-from stagewire.entry.request_log.copies import compute_digest
 from stagewire.entry.requests.request_state import RequestState, StreamCursor
 
 MAX_TOKENS_PER_WRITE = 128
@@ -73,9 +72,8 @@ class SseWriter:
         self._wakeup = asyncio.Event()
         self._written_at = monotonic()
 
-    async def send_response(self, flush_queue: FlushQueue) -> web.StreamResponse:
-        record = self._state.record
-        headers = {**SSE_HEADERS, "X-Request-Id": record.request_id, DIGEST_HEADER: compute_digest(record)}
+    async def send_response(self, flush_queue: FlushQueue, digest_header: str) -> web.StreamResponse:
+        headers = {**SSE_HEADERS, "X-Request-Id": self._state.record.request_id, DIGEST_HEADER: digest_header}
         response = web.StreamResponse(headers=headers)
         if self._is_chunked:
             response.enable_chunked_encoding()

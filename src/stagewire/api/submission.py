@@ -21,13 +21,15 @@ def create_record(
     is_idempotent: bool,
     body: bytes,
     ranked_models: Sequence[ServedModel],
+    created_at: float | None = None,
 ) -> tuple[ParsedRequest, RequestRecord]:
     """Use the first of `ranked_models` that accepts `body`. Raises `ApiError`.
 
     For a `body` that is large or has a schema, this runs outside the event loop's thread.
     The record lacks its grammar if the parsed request has a `compile_grammar`.
     """
-    created_at = context.membership.environment.clock.get_unix_time()
+    if created_at is None:
+        created_at = context.membership.environment.clock.get_unix_time()
     parse_body = functools.partial(
         parse_generation_request,
         body,

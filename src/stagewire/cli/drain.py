@@ -10,24 +10,18 @@ from typing import Annotated
 import typer
 
 from stagewire.cli.node_options import parse_seeds
+from stagewire.cli.operator_calls import open_operator_environment, resolve_address
 from stagewire.errors import UsageError
 from stagewire.membership.records import MemberRecord
 from stagewire.node.control import ControlError, DrainFinished, FindMember, FoundMember, StartDrain, call_node
 from stagewire.transport.address import format_address, parse_address
-from stagewire.transport.environment import open_environment, run_event_loop
+from stagewire.transport.environment import run_event_loop
 from stagewire.transport.interface import Address, Network, NodeId
 from stagewire.transport.resolver import look_up_host
 
 LOOKUP_TIMEOUT_S = 5.0
 EXIT_TIMEOUT_S = 30.0
 DELAY_NOTICE_INTERVAL_S = 5.0
-
-
-class _NullEventLog:
-    """This command is not a node: it reports a failed connection as one error line."""
-
-    def write_event(self, event: str, /, **fields: object) -> None:
-        pass
 
 
 def run_drain(
@@ -66,7 +60,7 @@ async def _drain_node(target: str, seeds: list[Address]) -> None:
             notice_at = time.monotonic() + DELAY_NOTICE_INTERVAL_S
             print(f"Still serving: {reason}. SIGTERM stops the node within 25 s.", file=sys.stderr)
 
-    async with open_environment("127.0.0.1:0", log=_NullEventLog()) as environment:
+    async with open_operator_environment() as environment:
         address, node_id = target, None
         if _is_address(target):
             await _check_single_node(environment.network, target)
@@ -74,7 +68,7 @@ async def _drain_node(target: str, seeds: list[Address]) -> None:
             member = await _find_member(environment.network, target, seeds)
             address, node_id = member.address, member.node_id
         _, reply = await call_node(
-            environment.network, await _resolve_address(address), node_id, StartDrain(), EXIT_TIMEOUT_S, print_delay
+            environment.network, await resolve_address(address), node_id, StartDrain(), EXIT_TIMEOUT_S, print_delay
         )
     assert isinstance(reply, DrainFinished)
     if reply.incomplete_reason is not None:
@@ -108,7 +102,7 @@ async def _find_member(network: Network, target: str, seeds: list[Address]) -> M
     for seed in seeds:
         try:
             _, reply = await call_node(
-                network, await _resolve_address(seed), None, FindMember(target), LOOKUP_TIMEOUT_S
+                network, await resolve_address(seed), None, FindMember(target), LOOKUP_TIMEOUT_S
             )
         except ControlError as error:
             errors.append(error)
@@ -118,13 +112,3 @@ async def _find_member(network: Network, target: str, seeds: list[Address]) -> M
     if len(errors) == len(seeds):
         raise errors[0]
     raise UsageError(f"no live node has the id or name {target!r}: see `stagewire status`")
-
-
-async def _resolve_address(address: Address) -> Address:
-    """Replace a name that has only IPv6 addresses, which the network of this command would not find."""
-    host, port = parse_address(address)
-    with contextlib.suppress(OSError):
-        ip_addresses = await look_up_host(host, socket.AF_UNSPEC)
-        if all(":" in ip_address for ip_address in ip_addresses):
-            return format_address(ip_addresses[0], port)
-    return address

@@ -1,8 +1,8 @@
-"""The operations that an entry node offers to its API: submit, resume, find, cancel, delete and drain."""
+"""The operations that an entry node offers to its API: submit, resume, find, cancel and delete."""
 
 import asyncio
-import dataclasses
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import nullcontext, suppress
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -11,69 +11,64 @@ from stagewire import VERSION_TAG
 from stagewire.actor import ActorSystem
 from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.errors import OverloadedError, RequestErasedError, RequestNotFoundError, UnavailableError
-from stagewire.entry.records import Outcome, RequestRecord
-from stagewire.entry.request_log.copies import (
-    NO_BALLOT,
-    QUORUM_SIZE,
-    STAGE_UNAVAILABLE,
-    Proposal,
-    RequestCopy,
-    StoreId,
-    compute_digest,
-    create_cancel_outcome,
-    create_mismatch_outcome,
-    create_tombstone,
-    encode_record,
-    load_record,
-    merge_store_sets,
+from stagewire.entry.errors import (
+    EntryError,
+    OverloadedError,
+    RequestErasedError,
+    RequestNotFoundError,
+    UnavailableError,
 )
+from stagewire.entry.records import RequestRecord, encode_record, load_record
 from stagewire.entry.request_log.disk import Disk
-from stagewire.entry.request_log.lookup import LookupMode, LookupResult
-from stagewire.entry.request_log.replication import choose_holders, create_quorum_error
-from stagewire.entry.requests.driver import Driver
-from stagewire.entry.requests.log_actor import LogActor
+from stagewire.entry.request_log.ids import parse_request_id
+from stagewire.entry.request_log.interface import Location, StoredRequest
+from stagewire.entry.request_log.request_log import RequestLog
+from stagewire.entry.requests.driver import Driver, Phase
+from stagewire.entry.requests.finish_reporter import FinishedRequest
+from stagewire.entry.requests.progress_query import ProgressQuery
+from stagewire.entry.requests.request_actor import RequestActor
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.requests.time_slice import TimeSlice
 from stagewire.entry.scheduler import Dispatcher, ServedModel, is_model_changing
-from stagewire.entry.stall_timer import STALL_MARGIN_S
+from stagewire.entry.tenancy.attached_clients import AttachedClients
+from stagewire.entry.tenancy.request_service import RecordBuilder
+from stagewire.pipeline.names import ENTRY_ROLE
 
-PEER_TIMEOUT_S = 0.2  # For a peer that membership knows, but that has not answered yet.
-POLL_INTERVAL_S = 0.02
+# A client that has its prompt waits this long for a sign of a majority, plus `RequestContext.estimate_delay_s`.
+MAJORITY_TIMEOUT_S = 0.15
+MAJORITY_POLL_COUNT = 8  # A busy event loop reads its sockets at least this often before the timeout.
 
 
 class EntryService:
     def __init__(
-        self,
-        system: ActorSystem,
-        dispatcher: Dispatcher,
-        models: Sequence[ServedModel],
-        disk: Disk,
-        config: Config,
+        self, system: ActorSystem, dispatcher: Dispatcher, models: Sequence[ServedModel], disk: Disk, config: Config
     ) -> None:
+        self.log = RequestLog(system, disk, config.entry.retention_s)
         self._state_factory = StateFactory(models)
-        self.actor = LogActor(system, dispatcher, self._state_factory, disk, config)
-        self._context, self._stores = self.actor.context, self.actor.stores
-        self._drivers = self.actor.driver_table.drivers
-        self.attached_clients = self.actor.attached_clients
+        self.actor = RequestActor(system, self.log, dispatcher, self._state_factory, config)
+        self.attached_clients = AttachedClients()
         self.drain_delay_reason: str | None = None  # What `stagewire drain` waits for.
+        self._table = self.actor.driver_table
+        self._drivers = self._table.drivers
         self._dispatcher = dispatcher
-        self._finish_reporter = self.actor.driver_table.finish_reporter
+        self._membership = system.membership
+        self._retention_s = config.entry.retention_s
         self._finished_states: WeakValueDictionary[str, RequestState] = WeakValueDictionary()
-        self._takeover_slice = TimeSlice(self._context.clock)
+        self._takeover_slice = TimeSlice(system.environment.clock)
         self._accepted_count = 0
 
     @property
     def store_id(self) -> str:
-        return self.actor.log.store_id
+        return self.log.store_id
 
     async def start(self) -> None:
-        await self.actor.start()
+        await self.log.start()
+        self.actor.start()
 
-    def subscribe_finished(self, callback: Callable[[RequestState], None]) -> None:
-        """`callback` runs on one entry node for each request, or on several across a partition."""
-        self._finish_reporter.subscribers.append(callback)
+    def subscribe_finished(self, callback: Callable[[FinishedRequest], None]) -> None:
+        """`callback` runs on one entry node for each decided request."""
+        self._table.finish_reporter.subscribers.append(callback)
 
     def list_active_states(self) -> list[RequestState]:
         """Return the requests that this node drives."""
@@ -92,48 +87,82 @@ class EntryService:
         record: RequestRecord,
         *,
         is_idempotent: bool,
-        last_event_id: int | None = None,
-        check_quota: Callable[[], None] = lambda: None,
+        check_quota: Callable[[RequestRecord], None] = lambda record: None,
         requires_client: bool = False,
     ) -> RequestState:
-        """Return once two stores have fsynced the request. An id that already exists resumes that request.
+        """Return once a majority has fsynced the request. An idempotent one that exists is resumed instead.
 
-        A `last_event_id` means that the client has received tokens, so the request is never created anew.
-        `check_quota` runs before a new request takes any capacity, and refuses it by raising `OverloadedError`.
+        `record.request_id` is the key, to which the result's id adds the group.
+        `check_quota` gets the final record before it takes any capacity, and refuses it by raising `OverloadedError`.
         `requires_client` is as in `resume_request`.
         """
-        if last_event_id is not None:
-            return await self.resume_request(
-                record.request_id, record.principal, last_event_id, requires_client=requires_client
-            )
         self._check_serving()
-        may_exist = False
-        if is_idempotent:
-            result = await self.actor.look_up_request(record.request_id, LookupMode.SUBMIT)
-            if result.copy is not None:
-                return await self._resume_from_lookup(
-                    record.request_id, record.principal, result, None, requires_client
-                )
-            may_exist = not result.is_conclusive or len(self._stores.list_lost_stores()) >= QUORUM_SIZE
-        if record.request_id not in self._drivers:
-            try:
-                check_quota()
+        try:
+            location = await self.log.locate_request(record.request_id, is_idempotent=is_idempotent)
+        except UnavailableError as error:
+            error.may_exist = is_idempotent
+            raise
+        request_id, owner = location.request_id, record.principal
+        stored = self._table.observe_request(location.existing)
+        if stored is None:
+            record = replace(record, request_id=request_id, min_retention_s=self._retention_s)
+            stored = await self._accept_request(record, location, is_idempotent, check_quota)
+        try:
+            if (driver := self._drivers.get(request_id)) and driver.phase is Phase.RECORDED:
+                return self._attach_client(driver, owner, None)
+            with self.actor.queries.start_query(request_id, owner) as query:
+                return await self._resume_stored(request_id, stored, query, owner, None, None, requires_client)
+        except UnavailableError as error:
+            error.may_exist = True
+            raise
+
+    async def _accept_request(
+        self,
+        record: RequestRecord,
+        location: Location,
+        is_idempotent: bool,
+        check_quota: Callable[[RequestRecord], None],
+    ) -> StoredRequest:
+        """Return the recorded request. Its stream starts during the write, but no client sees a token before."""
+        try:
+            if record.request_id not in self._drivers:
+                check_quota(record)
                 await self._reserve_capacity(record)
-            except OverloadedError as error:
-                error.may_exist = may_exist
-                raise
-        if driver := self._drivers.get(record.request_id):
-            return await self._attach_client(driver, record.principal)
-        self._check_serving()
-        return await self._accept_request(record, is_idempotent)
+            self._check_serving()
+        except EntryError as error:
+            error.may_exist = location.may_exist
+            raise
+        driver = None
+        if record.request_id not in self._drivers:  # Otherwise a concurrent retry runs it.
+            state = self._state_factory.create_state(record)
+            driver = self._table.start_driver(record, state, Checkpoint(), Phase.ACCEPTING)
+        try:
+            with driver.expect_client() if driver else nullcontext():
+                stored = await self.log.create_request(location, encode_record(record))
+        except BaseException as error:
+            if isinstance(error, UnavailableError):
+                error.may_exist = True
+            if driver and isinstance(error, UnavailableError) and not is_idempotent:  # No retry can resume it.
+                driver.withdraw_request(error)
+            elif driver:
+                driver.release_request()
+            raise
+        self._accepted_count += stored.is_created_here
+        if driver and stored.is_created_here and stored.status == "running":
+            driver.confirm_request(stored)
+        elif driver:
+            driver.release_request()
+        self._table.observe_request(stored)
+        return stored
 
     async def _reserve_capacity(self, record: RequestRecord) -> None:
-        await self._wait_for_writable_stores()
         try:
-            await self._dispatcher.reserve_capacity(record, len(self._stores.responsive_peers) + 1)
-        except OverloadedError:
-            await self._wait_for_writable_stores()  # To a node that was just cut off, the stages seem busy.
-            raise
+            await self._dispatcher.reserve_capacity(record, len(self.log.stores.responsive_peers) + 1)
+        except OverloadedError as error:
+            if self.log.has_majority(record.request_id):
+                raise
+            message = "this entry node has lost contact with the others, so it cannot accept the request"
+            raise UnavailableError("insufficient_entry_nodes", message) from error  # To it, the stages only seem busy.
 
     async def resume_request(
         self,
@@ -141,264 +170,262 @@ class EntryService:
         owner: str,
         last_event_id: int | None = None,
         digest: str | None = None,
+        rebuild_record: RecordBuilder | None = None,
         *,
         requires_client: bool = False,
     ) -> RequestState:
         """Return the request's live state. If it is unfinished, this node takes it over at once.
 
-        Nodes that cannot reach each other may accept one idempotent id with different models or prompts. `digest`
-        names the one that the client's tokens belong to. Without it, the other stores must rule out a second.
+        `request_id` may be a key. `digest` names the record that the client's tokens belong to.
+        `rebuild_record` returns that record from the client's prompt. With it, the resume needs no majority.
         If `requires_client`, a takeover needs a call in `attached_clients`, because a call outlives its connection.
         """
         self._check_serving()
-        result = await self.actor.look_up_request(request_id, LookupMode.RESUME)
-        state = await self._resume_from_lookup(request_id, owner, result, last_event_id, requires_client)
-        if last_event_id is not None and result.copy is not None and result.copy.has_conflict:
-            return self._create_mismatch_state(state.record)
-        if last_event_id is None or state.record.has_random_id or (state.outcome and not state.token_ids):
-            return state
+        stored = None
+        if parse_request_id(request_id)[1] is None:
+            if last_event_id is not None or digest is not None:
+                stored = await self._find_streamed_request(request_id, digest)
+            elif (stored := await self._table.read_request(request_id)) is None:
+                raise _create_not_found_error(request_id)
+            request_id = stored.request_id
+        with self.actor.queries.start_query(request_id, owner) as query:
+            if stored is None and rebuild_record is None:
+                stored = await self._table.read_request(request_id)
+            elif stored is None and rebuild_record is not None:
+                result = await self._read_or_rebuild(request_id, query, rebuild_record)
+                if isinstance(result, RequestRecord):
+                    _check_request(result, owner, digest)
+                    return await self._take_over(result, None, query, owner, last_event_id, requires_client)
+                stored = result
+            return await self._resume_stored(request_id, stored, query, owner, last_event_id, digest, requires_client)
+
+    async def _find_streamed_request(self, key: str, digest: str | None) -> StoredRequest:
+        """A shard with two groups may have accepted `key` twice, with another model or prompt."""
+        lookup = await self.log.look_up_key(key)
+        for stored in lookup.requests:
+            self._table.observe_request(stored)
+        records = [(stored, load_record(stored.content.record)) for stored in lookup.requests if stored.content.record]
+        if len(records) < len(lookup.requests):
+            return next(stored for stored in lookup.requests if stored.status == "erased")
+        remedy = "send the stream's X-Request-Digest header"
+        if not records:
+            message = lookup.error_message or f"no known group has request {key!r}; {remedy}"
+            raise UnavailableError("insufficient_entry_nodes", message)
         if digest is not None:
-            if digest != compute_digest(state.record):
-                raise UnavailableError("request_conflict", "this entry node has another model or prompt for that id")
-        elif self._may_content_differ(state.record) and self._may_miss_acceptance(state.recorded_on):
-            result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
-            if result.copy is not None and result.copy.has_conflict:
-                return self._create_mismatch_state(state.record)
-            if not result.is_conclusive or self._may_miss_acceptance([*state.recorded_on, *result.answering_stores]):
-                message = (
-                    "too few entry nodes answered to tell which model and prompt the client's tokens came from; "
-                    "send the stream's X-Request-Digest header"
-                )
-                raise UnavailableError("insufficient_entry_nodes", message)
-        return state
+            return next((stored for stored, record in records if record.compute_digest() == digest), records[0][0])
+        message = f"cannot tell which model and prompt the client's tokens came from; {remedy}"
+        if len({record.compute_digest() for _, record in records}) > 1:
+            raise UnavailableError("request_conflict", message)
+        if lookup.error_message and self._may_content_differ(records[0][1]):
+            raise UnavailableError("insufficient_entry_nodes", f"{message}, or {lookup.error_message}")
+        return records[0][0]
 
     def _may_content_differ(self, record: RequestRecord) -> bool:
         """Return whether one body may give another record. Releases differ in their grammars and prompts."""
-        entries = self._stores.entry_records.values()
+        entries = [member for member in self._membership.get_members() if member.role == ENTRY_ROLE]
         versions = {entry.tags.get(VERSION_TAG) for entry in entries} - {None}
-        return record.has_date or len(versions) > 1 or is_model_changing(entries)
+        return not record.has_random_id and (record.has_date or len(versions) > 1 or is_model_changing(entries))
 
-    def _may_miss_acceptance(self, known_stores: Sequence[StoreId]) -> bool:
-        """Return whether the stores outside `known_stores` could form a quorum. A lost store may be alive."""
-        stores = {*self._stores.roster.active_stores, *self._stores.list_lost_stores()}
-        return len(stores.difference(known_stores)) >= QUORUM_SIZE
+    async def _read_or_rebuild(
+        self, request_id: str, query: ProgressQuery, rebuild_record: RecordBuilder
+    ) -> StoredRequest | RequestRecord | None:
+        """Return the result of a majority read, or the record if the group shows no majority in time."""
 
-    def _create_mismatch_state(self, record: RequestRecord) -> RequestState:
-        """The client's tokens may belong to the other of two conflicting copies, so no token may follow them."""
-        state = self._state_factory.create_state(record)
-        state.set_outcome(create_mismatch_outcome(self._context.clock.get_unix_time()))
-        return state
+        async def read_request() -> StoredRequest | UnavailableError | None:
+            try:
+                return await self._table.read_request(request_id)
+            except UnavailableError as error:
+                return error
 
-    async def has_request(self, request_id: str) -> bool:
-        """Return whether `submit_request` would resume an idempotent `request_id`."""
-        copy = (await self.actor.look_up_request(request_id, LookupMode.SUBMIT)).copy
-        return copy is not None and not copy.is_tombstone
+        read, context = self.actor.spawn_task(read_request()), self.actor.context
+        timeout_s = MAJORITY_TIMEOUT_S + context.estimate_delay_s(context.list_members(request_id))
+        for _ in range(MAJORITY_POLL_COUNT):
+            if not read.done():
+                await asyncio.wait([read], timeout=None if query.has_majority else timeout_s / MAJORITY_POLL_COUNT)
+        record = None
+        if not read.done() or isinstance(read.result(), UnavailableError):
+            record = driver.record if (driver := self._drivers.get(request_id)) else await rebuild_record()
+        result = read.result() if read.done() else record
+        return record if isinstance(result, UnavailableError) else result
 
-    async def find_request(self, request_id: str, owner: str, *, is_resume: bool = False) -> RequestState:
-        """Ask the other stores even if this node drives the request, because they may have acknowledged a cancel.
+    async def _resume_stored(
+        self,
+        request_id: str,
+        stored: StoredRequest | None,
+        query: ProgressQuery,
+        owner: str,
+        last_event_id: int | None,
+        digest: str | None,
+        requires_client: bool,
+    ) -> RequestState:
+        stored, record = _open_request(request_id, stored, owner, digest)
+        stored = _check_stored(request_id, await self.actor.fail_if_invalid(stored, record))
+        if stored.status != "running":
+            return self._create_final_state(stored, record)
+        if request_id not in self._drivers:
+            await query.wait_for_majority()
+        return await self._take_over(record, stored, query, owner, last_event_id, requires_client)
 
-        `is_resume` means that a resume follows, whose cursor may show that the request has advanced elsewhere.
-        """
-        result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
-        record, copy = await self._confirm_request(request_id, owner, result)
-        copy = await self.actor.decide_outcome(record, copy, None if is_resume else self._find_deferred_refusal(result))
-        if copy.outcome is None and (driver := self._drivers.get(request_id)) and driver.outcome is None:
-            self._state_factory.check_model(driver.state.record)
-            driver.update_state()
-            return driver.state
-        state = await self._create_snapshot(record, copy)
-        if state.outcome is None:
-            orphan_status = "queued" if self._dispatcher.has_ready_pipeline() else "paused"
-            state.status = result.driver.status if result.driver else orphan_status
-            state.pipeline = result.checkpoint.pipeline
-            state.cached_token_count = result.checkpoint.cached_token_count or 0
-        return state
+    async def _take_over(
+        self,
+        record: RequestRecord,
+        stored: StoredRequest | None,
+        query: ProgressQuery,
+        owner: str,
+        last_event_id: int | None,
+        requires_client: bool,
+    ) -> RequestState:
+        await self._takeover_slice.wait_for_turn()  # One reply can wake many resumes.
+        self._check_serving()
+        self._state_factory.check_model(record)
+        if (driver := self._drivers.get(record.request_id)) and driver.phase is Phase.ACCEPTING:
+            driver.release_request()  # Its record may not be the one that was chosen.
+        if (driver := self._drivers.get(record.request_id)) is None:
+            if requires_client and not self.attached_clients.has_client(record):  # A member takes over an orphan (S8).
+                message = f"the client of request {record.request_id!r} has disconnected"
+                raise UnavailableError("client_disconnected", message)
+            driver = self.actor.take_over_request(record, stored, query.merge_replies(record.compute_digest()), "resume")
+        return self._attach_client(driver, owner, last_event_id)
 
-    def _find_deferred_refusal(self, result: LookupResult) -> Outcome | None:
-        """A driver defers a refusal that no client awaits. A reader gets it, unless two cut-off stores can decide."""
-        timeout_s = self._dispatcher.stall_timeout_s
-        is_due = result.driver is not None and result.checkpoint.stalled_s > timeout_s + 2 * STALL_MARGIN_S
-        store_ids = {*self._stores.roster.active_stores, *(result.driver.holders if result.driver else ())}
-        if not is_due or result.may_miss_driver or len(self._context.find_cut_off_stores() & store_ids) >= QUORUM_SIZE:
-            return None
-        message = f"no pipeline advanced the request for {timeout_s:g} s"
-        return Outcome("failed", None, STAGE_UNAVAILABLE, message, self._context.clock.get_unix_time())
-
-    async def cancel_request(self, request_id: str, owner: str) -> RequestState:
-        """Return once two stores have fsynced the cancel. A request that has already ended keeps its outcome."""
-        result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
-        record, copy = await self._confirm_request(request_id, owner, result)
-        outcome = create_cancel_outcome(self._context.clock.get_unix_time())
-        return await self._create_snapshot(record, await self.actor.decide_outcome(record, copy, outcome))
-
-    async def delete_request(
-        self, request_id: str, owner: str, prepare_erasure: Callable[[RequestRecord], Awaitable[None]] | None = None
-    ) -> None:
-        """Cancel the request and erase its content. Return once two stores have fsynced the tombstone."""
-        unix_time = self._context.clock.get_unix_time()
-        result = await self.actor.look_up_request(request_id, LookupMode.INSPECT)
-        if result.copy is not None and result.copy.is_tombstone:  # A holder may still lack it.
-            await self.actor.replicator.replicate_tombstone(result.copy)
-        record, copy = await self._get_request(request_id, owner, result)
-        outcome = create_cancel_outcome(unix_time)
-        try:
-            copy = await self.actor.decide_outcome(record, copy, outcome)
-        except UnavailableError:  # A disk that takes nothing else may still take the tombstone.
-            copy = replace(copy, outcome=self.actor.register_outcome(record, copy, outcome))
-        if prepare_erasure is not None:
-            await prepare_erasure(record)
-        tombstone = replace(create_tombstone(copy, "deleted", unix_time), recorded_on=())
-        await self.actor.replicator.replicate_tombstone(tombstone)
-
-    def check_health(self) -> str | None:
-        """Return why this node should receive no prompts, or None."""
-        if self._stores.is_draining:
-            return "draining"
-        if len(self._stores.list_writable_stores()) < QUORUM_SIZE:
-            return "insufficient_entry_nodes"
-        if not self.actor.synchronizer.has_caught_up or self._stores.should_report_backlog():
-            return "entry_node_syncing"
-        return None if self._dispatcher.has_ready_pipeline() else "no_pipeline_ready"
-
-    def get_statistics(self) -> dict[str, float]:
-        return self.actor.driver_table.get_statistics() | {
-            "requests_accepted_total": self._accepted_count,
-            "requests_taken_over_total": self.actor.takeover_count,
-            "request_replicas": len(self.actor.replica_table.replicas),
-            "request_copies_repaired_total": self.actor.repairer.repaired_copy_count,
-            "request_copies_fetched_total": self.actor.synchronizer.fetched_copy_count,
-            "request_log_rows_damaged": len(self.actor.log.damaged_ids),
-            "request_log_rows_restored_total": self.actor.maintenance.restored_row_count,
-            "request_log_writable": float(self.actor.log.is_writable),
-            "request_log_has_backlog": float(self._stores.has_backlog),
-            "stores_in_roster": len(self._stores.roster.active_stores),
-            "stores_writable": len(self._stores.list_writable_stores()),
-        }
-
-    async def _accept_request(self, record: RequestRecord, is_idempotent: bool) -> RequestState:
-        """The stream starts during the write, but no client sees a token before the quorum."""
-        holders = merge_store_sets(choose_holders(self._context), [self.store_id])
-        copy = RequestCopy(record.request_id, encode_record(record), holders)
-        self.actor.replica_table.replicas.pop(record.request_id, None)
-        driver = self.actor.driver_table.start_driver(self._state_factory.create_state(record), copy, Checkpoint())
-        write_ended = asyncio.Event()
-        acceptance = self.actor.check_duplicates(driver, write_ended) if is_idempotent else write_ended.wait()
-        driver.acceptance = self.actor.spawn_task(acceptance)
-        try:
-            state = await self._attach_client(driver, record.principal)
-        except UnavailableError as error:
-            if len(driver.recorded_on) < QUORUM_SIZE:
-                self._withdraw_request(driver, error, is_idempotent)
-            error.may_exist = is_idempotent
-            raise
-        finally:
-            write_ended.set()
-        self._accepted_count += 1
-        return state
-
-    def _withdraw_request(self, driver: Driver, error: UnavailableError, is_idempotent: bool) -> None:
-        """Stop a request that was not accepted. A retry of an idempotent one may still get it accepted."""
-        driver.withdraw_request()
-        if not is_idempotent:
-            outcome = Outcome("failed", None, error.code, error.message, self._context.clock.get_unix_time())
-            copy = replace(driver.build_copy(), proposal=Proposal(NO_BALLOT, outcome))
-            self.actor.replicator.replicate_in_background(copy)
-
-    async def _attach_client(self, driver: Driver, owner: str, last_event_id: int | None = None) -> RequestState:
+    def _attach_client(self, driver: Driver, owner: str, last_event_id: int | None) -> RequestState:
         state = driver.state
-        _check_owner(state.record, owner)
+        _check_request(state.record, owner, None)
         self._state_factory.check_model(state.record)
         if last_event_id is not None:
             state.client_token_count = max(state.client_token_count, last_event_id + 1)
         with driver.expect_client():
-            if len(driver.recorded_on) < QUORUM_SIZE:
-                copy = await self.actor.replicator.replicate_copy(driver.build_copy())
-                state.recorded_on = list(merge_store_sets(driver.recorded_on, copy.recorded_on))
-                if copy.outcome is not None:  # It may have ended earlier, on stores that the lookup did not reach.
-                    return await self._create_snapshot(state.record, copy)
+            return state
+
+    async def has_request(self, key: str) -> bool:
+        """Return whether `submit_request` would resume an idempotent `key`."""
+        requests = map(self._table.observe_request, (await self.log.look_up_key(key)).requests)
+        return any([stored is not None and stored.status != "erased" for stored in requests])
+
+    async def find_request(self, request_id: str, owner: str) -> RequestState:
+        """Return a snapshot of the request, which never has a provisional outcome."""
+        with self.actor.queries.start_query(request_id) as query:
+            stored, record = _open_request(request_id, await self._table.read_request(request_id), owner)
+            stored = _check_stored(request_id, await self.actor.fail_if_invalid(stored, record))
+            if stored.status != "running":
+                return self._create_final_state(stored, record)
+            self._state_factory.check_model(record)
+            state = self._state_factory.create_state(record)
+            if stored.request_id == request_id:
+                await query.wait_for_majority()
+                known = query.merge_replies(state.digest)
+            else:
+                known = await self.actor.queries.query_progress(stored.request_id, state.digest)
+        state.append_tokens(known.tokens.token_ids, known.tokens.logprobs)
+        orphan_status = "queued" if self._dispatcher.has_ready_pipeline() else "paused"
+        reports = sorted(known.live_reports, key=lambda report: report.driver.is_stalled)
+        state.status = reports[0].driver.status if reports else orphan_status
+        state.pipeline, state.cached_token_count = known.checkpoint.pipeline, known.checkpoint.cached_token_count or 0
+        state.recorded_on = list(stored.recorded_on)
         return state
 
-    async def _resume_from_lookup(
-        self, request_id: str, owner: str, result: LookupResult, last_event_id: int | None, requires_client: bool
-    ) -> RequestState:
-        record, copy = await self._confirm_request(request_id, owner, result)
-        try:
-            copy = await self.actor.decide_outcome(record, copy)
-        except UnavailableError:
-            if copy.proposal is None or copy.proposal.outcome.status != "completed":
-                raise
-            copy = replace(copy, outcome=copy.proposal.outcome)  # As for a client that had stayed attached.
-        if copy.outcome is not None:
-            return await self._create_snapshot(record, copy)
-        await self._takeover_slice.wait_for_turn()  # One reply can wake many resumes.
-        self._check_serving()
-        self._state_factory.check_model(record)
-        is_disconnected = requires_client and not self.attached_clients.has_client(record)
-        if request_id not in self._drivers and is_disconnected:  # A holder takes over an orphan (S8).
-            raise UnavailableError("client_disconnected", f"the client of request {request_id!r} has disconnected")
-        result = dataclasses.replace(result, copy=copy)
-        driver = self._drivers.get(request_id) or self.actor.take_over_request(record, result, "resume")
-        return await self._attach_client(driver, owner, last_event_id)
+    async def cancel_request(self, request_id: str, owner: str) -> RequestState:
+        """Return once the request has a decided outcome. One that has already ended keeps its outcome."""
+        stored, record = _open_request(request_id, await self._table.read_request(request_id), owner)
+        await self._end_other_runs(stored, record, self._end_request)
+        return self._create_final_state(*_open_request(request_id, await self._end_request(stored, record), owner))
 
-    async def _get_request(
-        self, request_id: str, owner: str, result: LookupResult
-    ) -> tuple[RequestRecord, RequestCopy]:
-        if (copy := result.copy) is None:
-            if result.is_complete:
-                raise _create_not_found_error(request_id)
-            message = f"too few entry nodes answered to tell whether request {request_id!r} exists"
-            raise UnavailableError("insufficient_entry_nodes", message)
-        await self._check_not_erased(copy)
-        record = load_record(copy.record)
-        _check_owner(record, owner)
-        return record, copy
+    async def delete_request(
+        self, request_id: str, owner: str, prepare_erasure: Callable[[RequestRecord], Awaitable[None]] | None = None
+    ) -> None:
+        """Cancel the request and erase its content. Return once a majority has fsynced the tombstone."""
 
-    async def _confirm_request(
-        self, request_id: str, owner: str, result: LookupResult
-    ) -> tuple[RequestRecord, RequestCopy]:
-        """A reply that shows a request is an acceptance, so two stores must have recorded it."""
-        record, copy = await self._get_request(request_id, owner, result)
-        if len(copy.recorded_on) < QUORUM_SIZE:
-            copy = await self.actor.replicator.replicate_copy(copy)
-        return record, copy
+        async def erase_request(stored: StoredRequest, record: RequestRecord) -> None:
+            if (decided := await self._end_request(stored, record)) is not None:
+                if prepare_erasure is not None:
+                    await prepare_erasure(record)
+                if decided.status != "erased":
+                    await self.log.erase_request(decided)
 
-    async def _check_not_erased(self, copy: RequestCopy) -> None:
-        if copy.is_tombstone:
-            if len(copy.recorded_on) < QUORUM_SIZE:  # The call that created it may have failed.
-                await self.actor.replicator.replicate_tombstone(copy)
-            raise RequestErasedError("request_not_found", f"the request {copy.request_id!r} has been erased")
+        stored, record = _open_request(request_id, await self._table.read_request(request_id), owner)
+        await self._end_other_runs(stored, record, erase_request)
+        await erase_request(stored, record)
 
-    async def _create_snapshot(self, record: RequestRecord, copy: RequestCopy) -> RequestState:
-        await self._check_not_erased(copy)
-        factory = self._state_factory
-        if copy.has_conflict:  # The other content may have won.
-            record = load_record(copy.record)
-        if copy.outcome is None or copy.outcome.status == "completed":  # An error can be reported without the text.
+    async def _end_request(self, stored: StoredRequest, record: RequestRecord) -> StoredRequest | None:
+        return await self.actor.cancel_request(stored, record) if stored.status == "running" else stored
+
+    async def _end_other_runs(
+        self,
+        stored: StoredRequest,
+        record: RequestRecord,
+        end_run: Callable[[StoredRequest, RequestRecord], Awaitable[object]],
+    ) -> None:
+        """Apply `end_run` to the requests with the same idempotency key in the shard's other groups that answer."""
+        if record.has_random_id:
+            return
+        for other in (await self.log.look_up_key(parse_request_id(stored.request_id)[0])).requests:
+            self._table.observe_request(other)
+            if other.request_id != stored.request_id and other.status != "erased":
+                with suppress(UnavailableError):
+                    await end_run(other, load_record(other.content.record))
+
+    def check_health(self) -> str | None:
+        """Return why this node should receive no prompts, or None."""
+        if self.actor.is_draining:
+            return "draining"
+        return self.log.check_health() or (None if self._dispatcher.has_ready_pipeline() else "no_pipeline_ready")
+
+    def list_missing_addresses(self) -> list[str]:
+        """Return the addresses of the stores without which some requests get 503."""
+        return sorted({address for group in self.log.list_blocked_groups() for address in group.missing_addresses})
+
+    def get_statistics(self) -> dict[str, float]:
+        return (
+            self.log.get_statistics()
+            | self._table.get_statistics()
+            | {
+                "requests_accepted_total": self._accepted_count,
+                "requests_taken_over_total": self.actor.takeover_count,
+                "requests_followed": len(self.actor.follower_table.followers),
+                "request_log_groups_blocked": len(self.log.list_blocked_groups()),
+            }
+        )
+
+    def _create_final_state(self, stored: StoredRequest, record: RequestRecord) -> RequestState:
+        content, factory = stored.content, self._state_factory
+        assert content.outcome is not None
+        if content.outcome.status == "completed":  # An error can be reported without the text.
             factory.check_model(record)
-        state = self._finished_states.get(record.request_id)  # Many clients may read one long answer.
-        if state is None or state.outcome != copy.outcome or len(state.token_ids) != len(copy.token_ids):
-            state = factory.create_snapshot(record, copy)
-            if copy.outcome is not None:
-                self._finished_states[record.request_id] = state
-        active_stores = [store_id for store_id in copy.recorded_on if store_id in self._stores.roster.active_stores]
-        state.recorded_on = active_stores if len(active_stores) >= QUORUM_SIZE else list(copy.recorded_on)
+        state = self._finished_states.get(stored.request_id)  # Many clients may read one long answer.
+        if state is None or state.outcome != content.outcome:
+            state = self._finished_states[stored.request_id] = factory.create_state(record)
+            state.append_tokens(content.token_ids, content.logprobs)
+            state.set_outcome(content.outcome)
+        state.recorded_on = list(stored.recorded_on)
         return state
-
-    async def _wait_for_writable_stores(self) -> None:
-        deadline = self._context.clock.now() + PEER_TIMEOUT_S
-        while (store_count := len(self._stores.list_writable_stores())) < QUORUM_SIZE:
-            if len(self._stores.peers) == len(self._stores.responsive_peers) or self._context.clock.now() >= deadline:
-                raise create_quorum_error(store_count)
-            await asyncio.sleep(POLL_INTERVAL_S)
 
     def _check_serving(self) -> None:
-        if self._stores.is_draining:
+        if self.actor.is_draining:
             raise UnavailableError("draining", "this entry node is shutting down; use another entry node")
 
 
-def _check_owner(record: RequestRecord, owner: str) -> None:
+def _open_request(
+    request_id: str, stored: StoredRequest | None, owner: str, digest: str | None = None
+) -> tuple[StoredRequest, RequestRecord]:
+    """Return `stored` and its record, if `owner` may see them."""
+    stored = _check_stored(request_id, stored)
+    record = load_record(stored.content.record)
+    _check_request(record, owner, digest)
+    return stored, record
+
+
+def _check_stored(request_id: str, stored: StoredRequest | None) -> StoredRequest:
+    if stored is None:
+        raise _create_not_found_error(request_id)
+    if stored.status == "erased":
+        raise RequestErasedError("request_not_found", f"the request {request_id!r} has been erased")
+    return stored
+
+
+def _check_request(record: RequestRecord, owner: str, digest: str | None) -> None:
     if not record.belongs_to(owner):
         raise _create_not_found_error(record.request_id)
+    if digest is not None and digest != record.compute_digest():
+        raise UnavailableError("request_conflict", "this entry node has another model or prompt for that id")
 
 
 def _create_not_found_error(request_id: str) -> RequestNotFoundError:

@@ -7,7 +7,8 @@ from typing import NamedTuple
 import msgspec
 
 from stagewire.membership import Membership
-from stagewire.membership.records import MemberRecord
+from stagewire.membership.records import MemberRecord, MemberStatus
+from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.registry import Registry
 from stagewire.transport.interface import Address, Buffer, CloseReason, Connection, Network, NodeId
 
@@ -38,7 +39,19 @@ class DrainFinished(msgspec.Struct, tag=True):
     incomplete_reason: str | None = None  # Set if the node stopped with work that it had not handed over.
 
 
-ControlMessage = FindMember | FoundMember | StartDrain | DrainDelayed | DrainFinished
+class ForgetStores(msgspec.Struct, tag=True):
+    """A stage node replies with the `FoundMember` of an entry node."""
+
+    addresses: list[Address]
+
+
+class ForgetFinished(msgspec.Struct, tag=True):
+    group_counts: dict[Address, int]
+    errors: list[str]  # For the other addresses.
+    missing_addresses: list[Address]  # Of the groups that still have no majority.
+
+
+ControlMessage = FindMember | FoundMember | StartDrain | DrainDelayed | DrainFinished | ForgetStores | ForgetFinished
 _decoder: msgspec.msgpack.Decoder[ControlMessage] = msgspec.msgpack.Decoder(ControlMessage)
 
 
@@ -72,6 +85,8 @@ class ControlServer:
         prepare_drain: Callable[[Callable[[str], None]], Awaitable[None]],
     ) -> None:
         self.drain_requested = asyncio.Event()
+        self.forget_stores: Callable[[list[Address]], Awaitable[ForgetFinished]] | None = None  # On an entry node.
+        self._forget_tasks: set[asyncio.Task[None]] = set()
         self._membership = membership
         self._registry = registry
         self._prepare_drain = prepare_drain
@@ -88,6 +103,9 @@ class ControlServer:
         elif isinstance(request, StartDrain) and len(self._drain_waiters) < MAX_DRAIN_WAITERS:
             self._drain_waiters[connection] = None
             self._drain_task = self._drain_task or asyncio.create_task(self._request_drain())
+        elif isinstance(request, ForgetStores):
+            self._forget_tasks.add(task := asyncio.create_task(self._answer_forget(connection, request)))
+            task.add_done_callback(self._forget_tasks.discard)
         else:
             connection.abort()
 
@@ -103,6 +121,15 @@ class ControlServer:
         reply = DrainFinished(self._membership.environment.node_id, incomplete_reason)
         for connection in self._drain_waiters:
             connection.send_frame(msgspec.msgpack.encode(reply))
+
+    async def _answer_forget(self, connection: Connection, request: ForgetStores) -> None:
+        members = self._membership.get_members()
+        entries = (member for member in members if member.role == ENTRY_ROLE and member.status is MemberStatus.ALIVE)
+        try:
+            reply = await self.forget_stores(request.addresses) if self.forget_stores else FoundMember(next(entries, None))
+            connection.send_frame(msgspec.msgpack.encode(reply))
+        finally:
+            connection.close()
 
     async def _request_drain(self) -> None:
         await self._prepare_drain(self._report_delay)

@@ -1,5 +1,6 @@
 """Assembles an entry node, without its HTTP server."""
 
+import asyncio
 from collections.abc import Callable, Sequence
 
 from stagewire.api.health import build_health_body
@@ -9,9 +10,11 @@ from stagewire.entry.request_log.disk import Disk
 from stagewire.entry.scheduler import Dispatcher, ModelSelector, load_models
 from stagewire.entry.service import EntryService
 from stagewire.entry.tenancy.peer_exchange import PeerExchange
+from stagewire.errors import UsageError
 from stagewire.membership import MembershipSettings
 from stagewire.model.interface import ModelBackend
 from stagewire.node.base import Node
+from stagewire.node.control import ForgetFinished
 from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.placement.planner import Planner
 from stagewire.transport.interface import Address, Environment
@@ -40,10 +43,11 @@ class EntryNode(Node):
             self.system,
             self.models,
             self.dispatcher,
-            self.service.actor.replica_table.count_undriven_requests,
-            self.service.actor.stores.list_silent_holder_addresses,
+            self.service.actor.follower_table.count_undriven_requests,
+            self.service.list_missing_addresses,
         )
         self._drain = EntryDrain(self.service.actor)
+        self.control.forget_stores = self.forget_stores
         self.exchange = PeerExchange(self.system)
         self.planner = Planner(
             self.system,
@@ -69,6 +73,20 @@ class EntryNode(Node):
             await self._drain.wait_until_dispensable(record_delay)
         finally:
             self.service.drain_delay_reason = None
+
+    async def forget_stores(self, addresses: list[Address]) -> ForgetFinished:
+        """A group may need several of `addresses` forgotten, so the calls wait together."""
+        reply = ForgetFinished({}, [], [])
+
+        async def forget_store(address: Address) -> None:
+            try:
+                reply.group_counts[address] = await self.service.log.forget_store(address)
+            except UsageError as error:
+                reply.errors.append(str(error))
+
+        await asyncio.gather(*map(forget_store, addresses))
+        reply.missing_addresses = self.service.list_missing_addresses()
+        return reply
 
     def check_health(self) -> str | None:
         return self.service.check_health() or (None if self.model_selector.rank_models(1) else "model_retiring")

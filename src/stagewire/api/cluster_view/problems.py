@@ -64,6 +64,7 @@ def list_problems(snapshot: ClusterSnapshot) -> list[Problem]:
         *_find_vacancies(snapshot),
         *_find_pipeline_problems(snapshot),
         *_find_entry_problems(snapshot),
+        *_find_blocked_groups(snapshot),
         *_find_store_problems(snapshot),
         *find_model_change_problems(snapshot),
         *_find_mixed_versions(snapshot.members),
@@ -138,10 +139,14 @@ def _recommend_nodes(vacancies: Sequence[Vacancy], snapshot: ClusterSnapshot) ->
     return " ".join(sentences), _build_command(snapshot, "stage")
 
 
+def _build_seed_option(snapshot: ClusterSnapshot) -> list[str]:
+    entries = [member for member in snapshot.members if member.role == ENTRY_ROLE and member.status == "alive"]
+    return ["--seeds", ",".join(sorted(member.address for member in entries)[:MAX_COMMAND_SEEDS])]
+
+
 def _build_command(snapshot: ClusterSnapshot, subcommand: str) -> str:
     """Return the command that starts a node. The words in capitals are for the operator to replace."""
-    entries = [member for member in snapshot.members if member.role == ENTRY_ROLE and member.status == "alive"]
-    options = ["--seeds", ",".join(sorted(member.address for member in entries)[:MAX_COMMAND_SEEDS])]
+    options = _build_seed_option(snapshot)
     if snapshot.config_path is not None:
         options += ["--config", str(snapshot.config_path)]
     return f"STAGEWIRE_CLUSTER_KEY_FILE=KEY_FILE stagewire {subcommand} --listen HOST:PORT {shlex.join(options)}"
@@ -199,32 +204,31 @@ def _find_entry_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
         yield Problem("notice", message, "If this lasts, check TCP between the `--listen` ports of the entry nodes.")
 
 
+def _find_blocked_groups(snapshot: ClusterSnapshot) -> Iterator[Problem]:
+    for is_forked in (False, True):
+        if not (groups := [group for group in snapshot.blocked_groups if group.is_forked == is_forked]):
+            continue
+        addresses = sorted({address for group in groups for address in group.missing_addresses})
+        subject = f"The requests of {format_count(len(groups), 'group')} of the request log get 503"
+        if is_forked:
+            message = f"{subject}, because entry nodes that were forgotten have continued them: {', '.join(addresses)}."
+            yield Problem("critical", message, "Restart the entry nodes of one side with empty data directories.")
+            continue
+        yield Problem(
+            "critical",
+            f"{subject}, because they have no majority without the stores at {', '.join(addresses)}.",
+            "Restart those entry nodes with their data directories, or restore the network. "
+            "Run `stagewire forget` only for those that are gone for good.",
+            f"STAGEWIRE_CLUSTER_KEY_FILE=KEY_FILE stagewire forget {shlex.join([*addresses, *_build_seed_option(snapshot)])}",
+        )
+
+
 def _find_store_problems(snapshot: ClusterSnapshot) -> Iterator[Problem]:
     live_members = [member for member in snapshot.members if member.is_live and member.state != "draining"]
     for problem, (predicate, remedy) in _STORE_REMEDIES.items():
         if addresses := [item.address for item in live_members if snapshot.store_problems.get(item.node_id) == problem]:
             message = f"{format_count(len(addresses), 'entry node')} {predicate}: {format_list(addresses)}."
             yield Problem("warning", message, remedy)
-    timeout_s = snapshot.config.entry.retention_s + snapshot.config.entry.stall_timeout_s
-    if addresses := sorted(snapshot.awaited_addresses):
-        yield Problem(
-            "warning",
-            f"Some requests get 503 and do not run until these entry nodes return: {format_list(addresses)}.",
-            f"Restart them, or start empty entry nodes at those addresses. The wait ends after {timeout_s:g} s.",
-        )
-    if addresses := sorted(snapshot.lost_addresses):
-        yield Problem(
-            "notice",  # The cluster is whole again once they are replaced at any address.
-            f"Unknown request ids get 503 and not 404, because these entry nodes are lost: {format_list(addresses)}.",
-            "Restart them, or start empty entry nodes at those addresses. The wait ends after 7 days.",
-        )
-    if addresses := sorted(snapshot.unrepaired_addresses):
-        yield Problem(
-            "notice",
-            "Unknown and expired request ids get 503 and not 404, because the earlier disks of these entry nodes "
-            f"may have had a request's only copies: {format_list(addresses)}.",
-            f"Wait: this ends after {timeout_s:g} s.",
-        )
     if snapshot.drain_delay_reason:
         cause, _, remedy = snapshot.drain_delay_reason.partition("; ")
         yield Problem("notice", f"This entry node's drain waits: {cause}.", f"To let it end, {remedy or 'wait'}.")

@@ -26,7 +26,7 @@ from stagewire.membership.records import MemberRecord, MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE, STAGE_ROLE
 from stagewire.pipeline.summary import PipelineSummary
 from stagewire.placement.advertisement import Advertisement, compute_model_digest, parse_advertisement
-from stagewire.transport.interface import Address, NodeId
+from stagewire.transport.interface import NodeId
 
 HISTORY_SAMPLE_COUNT = 120
 
@@ -39,7 +39,6 @@ class EntryReport(msgspec.Struct, array_like=True):
     peaks: dict[str, Peak]  # By role.
     history_started_at: float  # Unix seconds since which some entry node has always been running.
     store_problem: StoreProblem | None
-    awaited_addresses: list[Address]  # Of dead entry nodes whose stores it has not synced with.
     live_counts: dict[str, int] = {}  # Of the members that it knew with `peaks`, by role.
 
 
@@ -117,11 +116,7 @@ class ClusterReporter(Collector):
             health_reason=health_reason,
             store_problems={node_id: report.store_problem for node_id, report in reports.items()}
             | {self._environment.node_id: self._find_store_problem()},
-            awaited_addresses=set(self._list_awaited_addresses()).union(
-                *(report.awaited_addresses for report in reports.values())
-            ),
-            lost_addresses=set(context.service.actor.stores.list_lost_addresses()),
-            unrepaired_addresses=set(context.service.actor.stores.list_unrepaired_addresses()),
+            blocked_groups=context.service.log.list_blocked_groups(),
             drain_delay_reason=context.service.drain_delay_reason,
         )
         problems = add_slow_nodes(list_problems(snapshot), self._membership.get_members())
@@ -152,10 +147,13 @@ class ClusterReporter(Collector):
         expected_count = view.totals.expected_pipelines
         severities = Counter(problem.severity for problem in view.problems)
         prompts = self.sampler.prompt_totals
+        groups = self._context.service.log.list_blocked_groups()
+        blocked_counts = Counter(address for group in groups for address in set(group.missing_addresses))
         return [
             CounterMetricFamily(METRIC_PREFIX + "requests_limited", "Refusals by an API key's limit", prompts.limited),
             CounterMetricFamily(METRIC_PREFIX + "requests_overloaded", "Refusals by overload", prompts.overloaded),
             GaugeMetricFamily(METRIC_PREFIX + "pipelines_expected", "Pipelines before any crash", expected_count),
+            _build_gauge("missing_store_groups", "Groups without a majority that lack a store", "address", blocked_counts),
             _build_gauge("cluster_stage_nodes", "Stage nodes by state", "state", view.totals.stage_nodes),
             _build_gauge("cluster_problems", "Problems", "severity", {name: severities[name] for name in SEVERITIES}),
         ]
@@ -178,7 +176,6 @@ class ClusterReporter(Collector):
             peaks,
             self._history_started_at,
             self._find_store_problem(),
-            self._list_awaited_addresses(),
             {role: len(self._list_live_nodes(role)) for role in peaks},
         )
 
@@ -196,9 +193,6 @@ class ClusterReporter(Collector):
             for role, peak in peaks.items():
                 self._expected_counts[role].adopt_peak(peak, clock.now())
         self._has_adopted_peaks = True
-
-    def _list_awaited_addresses(self) -> list[Address]:
-        return self._context.service.actor.stores.list_awaited_addresses()
 
     def _find_store_problem(self) -> StoreProblem | None:
         statistics = self._context.get_statistics()

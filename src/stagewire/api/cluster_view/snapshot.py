@@ -10,9 +10,10 @@ import msgspec
 from stagewire.api.cluster_view.activity import ClusterActivity
 from stagewire.api.cluster_view.members import MemberView
 from stagewire.config import Config
+from stagewire.entry.request_log.interface import BlockedGroup
 from stagewire.pipeline.summary import PipelineSummary
 from stagewire.placement.advertisement import Advertisement
-from stagewire.transport.interface import Address, NodeId
+from stagewire.transport.interface import NodeId
 
 Severity = Literal["critical", "warning", "notice"]
 StoreProblem = Literal["unwritable", "backlog"]
@@ -20,7 +21,7 @@ SEVERITIES: tuple[Severity, ...] = ("critical", "warning", "notice")
 
 
 class Problem(msgspec.Struct):
-    severity: Severity  # Critical: prompts are refused, or a secret is stale. Warning: less capacity or redundancy.
+    severity: Severity  # Critical: calls are refused, or a secret is stale. Warning: less capacity or redundancy.
     message: str
     remedy: str
     command: str | None = None  # The shell command that `remedy` refers to.
@@ -50,7 +51,5 @@ class ClusterSnapshot:
     refusal_reason: str | None  # The message of a recent 429 `overloaded`.
     health_reason: str | None
     store_problems: Mapping[NodeId, StoreProblem | None]  # By entry node.
-    awaited_addresses: set[Address]  # Of dead entry nodes that a restarted one waits for.
-    lost_addresses: set[Address]  # Of dead entry nodes because of which unknown ids get 503.
-    unrepaired_addresses: set[Address]  # The same for those that died together, and that empty nodes have replaced.
+    blocked_groups: Sequence[BlockedGroup]  # Of the request log.
     drain_delay_reason: str | None  # Of this entry node.

@@ -68,11 +68,10 @@ class Driver:
         self.request_id = record.request_id
         self.phase = phase
         self.proposal: Outcome | None = None  # Once the stream has stopped. Another outcome may be decided.
-        self.acceptance: asyncio.Future[object] | None = None  # Ends with `Phase.ACCEPTING`.
         self.has_ended = asyncio.Event()  # It was removed, or has failed to decide.
         self._table = table
         self._context = table.context
-        self._record = record  # `state.record` has no fingerprint if this node lacks the model.
+        self.record = record  # `state.record` has no fingerprint if this node lacks the model.
         self._stored: StoredRequest | None = None
         self._tokens = TokenRange(state.digest, 0, state.token_ids, state.logprobs)  # Shares the lists.
         self._sent_token_count = len(state.token_ids)
@@ -250,6 +249,13 @@ class Driver:
                     if await self._table.read_request(self.request_id) is None:
                         self._handle_absence()
 
+    async def adopt_known_tokens(self) -> None:
+        """Ask again after a takeover that could not wait for the members."""
+        known = await self._table.queries.query_progress(self.request_id, self.state.digest)
+        if self.proposal is None and self.phase is not Phase.REMOVED:
+            if known.tokens.end_index > len(self.state.token_ids):
+                self._restart_stream(known.tokens, known.checkpoint)
+
     def handle_stored_request(self, stored: StoredRequest) -> None:
         """Apply what a majority has recorded."""
         content = stored.content
@@ -270,7 +276,10 @@ class Driver:
         if progress.outcome is not None:
             self._handle_outcome(progress.outcome, tokens)
         elif other is None:  # A part of the outcome's tokens.
-            self._append_tokens(tokens)
+            if self.proposal is None:
+                self._restart_stream(tokens, self.update_state())
+            else:
+                self._append_tokens(tokens)
         elif self.proposal is None and not self._tokens.conflicts_with(tokens):
             now, token_lag = self._context.clock.now(), tokens.end_index - len(self.state.token_ids)
             self._other_driver_until = now + 2 * SUBSCRIBE_TIMEOUT_S
@@ -303,8 +312,8 @@ class Driver:
         self._stream = self._start_stream(checkpoint)
 
     def _append_tokens(self, tokens: TokenRange) -> None:
-        if tokens.end_index > len(self.state.token_ids) and not self._tokens.conflicts_with(tokens):
-            self._stream.stop(is_finished=False)
+        is_longer = tokens.end_index > len(self.state.token_ids)
+        if is_longer and self.state.outcome is None and not self._tokens.conflicts_with(tokens):
             new_tokens = tokens.copy_range(len(self.state.token_ids))
             self.state.append_tokens(new_tokens.token_ids, new_tokens.logprobs)
 
@@ -348,7 +357,7 @@ class Driver:
                 assert self._stored is not None
                 try:
                     tokens = self._tokens.copy_range(0)
-                    if await self._table.decide_request(self._stored, self._record, proposal, tokens) is None:
+                    if await self._table.decide_request(self._stored, self.record, proposal, tokens) is None:
                         self._publish_provisional(proposal)
                         self._handle_absence()
                     return
@@ -381,7 +390,7 @@ class Driver:
     def _is_refuted(self, known: KnownProgress) -> bool:
         others = [report for report in known.live_reports if report.driver.node_id != self._context.node_id]
         if not self._is_refusing():
-            is_resuming = any(map(self._record.belongs_to, known.client_owners))
+            is_resuming = any(map(self.record.belongs_to, known.client_owners))
             return is_resuming or self.has_client or any(report.driver.has_client for report in others)
         known_count = max(len(self.state.token_ids), self._delivered_count)
         has_time_left = known.checkpoint.stalled_s < self._table.dispatcher.stall_timeout_s
@@ -406,8 +415,7 @@ class Driver:
             is_longer = outcome.status == "completed" and len(self.state.token_ids) > tokens.end_index
             if is_longer or self._tokens.conflicts_with(tokens):
                 outcome = create_mismatch_outcome(outcome.finished_at)
-            elif self.state.outcome is None:
-                self._append_tokens(tokens)
+            self._append_tokens(tokens)
             self._finish_request(outcome)
         elif outcome.erasure_reason == "deleted" or not self._has_local_client:
             self._finish_request(create_cancel_outcome(self._context.clock.get_unix_time()))

@@ -1,6 +1,7 @@
 """The requests that this node drives, their calls to the log, and the progress that they send to their groups."""
 
 import functools
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 
@@ -64,7 +65,8 @@ class DriverTable:
         """Propose `outcome` with `tokens`, and return the decided request. Raises `UnavailableError`."""
         outcome = replace(outcome, proposer_id=self.context.node_id)
         content = Content(encode_record(record.drop_prompt(tokens.digest)), outcome, tokens.token_ids, tokens.logprobs)
-        lifetime_s = get_lifetime_s(min(self._retention_s, record.min_retention_s), record.is_stored)
+        retention_s = record.min_retention_s if record.min_retention_s < math.inf else self._retention_s
+        lifetime_s = get_lifetime_s(retention_s, record.is_stored)
         return self.observe_request(await self.context.log.decide_request(stored, content, lifetime_s))
 
     def observe_request(self, stored: StoredRequest | None) -> StoredRequest | None:

@@ -36,6 +36,10 @@ class ProgressQuery:
         self._replies: list[tuple[float, QueryReply]] = []  # With the time at which each was created.
         self._is_complete = asyncio.Event()
 
+    @property
+    def has_majority(self) -> bool:
+        return len(self._replies) >= self._required_count
+
     def handle_reply(self, node_id: NodeId, reply: QueryReply) -> None:
         if not self._tokens.setdefault(node_id, TokenRange(reply.tokens.digest)).extend_range(reply.tokens):
             return
@@ -64,7 +68,7 @@ class ProgressQuery:
             choose_checkpoint(latest, tokens.end_index),
             sorted((report for report in latest if report.is_live), key=lambda report: -report.token_count),
             {owner for _, reply in self._replies for owner in reply.client_owners},
-            len(self._replies) >= self._required_count,
+            self.has_majority,
         )
 
 

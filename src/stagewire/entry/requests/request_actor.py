@@ -132,6 +132,8 @@ class RequestActor(Actor):
             self.spawn_task(driver.poll_log())
         else:
             driver.confirm_request(stored)
+        if not known.has_majority:
+            self.spawn_task(driver.adopt_known_tokens())
         self.takeover_count += 1
         self.system.environment.log.write_event(
             "request_taken_over", request_id=record.request_id, token_count=len(state.token_ids), reason=reason

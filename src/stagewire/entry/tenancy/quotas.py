@@ -24,7 +24,7 @@ from stagewire.entry.tenancy.abandonment import (
 )
 from stagewire.entry.tenancy.key_policy import KeyPolicy
 from stagewire.entry.tenancy.peer_exchange import REPORT_TIMEOUT_S, PeerExchange
-from stagewire.entry.tenancy.request_service import ActiveRequest, RequestService, RequestT
+from stagewire.entry.tenancy.request_service import ActiveRequest, RecordBuilder, RequestService, RequestT
 from stagewire.transport.interface import Clock, NodeId
 
 _MINUTE_S = 60.0
@@ -115,8 +115,9 @@ class Quotas(Generic[RequestT]):
         """Submit `record` to the service. If it is new and its key is at a limit, raise `OverloadedError`."""
         state, is_new = None, False
 
-        def check_quota() -> None:
-            nonlocal is_new
+        def check_quota(located_record: RequestRecord) -> None:
+            nonlocal is_new, record
+            record = located_record
             self._admit_request(record)
             is_new = True
 
@@ -139,10 +140,10 @@ class Quotas(Generic[RequestT]):
                 self._topic.send_report()
 
     async def resume_request(
-        self, request_id: str, owner: str, last_event_id: int | None, digest: str | None
+        self, request_id: str, owner: str, last_event_id: int | None, digest: str | None, rebuild_record: RecordBuilder | None = None
     ) -> RequestT:
         """As `EntryService.resume_request`. No limit refuses it."""
-        state = await self._service.resume_request(request_id, owner, last_event_id, digest, requires_client=True)
+        state = await self._service.resume_request(request_id, owner, last_event_id, digest, rebuild_record, requires_client=True)
         self._report_takeover(state)
         return state
 

@@ -1,6 +1,6 @@
 """What quotas need from the entry service, which is in a higher layer."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Protocol, TypeVar
 
 from stagewire.entry.records import Outcome, RequestRecord
@@ -8,11 +8,17 @@ from stagewire.entry.tenancy.attached_clients import AttachedClients
 
 
 class ActiveRequest(Protocol):
-    record: RequestRecord
-    token_ids: list[int]
-    outcome: Outcome | None
+    @property
+    def record(self) -> RequestRecord: ...
+
+    @property
+    def token_ids(self) -> list[int]: ...
+
+    @property
+    def outcome(self) -> Outcome | None: ...
 
 
+RecordBuilder = Callable[[], Awaitable[RequestRecord]]
 RequestT = TypeVar("RequestT", bound=ActiveRequest, covariant=True)
 
 
@@ -20,14 +26,14 @@ class RequestService(Protocol[RequestT]):
     attached_clients: AttachedClients
 
     async def submit_request(
-        self, record: RequestRecord, *, is_idempotent: bool, check_quota: Callable[[], None], requires_client: bool
+        self, record: RequestRecord, *, is_idempotent: bool, check_quota: Callable[[RequestRecord], None], requires_client: bool
     ) -> RequestT: ...
 
     async def resume_request(
-        self, request_id: str, owner: str, last_event_id: int | None, digest: str | None, *, requires_client: bool
+        self, request_id: str, owner: str, last_event_id: int | None, digest: str | None, rebuild_record: RecordBuilder | None, *, requires_client: bool
     ) -> RequestT: ...
 
-    def subscribe_finished(self, callback: Callable[[RequestT], None]) -> None: ...
+    def subscribe_finished(self, callback: Callable[[ActiveRequest], None]) -> None: ...
 
     def list_active_states(self) -> Sequence[RequestT]: ...
 

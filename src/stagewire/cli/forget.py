@@ -1,0 +1,57 @@
+"""`stagewire forget`: lets the request log continue without entry nodes that are gone for good."""
+
+from typing import Annotated
+
+import typer
+
+from stagewire.cli.node_options import parse_seeds
+from stagewire.cli.operator_calls import open_operator_environment, resolve_address
+from stagewire.errors import UsageError
+from stagewire.node.control import ControlError, ForgetFinished, ForgetStores, FoundMember, call_node
+from stagewire.transport.address import parse_address
+from stagewire.transport.environment import run_event_loop
+from stagewire.transport.interface import Address
+
+FORGET_TIMEOUT_S = 60.0
+
+
+def run_forget(
+    addresses: Annotated[
+        list[str], typer.Argument(metavar="ADDRESS...", help="The --listen addresses that `stagewire status` names.")
+    ],
+    seeds: Annotated[str, typer.Option(metavar="HOST:PORT,...", help="The --listen addresses of some live nodes.")],
+) -> None:
+    """Declare entry nodes and their data directories gone for good. Requires STAGEWIRE_CLUSTER_KEY.
+
+    Never forget a node that is only cut off, or that may return: cancels and deletes that only it knows are undone.
+    """
+    for address in addresses:
+        parse_address(address)
+    try:
+        reply = run_event_loop(_forget_stores(list(dict.fromkeys(addresses)), parse_seeds(seeds)))
+    except ControlError as error:
+        raise SystemExit(f"error: {error}") from error
+    for address, group_count in reply.group_counts.items():
+        print(f"Forgot {address}, a member of {group_count} group{'' if group_count == 1 else 's'}.")
+    if reply.errors:
+        raise UsageError("; ".join(reply.errors))
+    if reply.missing_addresses:
+        raise SystemExit(f"error: some groups still lack a majority, without {', '.join(reply.missing_addresses)}")
+
+
+async def _forget_stores(addresses: list[Address], seeds: list[Address]) -> ForgetFinished:
+    errors, candidates = [], list(seeds)
+    async with open_operator_environment() as environment:
+        for candidate in candidates:  # A stage node adds an entry node.
+            try:
+                _, reply = await call_node(
+                    environment.network, await resolve_address(candidate), None, ForgetStores(addresses), FORGET_TIMEOUT_S
+                )
+            except ControlError as error:
+                errors.append(error)
+                continue
+            if isinstance(reply, ForgetFinished):
+                return reply
+            if isinstance(reply, FoundMember) and reply.member and reply.member.address not in candidates:
+                candidates.append(reply.member.address)
+    raise errors[0] if errors else UsageError("the nodes in --seeds know no live entry node: start one")
