@@ -56,7 +56,8 @@ async def test_stream_leaves_a_silent_entry_node(failure):
     async with serve_scripts([*ALL_FRAMES[:3], failure]) as entries, asyncio.timeout(10):
         assert await read_completion(entries.urls) == FULL_TEXT
     resume = entries.requests[1]
-    assert (resume.path, resume.headers["Last-Event-ID"]) == (f"/v1/requests/{REQUEST_ID}/stream", "1")
+    assert (resume.path, resume.headers["Last-Event-ID"]) == ("/v1/completions", "1")
+    assert resume.headers["Idempotency-Key"] == entries.requests[0].headers["Idempotency-Key"]
     assert resume.headers["X-Request-Digest"] == "digest"
 
 
@@ -152,7 +153,9 @@ async def test_stream_that_only_unhealthy_nodes_hold_stays_on_one_and_attracts_n
         async with client.stream_completion("prompt") as stream:
 
             def count_refused_hedges():
-                return sum(request.host == healthy_host and request.method == "GET" for request in entries.requests)
+                return sum(
+                    each.host == healthy_host and "X-Request-Digest" in each.headers for each in entries.requests
+                )
 
             await wait_until(lambda: count_refused_hedges() >= 2)
         [url] = [connection.url for connection in stream.events.connections]

@@ -95,6 +95,11 @@ def test_only_a_request_accepted_inside_a_partition_may_wait_for_its_end(
     assert select_promises("fail", history) == expected_failures
 
 
+def test_only_a_provisional_end_may_differ_from_the_status():
+    history = build_history(build_stream(final_status="failed", is_provisional=True))
+    assert "durability" in select_promises("pass", history)
+
+
 def test_request_that_is_unavailable_at_the_end_leaves_durability_untested():
     history = build_history(build_stream(final_status="completed"), build_stream("other", final_status="unavailable"))
     assert "durability" in select_promises("untested", history)

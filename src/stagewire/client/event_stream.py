@@ -53,6 +53,7 @@ class EventStream:
     """Use it with `async with`, which returns once the request is accepted, and then with `async for`.
 
     While its entry node is suspected, a hedge resumes the stream on another. The first of the two to deliver is kept.
+    A resume repeats the POST, because a node can then continue it without a majority of the request's stores.
     """
 
     def __init__(
@@ -105,9 +106,14 @@ class EventStream:
 
     def close(self) -> None:
         """Disconnect. The request is not cancelled."""
-        self._is_finished = True
+        self._is_finished, self._body = True, None
         self._cancel_hedge()
         self._disconnect()
+
+    def discard_body(self) -> None:
+        """Resume by the request's id from now on. Call it only after the acceptance."""
+        if self._body is not None and self.request_id:
+            self._path, self._body = f"/v1/requests/{self.request_id}/stream", None
 
     async def read_events(self) -> list[ServerEvent]:
         """Return at least one event, or none at the end of the stream."""
@@ -162,8 +168,8 @@ class EventStream:
         path, body, headers = self._path, self._body, dict(self._headers)
         if self.last_event_id is not None:
             headers["Last-Event-ID"] = str(self.last_event_id)
-            if digest := self.response_headers.get(DIGEST_HEADER):
-                headers[DIGEST_HEADER] = digest
+        if digest := self.response_headers.get(DIGEST_HEADER):
+            headers[DIGEST_HEADER] = digest
         timeout = ResponseTimeout(self._pool.monitor, READ_TIMEOUT_S)
         # No keep-alive precedes the 200, and a new prompt may queue for the parser and the schema compiler.
         renewal = renew_timeout(self._pool, entry, timeout, READ_TIMEOUT_S)
@@ -190,14 +196,18 @@ class EventStream:
                     )
                     if not is_certain:  # Its stores may be beyond a partition.
                         raise ConnectionError(f"it does not know request {self.request_id}")
-                raise StatusError(response.status, response.headers, await response.read())
+                error = StatusError(response.status, response.headers, await response.read())
+            if body is None or not self.connections or not _is_body_refused(error):
+                raise error
+            self.discard_body()
+            return await self._open_connection(entry)
         return _Connection(entry, response, ConnectionRecord(entry.url, time.time()), self._pool.monitor)
 
     def _adopt_connection(self, connection: _Connection) -> None:
         self.response_headers = connection.response.headers
         self.request_id = self.request_id or self.response_headers.get("X-Request-Id")
-        if self.request_id and self._body is not None:
-            self._path, self._body = f"/v1/requests/{self.request_id}/stream", None
+        if DIGEST_HEADER not in self.response_headers:  # Only the digest marks a POST as a resume.
+            self.discard_body()
         self.connections.append(connection.record)
         self._connection, self._last_entry = connection, connection.entry
         self._order.discard_held_events()
@@ -265,3 +275,8 @@ class EventStream:
         except StatusError as error:
             if not error.is_retryable and error.status != 429:
                 raise
+
+
+def _is_body_refused(error: StatusError) -> bool:
+    """Return whether the same resume may succeed without its body."""
+    return error.status in (400, 408, 413) or error.code == "body_budget_exceeded"

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import ipaddress
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Iterator, Mapping
 from time import monotonic
 
 import msgspec
@@ -40,6 +40,7 @@ _FORWARDED_HEADERS = (
 _KEY_CHECK_INTERVAL_S = 5.0
 # A non-streaming request's body is kept until its answer. This fits 1,024 prompts of 32,768 tokens at 8 bytes a token.
 _BODY_BUDGET_BYTES = 256 * 2**20
+_RESUME_BUDGET_BYTES = 256 * 2**20  # For the bodies of accepted streams. Further streams resume by their ids.
 
 
 class _StreamFlag(msgspec.Struct):
@@ -51,6 +52,7 @@ class _Proxy:
         self._client = client
         self._body_reader = BodyReader(budget_bytes=_BODY_BUDGET_BYTES)
         self._key_check_expires_at = 0.0
+        self._retained_bytes = 0
 
     async def forward_request(self, request: web.Request) -> web.StreamResponse:
         await self._check_access(request)
@@ -75,8 +77,20 @@ class _Proxy:
                     digest=request.headers.get(DIGEST_HEADER),
                 )
                 await exit_stack.enter_async_context(stream)
+            exit_stack.enter_context(self._retain_body(stream, len(content)))
             del content, body
             return await _relay_stream(request, stream)
+
+    @contextlib.contextmanager
+    def _retain_body(self, stream: EventStream, body_bytes: int) -> Iterator[None]:
+        if self._retained_bytes + body_bytes > _RESUME_BUDGET_BYTES:
+            stream.discard_body()
+            body_bytes = 0
+        self._retained_bytes += body_bytes
+        try:
+            yield
+        finally:
+            self._retained_bytes -= body_bytes
 
     async def check_liveness(self, request: web.Request) -> web.Response:
         return web.json_response({"status": "ok"})

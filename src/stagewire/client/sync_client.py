@@ -30,6 +30,10 @@ class SyncTokenStream:
     def usage(self) -> Usage | None:
         return self._stream.usage
 
+    @property
+    def is_provisional(self) -> bool:
+        return self._stream.is_provisional
+
     def __enter__(self) -> Self:
         return self
 

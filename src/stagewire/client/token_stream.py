@@ -67,6 +67,7 @@ class _Chunk(msgspec.Struct, gc=False):
     choices: tuple[_Choice, ...] = ()
     usage: Usage | None = None
     error: ErrorDetail | None = None
+    provisional: bool = False
     # The fields of a Responses API event.
     type: str = ""
     delta: str = ""
@@ -83,6 +84,7 @@ class TokenStream:
         self.events = events
         self.finish_reason: str | None = None
         self.usage: Usage | None = None
+        self.is_provisional = False  # No majority had recorded the stream's end, so the status may differ from it.
         self.final_text = ""  # Text outside any token: a possible stop prefix, released at the end of the sequence.
         self._error: ErrorDetail | None = None
         self._unread_tokens: deque[Token] = deque()
@@ -139,6 +141,7 @@ class TokenStream:
             raise ProtocolError(f"malformed chunk: {error}") from error
         self._error = chunk.error or self._error
         self.usage = chunk.usage or self.usage
+        self.is_provisional |= chunk.provisional
         text = chunk.delta if chunk.type == "response.output_text.delta" else ""
         if chunk.choices:
             choice = chunk.choices[0]

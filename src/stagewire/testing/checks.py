@@ -37,7 +37,7 @@ def find_durability_violations(streams: Iterable[StreamRecord]) -> list[str]:
             messages.append(f"{stream.request_id} is {stream.outcome} after {len(stream.texts)} tokens{cause}")
         elif any(connection.is_truncated for connection in stream.connections):
             messages.append(f"{stream.request_id}: a response ended cleanly without an outcome")
-        elif stream.final_status not in (None, UNAVAILABLE_STATUS, streamed_status):
+        elif stream.final_status not in (None, UNAVAILABLE_STATUS, streamed_status) and not stream.is_provisional:
             messages.append(f"{stream.request_id} was streamed as {streamed_status}, but is now {stream.final_status}")
     return messages
 

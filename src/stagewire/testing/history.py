@@ -36,6 +36,7 @@ class StreamRecord(msgspec.Struct, tag="stream", omit_defaults=True):
     texts: list[str] = []
     final_text: str = ""
     finish_reason: str | None = None
+    is_provisional: bool = False  # The stream's end, which may then differ from the status.
     http_status: int | None = None
     error_code: str | None = None
     error_message: str | None = None

@@ -44,7 +44,7 @@ async def record_stream(client: AsyncClient, record: StreamRecord, accepted: asy
     except ClientError as error:
         _record_error(error, record)
     finally:
-        record.ended_at = time.time()
+        record.ended_at, record.is_provisional = time.time(), stream.is_provisional
         record.not_found_at = min(stream.events.not_found_times.values(), default=record.not_found_at)
 
 
