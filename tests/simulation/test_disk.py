@@ -62,6 +62,19 @@ def test_snapshot_keeps_the_old_contents(world, disk):
     assert execute_and_crash(world, snapshot, "SELECT * FROM numbers") == [(1,)]
 
 
+@pytest.mark.parametrize(("event", "expected"), [("crash", b"7"), ("power_loss", b""), ("restore", b""), ("move", b"")])
+def test_marker_and_monotonic_clock_last_until_the_machine_changes(world, disk, event, expected):
+    process = world.start_process("host")
+    disk.open(process).write_marker(b"7")
+    process.kill()
+    if event == "power_loss":
+        disk.lose_power()
+    disk = disk.create_snapshot() if event == "restore" else disk
+    successor = world.start_process("other" if event == "move" else "host", predecessor=disk.last_process)
+    assert disk.open(successor).read_marker() == expected
+    assert (successor.clock.now() == process.clock.now()) == bool(expected)
+
+
 def test_full_disk_refuses_writes_and_allows_reads(world, disk):
     disk.is_full = True
     with pytest.raises(DiskError, match="full"):

@@ -45,8 +45,7 @@ class SimulatedClient:
         self.is_cancel_acknowledged = False
         self.is_delete_requested = False
         self.is_provisional = False  # The end of the stream was marked as one that may differ from the status.
-        self.reported_status: str | None = None  # The outcome that a lookup or a cancel returned, or "deleted".
-        self.status_changes: list[str] = []
+        self.resume_by_id_probability = 0.0  # Otherwise a resume carries the prompt and its digest.
         self.reports = StatusReports()
         self.handle_tokens: Callable[[SimulatedClient], None] = lambda client: None
         self.handle_acceptance: Callable[[SimulatedClient], None] = lambda client: None
@@ -55,7 +54,13 @@ class SimulatedClient:
         self._get_entries = get_entries
         self._connection_number = 0
         self._heard_at = 0.0
+        self._digest, self._created_at = "", 0.0  # Of the accepted record.
         self._unsubscribe: Callable[[], object] | None = None
+
+    @property
+    def request_id(self) -> str:
+        """`record.request_id` is only the key. The id that names its group is known from the acceptance."""
+        return self.stream.request_id or self.record.request_id
 
     @property
     def is_accepted(self) -> bool:
@@ -108,64 +113,63 @@ class SimulatedClient:
 
     def retry(self, entry: EntryMachine) -> None:
         """Send the prompt again with its idempotency key, as a second client that reads only the status."""
-
-        def submit_again(request_id: str, owner: str) -> Coroutine[Any, Any, RequestState]:
-            record = replace(self.record, created_at=entry.process.clock.get_unix_time())
-            return entry.node.service.submit_request(record, is_idempotent=True)
-
-        entry.process.spawn(self._read_status(entry, submit_again))
+        entry.process.spawn(self._read_status(entry, lambda request_id, owner: self._submit_request(entry)))
 
     async def _cancel_request(self, entry: EntryMachine) -> None:
         response = await self._read_status(entry, entry.node.service.cancel_request)
         if isinstance(response, RequestState) and response.status == "cancelled":
             self.is_cancel_acknowledged = True
-            entry.process.write_event("client_cancelled", request_id=self.record.request_id)
+            entry.process.write_event("client_cancelled", request_id=self.request_id)
 
     async def _delete_request(self, entry: EntryMachine) -> None:
         with suppress(EntryError):
-            await entry.node.service.delete_request(self.record.request_id, self.record.principal)
-            self.reported_status = "deleted"
+            await entry.node.service.delete_request(self.request_id, self.record.principal)
             self.reports.add_deletion(f"a delete at {entry.host}")
-            entry.process.write_event("client_deleted", request_id=self.record.request_id)
+            entry.process.write_event("client_deleted", request_id=self.request_id)
 
     async def _read_status(self, entry: EntryMachine, method: ServiceMethod) -> Response:
-        """Record a response that contradicts one which was received before this call began."""
-        expected, expected_report = self.reported_status, self.reports.get_final_report()
+        expected = self.reports.get_final_report()
         response = await self._call_service(entry, method)
         if isinstance(response, RequestState):
-            self.reports.add_state(response, f"a read at {entry.host}", expected_report)
-            if expected not in (None, response.status):
-                entry.process.write_event("client_status_changed", request_id=self.record.request_id)
-                self.status_changes.append(f"was {expected}, and later {response.status} at {entry.host}")
-            elif response.outcome is not None:
-                self.reported_status = self.reported_status or response.status
+            # A retry has another id if another group accepted its key.
+            if response.record.request_id == self.request_id and not response.is_provisional:
+                self.reports.add_state(response, f"a read at {entry.host} at {self._world.now:.3f} s", expected)
         elif isinstance(response, RequestNotFoundError) and self.is_delete_requested:
-            self.reported_status = "deleted"
             self.reports.add_deletion(f"a read at {entry.host}")
         return response
 
     async def _call_service(self, entry: EntryMachine, method: ServiceMethod) -> Response:
         was_accepted = self.is_accepted
-        response = await capture_response(method(self.record.request_id, self.record.principal))
+        response = await capture_response(method(self.request_id, self.record.principal))
         if was_accepted and isinstance(response, RequestNotFoundError) and not self.is_delete_requested:
-            entry.process.write_event("client_not_found", request_id=self.record.request_id)
+            entry.process.write_event("client_not_found", request_id=self.request_id)
             self.stream.not_found_at = self._world.now
         return response
 
-    def _record_acceptance(self, store_ids: list[str]) -> None:
-        self.stream.accepted_at, self.stream.recorded_on = self._world.now, store_ids
+    def _record_acceptance(self, state: RequestState) -> None:
+        self._digest, self._created_at = state.digest, state.record.created_at
+        stream = self.stream
+        stream.request_id, stream.recorded_on = state.record.request_id, list(state.recorded_on)
+        stream.accepted_at = self._world.now
         self.handle_acceptance(self)
 
+    async def _submit_request(self, entry: EntryMachine) -> RequestState:
+        record = replace(self.record, created_at=entry.process.clock.get_unix_time())
+        return await entry.node.service.submit_request(record, is_idempotent=True)
+
+    async def _rebuild_record(self) -> RequestRecord:
+        return replace(self.record, request_id=self.request_id, created_at=self._created_at)
+
     async def _open_stream(self, entry: EntryMachine, connection_number: int) -> None:
-        service, stream = entry.node.service, self.stream
+        stream = self.stream
         last_event_id = stream.token_indexes[-1] if stream.token_indexes else None
-        if self.is_accepted and self._random.random() < 0.5:
-            response = await self._call_service(entry, partial(service.resume_request, last_event_id=last_event_id))
+        if self.is_accepted:
+            resume = partial(entry.node.service.resume_request, last_event_id=last_event_id)
+            if self._random.random() >= self.resume_by_id_probability:
+                resume = partial(resume, digest=self._digest, rebuild_record=self._rebuild_record)
+            response = await self._call_service(entry, resume)
         else:
-            record = replace(self.record, created_at=entry.process.clock.get_unix_time())
-            response = await capture_response(
-                service.submit_request(record, is_idempotent=True, last_event_id=last_event_id)
-            )
+            response = await capture_response(self._submit_request(entry))
         if connection_number != self._connection_number:
             return
         if isinstance(response, EntryError):
@@ -173,13 +177,14 @@ class SimulatedClient:
             self.error_codes.append(response.code)
             self._heard_at = float("-inf")
             return
-        entry.process.write_event("client_attached", request_id=stream.request_id, last_event_id=last_event_id)
+        request_id = response.record.request_id
+        entry.process.write_event("client_attached", request_id=request_id, last_event_id=last_event_id)
         read_stream = partial(self._read_stream, response, StreamCursor(response, last_event_id), connection_number)
         response.subscribe(read_stream)
         self._unsubscribe = partial(entry.process.loop.call_soon, response.unsubscribe, read_stream)
         self._heard_at = self._world.now
         if not self.is_accepted:
-            self._record_acceptance(list(response.recorded_on))
+            self._record_acceptance(response)
         read_stream()
 
     def _read_stream(self, state: RequestState, cursor: StreamCursor, connection_number: int) -> None:
@@ -192,9 +197,12 @@ class SimulatedClient:
             stream.texts.append(text)
         self.handle_tokens(self)
         if outcome := state.outcome:
+            self.is_provisional = state.is_provisional
             if not self.is_provisional:
                 token_count = len(stream.texts) if outcome.status == "completed" else None
-                self.reports.add_outcome(Report(outcome.status, token_count, f"a stream at {self.entry.host}"))
+                self.reports.add_outcome(
+                    Report(outcome.status, token_count, f"a stream at {self.entry.host} at {now:.3f} s")
+                )
             stream.outcome = "completed" if outcome.status == "completed" else "failed"
             stream.error_code = "cancelled" if outcome.status == "cancelled" else outcome.error_code
             stream.error_message, stream.finish_reason = outcome.error_message, outcome.finish_reason

@@ -35,16 +35,32 @@ class SimulatedDisk:
         self.has_dropped_pages = False
         self.fsync_latency_s = 0.002
         self.is_hung = False  # While true, no fsync ends.
+        self.is_unreadable = False  # While true, every transaction fails.
+        self.marker = b""  # In the memory of the machine that has the disk, so a reboot clears it.
+        self.last_process: SimulatedProcess | None = None  # Since that machine's boot.
         self.image = self.durable_image = image  # Serialized SQLite databases.
         self.random = world.create_random()
         self._world = world
+        self._open_disk: _OpenDisk | None = None
 
     def open(self, process: SimulatedProcess) -> Disk:
-        return _OpenDisk(self, process)
+        if self.last_process is not None and self.last_process.host != process.host:
+            self.marker = b""
+        self.last_process, self._open_disk = process, _OpenDisk(self, process)
+        return self._open_disk
 
     def lose_power(self) -> None:
-        """Drop the commits after the last fsync. The caller kills the process first."""
+        """Drop the commits after the last fsync, and the marker. The caller kills the process first."""
         self.image, self.has_dropped_pages = self.durable_image, False
+        self.marker, self.last_process = b"", None
+
+    def damage_rows(self, statement: str) -> None:
+        """Execute the SQL `statement` on the database of the running node, which is not told."""
+        assert self._open_disk is not None
+        connection = self._open_disk.connection
+        if not connection.execute(statement).rowcount:
+            raise LookupError(f"{statement!r} changed no row")
+        self.image = self.durable_image = connection.serialize()
 
     def flip_bit(self, content: bytes, byte_index: int = 0) -> None:
         """Damage each occurrence of `content` in the database file. The caller kills the process first."""
@@ -82,7 +98,7 @@ class _OpenDisk:
     def __init__(self, disk: SimulatedDisk, process: SimulatedProcess) -> None:
         self._disk = disk
         self._loop = process.loop
-        self._connection = _load_image(disk.image)
+        self.connection = _load_image(disk.image)
         self._queue: list[Transaction] = []
         self._is_busy = False
         self._is_closed = False
@@ -102,19 +118,30 @@ class _OpenDisk:
     async def truncate_wal(self) -> None:
         await self.run_transaction(mark_truncation, durable=True)
 
+    async def reset_database(self) -> None:
+        await self.run_transaction(lambda connection: None, durable=False)
+        self._disk.image = self._disk.durable_image = b""
+        self.connection = _load_image(b"")
+
+    def read_marker(self) -> bytes:
+        return self._disk.marker
+
+    def write_marker(self, marker: bytes) -> None:
+        self._disk.marker = marker
+
     async def close(self) -> None:
         await self.run_transaction(lambda connection: None, durable=False)
         self._is_closed = True
 
     def _write_group(self) -> None:
         group, self._queue = self._queue, []
-        disk, change_count = self._disk, self._connection.total_changes
+        disk, change_count = self._disk, self.connection.total_changes
         results = list(map(self._run_transaction, group))
-        has_changed = self._connection.total_changes != change_count
+        has_changed = self.connection.total_changes != change_count
         if not (has_changed or any(transaction.is_durable for transaction in group)):
             self._finish_group(group, results)
             return
-        previous_image, disk.image = disk.image, self._connection.serialize()
+        previous_image, disk.image = disk.image, self.connection.serialize()
         if disk.random.random() < _WRITEBACK_PROBABILITY and not (disk.has_dropped_pages or disk.failing_fsync_count):
             disk.durable_image = disk.image
         latency_s = disk.fsync_latency_s * disk.random.uniform(0.5, 1.5)
@@ -128,7 +155,7 @@ class _OpenDisk:
         if disk.failing_fsync_count:
             disk.failing_fsync_count -= 1
             disk.has_dropped_pages |= previous_image != disk.durable_image
-            disk.image, self._connection = previous_image, _load_image(previous_image)
+            disk.image, self.connection = previous_image, _load_image(previous_image)
             results = [DiskError("disk I/O error") for _ in group]
         else:
             disk.has_dropped_pages &= all(transaction.function is not mark_truncation for transaction in group)
@@ -137,7 +164,9 @@ class _OpenDisk:
         self._finish_group(group, results)
 
     def _run_transaction(self, transaction: Transaction) -> Any:
-        connection, change_count = self._connection, self._connection.total_changes
+        connection, change_count = self.connection, self.connection.total_changes
+        if self._disk.is_unreadable:
+            return DiskError("disk I/O error")
         try:
             with connection:
                 connection.execute("BEGIN")

@@ -5,7 +5,6 @@ import math
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from stagewire.entry.request_log.copies import TOMBSTONE_PRECEDENCE
 from stagewire.launcher.event_logs import Event
 from stagewire.testing.degradation import FLAP_CYCLE, STUTTER_CYCLE
 from stagewire.testing.simulation.cluster import SimulatedCluster
@@ -14,7 +13,7 @@ from stagewire.testing.simulation.links import LinkConditions
 from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMachine
 from stagewire.testing.simulation.shape import RunShape
 from stagewire.testing.simulation.sites import SiteTable
-from stagewire.testing.simulation.storage_checks import count_durable_copies, read_highest_precedences
+from stagewire.testing.simulation.storage_checks import read_durable_rows
 from stagewire.transport.interface import NodeId
 
 Undo = Callable[[], object]
@@ -41,10 +40,7 @@ MIN_DISK_LOSS_INTERVAL_S = 15.0  # Longer than an acknowledgement from the lost 
 
 
 def _read_stored_values(disk: SimulatedDisk) -> list[bytes]:
-    if not count_durable_copies([disk]):
-        return []
-    rows = disk.query_durable_rows("SELECT record, output FROM requests")
-    return [value for row in rows for value in row if len(value) >= _MIN_UNIQUE_BYTES]
+    return [row.body for row in read_durable_rows(disk) if len(row.body) >= _MIN_UNIQUE_BYTES]
 
 
 class FaultInjector:
@@ -52,6 +48,7 @@ class FaultInjector:
 
     def __init__(self, cluster: SimulatedCluster, shape: RunShape, sites: SiteTable, violations: list[str]) -> None:
         self.fault_count = 0
+        self.lost_addresses: set[str] = set()  # Of the entry nodes whose disks were destroyed.
         self._cluster = cluster
         self._world = cluster.world
         self._network = cluster.network
@@ -298,19 +295,9 @@ class FaultInjector:
         return self._plan_replacement(target)
 
     def _can_lose_copies(self, *targets: EntryMachine) -> bool:
-        """The previous loss must have been repaired, and the last copy of an outcome is never destroyed."""
-        disks = [entry.disk for entry in self._cluster.entries if entry.disk not in self._discarded_disks]
-        copy_counts, precedences = count_durable_copies(disks), read_highest_precedences(disks)
-        lost_disks = [target.disk for target in targets]
-        remaining_precedences = read_highest_precedences(disk for disk in disks if disk not in lost_disks)
-        accepted_ids = [client.record.request_id for client in self._cluster.clients if client.is_accepted]
-        is_repaired = all(
-            (copy_counts[request_id] >= 2 or precedences.get(request_id) == TOMBSTONE_PRECEDENCE)
-            and remaining_precedences.get(request_id) == precedences[request_id]
-            for request_id in accepted_ids
-        )
+        """Answers are exact only while a majority of each group keeps its rows, so each loss must be repaired first."""
         is_due = self._world.now - self._disk_lost_at >= MIN_DISK_LOSS_INTERVAL_S
-        return is_due and is_repaired and not self.find_damaged_copies()
+        return is_due and not self.has_recent_fault() and not self.find_damaged_copies()
 
     def _inject_double_loss(self, target: EntryMachine) -> Undo | None:
         others = [entry for entry in self._cluster.entries if entry is not target]
@@ -461,6 +448,8 @@ class FaultInjector:
                 next_disk = target.disk if disk is None or is_interrupted else disk
                 if not next_disk.image and next_disk is not target.disk:
                     self._abandoned_entries.append(target)
+                    if not target.has_drained:
+                        self.lost_addresses.add(target.process.address)
                 entry = self._cluster.start_entry(next_disk, host=host, site=target.site)
                 entry.process.clock.unix_offset_s += clock_offset_s
 

@@ -16,13 +16,13 @@ from stagewire.testing.simulation.lane_probe import LaneProbe
 from stagewire.testing.simulation.leak_checks import find_leaks
 from stagewire.testing.simulation.livelock_checks import find_livelocks
 from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMachine
+from stagewire.testing.simulation.operator import forget_store, list_missing_addresses
 from stagewire.testing.simulation.shape import SHORT_SUSPICION_SETTINGS, RunShape, choose_shape, scale_delays
 from stagewire.testing.simulation.sites import SiteTable
 from stagewire.testing.simulation.storage_checks import (
     count_durable_copies,
     find_contradictions,
     find_lookup_violations,
-    find_status_changes,
     find_unrepaired_requests,
 )
 from stagewire.testing.simulation.view_checks import ViewChecker
@@ -31,6 +31,7 @@ from stagewire.testing.simulation.workload import Workload
 _CHECK_INTERVAL_S = 0.5
 _COMPLETION_TIMEOUT_S = 1800.0  # Only bounds the run. The limit on each wait between tokens is much tighter.
 _SETTLING_TIMEOUT_S = 40.0
+_OPERATOR_INTERVAL_S = 10.0
 _RECONNECT_TIME_S = 10.0  # Until then, a connection may still wait for a retransmission.
 
 
@@ -74,7 +75,8 @@ class SeededRun:
                 self._run_liveness_phase()
             except Exception:
                 self._violations.append(f"exception: {traceback.format_exc()}")
-            violations = self.cluster.find_actor_failures() + self._violations + find_livelocks(self._world)
+            violations = self.cluster.find_actor_failures() + self._violations
+            violations += find_contradictions(self.cluster) + find_livelocks(self._world)
         return RunResult(
             seed=self.seed,
             violations=violations,
@@ -135,6 +137,7 @@ class SeededRun:
         healed_at = self._world.now
         self._world.write_event("faults_healed")
         self._workload.submit_request()
+        self._world.call_later(_OPERATOR_INTERVAL_S, self._forget_lost_stores)
         self._wait_for_no_violation(self._find_missing_pipelines, checks.RESUME_DEADLINE_S)
         self._world.run_until(lambda: self._have_streams_stopped(healed_at), _COMPLETION_TIMEOUT_S, _CHECK_INTERVAL_S)
         for client in self._workload.detached_clients:
@@ -143,9 +146,16 @@ class SeededRun:
         self._wait_for_no_violation(self._find_unsettled_state, _SETTLING_TIMEOUT_S)
         if not self._violations:
             self._world.run_for(max(0.0, healed_at + _RECONNECT_TIME_S - self._world.now))
-            self._violations += find_lookup_violations(self.cluster) + find_status_changes(self.cluster)
-            if self.shape.targets_stores:
-                self._violations += find_contradictions(self.cluster)
+            self._violations += find_lookup_violations(self.cluster)
+
+    def _forget_lost_stores(self) -> None:
+        """Do what `stagewire status` advises, but only for the addresses of disks that were destroyed."""
+        for entry in self.cluster.entries[:1]:
+            for address in list_missing_addresses(entry):
+                if address in self._injector.lost_addresses:
+                    self._world.write_event("operator_forgot_store", address=address)
+                    entry.process.spawn(forget_store(entry, address))
+        self._world.call_later(_OPERATOR_INTERVAL_S, self._forget_lost_stores)
 
     def _wait_for_no_violation(self, find_violations: Callable[[], list[str]], timeout_s: float) -> None:
         if not self._world.run_until(lambda: self._violations or not find_violations(), timeout_s, _CHECK_INTERVAL_S):
@@ -186,20 +196,18 @@ class SeededRun:
             if isinstance(state, RequestState) and len(state.texts) > token_count:
                 progress_at, token_count = self._world.now, len(state.texts)
             if self._world.now - progress_at > 3 * self.shape.config.entry.stall_timeout_s:
-                self._violations.append(f"I9: {client.record.request_id} has no client, no outcome and no progress")
+                self._violations.append(f"I9: {client.request_id} has no client, no outcome and no progress")
             self._world.run_for(4 * _CHECK_INTERVAL_S)
 
     def _check_acceptance(self, client: SimulatedClient) -> None:
         disks = (machine.disk for machine in self.cluster.machines if isinstance(machine, EntryMachine))
-        copy_count = count_durable_copies(disks)[client.record.request_id]
+        copy_count = count_durable_copies(disks)[client.request_id]
         if copy_count < checks.REQUIRED_COPY_COUNT:
-            self._violations.append(f"I7: {client.record.request_id} was accepted with {copy_count} fsynced copies")
+            self._violations.append(f"I7: {client.request_id} was accepted with {copy_count} fsynced copies")
         if self.shape.targets_stores and len(self._sites.hosts) > 1 and not self._injector.has_recent_fault():
-            entries = [
-                each for each in self.cluster.entries if count_durable_copies([each.disk])[client.record.request_id]
-            ]
+            entries = [each for each in self.cluster.entries if count_durable_copies([each.disk])[client.request_id]]
             if len({entry.site for entry in entries}) < 2:
-                self._violations.append(f"I7: {client.record.request_id} was accepted with copies at only one site")
+                self._violations.append(f"I7: {client.request_id} was accepted with copies at only one site")
 
     def _check_streams(self, healed_at: float) -> None:
         if self._violations:
@@ -226,7 +234,7 @@ class SeededRun:
 
     def _list_failing_ids(self, outages: list[checks.Interval]) -> set[str]:
         """Return the requests that make `forward` raise, and that had a failed attempt outside `outages`."""
-        return {client.record.request_id for client in self.cluster.clients if client.expected_error_code} & {
+        return {client.request_id for client in self.cluster.clients if client.expected_error_code} & {
             event["request_id"]
             for event in self._world.get_events("attempt_started", reason="attempt_failed")
             if not any(start <= event["time"] - START_UNIX_TIME <= end for start, end in outages)

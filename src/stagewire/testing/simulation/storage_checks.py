@@ -2,66 +2,68 @@
 
 from collections import Counter
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from stagewire.entry.errors import RequestNotFoundError
-from stagewire.entry.request_log.copies import QUORUM_SIZE, REPLICA_COUNT, TOMBSTONE_PRECEDENCE
+from stagewire.entry.request_log.ids import format_request_id
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.model.reference import ReferenceOutput
 from stagewire.testing.simulation.client import Response, SimulatedClient
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.disk import SimulatedDisk
-from stagewire.testing.simulation.machine import EntryMachine
+
+RUNNING, PROPOSED, DECIDED, ERASED = range(1, 5)  # The values of the column `state`.
+
+
+class DurableRow(NamedTuple):
+    request_id: str
+    state: int
+    is_staged: bool
+    body: bytes
+
+
+def read_durable_rows(disk: SimulatedDisk) -> list[DurableRow]:
+    """Return the requests and tombstones that would survive a power loss."""
+    if not disk.query_durable_rows("SELECT 1 FROM sqlite_master WHERE name = 'registers'"):
+        return []
+    query = f"SELECT key, group_id, state, staged_for != 0, body FROM registers WHERE state >= {RUNNING}"
+    return [
+        DurableRow(format_request_id(key, group_id), *rest) for key, group_id, *rest in disk.query_durable_rows(query)
+    ]
 
 
 def count_durable_copies(disks: Iterable[SimulatedDisk]) -> Counter[str]:
     """Return, for each request id, the number of `disks` on which its content would survive a power loss."""
     return Counter(
-        request_id for request_id, precedence in _read_durable_copies(disks) if precedence != TOMBSTONE_PRECEDENCE
+        request_id
+        for disk in dict.fromkeys(disks)
+        for request_id in dict.fromkeys(row.request_id for row in read_durable_rows(disk) if row.state != ERASED)
     )
 
 
-def read_highest_precedences(disks: Iterable[SimulatedDisk]) -> dict[str, int]:
-    """Return, for each request id, the precedence of the highest outcome that `disks` have fsynced."""
-    return dict(sorted(_read_durable_copies(disks)))
-
-
-def _read_durable_copies(disks: Iterable[SimulatedDisk]) -> list[tuple[str, int]]:
-    return [
-        row
-        for disk in dict.fromkeys(disks)
-        if disk.query_durable_rows("SELECT 1 FROM sqlite_master WHERE name = 'requests'")
-        for row in disk.query_durable_rows("SELECT request_id, precedence FROM requests")
-    ]
+def get_group_size(store_count: int) -> int:
+    return 5 if store_count >= 5 else min(store_count, 3)
 
 
 def find_unrepaired_requests(cluster: SimulatedCluster) -> list[str]:
-    """A request needs three copies at two sites, as far as there are that many, and a deleted one needs none."""
+    """A request needs a copy on each member of its group, at two sites if there are two. A deleted one needs none."""
     stored_ids = {entry: count_durable_copies([entry.disk]) for entry in cluster.entries}
-    site_count, messages = min(len({entry.site for entry in stored_ids}), 2), []
+    site_count, messages = len({entry.site for entry in stored_ids}), []
+    # With three sites, five members may give one site a majority.
+    expected_count = get_group_size(min(len(stored_ids), 3 if site_count > 2 else 5))
     for client in cluster.clients:
-        sites = [entry.site for entry, request_ids in stored_ids.items() if client.record.request_id in request_ids]
-        is_repaired = len(sites) >= min(len(stored_ids), REPLICA_COUNT) and len(set(sites)) >= site_count
-        if sites and client.reported_status == "deleted":
-            messages.append(f"I7: {client.record.request_id} was deleted, and has {len(sites)} fsynced copies")
+        sites = [entry.site for entry, request_ids in stored_ids.items() if client.request_id in request_ids]
+        is_repaired = len(sites) >= expected_count and len(set(sites)) >= min(site_count, 2)
+        if sites and client.reports.deletion:
+            messages.append(f"I7: {client.request_id} was deleted, and has {len(sites)} fsynced copies")
         elif not is_repaired and (sites or not client.is_delete_requested):
-            messages.append(f"I7: {client.record.request_id} was not repaired, and has fsynced copies at {sites}")
+            messages.append(f"I7: {client.request_id} was not repaired, and has fsynced copies at {sites}")
     return messages
-
-
-def find_status_changes(cluster: SimulatedCluster) -> list[str]:
-    """A reported outcome or delete is final, unless two stores can decide while two others are unreachable."""
-    if len({machine.disk for machine in cluster.machines if isinstance(machine, EntryMachine)}) >= 2 * QUORUM_SIZE:
-        return []
-    return [
-        f"I7: {client.record.request_id} {change}" for client in cluster.clients for change in client.status_changes
-    ]
 
 
 def find_contradictions(cluster: SimulatedCluster) -> list[str]:
     return [
-        f"I7: {client.record.request_id} {message}"
-        for client in cluster.clients
-        for message in client.reports.contradictions
+        f"I7: {client.request_id} {message}" for client in cluster.clients for message in client.reports.contradictions
     ]
 
 
@@ -74,19 +76,17 @@ def find_lookup_violations(cluster: SimulatedCluster) -> list[str]:
         expected = cluster.reference.generate(client.record.prompt_ids, client.record.sampling)
         for host, task in tasks.items():
             if description := _describe_wrong_response(client, task.result(), expected):
-                messages.append(f"I7: at the end, {host} reports {client.record.request_id} {description}")
+                messages.append(f"I7: at the end, {host} reports {client.request_id} {description}")
     return messages
 
 
 def _describe_wrong_response(client: SimulatedClient, response: Response, expected: ReferenceOutput) -> str | None:
+    """`find_contradictions` compares the status with the end of the stream, and with earlier reads."""
     if not isinstance(response, RequestState):
         is_expected = client.is_delete_requested and isinstance(response, RequestNotFoundError)
-        return None if is_expected else f"with the error {response.code}"
-    # An outcome that a client has seen may be replaced only by a higher one.
-    expected_statuses = ["completed"]
-    if client.stream.outcome != "completed":
-        expected_statuses += ["cancelled"] * client.is_cancel_requested
-        expected_statuses += ["failed"] * (not client.is_cancel_acknowledged)
+        return None if is_expected else f"with the error {response.code}: {response.message}"
+    expected_statuses = ["completed", "failed"]
+    expected_statuses += ["cancelled"] * (client.is_cancel_requested or client.is_delete_requested)
     if response.status not in expected_statuses:
         return f"as {response.status}, expected one of {expected_statuses}"
     token_count = len(expected.texts if response.status == "completed" else response.texts)

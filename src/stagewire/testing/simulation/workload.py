@@ -46,6 +46,7 @@ class Workload:
             principal=random.choice(("first", "first", "second")),
             user=f"user-{random.randrange(3)}",
         )
+        client.resume_by_id_probability = 0.5
         client.handle_acceptance = self._handle_acceptance
         for callback in self.submit_callbacks:
             callback(client)

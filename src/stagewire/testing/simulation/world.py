@@ -41,8 +41,11 @@ class World:
     def create_random(self) -> Random:
         return Random(self.random.getrandbits(64))
 
-    def start_process(self, host: str, port: int = 7000) -> "SimulatedProcess":
-        process = SimulatedProcess(self, host, port)
+    def start_process(
+        self, host: str, port: int = 7000, predecessor: "SimulatedProcess | None" = None
+    ) -> "SimulatedProcess":
+        """If `predecessor` ran on `host`, the machine has not rebooted, and its monotonic clock continues."""
+        process = SimulatedProcess(self, host, port, predecessor if predecessor and predecessor.host == host else None)
         self.processes.append(process)
         return process
 
@@ -84,14 +87,16 @@ class World:
 
 
 class SimulatedProcess:
-    def __init__(self, world: World, host: str, port: int) -> None:
+    def __init__(self, world: World, host: str, port: int, predecessor: "SimulatedProcess | None") -> None:
         random = world.create_random()
         self._world = world
         self.is_alive = True
         self.host = host
         self.node_id = f"{random.getrandbits(64):016x}"
         clock_rate = 1 + random.uniform(-MAX_CLOCK_DRIFT, MAX_CLOCK_DRIFT)
-        self.loop = VirtualEventLoop(world.scheduler, random.uniform(0, 10_000), clock_rate)
+        offset_and_rate = random.uniform(0, 10_000), clock_rate
+        self._offset_and_rate: tuple[float, float] = predecessor._offset_and_rate if predecessor else offset_and_rate
+        self.loop = VirtualEventLoop(world.scheduler, *self._offset_and_rate)
         self.clock = SimulatedClock(world.scheduler, self.loop)
         self.endpoint = Endpoint(world.network, self.loop, self.node_id, host, port)
         self.address = self.endpoint.address
