@@ -131,7 +131,9 @@ class GenerationRoutes:
                 outcome = await wait_for_outcome(state, timer)
                 if outcome.status != "completed":
                     headers = {"X-Request-Id": request_id, "x-should-retry": "false"}
-                    raise ApiError(503, *get_error(outcome), headers=headers, extra_fields=get_provisional_fields(state))
+                    raise ApiError(
+                        503, *get_error(outcome), headers=headers, extra_fields=get_provisional_fields(state)
+                    )
             return _create_response(state, await self._build_result(state))
 
     async def _accept_request(self, record: RequestRecord, is_idempotent: bool) -> RequestState:
@@ -143,7 +145,9 @@ class GenerationRoutes:
     ) -> _Submission:
         idempotency_key = request.headers.get("Idempotency-Key")
         async with self._body_reader.read_body(request) as body:
-            key = await _run_for_body(body, functools.partial(caller.create_request_id, endpoint, idempotency_key, body))
+            key = await _run_for_body(
+                body, functools.partial(caller.create_request_id, endpoint, idempotency_key, body)
+            )
             source = _Source(caller, endpoint, key, bool(idempotency_key), body)
             if not is_resume:
                 is_retry = functools.partial(self._service.has_request, key)
@@ -179,7 +183,9 @@ class GenerationRoutes:
         for model in self._context.models:
             with suppress(ApiError):
                 try:
-                    _, record = await self._create_record(await self._resolve_references(source), [model], origin.created_at)
+                    _, record = await self._create_record(
+                        await self._resolve_references(source), [model], origin.created_at
+                    )
                 except OverloadedError as error:
                     raise UnavailableError("schema_compiler_unavailable", error.message) from error
                 if record.compute_digest() == digest:

@@ -24,7 +24,7 @@ class RequestOrigin(msgspec.Struct, frozen=True, array_like=True):
 
 
 class DigestCodec:
-    """A header is `CONTENT_DIGEST.SIGNED_ORIGIN`. The cluster key signs it, because it lets a request skip admission."""
+    """A header is `CONTENT_DIGEST.SIGNED_ORIGIN`. The cluster key signs it, because a resume skips admission."""
 
     def __init__(self, get_keys: Callable[[], ClusterKeys]) -> None:
         self._get_keys = get_keys

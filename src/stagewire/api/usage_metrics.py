@@ -26,7 +26,7 @@ class UsageMetrics(Collector):
     def count_tokens(self, request: FinishedRequest) -> None:
         name = request.record.key_name or UNNAMED_KEY_NAME
         self._token_counts["prompt"][name] += request.record.count_prompt_tokens()
-        self._token_counts["generation"][name] += request.token_count
+        self._token_counts["generation"][name] += len(request.token_ids)
         self._token_counts["cached"][name] += request.outcome.cached_token_count
 
     async def count_response(self, request: web.Request, response: web.StreamResponse) -> None:

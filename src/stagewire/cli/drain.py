@@ -101,9 +101,7 @@ async def _find_member(network: Network, target: str, seeds: list[Address]) -> M
     errors = []
     for seed in seeds:
         try:
-            _, reply = await call_node(
-                network, await resolve_address(seed), None, FindMember(target), LOOKUP_TIMEOUT_S
-            )
+            _, reply = await call_node(network, await resolve_address(seed), None, FindMember(target), LOOKUP_TIMEOUT_S)
         except ControlError as error:
             errors.append(error)
             continue

@@ -45,7 +45,11 @@ async def _forget_stores(addresses: list[Address], seeds: list[Address]) -> Forg
         for candidate in candidates:  # A stage node adds an entry node.
             try:
                 _, reply = await call_node(
-                    environment.network, await resolve_address(candidate), None, ForgetStores(addresses), FORGET_TIMEOUT_S
+                    environment.network,
+                    await resolve_address(candidate),
+                    None,
+                    ForgetStores(addresses),
+                    FORGET_TIMEOUT_S,
                 )
             except ControlError as error:
                 errors.append(error)

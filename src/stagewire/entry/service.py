@@ -21,7 +21,7 @@ from stagewire.entry.errors import (
 from stagewire.entry.records import RequestRecord, encode_record, load_record
 from stagewire.entry.request_log.disk import Disk
 from stagewire.entry.request_log.ids import parse_request_id
-from stagewire.entry.request_log.interface import Location, StoredRequest
+from stagewire.entry.request_log.interface import KeyLookup, Location, StoredRequest
 from stagewire.entry.request_log.request_log import RequestLog
 from stagewire.entry.requests.driver import Driver, Phase
 from stagewire.entry.requests.finish_reporter import FinishedRequest
@@ -201,9 +201,7 @@ class EntryService:
 
     async def _find_streamed_request(self, key: str, digest: str | None) -> StoredRequest:
         """A shard with two groups may have accepted `key` twice, with another model or prompt."""
-        lookup = await self.log.look_up_key(key)
-        for stored in lookup.requests:
-            self._table.observe_request(stored)
+        lookup = await self._look_up_key(key)
         records = [(stored, load_record(stored.content.record)) for stored in lookup.requests if stored.content.record]
         if len(records) < len(lookup.requests):
             return next(stored for stored in lookup.requests if stored.status == "erased")
@@ -284,7 +282,9 @@ class EntryService:
             if requires_client and not self.attached_clients.has_client(record):  # A member takes over an orphan (S8).
                 message = f"the client of request {record.request_id!r} has disconnected"
                 raise UnavailableError("client_disconnected", message)
-            driver = self.actor.take_over_request(record, stored, query.merge_replies(record.compute_digest()), "resume")
+            driver = self.actor.take_over_request(
+                record, stored, query.merge_replies(record.compute_digest()), "resume"
+            )
         return self._attach_client(driver, owner, last_event_id)
 
     def _attach_client(self, driver: Driver, owner: str, last_event_id: int | None) -> RequestState:
@@ -298,8 +298,13 @@ class EntryService:
 
     async def has_request(self, key: str) -> bool:
         """Return whether `submit_request` would resume an idempotent `key`."""
-        requests = map(self._table.observe_request, (await self.log.look_up_key(key)).requests)
-        return any([stored is not None and stored.status != "erased" for stored in requests])
+        return any(stored.status != "erased" for stored in (await self._look_up_key(key)).requests)
+
+    async def _look_up_key(self, key: str) -> KeyLookup:
+        lookup = await self.log.look_up_key(key)
+        for stored in lookup.requests:
+            self._table.observe_request(stored)
+        return lookup
 
     async def find_request(self, request_id: str, owner: str) -> RequestState:
         """Return a snapshot of the request, which never has a provisional outcome."""
@@ -357,8 +362,7 @@ class EntryService:
         """Apply `end_run` to the requests with the same idempotency key in the shard's other groups that answer."""
         if record.has_random_id:
             return
-        for other in (await self.log.look_up_key(parse_request_id(stored.request_id)[0])).requests:
-            self._table.observe_request(other)
+        for other in (await self._look_up_key(parse_request_id(stored.request_id)[0])).requests:
             if other.request_id != stored.request_id and other.status != "erased":
                 with suppress(UnavailableError):
                     await end_run(other, load_record(other.content.record))

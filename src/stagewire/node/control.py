@@ -126,7 +126,9 @@ class ControlServer:
         members = self._membership.get_members()
         entries = (member for member in members if member.role == ENTRY_ROLE and member.status is MemberStatus.ALIVE)
         try:
-            reply = await self.forget_stores(request.addresses) if self.forget_stores else FoundMember(next(entries, None))
+            reply = (
+                await self.forget_stores(request.addresses) if self.forget_stores else FoundMember(next(entries, None))
+            )
             connection.send_frame(msgspec.msgpack.encode(reply))
         finally:
             connection.close()

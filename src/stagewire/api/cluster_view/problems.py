@@ -211,7 +211,7 @@ def _find_blocked_groups(snapshot: ClusterSnapshot) -> Iterator[Problem]:
         addresses = sorted({address for group in groups for address in group.missing_addresses})
         subject = f"The requests of {format_count(len(groups), 'group')} of the request log get 503"
         if is_forked:
-            message = f"{subject}, because entry nodes that were forgotten have continued them: {', '.join(addresses)}."
+            message = f"{subject}, because they have forked between this side and {', '.join(addresses)}."
             yield Problem("critical", message, "Restart the entry nodes of one side with empty data directories.")
             continue
         yield Problem(

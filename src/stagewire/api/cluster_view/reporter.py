@@ -153,7 +153,9 @@ class ClusterReporter(Collector):
             CounterMetricFamily(METRIC_PREFIX + "requests_limited", "Refusals by an API key's limit", prompts.limited),
             CounterMetricFamily(METRIC_PREFIX + "requests_overloaded", "Refusals by overload", prompts.overloaded),
             GaugeMetricFamily(METRIC_PREFIX + "pipelines_expected", "Pipelines before any crash", expected_count),
-            _build_gauge("missing_store_groups", "Groups without a majority that lack a store", "address", blocked_counts),
+            _build_gauge(
+                "missing_store_groups", "Groups without a majority that lack a store", "address", blocked_counts
+            ),
             _build_gauge("cluster_stage_nodes", "Stage nodes by state", "state", view.totals.stage_nodes),
             _build_gauge("cluster_problems", "Problems", "severity", {name: severities[name] for name in SEVERITIES}),
         ]

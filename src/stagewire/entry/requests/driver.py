@@ -252,18 +252,18 @@ class Driver:
     async def adopt_known_tokens(self) -> None:
         """Ask again after a takeover that could not wait for the members."""
         known = await self._table.queries.query_progress(self.request_id, self.state.digest)
-        if self.proposal is None and self.phase is not Phase.REMOVED:
-            if known.tokens.end_index > len(self.state.token_ids):
-                self._restart_stream(known.tokens, known.checkpoint)
+        is_running = self.proposal is None and self.phase is not Phase.REMOVED
+        if is_running and known.tokens.end_index > len(self.state.token_ids):
+            self._restart_stream(known.tokens, known.checkpoint)
 
     def handle_stored_request(self, stored: StoredRequest) -> None:
         """Apply what a majority has recorded."""
         content = stored.content
         if self.phase is Phase.ACCEPTING:  # The result of the write follows.
             return
-        if self.phase is Phase.UNCONFIRMED and content.record:
-            if load_record(content.record).compute_digest() != self.state.digest:  # Its key was used again.
-                self._finish_request(create_mismatch_outcome(self._context.clock.get_unix_time()))
+        is_unverified = self.phase is Phase.UNCONFIRMED and bool(content.record)
+        if is_unverified and load_record(content.record).compute_digest() != self.state.digest:  # A reused key.
+            self._finish_request(create_mismatch_outcome(self._context.clock.get_unix_time()))
         if content.outcome is not None:
             self._handle_outcome(content.outcome, TokenRange(self.state.digest, 0, content.token_ids, content.logprobs))
         self.confirm_request(stored)
@@ -285,9 +285,10 @@ class Driver:
             self._other_driver_until = now + 2 * SUBSCRIBE_TIMEOUT_S
             if other.has_client:
                 self._remote_client_until = self._other_driver_until
-            if not other.is_stalled and checkpoint.stalled_s < self._stall_timer.stalled_s:
-                if not checkpoint.is_stalled or (token_lag >= 0 and checkpoint.delivered_count >= self._delivered_count):
-                    self._stall_timer.restore(checkpoint)  # The request advances there.
+            is_current = token_lag >= 0 and checkpoint.delivered_count >= self._delivered_count
+            is_advanced = (is_current or not checkpoint.is_stalled) and not other.is_stalled
+            if is_advanced and checkpoint.stalled_s < self._stall_timer.stalled_s:
+                self._stall_timer.restore(checkpoint)
             self._delivered_count = max(self._delivered_count, checkpoint.delivered_count)
             if self._should_yield(other, checkpoint) and token_lag >= -MAX_TOKEN_LAG:
                 self.release_request()
@@ -395,7 +396,8 @@ class Driver:
         known_count = max(len(self.state.token_ids), self._delivered_count)
         has_time_left = known.checkpoint.stalled_s < self._table.dispatcher.stall_timeout_s
         return has_time_left and (
-            max(known.tokens.end_index, known.checkpoint.delivered_count) > known_count or any(map(is_advancing, others))
+            max(known.tokens.end_index, known.checkpoint.delivered_count) > known_count
+            or any(map(is_advancing, others))
         )
 
     def _end_provisionally(self, proposal: Outcome) -> None:

@@ -123,7 +123,9 @@ class DriverTable:
         drivers, self._pending_drivers = self._pending_drivers, {}
         self._send_progress(drivers)
 
-    def _send_progress(self, drivers: Iterable[Driver], *, is_heartbeat: bool = False, is_release: bool = False) -> None:
+    def _send_progress(
+        self, drivers: Iterable[Driver], *, is_heartbeat: bool = False, is_release: bool = False
+    ) -> None:
         batches: defaultdict[NodeId, list[Progress]] = defaultdict(list)
         for driver in drivers:
             if driver.phase is not Phase.REMOVED:

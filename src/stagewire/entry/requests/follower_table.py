@@ -87,7 +87,9 @@ class FollowerTable:
         now, latency_s = context.get_running_time(), context.get_round_trip_s(node_id) / 2
         forwarded: defaultdict[NodeId, list[Progress]] = defaultdict(list)
         for progress in batch.items:
-            follower = self.add_follower(progress.request_id) if progress.driver else self.followers.get(progress.request_id)
+            follower = (
+                self.add_follower(progress.request_id) if progress.driver else self.followers.get(progress.request_id)
+            )
             if follower is None or not (progress.driver or node_id in follower.drivers):
                 continue
             status = progress.driver or replace(follower.drivers[node_id].status, status="running", is_stalled=False)
@@ -137,7 +139,8 @@ class FollowerTable:
         for follower in self.followers.values():
             statuses = [driver.status for driver in follower.drivers.values()]
             is_avoidable = bool(statuses) and all(
-                status.is_stalled and (status.fingerprint in advancing_models if status.fingerprint else advancing_models)
+                status.is_stalled
+                and (status.fingerprint in advancing_models if status.fingerprint else advancing_models)
                 for status in statuses
             )
             follower.avoidable_stall_s = follower.avoidable_stall_s + elapsed_s if is_avoidable else 0.0
@@ -146,7 +149,9 @@ class FollowerTable:
         """Return whether it is this member's turn to take the request over."""
         now, drivers = self._context.get_running_time(), follower.drivers
         silent_at = max((driver.heard_at for driver in drivers.values()), default=follower.created_at)
-        overdue_s = max(now - silent_at - SILENT_DRIVER_TIMEOUT_S, follower.avoidable_stall_s - STALLED_DRIVER_TIMEOUT_S)
+        overdue_s = max(
+            now - silent_at - SILENT_DRIVER_TIMEOUT_S, follower.avoidable_stall_s - STALLED_DRIVER_TIMEOUT_S
+        )
         if overdue_s > 0:  # The driver may only be slow.
             overdue_s -= self._context.get_stall_allowance_s(drivers or self._context.list_members(follower.request_id))
         if drivers:

@@ -238,7 +238,9 @@ class RequestActor(Actor):
                 self._forward_outcome(follower, stored)
             is_member = self.address.node_id in self.context.list_members(request_id)
             is_dropped = not is_member and request_id not in self.log.unfinished_ids
-            if (stored is None or stored.status != "running" or is_dropped) and self._followers.get(request_id) is follower:
+            if (stored is None or stored.status != "running" or is_dropped) and self._followers.get(
+                request_id
+            ) is follower:
                 del self._followers[request_id]
         except UnavailableError:
             pass

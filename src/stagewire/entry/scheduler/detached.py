@@ -2,8 +2,8 @@
 
 from collections.abc import Collection, Iterable
 
-from stagewire.entry.records import RequestRecord
 from stagewire.entry.errors import ABANDONED
+from stagewire.entry.records import RequestRecord
 from stagewire.entry.scheduler.attempts import AttemptTable
 from stagewire.entry.scheduler.failover import FailoverPolicy
 from stagewire.entry.scheduler.reasons import AttemptReason

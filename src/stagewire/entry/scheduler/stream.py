@@ -9,8 +9,8 @@ from typing import Literal, Protocol
 import msgspec
 
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.records import RequestRecord
 from stagewire.entry.errors import STAGE_UNAVAILABLE
+from stagewire.entry.records import RequestRecord
 from stagewire.entry.scheduler.attempt_history import MAX_CRASH_COUNT, AttemptHistory, PipelineLoss
 from stagewire.entry.scheduler.pipeline_view import PipelineView
 from stagewire.entry.scheduler.reasons import PLANNED_REASONS, AttemptReason

@@ -140,10 +140,17 @@ class Quotas(Generic[RequestT]):
                 self._topic.send_report()
 
     async def resume_request(
-        self, request_id: str, owner: str, last_event_id: int | None, digest: str | None, rebuild_record: RecordBuilder | None = None
+        self,
+        request_id: str,
+        owner: str,
+        last_event_id: int | None,
+        digest: str | None,
+        rebuild_record: RecordBuilder | None = None,
     ) -> RequestT:
         """As `EntryService.resume_request`. No limit refuses it."""
-        state = await self._service.resume_request(request_id, owner, last_event_id, digest, rebuild_record, requires_client=True)
+        state = await self._service.resume_request(
+            request_id, owner, last_event_id, digest, rebuild_record, requires_client=True
+        )
         self._report_takeover(state)
         return state
 

@@ -26,11 +26,23 @@ class RequestService(Protocol[RequestT]):
     attached_clients: AttachedClients
 
     async def submit_request(
-        self, record: RequestRecord, *, is_idempotent: bool, check_quota: Callable[[RequestRecord], None], requires_client: bool
+        self,
+        record: RequestRecord,
+        *,
+        is_idempotent: bool,
+        check_quota: Callable[[RequestRecord], None],
+        requires_client: bool,
     ) -> RequestT: ...
 
     async def resume_request(
-        self, request_id: str, owner: str, last_event_id: int | None, digest: str | None, rebuild_record: RecordBuilder | None, *, requires_client: bool
+        self,
+        request_id: str,
+        owner: str,
+        last_event_id: int | None,
+        digest: str | None,
+        rebuild_record: RecordBuilder | None,
+        *,
+        requires_client: bool,
     ) -> RequestT: ...
 
     def subscribe_finished(self, callback: Callable[[ActiveRequest], None]) -> None: ...
