@@ -8,8 +8,7 @@ from msgspec.structs import replace
 
 from stagewire.api import fields, parsing
 from stagewire.api.json_depth import MAX_JSON_DEPTH, exceeds_depth
-from stagewire.entry.records import Outcome, RequestRecord
-from stagewire.entry.request_log.copies import load_record
+from stagewire.entry.records import Outcome, RequestRecord, load_record
 from stagewire.model.interface import SamplingParams
 
 

@@ -23,7 +23,7 @@ def count_cached_tokens(cluster, request_id, prompt_ids=PROMPT_IDS, **fields):
 
 @pytest.mark.parametrize(("is_stored", "retention_s", "expected_count"), [(True, 2, 32), (False, 9, 32), (True, 9, 64)])
 def test_block_expires_with_the_last_request_that_contains_it(monkeypatch, is_stored, retention_s, expected_count):
-    monkeypatch.setattr("stagewire.entry.request_log.retention.ERASURE_DELAY_S", 2)
+    monkeypatch.setattr("stagewire.entry.request_log.interface.ERASURE_DELAY_S", 2)
     with EntryCluster(retention_s=retention_s).start(entry_count=2) as cluster:
         assert count_cached_tokens(cluster, "first", is_stored=is_stored) == 0
         cluster.world.run_for(1.2)

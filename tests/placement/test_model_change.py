@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.entry.errors import UnavailableError
-from stagewire.entry.request_log.copies import compute_digest
 from stagewire.errors import UsageError
 from stagewire.model.interface import SamplingParams
 from stagewire.model.reference import ReferenceModel

@@ -8,6 +8,7 @@ import sys
 from types import SimpleNamespace
 
 import aiohttp
+from msgspec.structs import replace
 
 from stagewire.api.api_keys import ApiKey
 from stagewire.api.authentication import Authenticator
@@ -15,14 +16,17 @@ from stagewire.api.context import ApiContext
 from stagewire.api.parsing import parse_generation_request
 from stagewire.api.server import serve_api
 from stagewire.config import Config, ModelConfig
-from stagewire.entry.errors import RequestErasedError, RequestNotFoundError
+from stagewire.entry.errors import RequestErasedError, RequestNotFoundError, UnavailableError
 from stagewire.entry.records import Outcome
+from stagewire.entry.request_log.ids import GROUP_ID_LENGTH, format_request_id, parse_request_id
+from stagewire.entry.request_log.interface import Content, Location, StoredRequest
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.scheduler import ServedModel
 from stagewire.entry.tenancy.attached_clients import AttachedClients
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.model.reference import ReferenceModel
 from stagewire.transport.clock import SystemClock
+from stagewire.transport.keys import ClusterKeys
 
 API_KEY, OTHER_API_KEY = "first-key", "second-key"
 CONFIG = Config(model=ModelConfig(stage_count=2, activation_bytes=1024))
@@ -39,10 +43,30 @@ class ScriptedState(RequestState):
         super().__init__(record, MODEL.tokenizer.create_detokenizer())
         self._finish_callbacks = finish_callbacks
 
-    def set_outcome(self, outcome):
-        super().set_outcome(outcome)
+    def set_outcome(self, outcome, **options):
+        super().set_outcome(outcome, **options)
         for callback in self._finish_callbacks:
             callback(self)
+
+
+def get_request_id(key):
+    return format_request_id(parse_request_id(key)[0], "0" * GROUP_ID_LENGTH)
+
+
+class ScriptedLog:
+    def __init__(self):
+        self.stores = SimpleNamespace(get_stall_allowance_s=lambda: 0.0)
+        self.list_blocked_groups = list
+        self._tombstones = {}
+
+    async def locate_request(self, key, *, is_idempotent):
+        return Location(get_request_id(key))
+
+    async def read_request(self, request_id):
+        return self._tombstones.get(request_id)
+
+    async def write_tombstone(self, request_id):
+        self._tombstones[request_id] = StoredRequest(request_id, Content())
 
 
 class ScriptedService:
@@ -57,18 +81,18 @@ class ScriptedService:
         self.error = None
         self.health_reason = None
         self.drain_delay_reason = None
-        self.actor = SimpleNamespace(stores=SimpleNamespace(list_awaited_addresses=list, list_lost_addresses=list))
-        self.actor.stores.list_unrepaired_addresses = list
+        self.has_majority = True
+        self.cluster_keys = ClusterKeys((b"first",))
+        self.log = ScriptedLog()
         self.attached_clients = AttachedClients()
         self._finish_callbacks = []
 
-    async def submit_request(
-        self, record, *, is_idempotent, last_event_id=None, check_quota=None, requires_client=False
-    ):
+    async def submit_request(self, record, *, is_idempotent, check_quota=None, requires_client=False):
         if self.error:
             raise self.error
+        record = replace(record, request_id=get_request_id(record.request_id))
         if record.request_id not in self.states:
-            check_quota()
+            check_quota(record)
             state = self.states[record.request_id] = ScriptedState(record, self._finish_callbacks)
             self.submissions.put_nowait(state)
             if self.is_automatic:
@@ -77,10 +101,11 @@ class ScriptedService:
                 state.set_outcome(Outcome("completed", output.finish_reason))
         return self.states[record.request_id]
 
-    async def has_request(self, request_id):
-        return request_id in self.states
+    async def has_request(self, key):
+        return get_request_id(key) in self.states
 
-    async def find_request(self, request_id, principal, *, is_resume=False):
+    async def find_request(self, request_id, principal):
+        request_id = get_request_id(request_id)
         if request_id in self.erased_ids:
             raise RequestErasedError("request_not_found", "Erased.")
         state = self.states.get(request_id)
@@ -88,8 +113,19 @@ class ScriptedService:
             raise RequestNotFoundError("request_not_found", "No such request.")
         return state
 
-    async def resume_request(self, request_id, principal, last_event_id=None, digest=None, *, requires_client=False):
-        return await self.find_request(request_id, principal)
+    async def resume_request(
+        self, request_id, principal, last_event_id=None, digest=None, rebuild_record=None, *, requires_client=False
+    ):
+        if self.has_majority:
+            return await self.find_request(request_id, principal)
+        if rebuild_record is None:
+            raise UnavailableError("insufficient_entry_nodes", "No majority.")
+        state = RequestState(record := await rebuild_record(), MODEL.tokenizer.create_detokenizer())
+        self.submissions.put_nowait(state)
+        output = MODEL.generate(record.prompt_ids, record.sampling)
+        state.append_tokens(output.token_ids)
+        state.set_outcome(Outcome("completed", output.finish_reason), is_provisional=True)
+        return state
 
     async def cancel_request(self, request_id, principal):
         state = await self.find_request(request_id, principal)
@@ -132,7 +168,6 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
         disconnected_ids=set(),
         get_peer_reports=dict,
         send_report=lambda: None,
-        deliver_report=lambda report: asyncio.sleep(0),
         subscribers=[],
     )
     service.ranked_models = models = models or [ServedModel(MODEL.backend, MODEL.tokenizer, CONFIG)]
@@ -154,6 +189,7 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
         config=CONFIG,
         authenticator=Authenticator([ApiKey(key) if isinstance(key, str) else key for key in api_keys]),
         exchange=SimpleNamespace(register_topic=lambda *arguments: topic),
+        get_cluster_keys=lambda: service.cluster_keys,
         get_statistics=lambda: {"num_requests_running": 3, "requests_accepted_total": 7},
     )
     async with serve_api(context, address, certificate=certificate) as port:

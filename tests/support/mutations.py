@@ -1,9 +1,10 @@
 """Each function removes one safety mechanism from the product, for the duration of one test."""
 
+from stagewire.entry.requests.log_actor import LogActor
+
 from stagewire.entry.request_log import replication
 from stagewire.entry.request_log.log_messages import StoreCopies, StoreReplies, StoreReply
 from stagewire.entry.requests import request_state
-from stagewire.entry.requests.log_actor import LogActor
 from stagewire.pipeline.execution.sequence import NOT_STARTED, Sequence
 from stagewire.pipeline.wiring import coordinator
 from stagewire.pipeline.wiring.fence import Fence
