@@ -13,11 +13,11 @@ def test_resume_without_a_client_takes_nothing_over_and_the_request_completes(is
     with EntryCluster().start(entry_count=3) as cluster:
         first, second, _ = cluster.entries
         quotas = second.process.run(Quotas, second.node.service, second.node.exchange, dict, second.process.clock)
-        record = cluster.accept_request(first, "id", is_idempotent=True, max_tokens=400).record
+        cluster.accept_request(first, "id", is_idempotent=True, max_tokens=400)
         if is_driver_killed:
             first.process.kill()
         if is_retry:
-            call = quotas.submit_request(record, is_idempotent=True)
+            call = quotas.submit_request(cluster.create_record("id", max_tokens=400), is_idempotent=True)
         else:
             call = quotas.resume_request("id", PRINCIPAL, None, None)
         with pytest.raises(UnavailableError, match="has disconnected"):

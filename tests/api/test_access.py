@@ -13,7 +13,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from stagewire.api import connection
 from stagewire.api.api_keys import ApiKey, KeyPolicy
 from stagewire.entry.records import Outcome
-from tests.support.http_api import API_KEY, OTHER_API_KEY, ScriptedState, serve_scripted_api
+from tests.support.http_api import API_KEY, OTHER_API_KEY, ScriptedState, get_request_id, serve_scripted_api
 from tests.support.transport import wait_until
 
 BODY = {"prompt": "Hello", "max_tokens": 3, "ignore_eos": True, "stream": True}
@@ -186,7 +186,7 @@ async def test_resumes_get_at_most_twice_the_stream_limit():
 async def test_takeover_by_a_resume_is_reported_before_the_periodic_report():
     async with serve_scripted_api(NAMED_KEYS) as api:
         await (await api.session.post("/v1/completions", json=BODY)).read()
-        record = replace((await api.service.submissions.get()).record, request_id="cmpl-" + "0" * 32)
+        record = replace((await api.service.submissions.get()).record, request_id=get_request_id("cmpl-" + "0" * 32))
         api.service.states[record.request_id] = ScriptedState(record, [])  # Another node has accepted it.
         has_reported = asyncio.Event()
         api.context.exchange.register_topic().send_report = has_reported.set

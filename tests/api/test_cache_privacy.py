@@ -8,7 +8,6 @@ from stagewire.api.cache_generations import CacheGenerations
 from stagewire.entry.records import RequestRecord
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.cluster import SimulatedCluster
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 RECORD = RequestRecord("id", "", "", 0.0, "", [1], SamplingParams(1))
 
@@ -21,19 +20,23 @@ class GenerationCluster(SimulatedCluster):
 
     def _create_generations(self, machine):
         if exchange := getattr(machine.node, "exchange", None):
-            self.generations[machine.node] = CacheGenerations(
-                exchange, machine.node.membership, self.config.entry.retention_s
-            )
+            self.generations[machine.node] = CacheGenerations(exchange, machine.node.service.log)
+
+    def assign_namespace(self, entry, scope):
+        call = self.generations[entry.node].assign_namespace(replace(RECORD, cache_namespace=scope))
+        return entry.process.run_until_complete(call).cache_namespace
 
     def get_namespace(self, scope):
-        """All entry nodes must agree on it."""
-        record = replace(RECORD, cache_namespace=scope)
-        [namespace] = {self.generations[entry.node].assign_namespace(record).cache_namespace for entry in self.entries}
+        """All entry nodes must share it, once they know the same groups and generations."""
+        self.assign_namespace(self.entries[0], scope)
+        self.world.run_for(1.1)
+        [namespace] = {self.assign_namespace(entry, scope) for entry in self.entries}
+        assert namespace != RECORD.request_id
         return namespace
 
     def delete_request(self, namespace):
         entry, record = self.entries[0], replace(RECORD, cache_namespace=namespace)
-        self.wait_until(entry.process.spawn(self.generations[entry.node].retire_namespace(record)).done)
+        entry.process.run_until_complete(self.generations[entry.node].retire_namespace(record))
 
     def restart_entries(self, entries):
         for entry in entries:
@@ -77,7 +80,7 @@ def test_deleted_namespace_recurs_on_no_node_and_after_no_restart(cluster):
         cluster.restart_entries([entry])
         assert cluster.get_namespace("a" * 32) == current
     cluster.restart_entries(cluster.entries)
-    assert cluster.get_namespace("a" * 32) != deleted
+    assert cluster.get_namespace("a" * 32) == current
 
 
 def test_deleted_namespace_does_not_recur_beyond_the_scope_limit(cluster, monkeypatch):
@@ -157,25 +160,13 @@ def test_replacement_of_a_drained_entry_node_keeps_the_namespace(cluster):
     assert cluster.get_namespace("a" * 32) == expected
 
 
-@pytest.mark.extended
-@pytest.mark.parametrize(
-    "partition_s",
-    [
-        5,
-        pytest.param(
-            1,
-            marks=pytest.mark.xfail(
-                strict=True, raises=KnownBugError, reason="a briefly cut-off node keeps a deleted prefix"
-            ),
-        ),
-    ],
-)
-def test_deleted_namespace_is_not_assigned_directly_after_a_partition(cluster, partition_s):
+@pytest.mark.parametrize("is_healed", [False, True])
+@pytest.mark.parametrize("partition_s", [0, 1, pytest.param(5, marks=pytest.mark.extended)])
+def test_deleted_namespace_is_not_assigned_during_or_directly_after_a_partition(cluster, partition_s, is_healed):
     deleted, (*others, isolated) = cluster.get_namespace("a" * 32), cluster.entries
     cluster.world.network.partition([isolated.host], [entry.host for entry in others])
-    cluster.delete_request(deleted)  # It waits 1 s for the isolated node.
-    cluster.world.run_for(partition_s - 1)
-    cluster.world.network.heal()
-    record = cluster.generations[isolated.node].assign_namespace(replace(RECORD, cache_namespace="a" * 32))
-    with expect_symptom():
-        assert record.cache_namespace != deleted
+    cluster.delete_request(deleted)
+    cluster.world.run_for(partition_s)
+    if is_healed:
+        cluster.world.network.heal()
+    assert cluster.assign_namespace(isolated, "a" * 32) != deleted

@@ -105,36 +105,34 @@ def test_store_problem_of_another_entry_node_degrades_the_cluster(cluster, stati
     assert {cluster.get_view(index).health for index in (0, 2)} == {"degraded"}
 
 
-def test_lost_stores_that_make_unknown_ids_unavailable_are_a_notice(cluster):
+@pytest.mark.parametrize("has_same_addresses", [False, pytest.param(True, marks=pytest.mark.extended)])
+def test_group_without_a_majority_is_reported_until_its_stores_are_forgotten(cluster, has_same_addresses):
     start_cluster(cluster, 1)
-    cluster.entries[0].node.service.actor.stores.list_lost_stores = lambda: ("lost:7001", "lost:7002")
-    assert "at those addresses" in cluster.wait_for_problem("lost:7002").remedy
-    assert cluster.get_view(0).health == "healthy"
-
-
-@pytest.mark.extended
-def test_two_stores_that_were_replaced_together_are_reported(cluster):
-    start_cluster(cluster, 1)
-    for entry in (entries := cluster.entries[1:]):
+    survivor, *lost_entries = cluster.entries
+    client = cluster.submit_request()
+    cluster.verify_completion()
+    for entry in lost_entries:
         entry.process.kill()
-        cluster.start_entry(host=entry.host)
+        cluster.start_entry(host=entry.host if has_same_addresses else None)
     cluster.world.run_for(20)
-    message = cluster.wait_for_problem("only copies").message
-    assert all(entry.process.address in message for entry in entries)
-    assert cluster.get_view(0).health == "healthy"
+    addresses = sorted(entry.process.address for entry in lost_entries)
+    problem = cluster.wait_for_problem("no majority")
+    assert all(address in problem.message for address in addresses) and "only" in problem.remedy
+    assert f"stagewire forget {' '.join(addresses)} --seeds" in problem.command
+    assert {cluster.get_view(index).health for index in range(3)} == {"degraded"}
+    metrics = {metric.name: metric for metric in survivor.process.run(cluster.reporters[survivor.node].collect)}
+    assert sorted(sample.labels["address"] for sample in metrics["stagewire_missing_store_groups"].samples) == addresses
+    reply = survivor.process.run_until_complete(survivor.node.forget_stores(addresses))
+    assert (sorted(reply.group_counts), reply.errors, reply.missing_addresses) == (addresses, [], [])
+    cluster.wait_until(lambda: all(cluster.get_view(index).health == "healthy" for index in range(3)))
+    call = survivor.node.service.find_request(client.request_id, client.record.principal)
+    assert survivor.process.run_until_complete(call).texts == client.stream.texts
 
 
 def test_waiting_drain_of_an_entry_node_is_reported_with_its_remedy(cluster):
     start_cluster(cluster, 1)
     cluster.entries[0].node.service.drain_delay_reason = "it stores only tombstones; restart the others"
     assert "restart the others" in cluster.wait_for_problem("only tombstones").remedy
-
-
-def test_dead_store_that_another_entry_node_awaits_degrades_the_cluster(cluster):
-    start_cluster(cluster, 1)
-    cluster.entries[2].node.service.actor.stores.list_awaited_addresses = lambda: ["lost:7001"]
-    assert "at those addresses" in cluster.wait_for_problem("lost:7001").remedy
-    assert {cluster.get_view(index).health for index in (0, 2)} == {"degraded"}
 
 
 @pytest.mark.parametrize("delay_s", [0.3, 0.5, 0.7, 0.9])

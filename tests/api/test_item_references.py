@@ -88,7 +88,7 @@ async def test_retry_finds_its_request_after_the_referenced_response_is_deleted(
         expected = await post_input(api, items, {"Idempotency-Key": "a"})
         await api.session.delete(f"/v1/responses/{first['id']}")
         assert await post_input(api, items, {"Idempotency-Key": "a", **headers}) == expected
-        assert (await post_input(api, items, {"Idempotency-Key": "b", **headers}))[0] == 400
+        assert (await post_input(api, items, {"Idempotency-Key": "b", **headers}))[0] == (404 if headers else 400)
 
 
 async def test_references_cannot_multiply_lookups_or_memory(monkeypatch):

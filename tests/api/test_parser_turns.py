@@ -12,10 +12,10 @@ async def test_backlog_of_one_key_delays_another_key_by_one_body(api, monkeypatc
     may_parse, checked_bodies, parsed_bodies = threading.Event(), [], []
     create_record = generation_routes.create_record
 
-    def create_record_slowly(context, caller, endpoint, request_id, is_idempotent, body, models):
+    def create_record_slowly(context, caller, endpoint, request_id, is_idempotent, body, *options):
         may_parse.wait(60)
         parsed_bodies.append(body)
-        return create_record(context, caller, endpoint, request_id, is_idempotent, body, models)
+        return create_record(context, caller, endpoint, request_id, is_idempotent, body, *options)
 
     monkeypatch.setattr(generation_routes, "create_record", create_record_slowly)
     monkeypatch.setattr(generation_routes, "may_have_schema", lambda body: checked_bodies.append(body) or True)

@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from stagewire.api.cache_generations import CacheGenerations
 from stagewire.entry.errors import RequestNotFoundError
 from tests.support.entry import EntryCluster
 
@@ -12,7 +11,7 @@ PROMPT_IDS = list(range(65))
 
 def start_request(cluster, request_id, prompt_ids=PROMPT_IDS, **fields):
     entry, record = cluster.entries[0], replace(cluster.create_record(request_id, **fields), prompt_ids=prompt_ids)
-    return entry.process.run_until_complete(entry.node.service.submit_request(record, is_idempotent=False))
+    return cluster.submit_record(entry, record, is_idempotent=False)
 
 
 def count_cached_tokens(cluster, request_id, prompt_ids=PROMPT_IDS, **fields):
@@ -63,24 +62,16 @@ def test_block_expires_while_its_pipeline_is_paused(retention_s, expected_count)
 @pytest.mark.parametrize("is_restored", [False, True])
 @pytest.mark.parametrize("is_lowered_first", [False, True])
 def test_block_expires_with_its_request_after_the_retention_is_lowered(is_lowered_first, is_restored):
-    generations = {}
-
-    def create_generations(machine):
-        if exchange := getattr(node := machine.node, "exchange", None):
-            generations[machine.host] = CacheGenerations(exchange, node.membership, node.config.entry.retention_s)
-
-    def create_record(request_id, **fields):  # As the API does.
-        record = replace(EntryCluster.create_record(cluster, request_id, **fields), cache_namespace="scope")
-        return generations[cluster.entries[0].host].assign_namespace(record)
+    """A request keeps the retention of the node that accepted it, and so do its blocks."""
 
     def set_retention(retention_s):
         cluster.config = replace(cluster.config, entry=replace(cluster.config.entry, retention_s=retention_s))
-        cluster.restart_entry(cluster.entries[-1])
-        cluster.world.run_for(5)
+        for entry in cluster.entries:
+            cluster.restart_entry(entry)
+            cluster.world.run_for(2)
 
     with EntryCluster(retention_s=60) as cluster:
-        cluster.start_callbacks.append(create_generations)
-        cluster.start().create_record = create_record
+        cluster.start()
         if is_lowered_first:
             set_retention(2)
         assert [count_cached_tokens(cluster, request_id) for request_id in ("first", "second")] == [0, 64]
@@ -89,6 +80,9 @@ def test_block_expires_with_its_request_after_the_retention_is_lowered(is_lowere
         cluster.world.run_for(10)
         if is_restored:
             set_retention(60)
+        if not is_lowered_first:
+            assert cluster.find_request(cluster.entries[0], "first").status == "completed"
+            cluster.world.run_for(45)
         with pytest.raises(RequestNotFoundError):
             cluster.find_request(cluster.entries[0], "first")
         assert count_cached_tokens(cluster, "guess") == 0

@@ -96,7 +96,7 @@ def test_drain_ends_if_the_entry_nodes_stop_after_they_completed_a_released_requ
 
 
 def test_request_that_is_being_accepted_does_not_count_as_undriven(cluster):
-    tables = [entry.node.service.actor.replica_table for entry in cluster.entries]
+    tables = [entry.node.service.actor.follower_table for entry in cluster.entries]
     client = cluster.submit_request()
     cluster.wait_until(lambda: client.is_finished or any(table.count_undriven_requests("other") for table in tables))
     assert client.is_finished
@@ -108,5 +108,5 @@ def test_drain_does_not_wait_for_a_request_that_lacks_only_a_quorum():
         record = create_record("request", fingerprint=driver.node.backend.fingerprint, max_tokens=300)
         driver.process.run_until_complete(driver.node.service.submit_request(record, is_idempotent=False))
         other.process.kill()
-        cluster.wait_until(lambda: driver.node.service.actor.replica_table.replicas, 120)
+        cluster.wait_until(lambda: not driver.node.dispatcher.streams, 120)
         cluster.wait_until(start_stage_drain(cluster).done, 10)

@@ -229,7 +229,7 @@ def test_resume_never_continues_with_the_model_of_a_retry_beyond_a_partition(clu
     for entry, record in zip((first, second), records, strict=True):
         state = entry.process.run_until_complete(entry.node.service.submit_request(record, is_idempotent=True))
     cluster.wait_until(lambda: len(state.texts) >= 10)
-    digests = [compute_digest(state.record)] if has_digest else []
+    digests = [state.digest] if has_digest else []
 
     def resume_request(entry):
         return entry.process.run_until_complete(entry.node.service.resume_request("request", "principal", 9, *digests))

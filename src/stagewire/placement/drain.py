@@ -82,7 +82,7 @@ class DrainGate:
             if silent_addresses:
                 return (
                     f"the entry nodes at {', '.join(silent_addresses)} may hold requests for it; "
-                    "restart them, start empty entry nodes at those addresses, or start a spare"
+                    "restart them, start a spare, or run `stagewire forget` if they are gone for good"
                 )
             return "waits for the requests of an entry node that has stopped"
         if self._request_seen_at is None or now - self._request_seen_at >= QUIET_PERIOD_S:
