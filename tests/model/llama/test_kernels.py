@@ -14,20 +14,21 @@ pytest.importorskip("numba")
 
 from stagewire.errors import UsageError
 from stagewire.model.llama import self_test
-from stagewire.model.llama.architecture import parse_architecture
+from stagewire.model.llama.families import parse_architecture
 from stagewire.model.llama.kernels import compiler
 from stagewire.model.llama.kernels.intrinsics import TARGET
 from stagewire.model.llama.stage import LlamaStage
-from tests.support.models import CONFIG_JSON
+from tests.support.models import CONFIG_JSON, EXPERT_CHANGES
 
 pytestmark = pytest.mark.extended
 
 AVX2 = "+avx2,+fma,+f16c"
 TOKEN_IDS = list(range(150))
+EXPERT_MODELS = [pytest.param({"model_type": name, **changes}, id=name) for name, changes in EXPERT_CHANGES.items()]
 SELF_TEST_SCRIPT = """
 from stagewire.model.llama.self_test import check_arithmetic
-check_arithmetic("int8")
-check_arithmetic("checkpoint")
+check_arithmetic("int8", ["experts", "yarn"])
+check_arithmetic("checkpoint", ["experts", "yarn"])
 """
 
 
@@ -72,10 +73,10 @@ def test_replay_is_bit_identical_for_any_chunk_size(create_stage, chunk_size, re
 
 
 @pytest.mark.parametrize("thread_count", [1, 2, 7])
-@pytest.mark.parametrize("kv_head_count", [1, 4])
-def test_result_is_independent_of_the_batch_and_the_threads(create_stage, thread_count, kv_head_count):
-    alone = create_stage(num_key_value_heads=kv_head_count)
-    stage, generator = create_stage(thread_count=thread_count, num_key_value_heads=kv_head_count), random.Random(0)
+@pytest.mark.parametrize("changes", [{"num_key_value_heads": 1}, {"num_key_value_heads": 4}, *EXPERT_MODELS])
+def test_result_is_independent_of_the_batch_and_the_threads(create_stage, thread_count, changes):
+    alone = create_stage(**changes)
+    stage, generator = create_stage(thread_count=thread_count, **changes), random.Random(0)
     cache_pairs = [(stage.create_cache([]), alone.create_cache([])) for _ in range(25)]
     for batch_size in [1, 2, 3, 4, 5, 6, 13, 25]:
         pairs = generator.sample(cache_pairs, batch_size)
@@ -97,8 +98,9 @@ def test_result_is_independent_of_the_stage_boundaries(create_stage):
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf])
-def test_non_finite_activation_stays_visible_and_harms_no_other_sequence(create_stage, value):
-    stage = create_stage()
+@pytest.mark.parametrize("changes", [{}, *EXPERT_MODELS])
+def test_non_finite_activation_stays_visible_and_harms_no_other_sequence(create_stage, value, changes):
+    stage = create_stage(**changes)
     expected = forward_tokens(stage, stage.create_cache([]), [1, 2, 3])
     activations = stage.embed_tokens([1, 1, 2, 3])
     np.frombuffer(activations, np.float32)[0] = value
@@ -128,6 +130,13 @@ def test_self_test_refuses_other_results(monkeypatch):
     monkeypatch.setitem(self_test.ARITHMETIC_DIGESTS, "int8", "other")
     with pytest.raises(UsageError, match="self-test"):
         self_test.check_arithmetic("int8")
+
+
+def test_self_test_covers_the_experts(monkeypatch):
+    monkeypatch.setitem(self_test.FEATURE_DIGESTS["experts"], "int8", "other")
+    self_test.check_arithmetic("int8")
+    with pytest.raises(UsageError, match="self-test"):
+        self_test.check_arithmetic("int8", ["experts"])
 
 
 def test_concurrent_processes_compile_once_and_survive_a_damaged_cache(tmp_path):

@@ -15,10 +15,12 @@ from stagewire.config import ModelConfig, load_config
 from stagewire.errors import UsageError
 from stagewire.model.backends import create_backend
 from tests.support.commands import run_command
+from tests.support.models import EXPERT_CHANGES
 
 pytestmark = pytest.mark.extended
 
 EXAMPLE_PATH = Path(__file__).parents[3] / "examples/smollm2.toml"
+GRANITE_PATH = EXAMPLE_PATH.with_name("granite.toml")
 MESSAGES = [{"role": "user", "content": "What is the capital of France?"}]
 LOGIT_TOLERANCE = 5e-3  # Keys and values have 16 bits.
 LLAMA3_ROPE = {
@@ -29,6 +31,7 @@ LLAMA3_ROPE = {
     "high_freq_factor": 4.0,
     "original_max_position_embeddings": 64,
 }
+YARN_ROPE = {"rope_type": "yarn", "rope_theta": 1e3, "factor": 4.0, "original_max_position_embeddings": 512}
 
 
 @pytest.fixture
@@ -54,6 +57,9 @@ def save_random_model(torch, transformers, tmp_path):
         model = transformers.AutoModelForCausalLM.from_config(config).eval()
         for parameter in model.parameters():
             parameter += 0.2 * torch.randn_like(parameter)
+        for name, buffer in model.named_buffers():
+            if name.endswith("e_score_correction_bias"):
+                buffer += 0.2 * torch.randn_like(buffer)
         model.save_pretrained(tmp_path, max_shard_size="20KB")
         return model, create_backend(ModelConfig(backend="transformers", name=str(tmp_path), stage_count=3))
 
@@ -104,6 +110,15 @@ def assert_logits_agree(torch, transformers, tmp_path):
         ("mistral", {}),
         ("qwen2", {}),
         ("qwen3", {"head_dim": 32}),
+        ("qwen3", {"head_dim": 32, "rope_parameters": YARN_ROPE}),
+        ("qwen2", {"rope_parameters": YARN_ROPE | {"truncate": False, "beta_fast": 16.0, "attention_factor": 0.9}}),
+        ("llama", {"rope_parameters": YARN_ROPE | {"factor": None, "mscale": 2.0, "mscale_all_dim": 0.5}}),
+        ("qwen3_moe", EXPERT_CHANGES["qwen3_moe"] | {"norm_topk_prob": True, "head_dim": 32, "attention_bias": True}),
+        ("qwen3_moe", EXPERT_CHANGES["qwen3_moe"] | {"mlp_only_layers": [], "decoder_sparse_step": 2}),
+        ("granitemoe", EXPERT_CHANGES["granitemoe"] | {"attention_bias": True, "tie_word_embeddings": True}),
+        ("glm4_moe", EXPERT_CHANGES["glm4_moe"] | {"attention_bias": True, "use_qk_norm": True, "head_dim": 32}),
+        ("glm4_moe", EXPERT_CHANGES["glm4_moe"] | {"n_group": 1, "topk_group": 1, "norm_topk_prob": False}),
+        ("glm4_moe", EXPERT_CHANGES["glm4_moe"] | {"rope_parameters": YARN_ROPE, "first_k_dense_replace": 0}),
     ],
 )
 def test_logits_agree_for_each_architecture(save_random_model, assert_logits_agree, model_type, options):
@@ -119,6 +134,14 @@ def test_logits_agree_for_each_architecture(save_random_model, assert_logits_agr
         ("llama", {"attention_bias": True, "mlp_bias": True}, {"attention_bias": ..., "mlp_bias": ...}),
         ("llama", {}, {"tie_word_embeddings": True, "hidden_act": "swish", "sliding_window": 8}),
         ("qwen3", {}, {"head_dim": ..., "max_position_embeddings": ...}),
+        ("qwen2", {}, {"rope_parameters": ..., "rope_scaling": {"type": "yarn", "factor": 4.0}}),
+        ("mixtral", {}, dict.fromkeys(["rope_parameters", "rms_norm_eps", "num_local_experts"], ...)),
+        (
+            "qwen3_moe",
+            EXPERT_CHANGES["qwen3_moe"],
+            {"num_local_experts": ..., "num_experts": 70, "norm_topk_prob": ...},
+        ),
+        ("glm4_moe", EXPERT_CHANGES["glm4_moe"], dict.fromkeys(["rope_parameters", "partial_rotary_factor"], ...)),
     ],
 )
 def test_config_is_read_as_in_transformers(
@@ -147,6 +170,77 @@ def test_weights_are_read_as_in_transformers(torch, save_random_model, assert_lo
         tensors = {name: tensor.to(getattr(torch, variant)) for name, tensor in tensors.items()}
     importlib.import_module("safetensors.torch").save_file(tensors, tmp_path / file_name, {"format": "pt"})
     assert_logits_agree()
+
+
+@pytest.mark.parametrize("is_published_layout", [True, False])
+@pytest.mark.parametrize(
+    ("model_type", "published_name"),
+    [
+        ("qwen3_moe", "mlp.experts.69.gate_proj.weight"),
+        ("mixtral", "block_sparse_moe.experts.3.w3.weight"),
+        ("granitemoe", "block_sparse_moe.input_linear.weight"),
+        ("glm4_moe", "mlp.experts.11.down_proj.weight"),
+    ],
+)
+def test_experts_agree_in_each_tensor_layout(
+    save_random_model, assert_logits_agree, tmp_path, model_type, published_name, is_published_layout
+):
+    """The other layout is the one that transformers has in memory, with two tensors for all experts."""
+    model, _ = save_random_model(model_type, **EXPERT_CHANGES[model_type])
+    if not is_published_layout:
+        model.save_pretrained(tmp_path, max_shard_size="20KB", save_original_format=False)
+    weight_map = json.loads((tmp_path / "model.safetensors.index.json").read_text())["weight_map"]
+    assert (f"model.layers.2.{published_name}" in weight_map) == is_published_layout
+    assert_logits_agree()
+
+
+def test_layer_for_multi_token_prediction_is_ignored(save_random_model, torch, tmp_path):
+    model, _ = save_random_model("glm4_moe", **EXPERT_CHANGES["glm4_moe"])
+    edit_json_file(tmp_path / "config.json", num_hidden_layers=2)
+    del model.model.layers[2]
+    backend = create_backend(ModelConfig(backend="transformers", name=str(tmp_path), stage_count=2))
+    expected_logits = model(torch.tensor([token_ids := list(range(3, 23))])).logits[0]
+    np.testing.assert_allclose(compute_split_logits(backend, 2, token_ids), expected_logits, atol=LOGIT_TOLERANCE)
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_message"),
+    [({"n_shared_experts": 0}, "has the tensor .*shared_experts"), ({"first_k_dense_replace": 0}, "no tensor .*gate")],
+)
+def test_experts_that_differ_from_the_config_are_refused(save_random_model, tmp_path, changes, expected_message):
+    save_random_model("glm4_moe", **EXPERT_CHANGES["glm4_moe"])
+    edit_json_file(tmp_path / "config.json", **changes)
+    with pytest.raises(UsageError, match=expected_message):
+        create_backend(ModelConfig(backend="transformers", name=str(tmp_path), stage_count=1)).load_stage(0)
+
+
+def test_granite_agrees_with_transformers_in_each_layer(torch, transformers):
+    """Each layer gets the reference's input, because a near tie in one router changes all later layers."""
+    from stagewire.model.llama.checkpoint import Checkpoint
+    from stagewire.model.llama.families import parse_architecture
+    from stagewire.model.llama.files import CONFIG_FILE, open_model_files, read_json_file
+    from stagewire.model.llama.stage import LlamaStage
+
+    config = load_config(GRANITE_PATH).model
+    token_ids, files = (
+        create_backend(config).load_tokenizer().encode_chat(MESSAGES),
+        open_model_files(config.name, None),
+    )
+    architecture = parse_architecture(read_json_file(files.find_file(CONFIG_FILE), dict))
+    checkpoint, expected_states = Checkpoint(files, None, lambda: False), []
+    model = transformers.AutoModelForCausalLM.from_pretrained(config.name, dtype=torch.float32)
+    for layer in model.model.layers:
+        layer.register_forward_hook(lambda _, __, output: expected_states.append(output[0].numpy().copy()))
+    expected_logits = model(torch.tensor([token_ids])).logits[0]
+    for index, expected in enumerate(expected_states):
+        stage = LlamaStage(architecture, checkpoint, range(index, index + 1), None)
+        activations = expected_states[index - 1].copy().data.cast("B") if index else stage.embed_tokens(token_ids)
+        stage.forward([stage.create_cache([])], [len(token_ids)], activations)
+        hidden = np.frombuffer(activations, np.float32).reshape(expected.shape)
+        errors = np.linalg.norm(hidden - expected, axis=1) / np.linalg.norm(expected, axis=1)
+        assert (errors > 1e-3).sum() <= 1, f"more than one near tie in layer {index}"
+    logits = [row.copy() for row in stage.compute_logits([row.data.cast("B") for row in expected_states[-1]])]
+    np.testing.assert_allclose(logits, expected_logits, atol=1e-3)
 
 
 def test_int8_weights_stay_close_to_float32(torch, save_random_model, tmp_path):

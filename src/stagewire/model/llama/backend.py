@@ -7,9 +7,10 @@ from stagewire.config import ModelConfig
 from stagewire.errors import UsageError
 from stagewire.model.block_pool import create_block, release_free_memory
 from stagewire.model.interface import KvBlock, StageModel
-from stagewire.model.llama.architecture import ACTIVATION_TYPE, parse_architecture
+from stagewire.model.llama.architecture import ACTIVATION_TYPE
+from stagewire.model.llama.families import parse_architecture
 from stagewire.model.llama.files import CONFIG_FILE, HubFiles, open_model_files, read_json_file, require_file
-from stagewire.model.llama.fingerprint import Fingerprints
+from stagewire.model.llama.fingerprint import Fingerprints, list_features
 from stagewire.model.llama.hub_retries import use_sleep_function
 from stagewire.model.llama.kv_cache import KvLayout
 from stagewire.model.llama.tokenizer import TransformersTokenizer
@@ -64,7 +65,7 @@ class TransformersBackend:
         from stagewire.model.llama.self_test import check_arithmetic
         from stagewire.model.llama.stage import LlamaStage
 
-        check_arithmetic(self._weight_format)
+        check_arithmetic(self._weight_format, list_features(self._architecture))
         self._files.digests.clear_cache()  # Damage on a disk changes no metadata.
         checkpoint = Checkpoint(self._files, self._architecture.transformers_weights, superseded.is_set)
         sampler = load_sampler(self._files) if stage_index == len(self._stage_layers) - 1 else None

@@ -45,7 +45,7 @@ class Checkpoint:
     def has_tensor(self, name: str) -> bool:
         return self._get_stored_name(name) in self._file_names
 
-    def load_tensor(self, name: str, *shape: int, rows: slice = slice(None)) -> Array:
+    def load_tensor(self, name: str, *shape: int, slices: tuple[slice, ...] = (slice(None),)) -> Array:
         if self._is_superseded():
             raise LoadSupersededError
         if not self.has_tensor(name):
@@ -56,7 +56,7 @@ class Checkpoint:
         dtype, stored_shape = stored.get_dtype(), tuple(stored.get_shape())
         if stored_shape != shape or dtype not in _WEIGHT_TYPES:
             raise UsageError(f"tensor {name} is {dtype} {stored_shape}, expected 16- or 32-bit floats {shape}")
-        tensor: Array = stored[rows]
+        tensor: Array = stored[slices]
         return tensor
 
     def check_unused_tensors(self, layer_indexes: range) -> None:

@@ -5,9 +5,15 @@ from importlib.metadata import version
 
 from stagewire.model.llama.architecture import Architecture
 from stagewire.model.llama.files import FINGERPRINTED_FILES, ModelFiles
+from stagewire.model.llama.stage_division import divide_evenly
 
 # The results of the self-test for each weight format, so a change to the arithmetic separates old nodes from new ones.
 ARITHMETIC_DIGESTS = {"checkpoint": "71c58acbdfe26874", "int8": "fbd42028058b54fd"}
+# The same for arithmetic that only some models use, so that a change to it leaves the other fingerprints as they are.
+FEATURE_DIGESTS = {
+    "experts": {"checkpoint": "3b5025125391282c", "int8": "ae7f09b520fc39a4"},
+    "yarn": {"checkpoint": "47d91b65e0d2302f", "int8": "3d93562b5b2ef592"},
+}
 # Raise the number when the sampler selects other tokens. The masks of llguidance select tokens too.
 _SAMPLER_VERSION = f"2/{version('llguidance')}"
 _VERSION_0_2_ARITHMETIC_DIGEST = "faa0b0e5bedec32f"
@@ -22,7 +28,9 @@ class Fingerprints:
         self._files_hash = _hash_text(f"{files.identity}/{optional_files}")
 
     def compute_fingerprint(self, stage_layers: list[range], weight_format: str) -> str:
-        computation_hash = _hash_text(f"{stage_layers}/{ARITHMETIC_DIGESTS[weight_format]}/{_SAMPLER_VERSION}")
+        feature_digests = (FEATURE_DIGESTS[feature][weight_format] for feature in list_features(self._architecture))
+        digests = "/".join([ARITHMETIC_DIGESTS[weight_format], *feature_digests])
+        computation_hash = _hash_text(f"{stage_layers}/{digests}/{_SAMPLER_VERSION}")
         return f"transformers/{len(stage_layers)}/{self._files_hash}/{computation_hash[:12]}"
 
     def has_same_files(self, fingerprint: str) -> bool:
@@ -38,8 +46,14 @@ class Fingerprints:
         """Release 0.2.0 stored requests with one hash of the files, its division into stages and its arithmetic."""
         layer_count, logit_cost = self._architecture.num_hidden_layers, int(self._architecture.logit_cost)
         last_start = layer_count - max(1, (layer_count + logit_cost) // stage_count - logit_cost)
-        stage_layers = self._architecture.divide_layers(stage_count, last_start)
+        stage_layers = divide_evenly(layer_count, stage_count, last_start)
         return _hash_text(f"{self._identity}/{stage_layers}/{_VERSION_0_2_ARITHMETIC_DIGEST}")
+
+
+def list_features(architecture: Architecture) -> list[str]:
+    """Return the keys of `FEATURE_DIGESTS` that apply to `architecture`."""
+    is_used = {"experts": bool(architecture.list_mixtures()), "yarn": architecture.rope.rope_type == "yarn"}
+    return [feature for feature in FEATURE_DIGESTS if is_used[feature]]
 
 
 def _hash_text(text: str) -> str:

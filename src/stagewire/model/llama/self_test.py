@@ -2,31 +2,44 @@
 
 import hashlib
 import math
+from collections.abc import Sequence
 
 import ml_dtypes
 import numpy as np
 
 from stagewire.errors import UsageError
 from stagewire.model.interface import SamplingParams
-from stagewire.model.llama.architecture import Architecture, Array, RopeParameters
-from stagewire.model.llama.fingerprint import ARITHMETIC_DIGESTS
+from stagewire.model.llama.architecture import Architecture, Array
+from stagewire.model.llama.families import parse_architecture
+from stagewire.model.llama.fingerprint import ARITHMETIC_DIGESTS, FEATURE_DIGESTS
 from stagewire.model.llama.kernels.intrinsics import TARGET
 from stagewire.model.llama.sampling import select_token
 from stagewire.model.llama.stage import LlamaStage
 
-_ARCHITECTURE = Architecture(
-    model_type="qwen3",
-    vocab_size=100,
-    hidden_size=96,
-    intermediate_size=200,
-    num_hidden_layers=2,
-    num_attention_heads=3,
-    num_key_value_heads=3,
-    head_dim=72,
-    max_position_embeddings=64,
-    rope_parameters=RopeParameters(rope_type="llama3", factor=8.0),
-    attention_bias=True,
-)
+_BASE_CONFIG: dict[str, object] = {
+    "model_type": "qwen3",
+    "vocab_size": 100,
+    "hidden_size": 96,
+    "intermediate_size": 200,
+    "num_hidden_layers": 2,
+    "num_attention_heads": 3,
+    "num_key_value_heads": 3,
+    "head_dim": 72,
+    "max_position_embeddings": 64,
+    "rope_parameters": {"rope_type": "llama3", "factor": 8.0},
+    "attention_bias": True,
+}
+_EXPERT_CONFIG = {"num_local_experts": 6, "num_experts_per_tok": 3, "moe_intermediate_size": 72}
+_GRANITE_MULTIPLIERS = ("embedding_multiplier", "attention_multiplier", "residual_multiplier", "logits_scaling")
+# For each key of `FEATURE_DIGESTS`, the changes to `_BASE_CONFIG` that give its models.
+_FEATURE_CONFIGS: dict[str, list[dict[str, object]]] = {
+    "experts": [
+        {"model_type": "qwen3_moe", **_EXPERT_CONFIG},
+        {"model_type": "granitemoe", **_EXPERT_CONFIG, **dict.fromkeys(_GRANITE_MULTIPLIERS, 0.3)},
+        {"model_type": "glm4_moe", **_EXPERT_CONFIG, "n_group": 3, "topk_group": 2, "routed_scaling_factor": 2.5},
+    ],
+    "yarn": [{"rope_parameters": {"rope_type": "yarn", "factor": 4.0, "truncate": False}}],
+}
 _CHUNK_SIZES = (23, 1, 2, 4, 3)  # They use every tile shape, and cross a block's end.
 _SAMPLING = SamplingParams(max_tokens=8, temperature=0.8, top_p=0.9)
 _TENSOR_TYPES = (np.float32, np.float16, ml_dtypes.bfloat16)
@@ -38,32 +51,38 @@ class PseudorandomTensors:
     def has_tensor(self, name: str) -> bool:
         return True
 
-    def load_tensor(self, name: str, *shape: int, rows: slice = slice(None)) -> Array:
+    def load_tensor(self, name: str, *shape: int, slices: tuple[slice, ...] = ()) -> Array:
         integers = np.frombuffer(hashlib.shake_128(name.encode()).digest(2 * math.prod(shape)), "<i2")
-        values: Array = integers.reshape(shape)[rows] / np.float32(2**16)
+        values: Array = integers.reshape(shape)[slices] / np.float32(2**16)
         return values.astype(_TENSOR_TYPES[integers[0] % len(_TENSOR_TYPES)])
 
 
-def check_arithmetic(weight_format: str) -> None:
-    digest, expected_digest = compute_arithmetic_digest(weight_format), ARITHMETIC_DIGESTS[weight_format]
-    if digest != expected_digest:
-        raise UsageError(
-            f"the arithmetic self-test gave {digest}, expected {expected_digest}: "
-            f"the kernels that numba compiled for {TARGET[0]} ({TARGET[1]}) do not follow IEEE 754 on this machine"
-        )
+def check_arithmetic(weight_format: str, features: Sequence[str] = ()) -> None:
+    tests = [([_BASE_CONFIG], ARITHMETIC_DIGESTS)]
+    tests += [(_FEATURE_CONFIGS[name], FEATURE_DIGESTS[name]) for name in features]
+    for config_changes, expected_digests in tests:
+        architectures = [parse_architecture(_BASE_CONFIG | changes) for changes in config_changes]
+        digest = compute_arithmetic_digest(weight_format, architectures)
+        if digest != expected_digests[weight_format]:
+            raise UsageError(
+                f"the arithmetic self-test gave {digest}, expected {expected_digests[weight_format]}: the kernels "
+                f"that numba compiled for {TARGET[0]} ({TARGET[1]}) do not follow IEEE 754 on this machine"
+            )
 
 
-def compute_arithmetic_digest(weight_format: str) -> str:
-    """Hash the activations, logits, tokens and KV rows of a small model."""
-    layers = range(_ARCHITECTURE.num_hidden_layers)
-    stage = LlamaStage(_ARCHITECTURE, PseudorandomTensors(), layers, None, weight_format)
-    cache, digest = stage.create_cache(()), hashlib.sha256()
-    for chunk_size in _CHUNK_SIZES:
-        activations = stage.embed_tokens(range(cache.row_count, cache.row_count + chunk_size))
-        stage.forward([cache], [chunk_size], activations)
-        digest.update(activations)
-        for logits in stage.compute_logits([activations[-4 * _ARCHITECTURE.hidden_size :]]):
-            digest.update(logits.tobytes())
-            digest.update(bytes(select_token(logits, _SAMPLING, token_index) for token_index in range(8)))
-    digest.update(cache.read_block(0))
+def compute_arithmetic_digest(weight_format: str, architectures: Sequence[Architecture]) -> str:
+    """Hash the activations, logits, tokens and KV rows of small models."""
+    digest = hashlib.sha256()
+    for architecture in architectures:
+        layers = range(architecture.num_hidden_layers)
+        stage = LlamaStage(architecture, PseudorandomTensors(), layers, None, weight_format)
+        cache = stage.create_cache(())
+        for chunk_size in _CHUNK_SIZES:
+            activations = stage.embed_tokens(range(cache.row_count, cache.row_count + chunk_size))
+            stage.forward([cache], [chunk_size], activations)
+            digest.update(activations)
+            for logits in stage.compute_logits([activations[-4 * architecture.hidden_size :]]):
+                digest.update(logits.tobytes())
+                digest.update(bytes(select_token(logits, _SAMPLING, token_index) for token_index in range(8)))
+        digest.update(cache.read_block(0))
     return digest.hexdigest()[:16]

@@ -10,6 +10,7 @@ from stagewire.model.llama.architecture import ACTIVATION_TYPE, Architecture, Ar
 from stagewire.model.llama.kv_cache import KvLayout, LlamaCache
 from stagewire.model.llama.layers import MAX_BATCH_ROWS, MAX_LOGIT_ROWS, Decoder, OutputHead
 from stagewire.model.llama.sampling import TokenSampler
+from stagewire.model.llama.weight_formats import WEIGHT_FORMATS
 from stagewire.model.llama.weights import TensorSource, WeightLoader
 
 _TIED_NAMES = ["model.embed_tokens", "lm_head"]
@@ -31,10 +32,11 @@ class LlamaStage:
         thread_count: int | None = None,
     ) -> None:
         self._hidden_size = architecture.hidden_size
+        self._embedding_multiplier = np.float32(architecture.multipliers.embedding)
         self._max_positions = architecture.max_context_tokens
         self._layout = KvLayout(architecture, len(layer_indexes))
         self._sampler = sampler
-        loader = WeightLoader(tensors, is_quantized=weight_format == "int8")
+        loader = WeightLoader(tensors, WEIGHT_FORMATS[weight_format])
         self._decoder = Decoder(architecture, loader, thread_count, layer_indexes)
         # With tied weights, a checkpoint may omit either matrix.
         names = [name for name in _TIED_NAMES if tensors.has_tensor(f"{name}.weight")]
@@ -48,7 +50,9 @@ class LlamaStage:
         return LlamaCache(self._layout, blocks, rows)
 
     def embed_tokens(self, token_ids: Sequence[int]) -> memoryview:
-        return self._embedding[list(token_ids)].astype(ACTIVATION_TYPE).data.cast("B")
+        activations = self._embedding[list(token_ids)].astype(ACTIVATION_TYPE)
+        activations *= self._embedding_multiplier
+        return activations.data.cast("B")
 
     def forward(self, caches: Sequence[KvCache], position_counts: Sequence[int], activations: memoryview) -> None:
         hidden = np.frombuffer(activations, ACTIVATION_TYPE).reshape(sum(position_counts), self._hidden_size)

@@ -1,35 +1,34 @@
 """Packs a checkpoint's matrices into the panels that `kernels.matmul` reads."""
 
-from collections.abc import Callable
-from typing import Any, NamedTuple, Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
 from stagewire.model.block_pool import map_huge_pages
 from stagewire.model.llama.architecture import Array
-from stagewire.model.llama.kernels import matmul
-from stagewire.model.llama.kernels.compiler import load_function
-from stagewire.model.llama.kernels.intrinsics import DOT, HAS_FLOAT16
+from stagewire.model.llama.feed_forward import StoredMatrix
 from stagewire.model.llama.kernels.matmul import PANEL_LANES
-from stagewire.model.llama.kernels.quantization import GROUP_SIZE, MAX_INT8, MIN_MAGNITUDE, transform_groups
+from stagewire.model.llama.kernels.program import Kernel
+from stagewire.model.llama.kernels.quantization import GROUP_SIZE
+from stagewire.model.llama.weight_formats import WeightFormat
 
 _SLAB_BYTES = 2**28  # Address space. Only the pages that are written use memory.
 _READ_ELEMENTS = 2**22  # Bounds the memory that loading needs beside the packed weights.
-_FLOAT_KERNELS = {"float32": matmul.multiply_float32, "bfloat16": matmul.multiply_bfloat16}
-if HAS_FLOAT16:
-    _FLOAT_KERNELS["float16"] = matmul.multiply_float16
 
 
 class TensorSource(Protocol):
     def has_tensor(self, name: str) -> bool: ...
 
-    def load_tensor(self, name: str, *shape: int, rows: slice = ...) -> Array: ...
+    def load_tensor(self, name: str, *shape: int, slices: tuple[slice, ...] = ...) -> Array:
+        """Return the part that `slices` selects in the leading dimensions."""
 
 
 class PackedMatrix(NamedTuple):
-    kernel: Callable[[Any, Any], None]
+    kernel: Kernel
+    input_kernel: Kernel | None
     panels: Array  # One row for each panel.
     biases: Array
+    multiplier: float  # Of the product plus the biases.
 
 
 def pad_size(size: int) -> int:
@@ -39,8 +38,8 @@ def pad_size(size: int) -> int:
 class WeightLoader:
     """Places matrices one after another in huge pages, so a pass is one sequential read."""
 
-    def __init__(self, tensors: TensorSource, is_quantized: bool) -> None:
-        self.is_quantized = is_quantized
+    def __init__(self, tensors: TensorSource, weight_format: WeightFormat) -> None:
+        self._weight_format = weight_format
         self._tensors = tensors
         self._free_memory: Array = np.empty(0, np.uint8)
 
@@ -49,30 +48,43 @@ class WeightLoader:
 
     def load_table(self, name: str, row_count: int, row_size: int) -> Array:
         """Return a matrix in the checkpoint's own type and layout."""
-        dtype = self._tensors.load_tensor(name, row_count, row_size, rows=slice(0, 1)).dtype
+        dtype = self._tensors.load_tensor(name, row_count, row_size, slices=(slice(0, 1),)).dtype
         table = np.empty((row_count, row_size), dtype)
         for rows in _split_rows(row_count, row_size):
-            table[rows] = self._tensors.load_tensor(name, row_count, row_size, rows=rows)
+            table[rows] = self._tensors.load_tensor(name, row_count, row_size, slices=(rows,))
         return table
 
-    def load_matrix(self, name: str, output_size: int, input_size: int, has_bias: bool = False) -> PackedMatrix:
-        dtype = self._tensors.load_tensor(f"{name}.weight", output_size, input_size, rows=slice(0, 1)).dtype
-        if dtype.name not in _FLOAT_KERNELS:
+    def has_matrix(self, stored: StoredMatrix) -> bool:
+        return self._tensors.has_tensor(stored.tensor_name)
+
+    def load_matrix(
+        self, stored: StoredMatrix, multiplier: float = 1.0, weight_format: WeightFormat | None = None
+    ) -> PackedMatrix:
+        """`weight_format` replaces the loader's own for this matrix."""
+        pack_panel, kernels, input_kernel = weight_format or self._weight_format
+        output_size, input_size = stored.row_count, stored.tensor_shape[-1]
+        dtype = self._load_rows(stored, slice(0, 1)).dtype
+        if dtype.name not in kernels:
             dtype = np.dtype(np.float32)
-        pack_panel = _pack_int8_panel if self.is_quantized else _pack_float_panel
         zeros = pack_panel(np.zeros((PANEL_LANES, pad_size(input_size)), dtype))
         panel_count = pad_size(output_size) // PANEL_LANES
         panels = self._allocate_bytes(panel_count * zeros.nbytes).view(zeros.dtype).reshape(panel_count, -1)
         for rows in _split_rows(output_size, input_size):
-            weights = self._tensors.load_tensor(f"{name}.weight", output_size, input_size, rows=rows)
+            weights = self._load_rows(stored, rows)
             padded = np.zeros((pad_size(len(weights)), pad_size(input_size)), dtype)
             padded[: len(weights), :input_size] = weights
             for index, panel in enumerate(padded.reshape(-1, PANEL_LANES, padded.shape[1]), rows.start // PANEL_LANES):
                 panels[index] = pack_panel(panel)
         biases = np.zeros(pad_size(output_size), np.float32)
-        if has_bias and self._tensors.has_tensor(f"{name}.bias"):  # The transformers library also assumes zeros.
-            biases[:output_size] = self.load_vector(f"{name}.bias", output_size)
-        return PackedMatrix(matmul.multiply_int8 if self.is_quantized else _FLOAT_KERNELS[dtype.name], panels, biases)
+        if stored.bias_name and self._tensors.has_tensor(stored.bias_name):  # The transformers library assumes zeros.
+            biases[:output_size] = self.load_vector(stored.bias_name, output_size)
+        return PackedMatrix(kernels[dtype.name], input_kernel, panels, biases, float(multiplier))
+
+    def _load_rows(self, stored: StoredMatrix, rows: slice) -> Array:
+        stack_slices = (slice(index, index + 1) for index in stored.stack_index)
+        slices = *stack_slices, slice(stored.first_row + rows.start, stored.first_row + rows.stop)
+        weights = self._tensors.load_tensor(stored.tensor_name, *stored.tensor_shape, slices=slices)
+        return weights.reshape(-1, stored.tensor_shape[-1])
 
     def _allocate_bytes(self, byte_count: int) -> Array:
         if len(self._free_memory) < byte_count:
@@ -85,18 +97,3 @@ class WeightLoader:
 def _split_rows(row_count: int, row_size: int) -> list[slice]:
     step = pad_size(max(1, _READ_ELEMENTS // row_size))
     return [slice(start, min(start + step, row_count)) for start in range(0, row_count, step)]
-
-
-def _pack_float_panel(weights: Array) -> Array:
-    return weights.view(f"u{weights.itemsize}").T.ravel()
-
-
-def _pack_int8_panel(weights: Array) -> Array:
-    groups = weights.astype(np.float32).reshape(PANEL_LANES, -1, GROUP_SIZE)
-    load_function(transform_groups)(groups.ctypes.data, groups.size)
-    largest = np.maximum(np.abs(groups).view(np.int32).max(axis=2).view(np.float32), MIN_MAGNITUDE)
-    scale_bits = ((largest / np.float32(MAX_INT8)).view(np.uint32) + 0xFFFF) >> 16  # Rounded up to bfloat16.
-    groups /= (scale_bits << 16).view(np.float32)[..., None]
-    integers = np.rint(groups, out=groups).astype(np.int8).view(np.uint8) + np.uint8(DOT.weight_offset)
-    parts = integers.view(f"u{DOT.factor_count}").transpose(1, 2, 0), scale_bits.astype(np.uint16).T
-    return np.hstack([part.ravel().view(np.uint8).reshape(len(part), -1) for part in parts]).ravel()

@@ -5,7 +5,6 @@ in the shape (positions, dimensions), its keys in the shape (dimensions, positio
 A block has `LANES` positions. The only memory that grows with the context is one tile's scores for each thread.
 """
 
-import math
 from typing import Annotated, NamedTuple
 
 import numpy as np
@@ -51,6 +50,7 @@ class Heads(NamedTuple):
     kv_head_count: int
     group_size: int  # Query heads for each KV head.
     size: int
+    score_multiplier: float
     queries: Float32Pointer  # After rotation, in the shape (KV heads, `max_rows`, `group_size`, `size`).
     max_rows: int
 
@@ -63,6 +63,7 @@ class Projections(NamedTuple):
     values: Float32Pointer
     kv_stride: int
     rotations: Float32Pointer
+    rotary_size: int  # The later dimensions of a head are not rotated.
     is_normalized: int
     norm_weights: Float32Pointer  # The queries', then the keys'.
     epsilon: float
@@ -93,8 +94,10 @@ def _rotate_head(step: Projections, inputs: Pointer, outputs: Pointer, row: int,
     size = step.heads.size
     if step.is_normalized:
         normalize_values(inputs, inputs, size, step.norm_weights + norm_index * size, step.epsilon)
-    half = size // 2
-    cosines, sines = step.rotations + row * size, step.rotations + (row * size + half)
+    for index in range(step.rotary_size, size):
+        outputs[index] = inputs[index]
+    half = step.rotary_size // 2
+    cosines, sines = step.rotations + row * step.rotary_size, step.rotations + (row * step.rotary_size + half)
     for index in range(half):
         first, second = inputs[index], inputs[half + index]
         outputs[index] = first * cosines[index] - second * sines[index]
@@ -123,7 +126,7 @@ def store_projections(arguments: Annotated[Pointer, Projections], task: Task) ->
 def _compute_scores(
     zeros: Tile, heads: Heads, segment: Segment, kv_head: int, queries: Pointer, block_count: int, scores: Pointer
 ) -> None:
-    factor = np.float32(1 / math.sqrt(heads.size))
+    factor = np.float32(heads.score_multiplier)
     for block_index in range(block_count):
         values, keys, scales = _locate_head(heads, segment, kv_head, block_index)
         _, next_keys, next_scales = _locate_head(heads, segment, kv_head, min(block_index + 1, block_count - 1))

@@ -11,7 +11,7 @@ from typing import Annotated, Any, NamedTuple
 
 import numpy as np
 
-from stagewire.model.llama.kernels.compiler import BytePointer, Float32Pointer, inline
+from stagewire.model.llama.kernels.compiler import BytePointer, Float32Pointer, Int64Pointer, inline
 from stagewire.model.llama.kernels.intrinsics import (
     BFLOAT16,
     DOT,
@@ -50,6 +50,8 @@ class Multiplication(NamedTuple):
     weights: BytePointer
     panel_size: int  # In elements of the weights' type.
     biases: Float32Pointer
+    multiplier: float
+    first_row: Int64Pointer  # Of the inputs and the outputs. An earlier step may write it.
     inputs: Float32Pointer
     quantized_inputs: QuantizedRows
     input_size: int
@@ -101,8 +103,9 @@ def _multiply_panel(step: Multiplication, task: Task, sum_products: Callable[...
     tile_count = -(-task.row_count // TILE_ROWS)
     prefetched = panel + (_PREFETCH_WEIGHTS if tile_count == 1 else step.panel_size)
     rate = -(-PANEL_LANES // tile_count)
-    for row in range(0, task.row_count, TILE_ROWS):
-        row_count = min(TILE_ROWS, task.row_count - row)
+    first_row, multiplier = step.first_row[0], np.float32(step.multiplier)
+    for row in range(first_row, first_row + task.row_count, TILE_ROWS):
+        row_count = min(TILE_ROWS, first_row + task.row_count - row)
         if row_count == 1:
             store_tile(results, sum_products(create_tile(1, PANEL_LANES), step, panel, row, prefetched, rate))
         elif row_count == 2:
@@ -115,7 +118,7 @@ def _multiply_panel(step: Multiplication, task: Task, sum_products: Callable[...
         biases = load_vector(step.biases + task.number * PANEL_LANES, PANEL_LANES)
         for index in range(row_count):
             outputs = step.outputs + ((row + index) * step.output_size + task.number * PANEL_LANES)
-            values = load_vector(results + index * PANEL_LANES, PANEL_LANES) + biases
+            values = (load_vector(results + index * PANEL_LANES, PANEL_LANES) + biases) * multiplier
             store_tile(outputs, values + load_vector(outputs, PANEL_LANES) if step.adds_to_outputs else values)
 
 

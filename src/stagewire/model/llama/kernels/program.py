@@ -9,6 +9,7 @@ import ctypes
 import functools
 import queue
 import struct
+import sys
 import threading
 from collections.abc import Callable
 from typing import Annotated, Any, NamedTuple
@@ -30,12 +31,16 @@ class Task(NamedTuple):
     segment_count: int
 
 
+Kernel = Callable[[Any, Task], None]
+
+
 class _Step(NamedTuple):
     kernel: int
     arguments: BytePointer
     fixed_tasks: int
     tasks_per_row: int
     tasks_per_segment: int
+    max_tasks: int
     is_independent: int
 
 
@@ -50,22 +55,27 @@ class Program:
 
     def add_step(
         self,
-        kernel: Callable[[Any, Task], None],
+        kernel: Kernel,
         arguments: tuple[Any, ...],
         *,
         fixed_tasks: int = 0,
         tasks_per_row: int = 0,
         tasks_per_segment: int = 0,
+        max_tasks: int = sys.maxsize,
         is_independent: bool = False,
     ) -> None:
-        """`arguments` has an array for each pointer. An independent step may overlap the step before it."""
-        packed = np.frombuffer(b"".join(map(_pack_argument, arguments)), np.int64)
-        self._referenced += [arguments, packed]
-        counts = fixed_tasks, tasks_per_row, tasks_per_segment
+        """An independent step may overlap the step before it."""
+        counts = fixed_tasks, tasks_per_row, tasks_per_segment, max_tasks
         self._steps = np.vstack(
-            [self._steps, _Step(compile_function(kernel), packed.ctypes.data, *counts, is_independent)]
+            [self._steps, _Step(compile_function(kernel), self.pack_arguments(arguments), *counts, is_independent)]
         )
         self._steps_address = self._steps.ctypes.data
+
+    def pack_arguments(self, arguments: tuple[Any, ...]) -> int:
+        """Return the address of a kernel's arguments, valid while the program exists. An array becomes a pointer."""
+        packed = np.frombuffer(b"".join(map(_pack_argument, arguments)), np.int64)
+        self._referenced += [arguments, packed]
+        return packed.ctypes.data
 
     def run_steps(self, row_count: int, segment_count: int, thread_count: int) -> None:
         # A late worker may read the counters after this call has returned, so each run has its own.
@@ -119,6 +129,7 @@ def _run_steps(
         if not step.is_independent:
             _wait_until_reached(finished_counter, earlier_task_count)
         task_count = step.fixed_tasks + step.tasks_per_row * row_count + step.tasks_per_segment * segment_count
+        task_count = min(task_count, step.max_tasks)
         for offset in range(thread_count):
             owner = (thread_index + offset) % thread_count
             start, stop = task_count * owner // thread_count, task_count * (owner + 1) // thread_count

@@ -53,6 +53,7 @@ class Rotations(NamedTuple):
     positions: Int64Pointer
     frequencies: Annotated[Pointer, types.float64]
     frequency_count: int
+    amplitude: float
     outputs: Float32Pointer  # For each row the cosines, then the sines.
 
 
@@ -115,4 +116,4 @@ def compute_rotations(arguments: Annotated[Pointer, Rotations], task: Task) -> N
         for cosine_coefficient, sine_coefficient in _COS_SIN_COEFFICIENTS:
             cosine = cosine * (angle * angle) + cosine_coefficient
             sine = sine * (angle * angle) + sine_coefficient
-        outputs[index], outputs[step.frequency_count + index] = cosine, sine * angle
+        outputs[index], outputs[step.frequency_count + index] = cosine * step.amplitude, sine * angle * step.amplitude

@@ -1,0 +1,124 @@
+"""Builds a program of kernels over one stage's buffers."""
+
+import math
+import mmap
+from typing import Any, NamedTuple
+
+import numba
+import numpy as np
+
+from stagewire.model.cgroups import limit_core_count
+from stagewire.model.llama.architecture import Architecture, Array
+from stagewire.model.llama.kernels import attention, rows
+from stagewire.model.llama.kernels.matmul import TILE_ROWS, Multiplication
+from stagewire.model.llama.kernels.program import Program
+from stagewire.model.llama.kernels.quantization import GROUP_SIZE, Quantization, QuantizedRows
+from stagewire.model.llama.weights import PackedMatrix, WeightLoader, pad_size
+
+_MIN_THREAD_BYTES = 2**22  # Reading this many weights takes about ten times as long as waking a thread.
+_ROW_ZERO = np.zeros(1, np.int64)
+
+
+class Buffer(NamedTuple):
+    """Rows that are padded with zeros."""
+
+    values: Array
+    quantized: QuantizedRows  # The same rows, once a weight format has prepared them for a product.
+    expansion: int  # The number of rows for each row of a batch.
+
+    @property
+    def stride(self) -> int:
+        return int(self.values.shape[1])
+
+
+class Network:
+    """A program whose input is the first rows of `hidden`."""
+
+    def __init__(
+        self, architecture: Architecture, loader: WeightLoader, thread_count: int | None, max_rows: int
+    ) -> None:
+        self.architecture = architecture
+        self.loader = loader
+        self.max_rows = max_rows
+        self.program = Program()
+        self.active_bytes = 0  # Of the weights that one row reads.
+        self._min_thread_count = thread_count or 1
+        # numba's setting defaults to the number of cores in the affinity mask.
+        self._max_thread_count: int = thread_count or limit_core_count(numba.config.NUMBA_NUM_THREADS)
+        self._buffers: dict[tuple[str, int, int], Buffer] = {}
+        self.hidden = self.get_buffer("hidden", architecture.hidden_size)
+        self.normalized = self.get_buffer("normalized", architecture.hidden_size)
+        self.scratch = _create_zeros(
+            self._max_thread_count, attention.compute_scratch_size(architecture.max_context_tokens)
+        )
+
+    def run_program(self, inputs: Array, segment_count: int = 0) -> Array:
+        """Return the rows of `hidden` afterwards."""
+        row_count, size = inputs.shape
+        if size < self.hidden.stride:
+            self.hidden.values[:row_count, size:] = 0  # An earlier batch may have left NaN.
+        hidden = self.hidden.values[:row_count, :size]
+        hidden[:] = inputs
+        useful_count = self.active_bytes * -(-row_count // TILE_ROWS) // _MIN_THREAD_BYTES
+        self.program.run_steps(
+            row_count, segment_count, min(max(useful_count, self._min_thread_count), self._max_thread_count)
+        )
+        return hidden
+
+    def get_buffer(self, name: str, row_size: int, expansion: int = 1) -> Buffer:
+        """All layers get the same buffer for the same arguments."""
+        if (key := (name, row_size, expansion)) not in self._buffers:
+            row_count, stride = self.max_rows * expansion + TILE_ROWS, pad_size(row_size)
+            quantized = QuantizedRows(
+                integers=_create_zeros(row_count, stride, dtype=np.int16),
+                scales=_create_zeros(row_count, stride // GROUP_SIZE),
+                initial_sums=_create_zeros(row_count, stride // GROUP_SIZE, dtype=np.int32),
+            )
+            self._buffers[key] = Buffer(_create_zeros(row_count, stride), quantized, expansion)
+        return self._buffers[key]
+
+    def add_normalization(self, name: str) -> None:
+        size, epsilon = self.architecture.hidden_size, self.architecture.rms_norm_eps
+        weights = self.loader.load_vector(f"{name}.weight", size)
+        arguments = rows.Normalization(
+            self.hidden.values, self.normalized.values, pad_size(size), size, weights, epsilon
+        )
+        self.program.add_step(rows.normalize_row, arguments, tasks_per_row=1)
+
+    def add_products(self, inputs: Buffer, *products: tuple[PackedMatrix, Buffer]) -> None:
+        """Multiply `inputs` by each matrix, into its buffer. A product is added to `hidden`, and replaces others."""
+        self.add_input_step(inputs, [matrix for matrix, _ in products])
+        for index, (matrix, outputs) in enumerate(products):
+            self.active_bytes += matrix.panels.nbytes
+            arguments = self.create_multiplication(inputs, matrix, outputs)
+            self.program.add_step(matrix.kernel, arguments, fixed_tasks=len(matrix.panels), is_independent=index > 0)
+
+    def add_input_step(self, inputs: Buffer, matrices: list[PackedMatrix]) -> None:
+        """Prepare `inputs` for products with `matrices`, if their format needs that."""
+        for kernel in {matrix.input_kernel for matrix in matrices if matrix.input_kernel}:
+            quantization = Quantization(inputs.values, inputs.quantized, inputs.stride)
+            self.program.add_step(kernel, quantization, tasks_per_row=inputs.expansion)
+
+    def create_multiplication(
+        self, inputs: Buffer, matrix: PackedMatrix, outputs: Buffer, first_row: Array = _ROW_ZERO
+    ) -> Multiplication:
+        return Multiplication(
+            weights=matrix.panels,
+            panel_size=matrix.panels.shape[1],
+            biases=matrix.biases,
+            multiplier=matrix.multiplier,
+            first_row=first_row,
+            inputs=inputs.values,
+            quantized_inputs=inputs.quantized,
+            input_size=inputs.stride,
+            outputs=outputs.values,
+            output_size=outputs.stride,
+            adds_to_outputs=outputs is self.hidden,
+            scratch=self.scratch,
+            scratch_size=self.scratch.shape[1],
+        )
+
+
+def _create_zeros(*shape: int, dtype: Any = np.float32) -> Array:
+    """Return an aligned array, whose pages use memory only once they are written."""
+    return np.ndarray(shape, dtype, mmap.mmap(-1, math.prod(shape) * np.dtype(dtype).itemsize, flags=mmap.MAP_PRIVATE))
