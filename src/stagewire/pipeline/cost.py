@@ -21,16 +21,25 @@ SETUP_ROUND_TRIPS = 4  # Of a fetch. A new connection takes three, and the quest
 
 
 class PassCost(msgspec.Struct, array_like=True, gc=False):
-    """The seconds that a forward pass takes, as a linear function of its micro-batch."""
+    """The seconds that a forward pass takes, as a function of its micro-batch. It is linear without experts."""
 
     fixed_s: float = 0.0
     token_s: float = 0.0  # For each decoded token.
     position_s: float = 0.0  # For each position of a prompt or a replay.
     context_s: float = 0.0  # For each pair of a new position and an earlier position of its sequence.
+    expert_s: float = 0.0  # To read all experts that the first position of a micro-batch does not select.
+    active_expert_share: float = 1.0
+
+    def predict_expert_time(self, row_count: float) -> float:
+        """Return the part of `expert_s` for that many tokens and positions, if each selects its experts at random."""
+        if not self.expert_s or row_count <= 1:
+            return 0.0
+        return self.expert_s * (1 - math.pow(1 - self.active_expert_share, row_count - 1))
 
     def predict_pass(self, batch_count: int, token_count: int, position_count: int, context_count: int) -> float:
         variable_s = token_count * self.token_s + position_count * self.position_s + context_count * self.context_s
-        return batch_count * self.fixed_s + variable_s
+        expert_s = self.predict_expert_time((token_count + position_count) / max(1, batch_count))
+        return batch_count * (self.fixed_s + expert_s) + variable_s
 
 
 class PipelineCost(msgspec.Struct, array_like=True):
@@ -55,10 +64,15 @@ class PipelineCost(msgspec.Struct, array_like=True):
         total.token_s += cost.token_s
         total.position_s += cost.position_s
         total.context_s += cost.context_s
+        total.expert_s += cost.expert_s
+        total.active_expert_share = slowest.active_expert_share = min(
+            total.active_expert_share, cost.active_expert_share
+        )
         slowest.fixed_s = max(slowest.fixed_s, cost.fixed_s)
         slowest.token_s = max(slowest.token_s, cost.token_s)
         slowest.position_s = max(slowest.position_s, cost.position_s)
         slowest.context_s = max(slowest.context_s, cost.context_s)
+        slowest.expert_s = max(slowest.expert_s, cost.expert_s)
         self.total_link_s += max(0.0, link_s - cost.position_s)  # A link cannot measure faster than its stages work.
         self.slowest_link_s = max(self.slowest_link_s, link_s)
         self.kv_capacity = min(self.kv_capacity, kv_capacity) if self.stage_count else kv_capacity
@@ -68,12 +82,13 @@ class PipelineCost(msgspec.Struct, array_like=True):
         """Return the seconds for one micro-batch to pass every stage of an otherwise idle pipeline."""
         total = self.total
         compute_s = total.fixed_s + token_count * total.token_s + position_count * total.position_s
+        compute_s += total.predict_expert_time(token_count + position_count)
         return self.ring_time_s + compute_s + (token_count + position_count) * self.total_link_s
 
     def predict_occupancy(self, token_count: int) -> float:
         """Return the seconds for which a micro-batch of decode tokens occupies the slowest stage or link."""
         slowest = self.slowest
-        pass_s = slowest.fixed_s + token_count * slowest.token_s
+        pass_s = slowest.fixed_s + token_count * slowest.token_s + slowest.predict_expert_time(token_count)
         return FRAME_OVERHEAD_S + max(pass_s, token_count * self.slowest_link_s)
 
     def plan_decode(self, stream_count: int) -> tuple[int, float]:
@@ -95,9 +110,10 @@ class PipelineCost(msgspec.Struct, array_like=True):
         """Return the prompt positions of a micro-batch that finishes `backlog_count` positions soonest.
 
         Each chunk pays the fixed cost, and the stages after the first are idle until the first chunk reaches them.
+        A chunk of an efficient size reads nearly all experts, so they count as a fixed cost.
         """
         header_s = FRAME_HEADER_BYTES / self.activation_bytes * self.slowest_link_s
-        fixed_s = self.slowest.fixed_s + FRAME_OVERHEAD_S + header_s
+        fixed_s = self.slowest.fixed_s + self.slowest.expert_s + FRAME_OVERHEAD_S + header_s
         position_s = max(self.slowest.position_s, self.slowest_link_s, fixed_s / backlog_count)
         fixed_count, spread_count = fixed_s / position_s, backlog_count / max(1, self.stage_count - 1)
         size: float = min((spread_count * fixed_count) ** 0.5, fixed_count / MAX_FIXED_COST_SHARE)
@@ -128,5 +144,6 @@ class PipelineCost(msgspec.Struct, array_like=True):
         device_s = (slowest.position_s + context_count * slowest.context_s) * (1 + MAX_FIXED_COST_SHARE)
         if stream_count:
             device_s /= 1 - min(stream_count / self.stage_count, 1) * (1 - PROMPT_SHARE)
-        chunk_overhead_s = (slowest.fixed_s + FRAME_OVERHEAD_S) * self.activation_bytes / MAX_POOLED_BYTES
+        fixed_s = slowest.fixed_s + slowest.expert_s + FRAME_OVERHEAD_S
+        chunk_overhead_s = fixed_s * self.activation_bytes / MAX_POOLED_BYTES
         return max(device_s + chunk_overhead_s, self.slowest_link_s)

@@ -60,6 +60,13 @@ def test_no_division_of_unequal_layers_has_a_smaller_share_of_stored_or_active_w
     assert compute_largest_share([layers.start for layers in stages]) == min(map(compute_largest_share, divisions))
 
 
+def test_expert_usage_counts_only_the_layers_of_the_stage():
+    architecture = parse_architecture(CONFIG_JSON | {"model_type": "qwen3_moe", **EXPERT_CHANGES["qwen3_moe"]})
+    assert architecture.compute_expert_usage(range(1, 2)) == (1, 0)
+    active_width = 2 * 2 * (48 + 24) + 3 * 80 + 70 + 4 * 3 * 24  # Attention, the dense layer, the router, the experts.
+    assert architecture.compute_expert_usage(range(2)) == (4 / 70, 66 * 3 * 24 / active_width)
+
+
 def test_last_stage_has_few_layers_if_its_head_outweighs_the_active_experts():
     """Qwen3-30B-A3B's head has half the weights of a layer, and five times those that a token reads in it."""
     sizes = {"vocab_size": 151936, "hidden_size": 2048, "num_hidden_layers": 48, "num_attention_heads": 32}

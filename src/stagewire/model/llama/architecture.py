@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from stagewire.errors import UsageError
+from stagewire.model.expert_usage import ExpertUsage
 from stagewire.model.llama.feed_forward import FeedForward, MixtureOfExperts, Mlp
 from stagewire.model.llama.rope import RopeParameters
 from stagewire.model.llama.stage_division import balance_layers
@@ -131,6 +132,14 @@ class Architecture(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def _attention_width(self) -> int:
         return 2 * (self.query_size + self.kv_size)
+
+    def compute_expert_usage(self, layer_indexes: range) -> ExpertUsage:
+        networks = list(map(self.build_feed_forward, layer_indexes))
+        routers = [network.router for network in networks if isinstance(network, MixtureOfExperts)]
+        active_width = sum(self._attention_width + network.active_width for network in networks)
+        inactive_width = sum(network.stored_width - network.active_width for network in networks)
+        active_share = min((router.active_count / router.expert_count for router in routers), default=1.0)
+        return ExpertUsage(active_share, inactive_width / active_width)
 
     def split_layers(self, stage_count: int) -> list[range]:
         """Balance both the weights that a stage stores and those that a token reads, the output head included."""

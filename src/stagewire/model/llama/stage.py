@@ -31,6 +31,7 @@ class LlamaStage:
         weight_format: str = "checkpoint",
         thread_count: int | None = None,
     ) -> None:
+        self.expert_usage = architecture.compute_expert_usage(layer_indexes)
         self._hidden_size = architecture.hidden_size
         self._embedding_multiplier = np.float32(architecture.multipliers.embedding)
         self._max_positions = architecture.max_context_tokens

@@ -1,5 +1,6 @@
 """Fits a stage's pass time to its own passes (S1)."""
 
+from stagewire.model.expert_usage import ExpertUsage
 from stagewire.pipeline.cost import FRAME_OVERHEAD_S, NOTICEABLE_DELAY_S, PassCost
 from stagewire.pipeline.execution.forward_pass import ForwardPass
 
@@ -12,11 +13,15 @@ MAX_FIXED_RATIO = 2.0
 EXPIRY_HALF_LIFE_S = 5.0
 
 
-def create_pass_cost(fixed_s: float, position_s: float, one_token_s: float, max_context_count: int) -> PassCost:
+def create_pass_cost(
+    fixed_s: float, position_s: float, one_token_s: float, max_context_count: int, experts: ExpertUsage
+) -> PassCost:
     fixed_s, position_s = max(min(fixed_s, one_token_s), MIN_TERM_S), max(position_s, MIN_TERM_S)
     token_s = max(one_token_s - fixed_s, min(position_s, one_token_s) / 2, MIN_TERM_S)
     # Short passes say nothing about attention. The first guess is that the longest context doubles a position's cost.
-    return PassCost(fixed_s, token_s, position_s, position_s / max_context_count)
+    context_s = position_s / max_context_count
+    # A probe's positions are equal, so its fixed cost is that of reading the weights of one position.
+    return PassCost(fixed_s, token_s, position_s, context_s, fixed_s * experts.inactive_ratio, experts.active_share)
 
 
 def correct_pass_cost(cost: PassCost, measured_s: float, position_s: float) -> None:
@@ -36,6 +41,7 @@ def expire_pass_cost(cost: PassCost, initial: PassCost, idle_s: float) -> None:
     weight = 1 - 0.5 ** (idle_s / EXPIRY_HALF_LIFE_S)
     cost.token_s -= weight * max(0.0, cost.token_s - initial.token_s)
     cost.position_s -= weight * max(0.0, cost.position_s - initial.position_s)
+    cost.expert_s -= weight * max(0.0, cost.expert_s - initial.expert_s)
 
 
 def predict_pass(cost: PassCost, forward_pass: ForwardPass) -> float:
@@ -56,7 +62,9 @@ def record_pass(cost: PassCost, forward_pass: ForwardPass, duration_s: float) ->
     predicted_s = predict_pass(cost, forward_pass)
     weight = min(max(min(duration_s, predicted_s) / AVERAGING_TIME_S, MIN_SAMPLE_WEIGHT), MAX_SAMPLE_WEIGHT)
     step = weight * (min(max(duration_s, MIN_TERM_S) / predicted_s, MAX_SAMPLE_RATIO) - 1) / predicted_s
-    cost.fixed_s *= 1 + step * len(forward_pass.items) * cost.fixed_s
+    batch_count, row_count = len(forward_pass.items), forward_pass.token_count + forward_pass.position_count
+    cost.expert_s *= 1 + step * batch_count * cost.predict_expert_time(row_count / batch_count)
+    cost.fixed_s *= 1 + step * batch_count * cost.fixed_s
     cost.token_s *= 1 + step * forward_pass.token_count * cost.token_s
     cost.position_s *= 1 + step * forward_pass.position_count * cost.position_s
     cost.context_s *= 1 + step * forward_pass.context_count * cost.context_s

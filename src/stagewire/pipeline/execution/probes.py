@@ -5,6 +5,7 @@ import concurrent.futures
 import threading
 from array import array
 
+from stagewire.model.expert_usage import ExpertUsage
 from stagewire.model.interface import BLOCK_POSITIONS, ModelBackend, SamplingParams
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, PassCost
 from stagewire.pipeline.execution.cost_model import create_pass_cost
@@ -57,7 +58,8 @@ async def run_probe(worker: Worker, loaded: LoadedModel, position_count: int) ->
 async def measure_cost(worker: Worker, loaded: LoadedModel, max_context_count: int) -> PassCost:
     await run_probe(worker, loaded, 1)  # It may compile code or fault in the weights.
     fixed_s, position_s = await measure_prefill(worker, loaded)
-    return create_pass_cost(fixed_s, position_s, await _time_probe(worker, loaded, 0), max_context_count)
+    experts = getattr(loaded.model, "expert_usage", ExpertUsage())
+    return create_pass_cost(fixed_s, position_s, await _time_probe(worker, loaded, 0), max_context_count, experts)
 
 
 async def measure_prefill(worker: Worker, loaded: LoadedModel) -> tuple[float, float]:

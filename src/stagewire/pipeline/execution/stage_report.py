@@ -1,5 +1,7 @@
 """Applies the settings that a heartbeat carries, and adds this stage's costs and health to it."""
 
+from msgspec.structs import replace
+
 from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.cost import PassCost
 from stagewire.pipeline.execution.health import StageHealth
@@ -42,4 +44,4 @@ class StageReporter:
         context_count = sum(len(sequence.chain.token_ids) for sequence in sequences) / max(1, len(sequences))
         # The queued pass hides as much of the overhead as it lasts. Larger micro-batches pay the rest less often.
         fixed_s = max(cost.fixed_s, self.worker.overhead_s - cost.token_s)
-        return PassCost(fixed_s, cost.token_s + context_count * cost.context_s, cost.position_s, cost.context_s)
+        return replace(cost, fixed_s=fixed_s, token_s=cost.token_s + context_count * cost.context_s)

@@ -188,7 +188,8 @@ class MicroBatcher:
         apart_size = max(apart_size, min(size, cost.get_min_chunk_size()))
         mixed_size = min(size, slack_s / (cost.total.position_s + cost.total_link_s))
         # Tokens join the chunks' passes only if the fixed cost would take over a third of a chunk's own pass.
-        self._mixes_batches = 2 * slowest.fixed_s > max(1, apart_size) * max(slowest.position_s, cost.slowest_link_s)
+        fixed_s = slowest.fixed_s + slowest.predict_expert_time(apart_size)
+        self._mixes_batches = 2 * fixed_s > max(1, apart_size) * max(slowest.position_s, cost.slowest_link_s)
         self._chunk_size = size = 1 << int(max(1, mixed_size if self._mixes_batches else apart_size)).bit_length() >> 1
         self._ring_batch_count = max(1, round(cost.predict_round_trip() / cost.predict_occupancy(1)))
         # The window is the bandwidth-delay product of the ring, where an acknowledgement doubles each link's
