@@ -18,11 +18,9 @@ CAPACITY = 100
     [({"principal": "b"}, 0.5), ({"principal": "b", "weight": 3.0}, 0.75), ({"user": "b"}, 0.5)],
 )
 def test_caller_gains_its_share_from_a_flood_on_another_entry_node(fields, expected_share):
-    entries, streams = [Entry(CAPACITY), Entry(CAPACITY)], []
+    first, streams = Entry(CAPACITY, lambda: entries[1].usage.count_streams()), []
+    entries = [first, Entry(CAPACITY, first.usage.count_streams)]
     records = [create_record("flood"), replace(create_record("later"), **fields)]
-    first, second = (entry.controller.stream_shares for entry in entries)
-    first.list_peer_reports = lambda: [second.count_local_streams()]
-    second.list_peer_reports = lambda: [first.count_local_streams()]
 
     def submit_until_refused(index):
         with pytest.raises(OverloadedError):
@@ -44,7 +42,8 @@ def test_entry_nodes_exchange_their_stream_counts():
         sampling = create_record("long", max_tokens=500).sampling
         clients = [cluster.submit_request(None, sampling, entry=cluster.entries[0], user=user) for user in "aab"]
         cluster.world.run_for(1.5)
-        shares = cluster.entries[1].node.dispatcher.stream_shares.compute_shares(clients[0].record, 3, 3)
+        pool = cluster.entries[1].node.dispatcher.get_pool(clients[0].record.fingerprint)
+        shares = pool.usage.compute_shares(clients[0].record, 3, 3)
         assert (shares.key_count, shares.user_count, shares.known_fraction) == (3, 2, 1)
 
 

@@ -1,10 +1,10 @@
-from stagewire.entry.scheduler import detached
+from stagewire.entry.scheduler import settings
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from tests.pipeline.test_detached import SLOW_CONFIG, list_abandoned, submit_and_leave
 
 
 def test_abandoned_request_is_not_in_the_counter_of_the_failure_alert(monkeypatch):
-    monkeypatch.setattr(detached, "MAX_DETACHED_PER_USER", 1)
+    monkeypatch.setattr(settings, "MAX_DETACHED_PER_USER", 1)
     with SimulatedCluster(config=SLOW_CONFIG).start() as cluster:
         entry, clients = cluster.entries[0], []
         for _ in range(2):

@@ -3,14 +3,17 @@
 import heapq
 from collections import Counter
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from stagewire.config import EntryConfig
 from stagewire.entry.errors import OverloadedError
-from stagewire.entry.scheduler.admission import MAX_PROMPT_TOKENS, AdmissionController
+from stagewire.entry.scheduler.admission import check_memory, check_streams, create_refusal
+from stagewire.entry.scheduler.model_pool import ModelPool, NodeState
 from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.entry.scheduler.settings import MAX_PROMPT_TOKENS
 from stagewire.entry.tenancy.fair_share import Usage, UsageTable, compute_fair_share
 from stagewire.pipeline.cost import PipelineCost
 from stagewire.pipeline.messages import PipelineStatus
@@ -20,16 +23,21 @@ from tests.support.entry import create_record
 class Entry:
     """An entry node in front of one pipeline that is limited only by its number of streams."""
 
-    def __init__(self, capacity):
-        self.usage = UsageTable()
-        self.controller = AdmissionController(EntryConfig(max_streams_per_pipeline=capacity), self.usage)
+    def __init__(self, capacity, list_peer_streams=list):
+        self.usage = UsageTable(list_peer_streams)
+        node = NodeState(EntryConfig(max_streams_per_pipeline=capacity), "", Random(0), usage=self.usage)
+        self.pool = ModelPool("", node, None, None, self.usage)
         status = PipelineStatus(0, 0, cost=PipelineCost(1, kv_capacity=1), free_block_count=1)
         self.view = PipelineView(None, status, None, 0.0, 0.0)
 
     def admit_request(self, record, cluster_stream_count=0):
         """Return the owner of the request's usage."""
         self.view.status.other_sequence_count = max(0, cluster_stream_count - self.usage.total.stream_count)
-        self.controller.check_request(record, [self.view])
+        arrival = SimpleNamespace(
+            stream=SimpleNamespace(record=record, pool=self.pool), views=[self.view], is_first=True
+        )
+        if refusal := check_memory(arrival) or check_streams(arrival):
+            raise create_refusal(*refusal)
         self.usage.set_usage(owner := object(), record, Usage(1, 0, 0, len(record.prompt_ids)))
         return owner
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import OverloadedError
-from stagewire.entry.scheduler.reservation import MAX_ADMISSION_WAIT_S
+from stagewire.entry.scheduler.settings import MAX_ADMISSION_WAIT_S
 from stagewire.pipeline.messages import OpenAttempt
 from stagewire.testing.simulation.client import capture_response
 from stagewire.testing.simulation.links import LinkConditions
@@ -37,7 +37,7 @@ def test_cancelled_submission_leaves_no_attempt(cluster, delay_s):
     entry.process.run(task.cancel)
     cluster.world.run_for(10)
     assert count_open_attempts(cluster) == cluster.count_drivers() == 0
-    assert not any(entry.node.dispatcher._usage.total)
+    assert not any(entry.node.dispatcher._node.usage.total)
 
 
 def test_attempt_that_is_lost_with_its_connection_is_opened_again(cluster, monkeypatch):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from stagewire.entry.scheduler import detached
+from stagewire.entry.scheduler import settings
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
 from tests.pipeline.test_detached import SLOW_CONFIG, list_abandoned, submit_and_leave
@@ -10,7 +10,7 @@ from tests.pipeline.test_detached import SLOW_CONFIG, list_abandoned, submit_and
 
 @pytest.fixture
 def cluster(monkeypatch):
-    monkeypatch.setattr(detached, "MAX_DETACHED_PER_USER", 1)
+    monkeypatch.setattr(settings, "MAX_DETACHED_PER_USER", 1)
     with SimulatedCluster(config=SLOW_CONFIG).start() as cluster:
         yield cluster
 
@@ -38,6 +38,6 @@ def test_request_is_abandoned_although_its_holders_remember_the_client_that_left
     entry = cluster.entries[0]
     clients = submit_and_leave(cluster, 1, entry=entry)
     (stream,) = entry.node.dispatcher.streams
-    cluster.wait_until(lambda: stream.detached_since)
+    cluster.wait_until(lambda: stream.is_detached)
     clients += submit_and_leave(cluster, 1, entry=entry)
     assert list_abandoned(cluster, clients) == [0]

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.config import ComputeConfig
-from stagewire.entry.scheduler.attempt_history import CRASH_DETECTION_TIME_S, MAX_CRASH_COUNT
+from stagewire.entry.scheduler.settings import CRASH_DETECTION_TIME_S, MAX_CRASH_COUNT
 from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.kv_cache.block_receiver import BlockReceiver
 from stagewire.testing.simulation.cluster import SimulatedCluster

@@ -94,12 +94,11 @@ def measure_recovery(cluster, partition):
 
     The first limit divides the work freely. The second adds the longest input, which only one pipeline can run.
     """
-    router = cluster.entries[0].node.dispatcher.router
-    fingerprint = cluster.reference.backend.fingerprint
+    pool = cluster.entries[0].node.dispatcher.get_pool(cluster.reference.backend.fingerprint)
     cluster.world.run_for(1)
-    cluster.wait_until(lambda: len(router.list_usable(fingerprint)) == SIDE_PIPELINE_COUNT)
+    cluster.wait_until(lambda: len(pool.list_usable()) == SIDE_PIPELINE_COUNT)
     link_rates = {stage.process.environment.node_id: partition.link_rates[stage.host] for stage in cluster.stages}
-    views = router.list_usable(fingerprint)
+    views = pool.list_usable()
     total_rate = sum(min(link_rates[node_id] for node_id in view.location[:-1]) - DECODE_RATE for view in views)
     position_counts = [count_lost_positions(cluster, client) for client in list_stalled_clients(partition)]
     bound_s = cluster.world.now - partition.started_at + sum(position_counts) / total_rate

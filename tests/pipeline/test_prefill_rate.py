@@ -21,7 +21,7 @@ def test_prompt_is_admitted_while_the_first_chunk_of_a_backlog_is_unfinished():
     config = replace(SMALL_CONFIG, model=replace(SMALL_CONFIG.model, stage_count=1), compute=compute)
     with SimulatedCluster(config=config).start() as cluster:
         entry, times_s = cluster.entries[0], []
-        (view,) = entry.node.dispatcher.router.views.values()
+        (view,) = entry.node.dispatcher.views.values()
         client = cluster.submit_request(range(2000), SamplingParams(1), entry=entry)
         cluster.wait_until(sample_until_finished)
         cluster.verify_completion()

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from stagewire.config import ComputeConfig
 from stagewire.entry.requests.driver import Driver
-from stagewire.entry.scheduler.attempt_history import MAX_CRASH_COUNT
+from stagewire.entry.scheduler.settings import MAX_CRASH_COUNT
 from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.execution.device import InlineDevice
 from stagewire.pipeline.execution.sequence_table import SequenceTable

@@ -1,146 +1,194 @@
-"""Refuses a new request that could not start in time, or that exceeds its caller's fair share of a full cluster."""
+"""Decides on a new request: the first of `RULES` that applies refuses it, makes it wait or admits it (S3)."""
 
-import bisect
-from collections.abc import Sequence
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cached_property
 from operator import itemgetter
+from typing import NamedTuple
 
-from stagewire.config import EntryConfig
 from stagewire.entry.errors import OverloadedError
-from stagewire.entry.records import RequestRecord
+from stagewire.entry.scheduler import settings
+from stagewire.entry.scheduler.estimate import Estimate, estimate_next_token, measure_shared_load
 from stagewire.entry.scheduler.pipeline_view import PipelineView
-from stagewire.entry.scheduler.router import Candidate
+from stagewire.entry.scheduler.routing import Route, rank_pipelines
 from stagewire.entry.scheduler.stream import Stream
-from stagewire.entry.tenancy.fair_share import Usage, UsageTable
-from stagewire.entry.tenancy.stream_shares import StreamShares
-from stagewire.pipeline.cost import REPLAY_SHARE
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S, can_admit_blocks
 
-RESERVE_FRACTION = 0.1  # Of the streams. Only callers below their fair share may use it.
-MAX_PROMPT_TOKENS = 2**23  # In all the requests that one entry node drives: at most 320 MiB as Python integers.
-READING_TOKEN_TIME_S = 1 / 6  # People read about six tokens each second.
-MAX_SLOWDOWN = 3  # For a pipeline that is slower than that: the most streams for each of its stages.
-MAX_FIRST_TOKEN_TARGET_S = 15.0
-MAX_PAUSED_TOKEN_TIME_S = MAX_TOKEN_WAIT_S * (1 - REPLAY_SHARE)  # Replays leave tokens only that share of a stage.
-MIN_QUEUE_SHARE = 0.1  # Of the first-token target. Behind a shorter queue, a prompt of any length is admitted.
+
+class Admit(NamedTuple):
+    view: PipelineView | None = None  # None during an outage.
+    max_backlog_count: int = 0  # As in `OpenAttempt`.
+    min_stored_count: float = 0  # The prompt is in time only if the stages confirm this many cached positions.
+
+
+class Wait(NamedTuple):
+    delay_s: float
+
+
+class Refuse(NamedTuple):
+    reason: str
+    retry_after_s: float = 1.0
 
 
 def create_refusal(reason: str, retry_after_s: float = 1.0) -> OverloadedError:
     return OverloadedError("overloaded", reason, max(1.0, retry_after_s))
 
 
-def compute_stream_limit(config: EntryConfig, view: PipelineView) -> int:
-    """Return the number of streams at which the pipeline's token time reaches the longest acceptable one."""
-    if config.max_streams_per_pipeline is not None:
-        return config.max_streams_per_pipeline
-    if view.stream_limit is None:
-        cost = view.status.cost
-        compute_s = cost.stage_count * cost.predict_occupancy(1)
-        default_s = max(READING_TOKEN_TIME_S, MAX_SLOWDOWN * compute_s, cost.predict_round_trip())
-        max_token_time_s = max(config.token_interval_target_s or default_s, cost.predict_round_trip())
-        counts = range(1, MAX_RUNNING_ATTEMPTS + 1)
-        view.stream_limit = max(1, bisect.bisect_right(counts, max_token_time_s, key=view.predict_token_time))
-    return view.stream_limit
+@dataclass
+class Arrival:
+    """A new request at one moment. The usage tables do not include it."""
 
+    stream: Stream
+    views: list[PipelineView]  # Those that could run it.
+    accepted: Iterable[Stream]  # On this entry node.
+    entry_count: int
+    remote_count: int  # Waiting positions on the other entry nodes, as far as they are known.
+    now: float
+    is_first: bool = True
 
-def _has_blocks(view: PipelineView, stream: Stream) -> bool:
-    return can_admit_blocks(view.status.cost, view.status.free_block_count, stream.block_count)
+    @property
+    def waited_s(self) -> float:
+        return self.now - self.stream.waiting_since
 
+    @property
+    def remaining_s(self) -> float:
+        return self.stream.admission_deadline - self.now
 
-class AdmissionController:
-    def __init__(self, config: EntryConfig, usage: UsageTable) -> None:
-        self._config = config
-        self._usage = usage
-        self.stream_shares = StreamShares(usage)
+    @cached_property
+    def choice(self) -> tuple[Route, float] | None:
+        """The best pipeline that has the KV blocks, and its headroom: the further queue that it may have.
 
-    def check_request(self, record: RequestRecord, views: Sequence[PipelineView]) -> None:
-        """Raise `OverloadedError` if this entry node, or the cluster of `views`, has no room for another stream."""
-        self._check_memory(record)
-        stream_count = sum(view.status.other_sequence_count for view in views) + self._usage.total.stream_count
-        if stream_count:
-            self._check_streams(record, stream_count, sum(compute_stream_limit(self._config, view) for view in views))
-
-    def update_usage(self, stream: Stream, *, is_waiting: bool = True) -> None:
-        usage, is_detached = Usage(), stream.detached_since is not None
-        if not stream.is_stopped:
-            waiting_count = stream.uncached_count if is_waiting and not (stream.token_ids or is_detached) else 0
-            usage = Usage(int(not is_detached), int(is_detached), waiting_count, len(stream.record.prompt_ids))
-        self._usage.set_usage(stream, stream.record, usage)
-
-    def compute_postponement(self, stream: Stream, views: Sequence[PipelineView]) -> float:
-        """Return the time that fair queueing needs for the user's other prompts, as in VTC (arXiv 2401.00588).
-
-        So a burst waits behind the prompts of all lighter users, although each pipeline only compares deadlines.
+        A longer queue would make the prompt late, or another pipeline better by a token time. If none is in time, the
+        headroom is negative. A prompt that only a much slower pipeline could start at once is better refused.
         """
-        self.update_usage(stream, is_waiting=False)
-        preceding_count = self._usage.count_preceding_positions(stream.record)
-        self.update_usage(stream)
-        if not preceding_count:
-            return 0.0
-        rate = sum(1 / view.position_time_s for view in views)
-        # The user's share of this entry node's waiting positions is taken as their share of the cluster's.
-        scale = max(1.0, sum(view.backlog_count for view in views) / self._usage.total.waiting_count)
-        return min(2 * preceding_count * scale / rate, MAX_TOKEN_WAIT_S)
-
-    def choose_candidate(self, stream: Stream, candidates: list[Candidate]) -> tuple[Candidate, float]:
-        """Return the first of `candidates` that starts `stream` in time, and the further queue that it may have.
-
-        A longer queue would make it late, or another candidate better by a token time. If no candidate is in time,
-        the result is negative. Raise `OverloadedError` if none has the KV blocks.
-        """
-        # A prompt that only a much slower pipeline could start at once is better refused.
-        max_s = max(MAX_TOKEN_WAIT_S, (1 + MIN_QUEUE_SHARE) * min(item.estimate.service_s for item in candidates))
-        candidates = [
-            item for item in candidates if item.estimate.service_s <= max_s and _has_blocks(item.view, stream)
+        stream, routes = self.stream, rank_pipelines(self.stream, self.views, self.now)
+        max_s = max(MAX_TOKEN_WAIT_S, (1 + settings.MIN_QUEUE_SHARE) * min(item.estimate.service_s for item in routes))
+        headrooms = [
+            (route, _compute_headroom(stream, route.estimate))
+            for route in routes
+            if route.estimate.service_s <= max_s
+            and can_admit_blocks(route.view.status.cost, route.view.status.free_block_count, stream.block_count)
         ]
-        if not candidates:
-            raise create_refusal(f"no pipeline has {stream.block_count} free KV blocks for the prompt and max_tokens")
-        headrooms = [(item, self.compute_headroom(stream, item)) for item in candidates]
-        feasible = [item for item in headrooms if item[1] >= 0]
-        if len(feasible) < 2:
-            return max(headrooms, key=itemgetter(1))
+        if len(feasible := [item for item in headrooms if item[1] >= 0]) < 2:
+            return max(headrooms, key=itemgetter(1), default=None)
         (best, headroom_s), (second, _), *_ = feasible
         return best, min(headroom_s, max(0.0, second.cost_s - best.cost_s) + best.view.token_time_s)
 
-    def check_paused_request(
-        self, record: RequestRecord, paused_s: float, token_s: float, paused_count: int, waiting_count: int
-    ) -> None:
-        """With no pipeline ready: `paused_s` is what one pipeline will need for the waiting requests and this one.
 
-        `token_s` is their token time afterwards. This node has `paused_count` of them, and all have `waiting_count`
-        positions.
-        """
-        self._check_memory(record)
-        limit = self._config.max_streams_per_pipeline or MAX_RUNNING_ATTEMPTS
-        is_late = paused_s > MAX_TOKEN_WAIT_S or token_s > MAX_PAUSED_TOKEN_TIME_S
-        if waiting_count and (is_late or paused_count >= limit):
-            reason = f"no pipeline is ready, and the waiting requests will need {paused_s + token_s:.0f} s"
-            raise create_refusal(reason, MAX_QUEUE_TIME_S)
+def check_memory(arrival: Arrival) -> Refuse | None:
+    record, usage = arrival.stream.record, arrival.stream.pool.node.usage
+    limit = settings.MAX_PROMPT_TOKENS * (1 - settings.RESERVE_FRACTION * any(usage.get_user_usage(record)))
+    if usage.total.prompt_count and usage.total.prompt_count + len(record.prompt_ids) > limit:
+        return Refuse(f"this entry node holds {usage.total.prompt_count} prompt tokens of unfinished requests")
+    return None
 
-    def compute_headroom(self, stream: Stream, candidate: Candidate) -> float:
-        """A postponed prompt leaves room for those that will overtake it, unless its user is alone."""
-        usage, estimate = self._usage, candidate.estimate
-        is_alone = usage.get_user_usage(stream.record).stream_count == usage.total.stream_count
-        limit_s = MAX_QUEUE_TIME_S - (0.0 if is_alone else stream.postponement_s / 2)
-        target_s = min(self._config.first_token_target_s or MAX_FIRST_TOKEN_TARGET_S, MAX_FIRST_TOKEN_TARGET_S)
-        limit_s = max(min(limit_s, target_s - estimate.service_s), MIN_QUEUE_SHARE * target_s)
-        return min(limit_s - estimate.queue_s, estimate.slack_s)
 
-    def _check_memory(self, record: RequestRecord) -> None:
-        total, user = self._usage.total, self._usage.get_user_usage(record)
-        token_limit = MAX_PROMPT_TOKENS * (1 - RESERVE_FRACTION) if any(user) else MAX_PROMPT_TOKENS
-        if total.prompt_count and total.prompt_count + len(record.prompt_ids) > token_limit:
-            raise create_refusal(f"this entry node holds {total.prompt_count} prompt tokens of unfinished requests")
+def check_outage(arrival: Arrival) -> Admit | Refuse | None:
+    """The pipeline that returns may be the slowest, and may have lost every block.
 
-    def _check_streams(self, record: RequestRecord, stream_count: int, capacity: int) -> None:
-        if stream_count >= capacity:
-            raise create_refusal(f"the cluster is at its limit of {capacity} streams")
-        reserve = round(capacity * RESERVE_FRACTION)
-        if stream_count < capacity - reserve:
-            return
-        shares = self.stream_shares.compute_shares(record, stream_count, capacity - reserve)
-        prefix = f"the cluster is near its limit of {capacity} streams"
-        # Half of the reserve lets a key's light users in while its heavy users hold all of its share.
-        if shares.key_count and shares.key_count >= shares.key_share + reserve / 2 * shares.known_fraction:
-            raise create_refusal(f"{prefix}, and this caller uses its fair share")
-        if shares.user_count and shares.user_count + 1 > shares.user_share:
-            raise create_refusal(f"{prefix}, and this user uses their fair share")
+    The other entry nodes are assumed to be at least as busy as this one.
+    """
+    if arrival.views:
+        return None
+    stream, entry_count, costs = arrival.stream, arrival.entry_count, arrival.stream.pool.outage_costs
+    paused = [other for other in arrival.accepted if other.pool is stream.pool and not other.is_detached]
+    local_count, cost = sum(other.position_count for other in paused), costs.get_worst_cost()
+    waiting_count = max(entry_count * local_count, local_count + arrival.remote_count)
+    replay_s = (waiting_count + stream.position_count) * cost.position_s
+    token_s = (entry_count * len(paused) + 1) * cost.token_s
+    is_full = len(paused) >= (stream.pool.node.config.max_streams_per_pipeline or MAX_RUNNING_ATTEMPTS)
+    if waiting_count and (is_full or replay_s > MAX_TOKEN_WAIT_S or token_s > settings.MAX_PAUSED_TOKEN_TIME_S):
+        reason = f"no pipeline is ready, and the waiting requests will need {replay_s + token_s:.0f} s"
+        return Refuse(reason, MAX_QUEUE_TIME_S)
+    started_count = sum(other.block_count for other in paused if other.pipeline is not None)
+    unstarted_count = sum(other.block_count for other in paused) - started_count
+    if costs.has_blocks(costs.estimate_used_blocks(started_count, unstarted_count, entry_count), stream.block_count):
+        return Admit()
+    return Refuse(f"no pipeline is ready, and the waiting requests leave no {stream.block_count} free KV blocks")
+
+
+def check_streams(arrival: Arrival) -> Refuse | None:
+    pool = arrival.stream.pool
+    stream_count = sum(view.status.other_sequence_count for view in arrival.views) + pool.usage.total.stream_count
+    if not stream_count or not arrival.is_first:
+        return None
+    capacity = sum(view.get_stream_limit(pool.node.config) for view in arrival.views)
+    if stream_count >= capacity:
+        return Refuse(f"the cluster is at its limit of {capacity} streams")
+    if stream_count < capacity - (reserve := round(capacity * settings.RESERVE_FRACTION)):
+        return None
+    shares = pool.usage.compute_shares(arrival.stream.record, stream_count, capacity - reserve)
+    # Half of the reserve lets a key's light users in while its heavy users hold all of its share.
+    if shares.key_count and shares.key_count >= shares.key_share + reserve / 2 * shares.known_fraction:
+        return Refuse(f"the cluster is near its limit of {capacity} streams, and this caller uses its fair share")
+    if shares.user_count and shares.user_count + 1 > shares.user_share:
+        return Refuse(f"the cluster is near its limit of {capacity} streams, and this user uses their fair share")
+    return None
+
+
+def check_blocks(arrival: Arrival) -> Wait | Refuse | None:
+    if arrival.choice:
+        return None
+    is_current = all(view.received_at > arrival.stream.waiting_since for view in arrival.views)
+    if is_current or arrival.waited_s >= settings.MAX_RELEASE_WAIT_S:
+        return Refuse(f"no pipeline has {arrival.stream.block_count} free KV blocks for the prompt and its output")
+    return Wait(settings.CHECK_INTERVAL_S / 2)
+
+
+def check_queue(arrival: Arrival) -> Admit | Wait | Refuse:
+    assert arrival.choice
+    stream, ((view, estimate, _), headroom_s) = arrival.stream, arrival.choice
+    if headroom_s < min(-arrival.remaining_s / 2, 0.0):
+        reason = f"the queue is full: the prompt would wait {estimate.queue_s:.1f} s, or make earlier prompts late"
+        return Refuse(reason, -headroom_s)
+    shared = measure_shared_load(view, stream, arrival.now)
+    # A starved node learns late what the others admit. It keeps a margin, which grows with the prompt's wait.
+    margin_s = MAX_QUEUE_TIME_S / 4 + arrival.waited_s if stream.pool.node.is_starved else 0.0
+    shared_s = max(shared.cluster_wait_s + margin_s, shared.pipeline_wait_s)
+    if arrival.remaining_s <= 0:
+        return Refuse(f"at the cluster's recent rate, the prompt would wait {shared_s:.1f} s for others")
+    device_s = stream.uncached_count * view.status.cost.slowest.position_s
+    free_count = (max(MAX_QUEUE_TIME_S, 2 * device_s) - shared_s) * shared.pipeline_rate
+    if min(free_count, headroom_s) < 0:  # Finished work may yet make room, or confirm a higher rate.
+        return Wait(max(min(arrival.waited_s, arrival.remaining_s) / 2, settings.CHECK_INTERVAL_S, -headroom_s))
+    min_stored_count = 0.0
+    if stream.stored_count:  # The prefix index learns of no eviction, so a prefix is certain only once it is pinned.
+        uncached_headroom_s = _compute_headroom(stream, estimate_next_token(view, stream, arrival.now, stored_count=0))
+        if uncached_headroom_s >= 0:
+            headroom_s = min(headroom_s, uncached_headroom_s)
+        else:
+            max_missing_count = _compute_headroom(stream, estimate) / estimate.position_time_s
+            min_stored_count = max(1, stream.stored_count - max_missing_count)
+    free_count = min(free_count, headroom_s / estimate.position_time_s)
+    return Admit(view, view.backlog_count + int(free_count), min_stored_count)
+
+
+RULES = (check_memory, check_outage, check_streams, check_blocks, check_queue)
+
+
+def decide_admission(arrival: Arrival) -> Admit | Wait | Refuse:
+    return next(decision for rule in RULES if (decision := rule(arrival)))
+
+
+def compute_postponement(stream: Stream, views: list[PipelineView]) -> float:
+    """Return the time that fair queueing needs for the user's other prompts, as in VTC (arXiv 2401.00588).
+
+    So a burst waits behind the prompts of all lighter users, although each pipeline only compares deadlines.
+    """
+    usage = stream.pool.usage
+    if not views or not (preceding_count := usage.count_preceding_positions(stream.record)):
+        return 0.0
+    rate = sum(1 / view.position_time_s for view in views)
+    # The user's share of this entry node's waiting positions is taken as their share of the cluster's.
+    scale = max(1.0, sum(view.backlog_count for view in views) / (usage.total.waiting_count + stream.uncached_count))
+    return min(2 * preceding_count * scale / rate, MAX_TOKEN_WAIT_S)
+
+
+def _compute_headroom(stream: Stream, estimate: Estimate) -> float:
+    """A postponed prompt leaves room for those that will overtake it, unless its user is alone."""
+    usage, max_target_s = stream.pool.usage, settings.MAX_FIRST_TOKEN_TARGET_S
+    is_alone = usage.get_user_usage(stream.record).stream_count == usage.total.stream_count
+    limit_s = MAX_QUEUE_TIME_S - (0.0 if is_alone else stream.postponement_s / 2)
+    target_s = min(stream.pool.node.config.first_token_target_s or max_target_s, max_target_s)
+    limit_s = max(min(limit_s, target_s - estimate.service_s), settings.MIN_QUEUE_SHARE * target_s)
+    return min(limit_s - estimate.queue_s, estimate.slack_s)

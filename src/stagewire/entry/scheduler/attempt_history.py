@@ -7,14 +7,11 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Self
 
 from stagewire.entry.checkpoint import AttemptSummary
+from stagewire.entry.scheduler.settings import CRASH_DETECTION_TIME_S, ISOLATION_CRASH_COUNT, MAX_CRASH_COUNT
 from stagewire.membership import Membership
 from stagewire.membership.records import MemberStatus
 from stagewire.pipeline.messages import Location, PositionRange, intersect_ranges
 from stagewire.transport.interface import NodeId
-
-ISOLATION_CRASH_COUNT = 2  # From then on, the request never runs beside another that has as many.
-MAX_CRASH_COUNT = 4  # Of one stage index.
-CRASH_DETECTION_TIME_S = 4.0  # By then, membership suspects a process that has ended.
 
 
 class RecurringFault(NamedTuple):
@@ -44,7 +41,6 @@ class AttemptHistory:
     losses: list[PipelineLoss] = field(default_factory=list)  # These may yet prove to be crashes.
     crashed_pipelines: set[int] = field(default_factory=set)
     crashed_stages: dict[NodeId, int] = field(default_factory=dict)  # The stage indexes of `crashes` since a takeover.
-    is_deferred: bool = False  # An outage has just ended, and requests with fewer `crashes` run first.
 
     @classmethod
     def from_summary(cls, summary: AttemptSummary | None, token_count: int) -> Self:
@@ -83,9 +79,7 @@ class AttemptHistory:
         """A request ends one process. If no member or several have gone, the cause was a link, a site or a host."""
         for node_id in list(self.crashed_stages):
             if (record := membership.get_member(node_id)) and record.status is MemberStatus.ALIVE:
-                del self.crashed_stages[
-                    node_id
-                ]  # A restarted process has another id, so this one was only unreachable.
+                del self.crashed_stages[node_id]  # It was only unreachable: a restarted process has another id.
                 self.crashes = self.crashes._replace(fault_count=self.crashes.fault_count - 1)
         while self.losses and now - self.losses[0].lost_at >= CRASH_DETECTION_TIME_S:
             loss = self.losses.pop(0)

@@ -1,12 +1,12 @@
 """When a request would get its next token on a pipeline. Admission, routing, hedging and moves all ask here (S3)."""
 
 import math
-from collections.abc import Iterable
 from operator import attrgetter
 from typing import NamedTuple
 
 from stagewire.entry.scheduler.pipeline_view import PipelineView
-from stagewire.entry.scheduler.stream import Stream
+from stagewire.entry.scheduler.settings import MAX_SHARED_OWN_TIME_S
+from stagewire.entry.scheduler.stream import Attempt, Stream
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.cost import SETUP_ROUND_TRIPS
 from stagewire.pipeline.messages import (
@@ -16,9 +16,6 @@ from stagewire.pipeline.messages import (
     PROMISED_WAIT_S,
     compute_queue_offset,
 )
-
-# Of the queue limit, an input's own time uses at most this much, so that any length fits behind a short queue.
-MAX_SHARED_OWN_TIME_S = 0.85 * MAX_QUEUE_TIME_S
 
 
 class Estimate(NamedTuple):
@@ -39,21 +36,24 @@ class SharedLoad(NamedTuple):
     pipeline_rate: float  # In positions per second.
 
 
-def estimate_next_token(view: PipelineView, stream: Stream, now: float, attempt_id: str | None = None) -> Estimate:
-    """`attempt_id` is the request's attempt on `view`, if it has one."""
-    status, cost, own_count = view.status, view.status.cost, stream.uncached_count
+def estimate_next_token(
+    view: PipelineView, stream: Stream, now: float, attempt: Attempt | None = None, stored_count: int | None = None
+) -> Estimate:
+    """`attempt` is the request's attempt on `view`, if it has one. `stored_count` replaces that of `stream`."""
+    stored_count = stream.stored_count if stored_count is None else stored_count
+    status, cost, own_count = view.status, view.status.cost, stream.position_count - stored_count
     stream_count = max(0, view.sequence_count - len(status.prefills))
     position_time_s = cost.estimate_position_time(stream_count, stream.position_count / 2)
     due_in_s = stream.due_at + compute_queue_offset(own_count * position_time_s, stream.is_replay) - view.received_at
-    restore_s = _estimate_restore(view, stream, position_time_s)
+    restore_s = _estimate_restore(view, stream, stored_count, position_time_s)
     has_capacity = stream.block_count <= status.free_block_count or not view.sequence_count
-    if attempt_id is not None and (own := view.find_prefill(attempt_id)):
+    if own := attempt and attempt.prefill:
         due_in_s, has_capacity = own.due_in_s, not own.is_waiting_for_kv
         if own.is_opened:
             own_count, restore_s = own.position_count, 0.0
     own_s, queue_s, finish_s, imposed_s, slack_s = own_count * position_time_s, 0.0, 0.0, 0.0, math.inf
     for prefill in sorted(status.prefills, key=attrgetter("due_in_s")):
-        if prefill.attempt_id == attempt_id:
+        if attempt and prefill.attempt_id == attempt.attempt_id:
             continue
         finish_s += prefill.position_count * position_time_s
         if prefill.due_in_s <= due_in_s:
@@ -68,13 +68,13 @@ def estimate_next_token(view: PipelineView, stream: Stream, now: float, attempt_
     return Estimate(queue_s, restore_s + own_s + pass_s, imposed_s, slack_s, position_time_s)
 
 
-def measure_shared_load(views: Iterable[PipelineView], target: PipelineView, stream: Stream, now: float) -> SharedLoad:
+def measure_shared_load(target: PipelineView, stream: Stream, now: float) -> SharedLoad:
     """Return what the stream's input would meet on `target`, if the busy pipelines shared one resource equally.
 
     Pipelines may share cores or links, which none of them can measure while it is idle. So together they count as no
     faster than they have recently been, or than one link that has no measurement.
     """
-    ready, max_count = [view for view in views if view.is_ready], stream.uncached_count
+    ready, max_count = [view for view in stream.pool.node.views.values() if view.is_ready], stream.uncached_count
     busy = [view for view in ready if view.status.prefills or view is target]
     rate = max(sum(view.get_prefill_rate(now) for view in ready), target.status.cost.get_assumed_rate())
     # An input that has started counts whole, because under a steady load another like it takes its share afterwards.
@@ -92,12 +92,12 @@ def _compute_allowed_wait(own_s: float) -> float:
     return max(MAX_TOKEN_WAIT_S, min(MAX_STALL_FACTOR * own_s, limit_s))
 
 
-def _estimate_restore(view: PipelineView, stream: Stream, position_time_s: float) -> float:
+def _estimate_restore(view: PipelineView, stream: Stream, stored_count: int, position_time_s: float) -> float:
     """Return the time for the cheaper of fetching and replaying the stored positions that `view` lacks."""
     is_complete = stream.locations.get(view.location)
-    if is_complete or not stream.stored_count:
+    if is_complete or not stored_count:
         return 0.0
     cost, missing_share = view.status.cost, 1 if is_complete is None else 1 / 2
     # A fetch may need new connections, and its messages wait for busy stages as a token does.
-    fetch_s = stream.stored_count * cost.row_copy_s + SETUP_ROUND_TRIPS * cost.predict_round_trip()
-    return missing_share * min(fetch_s, stream.stored_count * position_time_s)
+    fetch_s = stored_count * cost.row_copy_s + SETUP_ROUND_TRIPS * cost.predict_round_trip()
+    return missing_share * min(fetch_s, stored_count * position_time_s)

@@ -4,11 +4,9 @@ import asyncio
 from typing import Literal
 
 from stagewire.actor import Actor, ActorAddress, CallError
+from stagewire.entry.scheduler.settings import LINK_CHECK_TIMEOUT_S, LINK_RETRY_INTERVAL_S
 from stagewire.placement.messages import PROBER_ACTOR_ID, ProbeFrame
 from stagewire.transport.interface import FULL_PACKET_PADDING, NodeId
-
-CHECK_TIMEOUT_S = 5.0  # A timeout only repeats the check, so a node that is starved of CPU keeps a usable link.
-RETRY_INTERVAL_S = 0.25
 
 
 class HeadLink:
@@ -44,8 +42,8 @@ class HeadLink:
                 self._state = "blocked"
 
         try:
-            await actor.call(prober, ProbeFrame(FULL_PACKET_PADDING), ProbeFrame, CHECK_TIMEOUT_S)
+            await actor.call(prober, ProbeFrame(FULL_PACKET_PADDING), ProbeFrame, LINK_CHECK_TIMEOUT_S)
             self._state = "verified"
         except CallError:
             membership.probe_member(node_id, record_answer)
-            await asyncio.sleep(RETRY_INTERVAL_S)
+            await asyncio.sleep(LINK_RETRY_INTERVAL_S)

@@ -1,25 +1,23 @@
 """Where the KV blocks of a new or taken-over request may be. It only guides routing: stages verify their own keys."""
 
 from collections import OrderedDict
+from collections.abc import Iterator
 
 from xxhash import xxh3_64_intdigest
 
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.scheduler.stream import Stream
+from stagewire.entry.scheduler.settings import MAX_PREFIX_COUNT
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.messages import NO_NODE_ID, TOKEN_ID_BYTES, Location
 from stagewire.pipeline.names import StageName
 from stagewire.registry import Registry
 
-MAX_PREFIX_COUNT = 50_000
-_BLOCK_BYTES = BLOCK_POSITIONS * TOKEN_ID_BYTES
 
-
-def hash_prefixes(stream: Stream) -> list[int]:
-    """Return a hash of each prefix of whole blocks that the stream's prompt could reuse."""
-    value, hashes, prompt = xxh3_64_intdigest(stream.cache_namespace.encode()), [], stream.packed_prompt
-    for end in range(_BLOCK_BYTES, len(prompt), _BLOCK_BYTES):
-        hashes.append(value := xxh3_64_intdigest(prompt[end - _BLOCK_BYTES : end], value))
+def hash_prefixes(cache_namespace: str, packed_prompt: bytes) -> list[int]:
+    """Return a hash of each prefix of whole blocks that the prompt could reuse."""
+    value, hashes, block_bytes = xxh3_64_intdigest(cache_namespace.encode()), [], BLOCK_POSITIONS * TOKEN_ID_BYTES
+    for end in range(block_bytes, len(packed_prompt), block_bytes):
+        hashes.append(value := xxh3_64_intdigest(packed_prompt[end - block_bytes : end], value))
     return hashes
 
 
@@ -50,21 +48,20 @@ class LocationIndex:
         while len(self._prefixes) > MAX_PREFIX_COUNT:
             self._prefixes.popitem(last=False)
 
-    def locate_blocks(self, stream: Stream, checkpoint: Checkpoint) -> None:
-        """Set the stream's `locations` and `stored_count`."""
-        if stream.token_ids:
-            stream.stored_count = max(0, stream.position_count - BLOCK_POSITIONS)
-        else:
-            for block_count, prefix_hash in enumerate(hash_prefixes(stream), 1):
-                if (location := self._prefixes.get(prefix_hash)) is not None:
-                    stream.locations, stream.stored_count = {location: True}, block_count * BLOCK_POSITIONS
+    def find_prefix(self, cache_namespace: str, packed_prompt: bytes) -> tuple[Location, int] | None:
+        """Return the location and the position count of the longest prefix that a pipeline has announced."""
+        hashes = hash_prefixes(cache_namespace, packed_prompt)
+        while hashes and hashes[-1] not in self._prefixes:
+            hashes.pop()
+        return (self._prefixes[hashes[-1]], len(hashes) * BLOCK_POSITIONS) if hashes else None
+
+    def iterate_locations(self, checkpoint: Checkpoint) -> Iterator[tuple[Location, bool]]:
+        """Yield where another entry node's attempts left blocks, most recent last, and whether those are complete."""
         for pipeline in (*checkpoint.former_pipelines, checkpoint.standby, checkpoint.pipeline):
             locations = [] if pipeline is None else self._list_locations(pipeline)
-            for location in locations:
-                stream.add_location(location, is_complete=location is locations[-1])
+            yield from ((location, location is locations[-1]) for location in locations)
         if checkpoint.pipeline is not None and checkpoint.standby is None:  # Each stage copied to its successor.
-            for location in self._list_locations(checkpoint.pipeline):
-                stream.add_location(list_successors(location), is_complete=True)
+            yield from ((list_successors(location), True) for location in self._list_locations(checkpoint.pipeline))
 
     def _list_locations(self, pipeline: int) -> list[Location]:
         """The registry names the surviving members of a pipeline that broke before this node started."""

@@ -3,31 +3,22 @@
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from typing import Protocol
 
 from stagewire.actor import Actor, ActorAddress, ActorSystem, CallError
+from stagewire.entry.scheduler.dispatcher import Dispatcher
 from stagewire.entry.scheduler.models import ServedModel
+from stagewire.entry.scheduler.settings import (
+    CHECK_INTERVAL_S,
+    FIRST_REPLACEMENT_TIMEOUT_S,
+    MAX_FIRST_TOKEN_RATIO,
+    RELAY_TIMEOUT_S,
+    STAGE_RESTART_TIMEOUT_S,
+)
 from stagewire.membership import MemberRecord, MemberStatus
 from stagewire.pipeline.names import STAGE_ROLE, StageName
-from stagewire.pipeline.summary import PipelineSummary
 from stagewire.placement.advertisement import compute_model_digest, parse_advertisement
 from stagewire.placement.messages import MODEL_SELECTOR_ACTOR_ID, RequestCount, RetireModel
 from stagewire.placement.peers import has_whole_pipeline, iterate_stages
-
-# `[model]` has capacity until its first token would take this many times as long as that of `[previous_model]`.
-MAX_FIRST_TOKEN_RATIO = 2.0
-STAGE_RESTART_TIMEOUT_S = 10.0
-FIRST_REPLACEMENT_TIMEOUT_S = 45.0  # Below the 60 s for which clients and load balancers wait for a response's headers.
-POLL_INTERVAL_S = 0.1
-RELAY_TIMEOUT_S = 2.0  # Below the timeout of the draining node's own call.
-
-
-class ModelLoad(Protocol):
-    def estimate_first_token(self, fingerprint: str, position_count: int) -> float | None: ...
-
-    def count_streams(self, fingerprint: str) -> int: ...
-
-    def describe_pipelines(self) -> list[PipelineSummary]: ...
 
 
 class ModelSelector(Actor):
@@ -39,13 +30,13 @@ class ModelSelector(Actor):
         self,
         system: ActorSystem,
         models: Sequence[ServedModel],
-        load: ModelLoad,
+        dispatcher: Dispatcher,
         count_undriven_requests: Callable[[str], int],
         list_silent_addresses: Callable[[], list[str]],
     ) -> None:
         super().__init__(system, MODEL_SELECTOR_ACTOR_ID)
         self._models = models
-        self._load = load
+        self._dispatcher = dispatcher
         self._count_undriven_requests = count_undriven_requests  # By fingerprint.
         self._list_silent_addresses = list_silent_addresses
         self._clock = system.environment.clock
@@ -62,7 +53,7 @@ class ModelSelector(Actor):
             if self._clock.now() - started_at >= timeout_s or (is_retry and await is_retry()):
                 return
             is_retry = None
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(CHECK_INTERVAL_S)
 
     def rank_models(self, position_count: int) -> Sequence[ServedModel]:
         """Return the models that take a new prompt of about `position_count`, the preferred one first."""
@@ -93,8 +84,8 @@ class ModelSelector(Actor):
                 return RequestCount(-1)
         if message.duration_s and any(model.backend.fingerprint == message.fingerprint for model in self._models):
             self._retiring_until[message.fingerprint] = self._clock.now() + message.duration_s
-        undriven_count = self._count_undriven_requests(message.fingerprint)
-        request_count = self._load.count_streams(message.fingerprint) + undriven_count
+        request_count = self._count_undriven_requests(message.fingerprint)
+        request_count += sum(stream.record.fingerprint == message.fingerprint for stream in self._dispatcher.streams)
         return RequestCount(request_count, tuple(self._list_silent_addresses()))
 
     def _list_open_models(self) -> list[ServedModel]:
@@ -103,7 +94,7 @@ class ModelSelector(Actor):
 
     def _has_ready_pipeline(self, model: ServedModel) -> bool:
         """A pipeline with a draining member does not count."""
-        ready_pipelines = {summary.pipeline for summary in self._load.describe_pipelines() if summary.ready}
+        ready_pipelines = {summary.pipeline for summary in self._dispatcher.describe_pipelines() if summary.ready}
         names = [name for name in self._list_stage_names(model) if name and name.pipeline in ready_pipelines]
         return has_whole_pipeline(names, model.config.model.stage_count)
 
@@ -141,5 +132,9 @@ class ModelSelector(Actor):
         return has_whole_pipeline(names, stage_count), len(names) >= stage_count
 
     def _estimate_first_token(self, model: ServedModel, position_count: int) -> float:
-        time_s = self._load.estimate_first_token(model.backend.fingerprint, position_count)
-        return math.inf if time_s is None else time_s
+        """Return the seconds until a prompt that overtakes nothing would have a token."""
+        views = self._dispatcher.get_pool(model.backend.fingerprint).list_usable()
+        times = (
+            (view.backlog_count + position_count) * view.position_time_s + view.next_token_time_s for view in views
+        )
+        return min(times, default=math.inf)

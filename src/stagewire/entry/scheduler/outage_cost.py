@@ -1,10 +1,9 @@
 """The costs that admission assumes while no pipeline is ready: those of the slowest that may return (S3)."""
 
-from collections.abc import Collection
 from typing import NamedTuple
 
 from stagewire.config import ComputeConfig
-from stagewire.entry.scheduler.stream import Stream
+from stagewire.entry.scheduler.settings import MIN_UNMEASURED_BLOCKING_COST, MIN_UNMEASURED_COST, RETIREMENT_TIME_S
 from stagewire.model.interface import ModelBackend
 from stagewire.pipeline.cost import PipelineCost
 from stagewire.pipeline.messages import PipelineStatus, can_admit_blocks
@@ -13,12 +12,6 @@ from stagewire.pipeline.messages import PipelineStatus, can_admit_blocks
 class OutageCost(NamedTuple):
     position_s: float  # Beside a full ring of streams.
     token_s: float  # That each stream adds to the token time of a saturated pipeline.
-
-
-# For a model that no pipeline has measured. A blocking one has real weights, which a CPU multiplies.
-MIN_UNMEASURED_COST = OutageCost(0.004, 0.02)
-MIN_UNMEASURED_BLOCKING_COST = OutageCost(0.02, 0.1)
-RETIREMENT_TIME_S = 60.0  # A pipeline that was unready for this long while another served is not expected to return.
 
 
 class _Measurement(NamedTuple):
@@ -32,10 +25,10 @@ class OutageCostTable:
 
     def __init__(self, backend: ModelBackend, compute: ComputeConfig) -> None:
         link_s = 1 / PipelineCost(activation_bytes=backend.activation_bytes).get_assumed_rate()
-        minimum = MIN_UNMEASURED_BLOCKING_COST if backend.is_blocking else MIN_UNMEASURED_COST
+        position_s, token_s = MIN_UNMEASURED_BLOCKING_COST if backend.is_blocking else MIN_UNMEASURED_COST
         self._unmeasured = OutageCost(
-            max(minimum.position_s, link_s, compute.prefill_delay_ms / 1000),
-            max(minimum.token_s, link_s, compute.delay_ms / 1000),
+            max(position_s, link_s, compute.prefill_delay_ms / 1000),
+            max(token_s, link_s, compute.delay_ms / 1000),
         )
         self._measured: dict[int, _Measurement] = {}  # By pipeline, as it was last ready. The oldest is first.
         self._ready_s = 0.0  # The total time for which a pipeline was ready.
@@ -58,13 +51,11 @@ class OutageCostTable:
             max(max(cost.slowest.token_s, cost.slowest_link_s) for cost in costs),
         )
 
-    def estimate_used_blocks(self, paused: Collection[Stream], entry_count: int) -> int:
-        """Return the KV blocks of the waiting requests of `entry_count` entry nodes, of which this one has `paused`.
+    def estimate_used_blocks(self, started_count: int, unstarted_count: int, entry_count: int) -> int:
+        """Return the KV blocks of the waiting requests of `entry_count` entry nodes, from the counts of this one.
 
         Each node is assumed to have as many, but the requests that ran have no more than the pipelines last reported.
         """
-        started_count = sum(stream.block_count for stream in paused if stream.pipeline is not None)
-        unstarted_count = sum(stream.block_count for stream in paused) - started_count
         reported_count = max(started_count, sum(item.reserved_count for item in self._measured.values()))
         return min(entry_count * started_count, reported_count) + entry_count * unstarted_count
 

@@ -1,18 +1,20 @@
 """An entry node's view of one pipeline: its measured costs, its load, and how long it has shown no progress."""
 
 import asyncio
+import bisect
+import contextlib
+import itertools
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from stagewire.actor import ActorAddress
+from stagewire.config import EntryConfig
+from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.head_link import HeadLink
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
-from stagewire.pipeline.messages import Location, PipelineStatus, Prefill, WiringAnnouncement
-
-SILENCE_FACTOR = 2  # A pipeline is silent after this multiple of the longest silence that it has recently ended.
-PEAK_HALF_LIFE_S = 10.0
-RATE_AVERAGING_TIME_S = 2.5
+from stagewire.pipeline.messages import MAX_RUNNING_ATTEMPTS, Location, PipelineStatus, Prefill, WiringAnnouncement
 
 
 class UnreportedAttempt(NamedTuple):
@@ -30,26 +32,30 @@ class PipelineView:
     wiring: WiringAnnouncement
     received_at: float  # Of `status`.
     progress_at: float  # Of the last token, finished micro-batch or heartbeat with nothing overdue.
+    standby_rotation: Iterator[int] = field(default_factory=itertools.count)
     location: Location = ()
     link: HeadLink = field(default_factory=HeadLink)
-    is_late: bool = False  # It has been silent for longer than `get_silence_timeout` allows.
+    is_unresponsive: bool = False  # It has been silent for longer than `get_silence_timeout` allows.
     attempt_ids: dict[str, None] = field(default_factory=dict)  # Of this entry node.
     unreported: list[UnreportedAttempt] = field(default_factory=list)
     attempts_since: float = 0.0  # When `attempt_ids` last became non-empty.
     ready_since: float = -math.inf
     absent_s: float = 0.0  # With neither a status nor a member record. Counted in timer intervals.
-    standby_counter: int = 0
-    stream_limit: int | None = None  # As admission computed it for the current costs.
     backlog_count: int = 0  # The positions of `status.prefills`.
     status_received: asyncio.Event = field(default_factory=asyncio.Event)
     _prefill_rate: float = 0.0  # In finished positions per second, at `received_at`.
     _peak_silence_s: float = 0.0  # Between two signs of progress, while this entry node had attempts here.
     _peak_at: float = 0.0
+    _stream_limit: int | None = None  # For the current costs.
     _token_times: dict[int, float] = field(default_factory=dict)  # By stream count, for the current status.
 
     @property
     def is_ready(self) -> bool:
         return self.status.is_ready and self.wiring.epoch == self.status.epoch
+
+    @property
+    def is_responsive(self) -> bool:
+        return self.is_ready and not self.is_unresponsive
 
     @property
     def sequence_count(self) -> int:
@@ -78,18 +84,23 @@ class PipelineView:
             time_s = self._token_times[stream_count] = self.status.cost.plan_decode(stream_count)[1]
         return time_s
 
-    def find_prefill(self, attempt_id: str) -> Prefill | None:
-        return next((prefill for prefill in self.status.prefills if prefill.attempt_id == attempt_id), None)
+    def accepts(self, sampling_fields: frozenset[str]) -> bool:
+        return self.is_ready and sampling_fields <= self.wiring.sampling_fields and not self.status.is_draining
 
-    def can_serve(self, fingerprint: str) -> bool:
-        return self.is_ready and self.wiring.fingerprint == fingerprint
-
-    def accepts(self, fingerprint: str, sampling_fields: frozenset[str]) -> bool:
-        is_compatible = self.can_serve(fingerprint) and sampling_fields <= self.wiring.sampling_fields
-        return is_compatible and not self.status.is_draining
+    def get_stream_limit(self, config: EntryConfig) -> int:
+        """Return the number of streams at which the token time reaches the longest acceptable one."""
+        if self._stream_limit is None:
+            cost, counts = self.status.cost, range(1, MAX_RUNNING_ATTEMPTS + 1)
+            default_s = max(
+                settings.READING_TOKEN_TIME_S, settings.MAX_SLOWDOWN * (cost.stage_count * cost.predict_occupancy(1))
+            )
+            max_s = max(config.token_interval_target_s or default_s, cost.predict_round_trip())
+            limit = config.max_streams_per_pipeline or bisect.bisect_right(counts, max_s, key=self.predict_token_time)
+            self._stream_limit = max(1, limit)
+        return self._stream_limit
 
     def get_prefill_rate(self, now: float) -> float:
-        return self._prefill_rate * math.exp((self.received_at - now) / RATE_AVERAGING_TIME_S)
+        return self._prefill_rate * math.exp((self.received_at - now) / settings.RATE_AVERAGING_TIME_S)
 
     def get_silence_timeout(self, now: float) -> float:
         """Return how long after `progress_at` the pipeline counts as silent (S6).
@@ -97,7 +108,7 @@ class PipelineView:
         Stage 0 reports finished micro-batches only to entry nodes that have attempts on it. Others hear heartbeats.
         """
         peak_s = self._get_peak_silence(now)
-        timeout_s = max(NOTICEABLE_DELAY_S, SILENCE_FACTOR * peak_s) + self.status.ring_time_s
+        timeout_s = max(NOTICEABLE_DELAY_S, settings.SILENCE_FACTOR * peak_s) + self.status.ring_time_s
         if self.attempt_ids and self.attempts_since <= self.progress_at:
             return timeout_s
         return timeout_s + self.heartbeat_time_s
@@ -107,36 +118,66 @@ class PipelineView:
         if self.attempt_ids and self.attempts_since <= self.progress_at and silence_s > self._get_peak_silence(now):
             # One long pause only doubles the timeout.
             self._peak_silence_s, self._peak_at = min(silence_s, self.get_silence_timeout(now)), now
-        self.progress_at, self.is_late = now, False
+        self.progress_at, self.is_unresponsive = now, False
 
     def record_status(self, status: PipelineStatus, now: float) -> None:
         is_new = not self.status.is_ready or status.epoch != self.status.epoch
         finished_count = self._count_finished_positions(status, now)
-        self._prefill_rate = self.get_prefill_rate(now) + finished_count / RATE_AVERAGING_TIME_S
+        self._prefill_rate = self.get_prefill_rate(now) + finished_count / settings.RATE_AVERAGING_TIME_S
         self.status, self.received_at = status, now
         self.backlog_count = sum(prefill.position_count for prefill in status.prefills)
         self.status_received.set()
         if status.is_advancing or is_new:  # Only a heartbeat brings new costs.
             self._token_times.clear()
-            self.stream_limit = None
+            self._stream_limit = None
         unreported, self.unreported = self.unreported, []
         for attempt in unreported:
             if attempt.number > status.attempt_number and not is_new:
-                self.record_attempt(attempt)
+                self._add_load(attempt)
         if is_new:
-            self.progress_at, self.is_late, self._peak_silence_s, self._peak_at = now, False, 0.0, now
+            self.progress_at, self.is_unresponsive, self._peak_silence_s, self._peak_at = now, False, 0.0, now
             self.ready_since = now
         elif status.is_advancing:
             self.record_progress(now)
 
-    def record_attempt(self, attempt: UnreportedAttempt) -> None:
+    async def wait_for_status(self) -> None:
+        """Return after the next status, or sooner, so that the caller sees other changes too."""
+        self.status_received.clear()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self.status_received.wait(), settings.CHECK_INTERVAL_S / 2)
+
+    def check_silence(self, now: float, late_s: float) -> float:
+        """Return the time until its attempts may need hedges. For `late_s`, this node could not hear the pipeline."""
+        self.progress_at, self.received_at = min(now, self.progress_at + late_s), min(now, self.received_at + late_s)
+        remaining_s = self.progress_at + self.get_silence_timeout(now) - now if self.is_ready else math.inf
+        self.is_unresponsive |= remaining_s <= 0
+        return remaining_s if self.attempt_ids and not self.is_unresponsive else math.inf
+
+    def check_absence(self, is_member: bool, now: float) -> bool:
+        """Return whether to forget it. Membership briefly lacks live members after a suspension of this node."""
+        is_absent = not (is_member or self.attempt_ids) and now - self.received_at > settings.STATUS_TIMEOUT_S
+        self.absent_s = self.absent_s + settings.CREDIT_INTERVAL_S if is_absent else 0.0
+        return self.absent_s >= settings.RETIREMENT_TIME_S
+
+    def set_unready(self) -> None:
+        self.status.is_ready = False
+
+    def add_attempt(self, attempt: UnreportedAttempt, now: float) -> None:
+        self.attempts_since = self.attempts_since if self.attempt_ids else now
+        self.attempt_ids[attempt.prefill.attempt_id] = None
+        self._add_load(attempt)
+
+    def remove_attempt(self, attempt_id: str) -> None:
+        del self.attempt_ids[attempt_id]
+
+    def record_wiring(self, wiring: WiringAnnouncement) -> None:
+        self.wiring, self.location = wiring, tuple(member.node_id for member in wiring.members)
+
+    def _add_load(self, attempt: UnreportedAttempt) -> None:
         self.unreported.append(attempt)
         self.status.prefills.append(attempt.prefill)
         self.status.free_block_count -= attempt.block_count
         self.backlog_count += attempt.prefill.position_count
-
-    def record_wiring(self, wiring: WiringAnnouncement) -> None:
-        self.wiring, self.location = wiring, tuple(member.node_id for member in wiring.members)
 
     def _count_finished_positions(self, status: PipelineStatus, now: float) -> float:
         """An input that `status` no longer lists may have been cancelled, so those count at a cautious rate only."""
@@ -151,7 +192,7 @@ class PipelineView:
 
     def _get_peak_silence(self, now: float) -> float:
         """Until a micro-batch or a heartbeat can have gone round the ring, silence proves nothing."""
-        decay: float = 0.5 ** ((now - self._peak_at) / PEAK_HALF_LIFE_S)
+        decay: float = 0.5 ** ((now - self._peak_at) / settings.PEAK_HALF_LIFE_S)
         cost = self.status.cost
         batch_interval_s = self.token_time_s / max(1, min(self.sequence_count, cost.stage_count))
         has_prefills_only = len(self.status.prefills) >= self.sequence_count

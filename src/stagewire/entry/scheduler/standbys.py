@@ -1,26 +1,32 @@
 """Chooses the pipelines that store copies of a request's KV blocks (S7)."""
 
 from stagewire.entry.scheduler.pipeline_view import PipelineView
-from stagewire.entry.scheduler.router import Router, is_much_slower
-from stagewire.entry.scheduler.stream import Stream
-
-STANDBY_CANDIDATE_COUNT = 5  # Bounds each stage's connections, whatever the size of the cluster.
-MAX_COPY_COST_SHARE = 1 / 16  # A second copy is kept if it costs less than this share of a replay.
-LARGE_COPY_SHARE = 1 / 2 / STANDBY_CANDIDATE_COUNT  # Of the KV capacity. Too few such requests fit to spread evenly.
+from stagewire.entry.scheduler.routing import is_much_slower
+from stagewire.entry.scheduler.settings import MAX_COPY_COST_SHARE, MAX_STANDBY_SILENCE, STANDBY_CANDIDATE_COUNT
+from stagewire.entry.scheduler.stream import Attempt, Stream
 
 
-def choose_standbys(
-    router: Router,
-    site: str,
-    stream: Stream,
-    primary: PipelineView,
-    kept: list[PipelineView],
-    *,
-    is_rebalancing: bool = False,
+def list_valid_standbys(attempt: Attempt, now: float) -> list[PipelineView]:
+    """After a failover, the stream keeps whichever of its former standbys survive."""
+    stream, standbys = attempt.stream, attempt.standbys
+    if not attempt.copy_targets:
+        views = (view for view in stream.pool.views if view is not attempt.view)
+        standbys = {view: view.location for view in views if stream.locations.get(view.location)}
+    return [
+        view
+        for view, location in standbys.items()
+        if location == view.location
+        and view.accepts(frozenset())
+        and not (view.is_unresponsive and now - view.progress_at > MAX_STANDBY_SILENCE * view.get_silence_timeout(now))
+    ]
+
+
+def select_standbys(
+    stream: Stream, primary: PipelineView, kept: list[PipelineView], *, is_rebalancing: bool = False
 ) -> list[PipelineView]:
     """Extend `kept` from a fixed set of pipelines, at another site than `primary` if there is one.
 
-    The entry node's `site` comes first, because it is the one that remains reachable in a partition. Speed and silence
+    The entry node's site comes first, because it is the one that remains reachable in a partition. Speed and silence
     vary with the load, so they only filter the set: each new member would cost every stage a handshake (S8). If
     `is_rebalancing`, the partner of `primary` replaces the `kept` standby of a large request. While the other sites
     have the room, a pipeline there takes precedence over a partner at the site of `primary`.
@@ -28,51 +34,49 @@ def choose_standbys(
     cost = primary.status.cost
     is_large = _is_large(stream, primary)
     # Second copies must not evict first ones. The lower threshold for a new copy keeps the count from oscillating.
-    has_room = not is_large and primary.status.free_block_count >= cost.kv_capacity * (
-        2 / 3 if len(kept) > 1 else 3 / 4
-    )
+    min_free_count = cost.kv_capacity * (2 / 3 if len(kept) > 1 else 3 / 4)
+    has_room = not is_large and primary.status.free_block_count >= min_free_count
     copy_count = 2 if has_room and cost.row_copy_s < MAX_COPY_COST_SHARE * cost.predict_position_time() else 1
     is_moving = stream.attempt is not None and stream.attempt.move_target is not None
     if len(kept) >= copy_count and (is_moving or not is_large or not is_rebalancing):
         return kept[:copy_count]
-    views = _list_compatible_views(router, stream, primary)
+    views = _list_compatible_views(stream, primary)
     remote = [view for view in views if view.wiring.site != primary.wiring.site]
-    local = [view for view in remote if view.wiring.site == site]
+    local = [view for view in remote if view.wiring.site == stream.pool.node.site]
     groups = [_select_candidates(group, primary) for group in (local, remote, views)]
-    times = {view: view.predict_token_time(1) for group in groups for view in group if not view.is_late}
+    times = {view: view.predict_token_time(1) for group in groups for view in group if not view.is_unresponsive}
     best_s = min(times.values(), default=0.0)
     has_remote_room = is_large and _has_remote_room(stream, primary, views)
     if is_large and views:
         partner = remote[0] if has_remote_room and len(remote) == 1 else _select_partner(views, primary)
         uses_partner = (is_rebalancing or not kept) if partner in remote else not has_remote_room
-        if uses_partner and not (partner.is_late or is_much_slower(partner.predict_token_time(1), best_s)):
+        if uses_partner and not (partner.is_unresponsive or is_much_slower(partner.predict_token_time(1), best_s)):
             return [partner]
     fast = [view for view, time_s in times.items() if not is_much_slower(time_s, best_s)]
     fast_groups = ([view for view in group if view in fast] for group in groups)
     candidates = next((group for group in fast_groups if len(group) > 1), fast)
-    primary.standby_counter += 1
-    start = (router.rotation_offset + primary.standby_counter) % max(1, len(candidates))
+    start = next(primary.standby_rotation) % max(1, len(candidates))
     standbys = list(dict.fromkeys([*kept, *candidates[start:], *candidates[:start]]))
     if has_remote_room:
         standbys.sort(key=lambda view: view.wiring.site == primary.wiring.site)
     return standbys[:copy_count]
 
 
-def is_copy_at_wrong_site(router: Router, stream: Stream, primary: PipelineView, kept: list[PipelineView]) -> bool:
+def is_copy_at_wrong_site(stream: Stream, primary: PipelineView, kept: list[PipelineView]) -> bool:
     """Return whether a large request's copy is remote although the other sites lack the room, or the reverse."""
     if not kept or not _is_large(stream, primary):
         return False
     is_remote = kept[0].wiring.site != primary.wiring.site
-    return is_remote != _has_remote_room(stream, primary, _list_compatible_views(router, stream, primary))
+    return is_remote != _has_remote_room(stream, primary, _list_compatible_views(stream, primary))
 
 
 def _is_large(stream: Stream, primary: PipelineView) -> bool:
-    return stream.block_count > LARGE_COPY_SHARE * primary.status.cost.kv_capacity
+    """Too few such requests fit into half of the capacity to spread evenly over the candidates."""
+    return stream.block_count > primary.status.cost.kv_capacity / (2 * STANDBY_CANDIDATE_COUNT)
 
 
-def _list_compatible_views(router: Router, stream: Stream, primary: PipelineView) -> list[PipelineView]:
-    fingerprint, fields = primary.wiring.fingerprint, stream.sampling_fields
-    return [view for view in router.views.values() if view is not primary and view.accepts(fingerprint, fields)]
+def _list_compatible_views(stream: Stream, primary: PipelineView) -> list[PipelineView]:
+    return [view for view in stream.pool.views if view is not primary and view.accepts(stream.sampling_fields)]
 
 
 def _has_remote_room(stream: Stream, primary: PipelineView, others: list[PipelineView]) -> bool:

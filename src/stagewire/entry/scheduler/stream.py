@@ -1,5 +1,6 @@
-"""One request's token list on the entry node that drives it, and the rules for appending to it (I8, I9)."""
+"""One request on the entry node that drives it, and its attempts. Only this module assigns their fields (I8, I9)."""
 
+import enum
 import json
 import math
 from collections.abc import Callable, Sequence
@@ -11,11 +12,26 @@ import msgspec
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.copies import STAGE_UNAVAILABLE
-from stagewire.entry.scheduler.attempt_history import MAX_CRASH_COUNT, AttemptHistory, PipelineLoss
+from stagewire.entry.scheduler.attempt_history import AttemptHistory, PipelineLoss
+from stagewire.entry.scheduler.locations import list_successors
+from stagewire.entry.scheduler.model_pool import ModelPool
 from stagewire.entry.scheduler.pipeline_view import PipelineView
-from stagewire.entry.scheduler.reasons import PLANNED_REASONS, AttemptReason
+from stagewire.entry.scheduler.settings import (
+    CACHE_BYPASS_FAILURE_COUNT,
+    CHECK_INTERVAL_S,
+    CREDIT_TOKENS,
+    MAX_ADMISSION_WAIT_S,
+    MAX_CRASH_COUNT,
+    MAX_FAILURE_COUNT,
+    MAX_LOCATION_COUNT,
+    MAX_LOST_ATTEMPT_SHARE,
+    MAX_SCATTERED_FAILURE_COUNT,
+    REBALANCE_DELAY_S,
+    RECONNECT_TIME_S,
+)
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.entry.tenancy.abandonment import FAULT_RECONNECT_TIME_S
+from stagewire.entry.tenancy.fair_share import Usage
 from stagewire.membership import Membership
 from stagewire.model.interface import BLOCK_POSITIONS, FinishReason, SamplingParams
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
@@ -25,16 +41,36 @@ from stagewire.pipeline.messages import (
     EndReason,
     Location,
     PositionRange,
+    Prefill,
     Token,
     count_reserved_blocks,
     pack_token_ids,
 )
 
-CACHE_BYPASS_FAILURE_COUNT = 3
-MAX_FAILURE_COUNT = 5  # Consecutive attempts that failed at one position.
-MAX_SCATTERED_FAILURE_COUNT = 20  # At any positions, while no attempt starts later than the previous one.
-MAX_LOST_ATTEMPT_SHARE = 1 / 4  # Of the stall timeout, so that only repeated losses end a long input.
-MAX_LOCATION_COUNT = 5  # A pipeline, two standbys, and the most recent of those before them.
+
+class StreamState(enum.Enum):
+    RESERVING = enum.auto()  # Not yet accepted. Its attempt, if any, is the reservation.
+    WAITING = enum.auto()  # For a usable pipeline.
+    DEFERRED = enum.auto()  # An outage has just ended, and requests with fewer crashes run first.
+    RUNNING = enum.auto()  # It has an attempt, and possibly a hedge.
+    PREEMPTED = enum.auto()  # It has no client, and waits for idle stages.
+    RELEASED = enum.auto()  # Another stream may continue the request, so the stages keep its KV blocks.
+    FINISHED = enum.auto()
+
+
+class AttemptReason(enum.StrEnum):
+    """Why an attempt was opened. The values appear in the `attempt_started` event."""
+
+    NEW = "new"
+    TAKEOVER = "takeover"  # Another entry node drove the request.
+    PIPELINE_BROKEN = "pipeline_broken"
+    LINK_LOST = "link_lost"  # To the pipeline's first stage.
+    SILENCE = "silence"  # The pipeline shows no progress.
+    DRAIN = "drain"
+    REBALANCE = "rebalance"  # Another pipeline is much faster for the request.
+    ATTEMPT_FAILED = "attempt_failed"
+    EXPIRED = "expired"
+    PREEMPTED = "preempted"  # The request had yielded its KV capacity or its time slice.
 
 
 class StreamListener(Protocol):
@@ -58,30 +94,38 @@ class Attempt:
     stream: "Stream"
     view: PipelineView
     reason: AttemptReason
-    token_limit: int
     opened_at: float
-    stayed_at: float  # When no other pipeline last seemed much faster for it.
+    slow_since: float  # Another pipeline has seemed much faster for it at every check since then.
+    token_limit: int = 0
     standbys: dict[PipelineView, Location] = field(default_factory=dict)
-    copy_targets: list[Location] = field(default_factory=list)
+    copy_targets: list[Location] = field(default_factory=list)  # Empty until its standbys are chosen.
     standbys_since: float = -math.inf
     checked_standbys_since: float = -math.inf  # Of the standbys that were last seen to have complete copies.
+    wrong_site_since: float = math.inf
     move_target: PipelineView | None = None  # If set, the stream moves once its copies are complete.
     start_position: int | None = None  # None until every stage has opened it.
     has_token: bool = False
     has_queried_tokens: bool = False
 
     @property
+    def prefill(self) -> Prefill | None:
+        return next((item for item in self.view.status.prefills if item.attempt_id == self.attempt_id), None)
+
+    @property
+    def is_received(self) -> bool:
+        return self.view.status.attempt_number >= self.number
+
+    @property
     def is_idle(self) -> bool:
         """Whether its pipeline works neither on it nor on what precedes it."""
-        is_unknown = self.start_position is None and self.view.find_prefill(self.attempt_id) is None
+        is_unknown = self.start_position is None and self.prefill is None
         return is_unknown or self.attempt_id in self.view.status.idle_attempt_ids
 
     @property
     def is_advancing(self) -> bool:
         """Whether the pipeline is not silent, and has shown progress since it received the attempt."""
-        view = self.view
-        is_received = view.status.attempt_number >= self.number and view.progress_at > self.opened_at
-        return not view.is_late and (self.has_token or is_received)
+        has_progress = self.has_token or (self.is_received and self.view.progress_at > self.opened_at)
+        return has_progress and not self.view.is_unresponsive
 
     @property
     def has_complete_copies(self) -> bool:
@@ -91,13 +135,32 @@ class Attempt:
 
     @property
     def is_fetching(self) -> bool:
-        prefill = self.view.find_prefill(self.attempt_id) if self.stream.stored_count else None
+        prefill = self.prefill if self.stream.stored_count else None
         return prefill is not None and not (prefill.is_opened or prefill.is_waiting_for_kv)
+
+    def renew_credit(self) -> int:
+        self.token_limit = len(self.stream.token_ids) + CREDIT_TOKENS
+        return self.token_limit
+
+    def prepare_move(self, target: PipelineView) -> None:
+        self.move_target = target
+
+    def cancel_move(self, now: float) -> None:
+        self.slow_since, self.move_target = now, None
+
+    def record_query(self) -> None:
+        self.has_queried_tokens = True
+
+    def record_site_check(self, is_wrong: bool, now: float) -> bool:
+        """Return True once for each `REBALANCE_DELAY_S` in which its copy was always at the wrong site."""
+        is_due = is_wrong and now - self.wrong_site_since >= REBALANCE_DELAY_S
+        self.wrong_site_since = min(self.wrong_site_since, now) if is_wrong and not is_due else math.inf
+        return is_due
 
     def estimate_running_positions(self) -> PositionRange | None:
         """Return the positions that a stage may be computing, if any, given the age of the latest status."""
         view, stop = self.view, self.stream.position_count
-        if self.has_token or (prefill := view.find_prefill(self.attempt_id)) is None:
+        if self.has_token or (prefill := self.prefill) is None:
             return stop - 1, stop
         start = stop - max(1, prefill.position_count) if prefill.is_opened else self.start_position or 0
         cost = view.status.cost
@@ -112,11 +175,6 @@ def get_cache_namespace(record: RequestRecord) -> str:
     return record.cache_namespace or json.dumps([record.principal, record.user])
 
 
-def list_used_fields(sampling: SamplingParams) -> frozenset[str]:
-    """Return the fields that differ from their defaults. A stage that does not know one would ignore it."""
-    return frozenset(msgspec.to_builtins(sampling))
-
-
 class Stream:
     """It exists from the request's arrival, and gets its listener and its stall timer at the acceptance."""
 
@@ -124,47 +182,44 @@ class Stream:
 
     def __init__(
         self,
+        pool: ModelPool,
         record: RequestRecord,
         token_ids: Sequence[int],
         checkpoint: Checkpoint,
         handle_stop: Callable[["Stream"], None],
         now: float,
     ) -> None:
-        self.record = record
-        self.token_ids = list(token_ids)
+        self.state = StreamState.RESERVING
+        self.pool, self.record, self.token_ids = pool, record, list(token_ids)
         self.packed_prompt = pack_token_ids(record.prompt_ids)
         self.cache_namespace = get_cache_namespace(record)
-        self.sampling_fields = list_used_fields(record.sampling)
+        # The fields that differ from their defaults. A stage that does not know one would ignore it.
+        self.sampling_fields: frozenset[str] = frozenset(msgspec.to_builtins(record.sampling))
         self.waiting_since = now - checkpoint.waited_s  # Its arrival, and then its latest token.
+        self.admission_deadline = now + MAX_ADMISSION_WAIT_S - CHECK_INTERVAL_S
         self.postponement_s = 0.0  # For which the prompts of lighter users that arrive later overtake its prompt.
-        self.stored_count = 0  # Positions whose KV state some node is believed to store.
-        # Where that state may be, most recent last. True means that each of those nodes had all of it.
-        self.locations: dict[Location, bool] = {}
-        self.is_reserving = True  # The request is not yet accepted.
-        self.early_tokens: list[Token] = []  # Received before the listener could take them.
         self.attempt: Attempt | None = None
         self.hedge: Attempt | None = None
         self.pipeline = checkpoint.pipeline
-        self.cached_token_count = checkpoint.cached_token_count
-        is_new = not token_ids and checkpoint.pipeline is None
-        self.reason = AttemptReason.NEW if is_new else AttemptReason.TAKEOVER  # For the next attempt.
+        self.is_taken_over = bool(token_ids) or checkpoint.pipeline is not None
+        self.reason = AttemptReason.TAKEOVER if self.is_taken_over else AttemptReason.NEW  # For the next attempt.
         self.failed_views: list[PipelineView] = []  # One for each failed attempt since the latest progress.
         self.history = AttemptHistory.from_summary(checkpoint.attempts, len(token_ids))
-        self.is_taken_over = not is_new
         self.is_isolated = False
-        self.hedge_count = 0
-        self.move_count = 0
-        self.orphaned_at = -math.inf if is_new else now  # A takeover means that a fault may have cost it its client.
-        self.detached_since: float | None = None  # Since when it has had no client.
+        self.hedge_count = self.move_count = self._bypass_count = 0
+        self.detached_since = math.inf  # Since when it has had no client.
         self.is_preemptible = False  # It has no client, and yields its KV capacity.
-        self.is_parked = False  # It has no client, and waits for its turn.
-        self.is_stopped = False
-        self.is_finished = False  # The request needs no further attempt on any entry node.
-        self._bypass_count = 0
-        self._checkpoint = checkpoint
-        self._checked_at = now
+        self._orphaned_at = now if self.is_taken_over else -math.inf  # A fault may have cost it its client.
+        self._early_tokens: list[Token] = []  # Received before the listener could take them.
+        self._checkpoint, self._checked_at, self._handle_stop = checkpoint, now, handle_stop
         self._listener: StreamListener | None = None
-        self._handle_stop = handle_stop
+        # Where its KV state may be, most recent last. True means that each of those nodes had all of it.
+        self.locations: dict[Location, bool] = {}
+        self.stored_count = max(0, self.position_count - BLOCK_POSITIONS) if token_ids else 0  # Believed to be there.
+        if not token_ids and (prefix := pool.locations.find_prefix(self.cache_namespace, self.packed_prompt)):
+            self.locations[prefix[0]], self.stored_count = True, prefix[1]
+        for location, is_complete in pool.locations.iterate_locations(checkpoint):
+            self._add_location(location, is_complete)
 
     @property
     def status(self) -> Literal["queued", "running", "paused"]:
@@ -173,9 +228,21 @@ class Stream:
         return "running" if self.token_ids else "queued"
 
     @property
+    def is_reserving(self) -> bool:
+        return self.state is StreamState.RESERVING
+
+    @property
+    def is_stopped(self) -> bool:
+        return self.state in (StreamState.RELEASED, StreamState.FINISHED)
+
+    @property
     def is_withheld(self) -> bool:
         """Whether it gets no attempt at present, even if a pipeline is usable."""
-        return self.is_parked or self.history.is_suspended or self.history.is_deferred
+        return self.state in (StreamState.PREEMPTED, StreamState.DEFERRED) or self.history.is_suspended
+
+    @property
+    def is_detached(self) -> bool:
+        return self.detached_since < math.inf
 
     @property
     def is_encodable(self) -> bool:
@@ -211,7 +278,7 @@ class Stream:
     @property
     def due_at(self) -> float:
         """Its position in a queue, before `compute_queue_offset` is added."""
-        if self.is_replay and self.detached_since is not None:  # This cancels the offset, so it overtakes nothing.
+        if self.is_replay and self.is_detached:  # This cancels the offset, so it overtakes nothing.
             return self._checked_at + MAX_TOKEN_WAIT_S
         return self.waiting_since + NOTICEABLE_DELAY_S + (0.0 if self.token_ids else self.postponement_s)
 
@@ -221,52 +288,126 @@ class Stream:
 
     def is_recently_orphaned(self, now: float) -> bool:
         """Return whether a fault may have cost the request its client within `FAULT_RECONNECT_TIME_S`."""
-        return now - self.orphaned_at <= FAULT_RECONNECT_TIME_S
+        return now - self._orphaned_at <= FAULT_RECONNECT_TIME_S
 
-    def attach_listener(self, listener: StreamListener, stall_timer: StallTimer) -> None:
-        self._listener, self.stall_timer, self.is_reserving = listener, stall_timer, False
-
-    def add_location(self, location: Location, *, is_complete: bool | None = None) -> None:
-        """By default a new location is complete only if it receives the blocks from the request's start."""
-        was_complete = self.locations.pop(location, not self.token_ids)
-        self.locations[location] = was_complete if is_complete is None else is_complete
-        if len(self.locations) > MAX_LOCATION_COUNT:
-            del self.locations[next(iter(self.locations))]
-
-    def update_stored_count(self) -> None:
-        if (attempt := self.attempt) is None:
-            return
-        if attempt.has_token:
-            self.stored_count = max(0, self.position_count - BLOCK_POSITIONS // 2)
-        elif (prefill := attempt.view.find_prefill(attempt.attempt_id)) and prefill.is_opened:
-            self.stored_count = self.position_count - prefill.position_count
+    def list_alternatives(self) -> list[PipelineView]:
+        """Return the usable pipelines other than that of its attempt."""
+        current = self.attempt.view if self.attempt else None
+        return [view for view in self.pool.list_usable(self.sampling_fields) if view is not current]
 
     def get_checkpoint(self) -> Checkpoint:
-        standby, former_pipelines = self._checkpoint.standby, self._checkpoint.former_pipelines
-        if self.attempt is not None and self.attempt.standbys:
-            standby, *others = (view.status.pipeline for view in self.attempt.standbys)
-            former_pipelines = tuple(others)
-        self._checkpoint = msgspec.structs.replace(
+        return msgspec.structs.replace(
             self._checkpoint,
             pipeline=self.pipeline,
-            standby=standby,
             stalled_s=self.stall_timer.stalled_s,
-            cached_token_count=self.cached_token_count,
             waited_s=max(0.0, self._checked_at - self.waiting_since),
-            former_pipelines=former_pipelines,
             attempts=self.history.create_summary(len(self.token_ids)),
         )
-        return self._checkpoint
+
+    def accept(self, listener: StreamListener, stall_timer: StallTimer) -> None:
+        self.state = StreamState.RUNNING if self.attempt else StreamState.WAITING
+        self._listener, self.stall_timer = listener, stall_timer
+        self.update_usage()
+
+    def wait(self, *, is_deferred: bool) -> None:
+        self.state = StreamState.DEFERRED if is_deferred else StreamState.WAITING
+
+    def set_attempt(self, attempt: Attempt) -> None:
+        self.state = StreamState.RESERVING if self.is_reserving else StreamState.RUNNING
+        self.hedge_count -= attempt is self.hedge  # Only a hedge that was not needed uses the budget.
+        self.attempt, self.hedge, self.pipeline = attempt, None, attempt.view.status.pipeline
+        self._add_location(attempt.view.location)
+
+    def set_hedge(self, hedge: Attempt) -> None:
+        self.hedge, self.hedge_count = hedge, self.hedge_count + 1
+
+    def remove_attempt(self, attempt: Attempt) -> None:
+        if attempt is self.hedge:
+            self.hedge = None
+            return
+        self.update_stored_count()
+        self.state, self.attempt = StreamState.WAITING if self.state is StreamState.RUNNING else self.state, None
+
+    def preempt(self, *, is_last_time: bool) -> None:
+        self.state, self.reason = StreamState.PREEMPTED, AttemptReason.PREEMPTED
+        self.is_preemptible &= not is_last_time
+
+    def resume(self, now: float) -> None:
+        self.state, self.waiting_since = StreamState.WAITING, now
 
     def stop(self, *, is_finished: bool = True) -> None:
-        """Unless `is_finished`, stages keep the request's KV blocks for another stream."""
         if not self.is_stopped:
-            self.is_stopped, self.is_finished = True, is_finished
+            self.state = StreamState.FINISHED if is_finished else StreamState.RELEASED
             self._listener = None  # A reference cycle would keep the prompt in memory until a full garbage collection.
+            self.update_usage(is_counted=False)
             self._handle_stop(self)
 
-    def accept_token(self, index: int, token_id: int | None, logprobs: bytes, now: float) -> None:
+    def check_client(self, now: float) -> bool:
+        """Return whether its client has left or returned since the last call."""
+        if has_changed := not self.is_stopped and self.needs_priority == self.is_detached:
+            self.is_preemptible, self.detached_since = (False, math.inf) if self.is_detached else (True, now)
+            self.state = StreamState.WAITING if self.state is StreamState.PREEMPTED else self.state
+            self.update_usage()
+        if not self.is_detached and now - self._orphaned_at > RECONNECT_TIME_S:
+            self._orphaned_at = -math.inf  # Its client has resumed.
+        return has_changed
+
+    def update_usage(self, *, is_counted: bool = True) -> None:
+        waiting_count = 0 if self.token_ids or self.is_detached else self.uncached_count
+        usage = Usage(int(not self.is_detached), int(self.is_detached), waiting_count, len(self.record.prompt_ids))
+        for table in (self.pool.usage, self.pool.node.usage):
+            table.set_usage(self, self.record, usage if is_counted and not self.is_stopped else Usage())
+
+    def set_postponement(self, postponement_s: float) -> None:
+        self.postponement_s = postponement_s
+
+    def set_next_reason(self, reason: AttemptReason) -> None:
+        if not self.is_reserving:
+            self.reason, self.move_count = reason, self.move_count + (reason is AttemptReason.REBALANCE)
+
+    def set_stored_count(self, stored_count: int) -> None:
+        self.stored_count = stored_count
+
+    def reset_placement(self, locations: dict[Location, bool]) -> None:
+        """Forget a reservation that was not confirmed."""
+        self.pipeline, self.locations = None, locations.copy()
+        self._checkpoint = msgspec.structs.replace(self._checkpoint, standby=None, former_pipelines=())
+
+    def update_stored_count(self) -> None:
+        if (attempt := self.attempt) and attempt.has_token:
+            self.stored_count = max(0, self.position_count - BLOCK_POSITIONS // 2)
+        elif attempt and (prefill := attempt.prefill) and prefill.is_opened:
+            self.stored_count = self.position_count - prefill.position_count
+
+    def record_standbys(self, attempt: Attempt, standbys: list[PipelineView], now: float) -> None:
+        """With no standby, each stage copies to its successor."""
+        attempt.standbys, attempt.standbys_since = {view: view.location for view in standbys}, now
+        attempt.copy_targets = list(attempt.standbys.values()) or [list_successors(attempt.view.location)]
+        for location in attempt.copy_targets:
+            self._add_location(location)
+        if standbys:
+            standby, *others = (view.status.pipeline for view in standbys)
+            self._checkpoint = msgspec.structs.replace(self._checkpoint, standby=standby, former_pipelines=(*others,))
+
+    def check_copies(self, attempt: Attempt) -> None:
+        """Forget the older locations once the standbys of `attempt` have complete copies."""
+        if attempt.standbys_since > attempt.checked_standbys_since and attempt.has_complete_copies:
+            attempt.checked_standbys_since = attempt.standbys_since
+            self.locations = dict.fromkeys((*attempt.copy_targets, attempt.view.location), True)
+
+    def hold_token(self, token: Token) -> bool:
+        """Keep `token` for `pop_early_tokens` and return True, if it arrived before the listener."""
+        if is_early := self.is_reserving or bool(self._early_tokens):
+            self._early_tokens.append(token)
+        return is_early
+
+    def pop_early_tokens(self) -> list[Token]:
+        tokens, self._early_tokens = self._early_tokens, []
+        return tokens
+
+    def accept_token(self, attempt: Attempt, index: int, token_id: int | None, logprobs: bytes, now: float) -> None:
         """Append the next token, or compare an earlier one. `token_id` None is the end of the sequence."""
+        attempt.has_token = True
         if index < len(self.token_ids):
             if token_id != self.token_ids[index]:
                 self.fail("token_mismatch", f"two attempts produced different tokens at index {index}")
@@ -277,6 +418,8 @@ class Stream:
             self.waiting_since, self.history = now, AttemptHistory()
             if self.is_isolated:
                 self.failed_views, self.is_isolated = [], False
+            if not index:
+                self.update_usage()
             self.stall_timer.reset()
             self._listener.handle_token(token_id, logprobs)
             self.check_length()
@@ -292,8 +435,8 @@ class Stream:
         """
         history, attempt.start_position = self.history, position
         if attempt.reason is AttemptReason.NEW:
-            self.cached_token_count = position
-        elif attempt.reason in PLANNED_REASONS:
+            self._checkpoint = msgspec.structs.replace(self._checkpoint, cached_token_count=position)
+        elif attempt.reason in (AttemptReason.DRAIN, AttemptReason.REBALANCE, AttemptReason.PREEMPTED):
             history.attempt_s = 0.0
         elif attempt is self.attempt:
             if position > history.start_position >= 0:
@@ -330,12 +473,19 @@ class Stream:
             self.history.losses.append(PipelineLoss(view.location, positions, now, view.status.pipeline))
 
     def check_crashes(self, membership: Membership, now: float) -> None:
+        if not self.history.losses:
+            return
         self.history.confirm_crashes(membership, now)
         if self.history.stage_crash_count >= MAX_CRASH_COUNT:
             self.fail("generation_failed", f"{MAX_CRASH_COUNT} stage processes ended at one position of this request")
 
-    def advance_timers(self, now: float, elapsed_s: float, is_stalled: bool) -> None:
+    def advance_timers(self, now: float, elapsed_s: float) -> None:
+        """The stream is stalled while no pipeline advances it or the work ahead of it (I9)."""
         timer, self._checked_at = self.stall_timer, now
+        if self.attempt is None and self.is_withheld:
+            is_stalled = not self.list_alternatives()
+        else:
+            is_stalled = not any(attempt and attempt.is_advancing for attempt in (self.attempt, self.hedge))
         if is_stalled and self.attempt is not None and self.attempt.has_token:
             timer.backdate_stall(self.attempt.view.progress_at)
         timer.record_interval(elapsed_s, is_stalled)
@@ -349,6 +499,13 @@ class Stream:
         if timer.has_expired:
             cause = "advanced the request" if timer.wasted_s > timer.recorded_s else "had all of its stages available"
             self.fail(STAGE_UNAVAILABLE, f"no pipeline {cause} for {timer.timeout_s:g} s")
+
+    def _add_location(self, location: Location, is_complete: bool | None = None) -> None:
+        """By default a new location is complete only if it receives the blocks from the request's start."""
+        was_complete = self.locations.pop(location, not self.token_ids)
+        self.locations[location] = was_complete if is_complete is None else is_complete
+        if len(self.locations) > MAX_LOCATION_COUNT:
+            del self.locations[next(iter(self.locations))]
 
     def _finish(self, finish_reason: FinishReason) -> None:
         if (listener := self._listener) is not None:

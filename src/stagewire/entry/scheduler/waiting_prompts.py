@@ -44,7 +44,7 @@ class WaitingPrompts:
             self._unaccepted.remove(stream)
 
     def count_local_positions(self, message: CountWaitingPrompts) -> WaitingPromptCount:
-        streams = [stream for stream in self._streams if not stream.token_ids and stream.detached_since is None]
+        streams = [stream for stream in self._streams if not stream.token_ids and not stream.is_detached]
         streams += (stream for stream in self._unaccepted if _get_arrival(stream.record) < message.arrival)
         return WaitingPromptCount(
             sum(

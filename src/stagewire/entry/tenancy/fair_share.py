@@ -1,8 +1,12 @@
-"""What each API key and each of its users demands of this entry node, and their max-min fair shares (S3)."""
+"""What each API key and each of its users demands, and their max-min fair shares of the whole cluster (S3)."""
 
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
+
+import msgspec
+from xxhash import xxh3_64_intdigest
 
 from stagewire.entry.records import RequestRecord
 
@@ -15,6 +19,22 @@ class Usage(NamedTuple):
 
     def add_usage(self, other: "Usage", sign: int) -> "Usage":
         return Usage(*(own + sign * value for own, value in zip(self, other, strict=True)))
+
+
+class KeyStreams(msgspec.Struct, array_like=True):
+    principal: str
+    weight: float
+    user_counts: dict[int, int]  # By a hash of the user, which may have 512 characters.
+
+
+class Shares(NamedTuple):
+    """The streams that one API key and one of its users hold, and their fair shares."""
+
+    key_count: float
+    user_count: float
+    key_share: float
+    user_share: float
+    known_fraction: float  # Of the cluster's streams: those whose callers are known. The shares divide only this part.
 
 
 @dataclass(slots=True)
@@ -37,8 +57,9 @@ def compute_fair_share(capacity: float, others: Iterable[tuple[float, float]], w
 
 
 class UsageTable:
-    def __init__(self) -> None:
+    def __init__(self, list_peer_streams: Callable[[], list[KeyStreams]] = list) -> None:
         self.total = Usage()
+        self._list_peer_streams = list_peer_streams  # The latest `count_streams` of all other entry nodes.
         self._keys: dict[str, _KeyUsage] = {}  # By principal.
         self._requests: dict[object, Usage] = {}
 
@@ -50,38 +71,56 @@ class UsageTable:
         if usage == previous:
             return
         change, key = usage.add_usage(previous, -1), self._keys.setdefault(record.principal, _KeyUsage(record.weight))
-        self.total, key.total, key.weight = (
-            self.total.add_usage(change, 1),
-            key.total.add_usage(change, 1),
-            record.weight,
-        )
+        self.total, key.total = self.total.add_usage(change, 1), key.total.add_usage(change, 1)
+        key.weight = record.weight
         key.users[record.user] = key.users.get(record.user, Usage()).add_usage(change, 1)
         if not any(key.users[record.user]):
             del key.users[record.user]
             if not key.users:
                 del self._keys[record.principal]
 
-    def get_key_usage(self, record: RequestRecord) -> Usage:
-        return self._keys[record.principal].total if record.principal in self._keys else Usage()
-
     def get_user_usage(self, record: RequestRecord) -> Usage:
         return (
             self._keys[record.principal].users.get(record.user, Usage()) if record.principal in self._keys else Usage()
         )
 
-    def list_keys(self) -> Iterable[tuple[str, _KeyUsage]]:
-        """Return the principal and the usage of each API key."""
-        return self._keys.items()
+    def count_streams(self) -> list[KeyStreams]:
+        return [
+            KeyStreams(principal, key.weight, {_hash_user(user): item.stream_count for user, item in key.users.items()})
+            for principal, key in self._keys.items()
+        ]
+
+    def compute_shares(self, record: RequestRecord, stream_count: int, capacity: int) -> Shares:
+        """Divide `capacity` for the caller of `record`. The cluster has `stream_count` streams, at least one."""
+        peer_keys = self._list_peer_streams()
+        reported_count = sum(sum(key.user_counts.values()) for key in peer_keys)
+        local_count = self.total.stream_count
+        peer_count = min(reported_count, stream_count - local_count)  # Streams may have ended since the reports.
+        weights = {}
+        counts: defaultdict[str, defaultdict[int, float]] = defaultdict(lambda: defaultdict(float))
+        for keys, scale in ((peer_keys, peer_count / max(1, reported_count)), (self.count_streams(), 1.0)):
+            for key in keys:
+                weights[key.principal] = key.weight
+                for user_hash, count in key.user_counts.items():
+                    counts[key.principal][user_hash] += scale * count
+        user_counts: dict[int, float] = counts.pop(record.principal, {})
+        key_count, user_count = sum(user_counts.values()), user_counts.pop(_hash_user(record.user), 0.0)
+        known_fraction = (local_count + peer_count) / stream_count
+        other_keys = ((sum(users.values()), weights[principal]) for principal, users in counts.items())
+        key_share = compute_fair_share(capacity * known_fraction, other_keys, record.weight)
+        user_share = compute_fair_share(key_share, ((count, 1.0) for count in user_counts.values()))
+        return Shares(key_count, user_count, key_share, user_share, known_fraction)
 
     def count_preceding_positions(self, record: RequestRecord) -> float:
         """Return the waiting positions that fair queueing would serve until this user's waiting prompts are done."""
         if not (own_count := self.get_user_usage(record).waiting_count):
             return 0.0
         key_count = sum(min(usage.waiting_count, own_count) for usage in self._keys[record.principal].users.values())
-        other_keys = self._list_other_keys(record)
+        other_keys = (key for principal, key in self._keys.items() if principal != record.principal)
         return key_count + sum(
             min(key.total.waiting_count, key_count * key.weight / record.weight) for key in other_keys
         )
 
-    def _list_other_keys(self, record: RequestRecord) -> list[_KeyUsage]:
-        return [key for principal, key in self._keys.items() if principal != record.principal]
+
+def _hash_user(user: str) -> int:
+    return xxh3_64_intdigest(user.encode())
