@@ -6,13 +6,13 @@ from typing import Generic, TypeVar
 
 from stagewire.actor import Actor, CallError
 from stagewire.entry.request_log.disk import DiskError
-from stagewire.entry.request_log.stores import Peer
 
 MIN_FLUSH_INTERVAL_S = 0.01
 MAX_BATCH_LENGTH = 64
 MAX_BATCH_BYTES = 256 * 1024
 MAX_MESSAGE_BYTES = 2**20  # Of a message with several items.
 
+Peer = TypeVar("Peer")
 Item = TypeVar("Item")
 Reply = TypeVar("Reply")
 
@@ -38,22 +38,22 @@ class _Batch(Generic[Item, Reply]):
     byte_count: int = 0
 
 
-class Batcher(Generic[Item, Reply]):
-    """An item waits for others only while an earlier batch is in flight. The peer None is the local store."""
+class Batcher(Generic[Peer, Item, Reply]):
+    """An item waits for others only while an earlier batch is in flight."""
 
     def __init__(
-        self, actor: Actor, send_items: Callable[[Peer | None, list[Item]], Awaitable[Sequence[Reply | None]]]
+        self, actor: Actor, send_items: Callable[[Peer, list[Item]], Awaitable[Sequence[Reply | None]]]
     ) -> None:
         self._actor = actor
         self._clock = actor.system.environment.clock
         self._send_items = send_items
-        self._batches: dict[Peer | None, _Batch[Item, Reply]] = {}
+        self._batches: dict[Peer, _Batch[Item, Reply]] = {}
         self._in_flight_count = 0
         self._is_flush_scheduled = False
         self._flushed_at = self._clock.now()
 
     def submit_item(
-        self, peer: Peer | None, item: Item, callback: Callable[[Reply | None], None], byte_count: int = 0
+        self, peer: Peer, item: Item, callback: Callable[[Reply | None], None], byte_count: int = 0
     ) -> None:
         """`callback` later receives the store's reply, or None if it gave none."""
         if not self._is_flush_scheduled:
@@ -77,11 +77,11 @@ class Batcher(Generic[Item, Reply]):
         for peer in list(self._batches):
             self._flush_batch(peer)
 
-    def _flush_batch(self, peer: Peer | None) -> None:
+    def _flush_batch(self, peer: Peer) -> None:
         self._in_flight_count += 1
         self._actor.spawn_task(self._send_batch(peer, self._batches.pop(peer)))
 
-    async def _send_batch(self, peer: Peer | None, batch: _Batch[Item, Reply]) -> None:
+    async def _send_batch(self, peer: Peer, batch: _Batch[Item, Reply]) -> None:
         """A store may answer only the first items, to bound the size of its reply. The others are sent again."""
         index = 0
         try:

@@ -7,12 +7,14 @@ import os
 import queue
 import sqlite3
 import threading
+import time
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol, TypeVar
 
 from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION, SizeLimiter
+from stagewire.entry.request_log.marker import MarkerFile
 from stagewire.entry.request_log.wal import WriteAheadLog, check_wal_continuity
 from stagewire.errors import UsageError
 
@@ -69,16 +71,29 @@ class Transaction(NamedTuple):
     reserve_fraction: float
 
 
+class _Database(NamedTuple):
+    connection: sqlite3.Connection
+    wal: WriteAheadLog
+    size_limiter: SizeLimiter
+    resources: ExitStack
+
+
 class SqliteDisk:
     """Transactions that arrive during one commit share the next commit and its fsync."""
 
-    def __init__(
-        self, connection: sqlite3.Connection, wal: WriteAheadLog, size_limiter: SizeLimiter, resources: ExitStack
-    ) -> None:
-        self._connection = connection
-        self._wal = wal
-        self._size_limiter = size_limiter
-        self._resources = resources
+    def __init__(self, data_directory: Path, directory_descriptor: int, resources: ExitStack) -> None:
+        self._path = data_directory / DATABASE_NAME
+        self._directory_descriptor = directory_descriptor
+        self._database: _Database | None = None  # None while the file is too damaged to open.
+        try:
+            self._open_database()
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:  # An error message may quote a damaged schema.
+            if isinstance(error, sqlite3.OperationalError) and error.sqlite_errorcode != sqlite3.SQLITE_ERROR:
+                raise
+        marker_file = resources.enter_context(closing(MarkerFile(directory_descriptor)))
+        self.read_marker, self.write_marker = marker_file.read_marker, marker_file.write_marker
+        resources.callback(self._close_database)
+        self._resources = resources.pop_all()
         self._queue: queue.SimpleQueue[Transaction | None] = queue.SimpleQueue()
         self._is_closed = False
         self._thread = threading.Thread(target=self._process_queue, name="request-log", daemon=True)
@@ -98,11 +113,52 @@ class SqliteDisk:
     async def truncate_wal(self) -> None:
         await self.run_transaction(mark_truncation, durable=False, reserve_fraction=ERASURE_RESERVE_FRACTION)
 
+    async def reset_database(self) -> None:
+        await self.run_transaction(mark_reset, durable=False)
+
     async def close(self) -> None:
         if not self._is_closed:
             self._is_closed = True
             self._queue.put(None)
         await asyncio.to_thread(self._thread.join)
+
+    def _open_database(self) -> None:
+        with ExitStack() as resources:
+            # It is closed last, because closing any descriptor of the file releases SQLite's lock.
+            descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
+            resources.callback(os.close, descriptor)
+            wal_path = Path(f"{self._path}-wal")
+            check_wal_continuity(descriptor, wal_path)
+            for path in (self._path, wal_path):  # A restored file has the mode of its backup.
+                with suppress(FileNotFoundError, PermissionError):
+                    path.chmod(0o600)
+            os.fsync(self._directory_descriptor)
+            connection = sqlite3.connect(
+                self._path, isolation_level=None, check_same_thread=False, cached_statements=CACHED_STATEMENT_COUNT
+            )
+            resources.callback(connection.close)
+            connection.text_factory = decode_text
+            connection.executescript(
+                "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;"
+                "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
+                "PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16384; PRAGMA secure_delete = ON"
+            )
+            wal, size_limiter = WriteAheadLog(connection, descriptor, wal_path), SizeLimiter(connection, self._path)
+            self._database = _Database(connection, wal, size_limiter, resources.pop_all())
+
+    def _close_database(self) -> None:
+        database, self._database = self._database, None
+        if database is not None:
+            database.resources.close()
+
+    def _replace_database(self) -> None:
+        """The file may have a request's only copy, so it is kept."""
+        self._close_database()
+        damaged_path = f"{self._path}.damaged-{time.time_ns()}"
+        for suffix in ("-wal", ""):
+            with suppress(FileNotFoundError):
+                os.rename(f"{self._path}{suffix}", damaged_path + suffix)
+        self._open_database()
 
     def _process_queue(self) -> None:
         with self._resources:
@@ -110,74 +166,91 @@ class SqliteDisk:
                 items = [self._queue.get()]
                 while len(items) < MAX_GROUP_SIZE and not self._queue.empty():
                     items.append(self._queue.get())
-                for _, transactions in itertools.groupby(filter(None, items), _is_truncation):
+                for _, transactions in itertools.groupby(filter(None, items), _get_mark):
                     group = list(transactions)
                     results = self._run_group(group)
                     with suppress(RuntimeError):  # The event loop is closed.
                         group[0].future.get_loop().call_soon_threadsafe(resolve_futures, group, results)
-                is_closing = items[-1] is None
+                is_closing, database = items[-1] is None, self._database
                 with suppress(sqlite3.Error, OSError):  # The log stays valid. `truncate_wal` reports the error.
-                    if is_closing or self._wal.get_size_bytes() >= self._size_limiter.checkpoint_bytes:
-                        self._wal.truncate()
+                    if database and (
+                        is_closing or database.wal.get_size_bytes() >= database.size_limiter.checkpoint_bytes
+                    ):
+                        database.wal.truncate()
                 if is_closing:
                     return
 
     def _run_group(self, group: list[Transaction], *, uses_reserve: bool = False) -> list[Any]:
         """Return each transaction's result or exception. One failure does not fail the rest of the group."""
+        database = self._database
         try:
+            if group[0].function is mark_reset:
+                self._replace_database()
+                return [None] * len(group)
+            if database is None:
+                raise CorruptionError(f"{self._path} is not a valid database")
             if uses_reserve:
-                self._size_limiter.release_reserve(group[0].reserve_fraction)
+                database.size_limiter.release_reserve(group[0].reserve_fraction)
             else:
-                self._size_limiter.update_limits()
-            return self._commit_group(group)
+                database.size_limiter.update_limits()
+            return _commit_group(database, group)
         except Exception as error:
+            if database is None:
+                return [convert_error(error) for _ in group]
             with suppress(sqlite3.Error):
-                self._connection.rollback()
+                database.connection.rollback()
             if len(group) > 1:
                 return [self._run_group([transaction])[0] for transaction in group]
             is_full = getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_FULL
             if is_full and group[0].reserve_fraction and not uses_reserve:
                 results = self._run_group(group, uses_reserve=True)
                 with suppress(sqlite3.Error, OSError):  # Later commits would take the space that a checkpoint needs.
-                    self._truncate_wal()
+                    _truncate_wal(database)
                 return results
             return [convert_error(error)]
 
-    def _truncate_wal(self) -> None:
-        self._wal.truncate()
-        self._size_limiter.allocate_reserve()
 
-    def _commit_group(self, group: list[Transaction]) -> list[Any]:
-        if _is_truncation(group[0]):
-            self._truncate_wal()
-            return [None] * len(group)
-        is_durable = any(transaction.is_durable for transaction in group)
-        # SQLite skips the fsync of a commit that changed no page. Setting application_id always changes one.
-        pragma = f"PRAGMA application_id = {self._wal.next_commit_number}"
-        change_count = self._connection.total_changes
-        self._connection.executescript(f"BEGIN; {pragma}" if is_durable else "BEGIN")
-        results = [transaction.function(self._connection) for transaction in group]
-        has_changes = self._connection.total_changes != change_count
-        if has_changes and not is_durable:
-            self._connection.execute(pragma)
-        self._connection.commit()
-        if has_changes or is_durable:
-            self._wal.record_commit()
-        return results
+def _truncate_wal(database: _Database) -> None:
+    database.wal.truncate()
+    database.size_limiter.allocate_reserve()
+
+
+def _commit_group(database: _Database, group: list[Transaction]) -> list[Any]:
+    if group[0].function is mark_truncation:
+        _truncate_wal(database)
+        return [None] * len(group)
+    connection, is_durable = database.connection, any(transaction.is_durable for transaction in group)
+    # SQLite skips the fsync of a commit that changed no page. Setting application_id always changes one.
+    pragma = f"PRAGMA application_id = {database.wal.next_commit_number}"
+    change_count = connection.total_changes
+    connection.executescript(f"BEGIN; {pragma}" if is_durable else "BEGIN")
+    results = [transaction.function(connection) for transaction in group]
+    has_changes = connection.total_changes != change_count
+    if has_changes and not is_durable:
+        connection.execute(pragma)
+    connection.commit()
+    if has_changes or is_durable:
+        database.wal.record_commit()
+    return results
 
 
 def mark_truncation(connection: sqlite3.Connection) -> None:
     """Stands for `Disk.truncate_wal` in a queue of transactions."""
 
 
-def _is_truncation(transaction: Transaction) -> bool:
-    """A checkpoint cannot run inside a transaction."""
-    return transaction.function is mark_truncation
+def mark_reset(connection: sqlite3.Connection) -> None:
+    """Stands for `Disk.reset_database` in a queue of transactions."""
+
+
+def _get_mark(transaction: Transaction) -> object:
+    """What a mark stands for cannot run inside a transaction."""
+    return transaction.function if transaction.function in (mark_truncation, mark_reset) else None
 
 
 def convert_error(error: Exception) -> Exception:
     """Return a `DiskError` if the disk caused `error`."""
-    if type(error) in (sqlite3.DatabaseError, sqlite3.IntegrityError):  # Only a damaged index violates a constraint.
+    # Only a damaged index violates a constraint, and only a damaged schema gives an error message that is not UTF-8.
+    if type(error) in (sqlite3.DatabaseError, sqlite3.IntegrityError, UnicodeDecodeError):
         return CorruptionError(str(error))
     return DiskError(str(error)) if isinstance(error, OSError | sqlite3.OperationalError) else error
 
@@ -210,33 +283,11 @@ def open_disk(data_directory: Path) -> Disk:
             descriptor = os.open(data_directory, os.O_RDONLY | os.O_DIRECTORY)
             resources.callback(os.close, descriptor)
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            database_path = data_directory / DATABASE_NAME
-            # It is closed last, because closing any descriptor of the file releases SQLite's lock.
-            database_descriptor = os.open(database_path, os.O_RDWR | os.O_CREAT, 0o600)
-            resources.callback(os.close, database_descriptor)
-            wal_path = Path(f"{database_path}-wal")
-            check_wal_continuity(database_descriptor, wal_path)
-            for path in (database_path, wal_path):  # A restored file has the mode of its backup.
-                with suppress(FileNotFoundError, PermissionError):
-                    path.chmod(0o600)
-            os.fsync(descriptor)
-            connection = sqlite3.connect(
-                database_path, isolation_level=None, check_same_thread=False, cached_statements=CACHED_STATEMENT_COUNT
-            )
-            resources.callback(connection.close)
-            connection.text_factory = decode_text
-            connection.executescript(
-                "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;"
-                "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;"
-                "PRAGMA temp_store = MEMORY; PRAGMA cache_size = -16384; PRAGMA secure_delete = ON"
-            )
-            wal = WriteAheadLog(connection, database_descriptor, wal_path)
-            size_limiter = SizeLimiter(connection, database_path)
+            return SqliteDisk(data_directory, descriptor, resources)
         except BlockingIOError:
             raise UsageError(f"data directory {data_directory} is in use by another process") from None
-        except (OSError, sqlite3.Error, UnicodeDecodeError) as error:  # An error message may quote a damaged schema.
+        except (OSError, sqlite3.Error) as error:
             raise UsageError(f"cannot open data directory {data_directory}: {error}") from error
-        return SqliteDisk(connection, wal, size_limiter, resources.pop_all())
 
 
 def _create_directory(directory: Path) -> None:

@@ -6,9 +6,9 @@ from typing import Any, ClassVar, TypeVar
 
 from stagewire.actor import Actor, ActorAddress, ActorSystem, CallError, Message
 from stagewire.actor.messages import CONTROL_LANE, encode_body, get_decoder
-from stagewire.entry.request_log.log_messages import FETCH_LANE
 from stagewire.transport.interface import MAX_FRAME_BYTES, Timer
 
+FETCH_LANE = 1  # Bulk transfers must not delay acceptance.
 MAX_MESSAGE_BYTES = MAX_FRAME_BYTES // 2
 PART_BYTES = 4 * 2**20
 PART_TIMEOUT_S = 30.0

@@ -1,145 +1,199 @@
-"""The messages between entry nodes."""
+"""The messages between stores. An operation that a store refuses or fails has the reply None."""
 
 import msgspec
 
 from stagewire.actor import Message
-from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.request_log.copies import Proposal, RequestCopy, StoreId, StoreSet
-from stagewire.transport.interface import NodeId
+from stagewire.entry.request_log.disk_space import DECISION_RESERVE_FRACTION, ERASURE_RESERVE_FRACTION
+from stagewire.entry.request_log.interface import Ballot, StoreId
+from stagewire.entry.request_log.registers import Register, Value
+from stagewire.entry.request_log.views import TimedView, View
 
 LOG_ACTOR_ID = "request-log"
-FETCH_LANE = 1  # Repair traffic must not delay acceptance.
+
+RowCursor = tuple[int, int, str]  # State, expiry time and key.
+Digests = list[tuple[int, int, int]]  # State, first expiry time of the bucket, and the sum of the rows' hashes.
 
 
-class StoreCopies(Message, tag="store_copies"):
-    copies: list[RequestCopy]
+class Operation(msgspec.Struct, tag=True, array_like=True, gc=False):
+    """A store performs it only if `view_id` is the latest view that it knows."""
+
+    group_id: str
+    view_id: int
+
+    @property
+    def reserve_fraction(self) -> float:
+        """How much of a full disk's reserve it may use."""
+        return ERASURE_RESERVE_FRACTION
+
+    @property
+    def byte_count(self) -> int:
+        return 0
 
 
-class StoreReply(msgspec.Struct, array_like=True, gc=False):
-    """The sender has fsynced the copy."""
-
-    superseding_copy: RequestCopy | None = None
+class ReadRegister(Operation):
+    key: str
 
 
-class StoreReplies(Message, tag="store_replies"):
-    replies: list[StoreReply]  # For a prefix of the copies. Empty if the sender stored nothing.
+class Prepare(Operation):
+    key: str
+    ballot: Ballot
+    is_creation: bool
+
+    @property
+    def reserve_fraction(self) -> float:
+        return 0.0 if self.is_creation else DECISION_RESERVE_FRACTION
 
 
-class DriverStatus(msgspec.Struct, array_like=True, gc=False):
-    status: str
-    is_stalled: bool
-    has_client: bool
-    holders: StoreSet
-    recorded_on: StoreSet
-    fingerprint: str = ""  # Empty if the driver's node lacks the request's model.
+class Accept(Prepare):
+    value: Value | None
+
+    @property
+    def byte_count(self) -> int:
+        return len(self.value.body) if self.value else 0
 
 
-class Progress(msgspec.Struct, array_like=True, gc=False):
-    request_id: str
-    start_index: int
-    token_ids: list[int]
-    checkpoint: Checkpoint
-    driver: DriverStatus | None = None  # In heartbeats only.
-    logprobs: list[bytes] = []  # See `compact_logprobs`.
-    content_hash: int = 0  # Of the record that the tokens belong to.
-    proposal: Proposal | None = None  # A completion that no two stores could record. `token_ids` is then whole.
+class Publish(Operation):
+    """`value` is decided."""
+
+    key: str
+    value: Value
+
+    @property
+    def reserve_fraction(self) -> float:
+        return ERASURE_RESERVE_FRACTION if self.value.erasure_reason else DECISION_RESERVE_FRACTION
+
+    @property
+    def byte_count(self) -> int:
+        return len(self.value.body)
 
 
-class ProgressBatch(Message, tag="progress_batch"):
-    items: list[Progress]
-    is_release: bool = False  # The sender stops driving these requests.
+class Vote(Operation):
+    """Seal the view and promise `ballot`. Also accept `successor`, if it is set."""
+
+    ballot: Ballot
+    successor: View | None = None
 
 
-class ResendTokens(Message, tag="resend_tokens"):
-    """The sender missed a `ProgressBatch`, and needs these requests' tokens from index 0."""
+class StageRows(Operation):
+    """Save the undecided rows with which `successor` starts if it is chosen."""
 
-    request_ids: list[str]
+    successor: View
+    registers: list[Register]
 
-
-class LookupRequests(Message, tag="lookup_requests"):
-    request_ids: list[str]
-
-
-class Downtime(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A store's last long downtime, in Unix seconds. For a restored backup, it starts when the backup was made."""
-
-    started_at: float
-    ended_at: float
-    min_lifetime_s: float  # A stored answer that was younger at `started_at` still has its row or its tombstone.
-    is_recent: bool = True  # The store still has every tombstone that it wrote after `ended_at`.
+    @property
+    def byte_count(self) -> int:
+        return sum(register.byte_count for register in self.registers)
 
 
-class LookupReply(msgspec.Struct, array_like=True, gc=False):
+class ListRows(Operation):
+    """Summarize the decided rows after `cursor` in the buckets that differ from `digests`."""
+
+    incarnation: int  # Another one may have lost rows since the caller's previous operation.
+    digests: Digests
+    cursor: RowCursor
+
+
+class FetchRows(Operation):
+    incarnation: int
+    keys: list[str]
+
+
+class Reply(msgspec.Struct, tag=True, array_like=True, gc=False):
+    @property
+    def byte_count(self) -> int:
+        return 0
+
+
+class Done(Reply):
+    pass
+
+
+class Rejection(Reply):
+    promise: Ballot
+
+
+class RegisterReply(Reply):
+    """`Accept` gets it instead of `Done` if the register is decided."""
+
+    register: Register
+
+    @property
+    def byte_count(self) -> int:
+        return self.register.byte_count
+
+
+class RowsReply(Reply):
+    registers: list[Register]  # After `FetchRows`, for a prefix of the keys.
+
+    @property
+    def byte_count(self) -> int:
+        return sum(register.byte_count for register in self.registers)
+
+
+class VoteReply(RowsReply):
+    """`registers` has the undecided rows of the view with `installed_epoch`."""
+
+    incarnation: int
+    is_proven: bool
+    is_intact: bool  # It has installed the view, and has dropped no damaged row since.
+    installed_epoch: int
+    ballot: Ballot
+    successor: View | None
+    has_decided_rows: bool
+
+
+class SummariesReply(Reply):
+    summaries: str  # `[[state, expiry time, key]]` in JSON.
+    cursor: RowCursor | None  # None after the last page.
+
+    @property
+    def byte_count(self) -> int:
+        return len(self.summaries)
+
+
+RegisterOperation = ReadRegister | Prepare | Accept | Publish
+AnyOperation = RegisterOperation | Vote | StageRows | ListRows | FetchRows
+AnyReply = Done | Rejection | RegisterReply | RowsReply | VoteReply | SummariesReply
+
+
+class Operations(Message, tag="log_operations"):
+    views: list[TimedView]  # Those of the operations' shards.
+    operations: list[AnyOperation]
+
+
+class Replies(Message, tag="log_replies"):
+    views: list[TimedView]  # Those of the same shards that the caller lacks, or whose time it underestimates.
+    replies: list[AnyReply | None]  # For a prefix of the operations.
+
+
+class PullRows(Message, tag="log_pull_rows"):
+    """Perform `stage`, and copy the sender's decided rows. The reply is `Replies`, with `Done` or None."""
+
+    view: TimedView
+    incarnation: int
+    stage: StageRows | None = None
+
+
+class StoreStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     store_id: StoreId
-    roster: StoreSet
-    unsynced_stores: StoreSet  # The sender may have lost requests that it shared with these stores.
-    lost_stores: StoreSet
-    is_roster_complete: bool
-    copy: RequestCopy | None = None
-    checkpoint: Checkpoint | None = None
-    driver: DriverStatus | None = None  # Set if the sender drives the request.
-    is_damaged: bool = False  # The sender has a row that it cannot read, so this is no denial.
-    client_node_ids: list[NodeId] = []  # The entry nodes at which the sender knows of an attached client.
-    advancing_node_id: NodeId = ""  # The driver that `checkpoint` is from, if it is recent and reaches a pipeline.
-    downtime: Downtime | None = None
-    client_owners: list[str] = []  # Of the calls that await the request at the sender, even before a takeover.
+    incarnation: int
+    is_writable: bool
+    is_draining: bool
+    first_address: str  # Where the store was created.
 
 
-class LookupReplies(Message, tag="lookup_replies"):
-    replies: list[LookupReply]  # For a prefix of the ids.
+class StatusRequest(Message, tag="log_status_request"):
+    shard_digests: list[int]  # Of the sender's views. Empty asks for all views.
 
 
-class ChangeCursor(msgspec.Struct, frozen=True, array_like=True):
-    """An offset in one store's change feed. `run_id` is the node id of the process that issued it."""
-
-    run_id: str = ""
-    change_number: int = 0
-    generation: int = 0  # See `RequestLog.rewind_feeds`.
-
-
-class StoreStatus(msgspec.Struct, frozen=True, array_like=True):
-    writable_stores: StoreSet = ()  # In the sender's view.
-    is_draining: bool = False
-    is_repairing: bool = False
-    replicated_on: StoreSet = ()  # If not empty, these stores hold enough copies of each of the sender's requests.
-    awaits_syncs: bool = False  # A silent store can leave the roster once the peers have read the sender's feed.
-    has_backlog: bool = False  # See `StoreDirectory.has_backlog`.
-    unsynced_stores: StoreSet = ()  # The sender's copies may lack the changes of these stores.
-    has_moved: bool = False  # The sender's store has run at another address, so it replaces no store at this one.
-    started_at: float = 0.0  # Unix seconds. Of two processes with one store id, the later one exits.
-    outlived_stores: StoreSet = ()  # See `StoreDirectory.list_outlived_stores`.
-    uptime_s: float = 0.0
-    saved_outlived_stores: StoreSet | None = None  # From the sender's previous run, or None if it had none.
-
-
-class SyncRequest(Message, tag="sync_request"):
-    """Also acknowledges that the sender has fsynced every change up to `cursor`."""
-
-    store_id: StoreId
-    cursor: ChangeCursor
-    roster: dict[StoreId, int]
-    read_cursor: ChangeCursor | None = None  # Where to continue while the sender takes no new rows.
-
-
-class SyncReply(Message, tag="sync_reply"):
+class StatusReply(Message, tag="log_status_reply"):
     status: StoreStatus
-    roster: dict[StoreId, int]
-    summaries: str | None  # A JSON array that only `RequestLog` reads, or None if the sender's disk failed.
-    cursor: ChangeCursor
-    has_more: bool
-    addresses: dict[StoreId, str]  # Where each store last ran. Only in the first reply to a peer.
+    uptime_s: float
+    started_at: float  # Unix seconds.
+    views: list[TimedView]  # Of the shards whose digests differ.
 
 
-class SyncNotice(Message, tag="sync_notice"):
-    """Asks the recipient to send its next `SyncRequest` now."""
-
-
-class FetchCopies(Message, tag="fetch_copies"):
-    request_ids: list[str]
-    max_bytes: int  # The reply ends with the copy that reaches this size.
-
-
-class FetchReply(Message, tag="fetch_reply"):
-    copies: list[RequestCopy] | None  # None if the sender's disk failed.
-    remaining_ids: list[str]  # Omitted to bound the size of the reply.
-    damaged_ids: list[str]
+class Announcement(Message, tag="log_announcement"):
+    views: list[TimedView] = []
+    forgotten_members: list[tuple[int, StoreId]] = []  # With the id of their view.
+    has_new_status: bool = False

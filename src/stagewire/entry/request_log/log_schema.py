@@ -3,7 +3,7 @@
 import sqlite3
 from contextlib import closing
 
-from stagewire.entry.request_log.rows import compute_checksum
+from stagewire.entry.request_log.views import compute_hash
 from stagewire.errors import UsageError
 
 # Element N migrates version N to N + 1. None rewrites a row, so a large log needs no more free space than its indexes.
@@ -33,9 +33,40 @@ _MIGRATIONS = (
         "CREATE INDEX requests_by_kind ON requests (kind, finished_at)",
     ),
     (),  # Version 3 appends a ballot, a proposal and a conflict flag to `output`.
+    (
+        "CREATE TABLE groups (group_id TEXT PRIMARY KEY, state BLOB NOT NULL, checksum INTEGER NOT NULL)",
+        """CREATE TABLE registers (
+        row_id INTEGER PRIMARY KEY,
+        group_id TEXT NOT NULL,
+        key TEXT NOT NULL,
+        staged_for INTEGER NOT NULL,
+        state INTEGER NOT NULL,
+        expires_at_ms INTEGER NOT NULL,
+        bucket_ms INTEGER NOT NULL,
+        hash INTEGER NOT NULL,
+        header BLOB NOT NULL,
+        body BLOB NOT NULL,
+        checksum INTEGER NOT NULL
+    )""",
+        "CREATE UNIQUE INDEX registers_by_key ON registers (group_id, key, staged_for)",
+        "CREATE INDEX registers_by_expiry ON registers (group_id, state, expires_at_ms, key)",
+        """CREATE TABLE digests (
+        group_id TEXT, state INTEGER, bucket_ms INTEGER, hash INTEGER, row_count INTEGER,
+        PRIMARY KEY (group_id, state, bucket_ms)
+    ) WITHOUT ROWID""",
+        """CREATE TRIGGER add_to_digest AFTER INSERT ON registers WHEN new.state >= 3 BEGIN
+        INSERT INTO digests VALUES (new.group_id, new.state, new.bucket_ms, new.hash, 1)
+        ON CONFLICT (group_id, state, bucket_ms) DO UPDATE SET hash = hash + new.hash, row_count = row_count + 1;
+    END""",
+        """CREATE TRIGGER subtract_from_digest AFTER DELETE ON registers WHEN old.state >= 3 BEGIN
+        UPDATE digests SET hash = hash - old.hash, row_count = row_count - 1
+        WHERE group_id = old.group_id AND state = old.state AND bucket_ms = old.bucket_ms;
+        DELETE FROM digests
+        WHERE group_id = old.group_id AND state = old.state AND bucket_ms = old.bucket_ms AND row_count <= 0;
+    END""",
+    ),
 )
 FORMAT_VERSION = len(_MIGRATIONS)
-TABLES_VERSION = max(version for version, statements in enumerate(_MIGRATIONS, 1) if statements)
 
 
 def read_version(connection: sqlite3.Connection) -> int:
@@ -49,13 +80,11 @@ def read_version(connection: sqlite3.Connection) -> int:
     return version
 
 
-def migrate_schema(
-    connection: sqlite3.Connection, version: int, metadata: dict[str, bytes], target_version: int = FORMAT_VERSION
-) -> None:
-    for statements in _MIGRATIONS[version:target_version]:
+def migrate_schema(connection: sqlite3.Connection, version: int, metadata: dict[str, bytes]) -> None:
+    for statements in _MIGRATIONS[version:]:
         for statement in statements:
             connection.execute(statement)
-    connection.execute(f"PRAGMA user_version = {target_version}")
+    connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
     write_metadata(connection, metadata)
 
 
@@ -63,17 +92,10 @@ def check_columns(connection: sqlite3.Connection) -> None:
     """The tables' definitions are stored as text, which no checksum covers."""
     with closing(sqlite3.connect(":memory:")) as expected:
         migrate_schema(expected, 0, {})
-        for table in ("metadata", "requests"):
+        for table in ("metadata", "requests", "groups", "registers", "digests"):
             query = f"PRAGMA table_info({table})"
             if connection.execute(query).fetchall() != expected.execute(query).fetchall():
                 raise sqlite3.DatabaseError(f"the definition of the table {table} is damaged")
-
-
-def rebuild_indexes(connection: sqlite3.Connection) -> None:
-    """SQLite refuses to change a row whose indexed columns differ from its index entries."""
-    connection.execute("REINDEX")
-    if (problem := connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
-        raise sqlite3.DatabaseError(problem)
 
 
 def delete_metadata(connection: sqlite3.Connection, key: str) -> None:
@@ -83,11 +105,11 @@ def delete_metadata(connection: sqlite3.Connection, key: str) -> None:
 def read_metadata(connection: sqlite3.Connection) -> dict[str, bytes | None]:
     """Return None for each damaged value. A value that version 1 wrote has no checksum."""
     return {
-        key: value if checksum in (None, compute_checksum((key, value))) else None
+        key: value if checksum in (None, compute_hash((key, value))) else None
         for key, value, checksum in connection.execute("SELECT key, CAST(value AS BLOB), checksum FROM metadata")
     }
 
 
 def write_metadata(connection: sqlite3.Connection, values: dict[str, bytes]) -> None:
-    rows = [(key, value, compute_checksum((key, value))) for key, value in values.items()]
+    rows = [(key, value, compute_hash((key, value))) for key, value in values.items()]
     connection.executemany("REPLACE INTO metadata VALUES (?, ?, ?)", rows)

@@ -1,121 +1,184 @@
-"""The periodic work on one store: expiry, erasure, recovery from write errors, and the repair of damaged rows."""
+"""The periodic work on one store: erasure, recovery from disk errors, anti-entropy, and the handover of old rows."""
 
 import asyncio
-import itertools
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable, Coroutine, Iterable
 from contextlib import suppress
+from functools import partial
+from typing import Any
 
-from stagewire.entry.request_log.copies import StoreId
+from stagewire.entry.request_log import tables
+from stagewire.entry.request_log.acceptor import Acceptor
+from stagewire.entry.request_log.directory import wait_for_event
 from stagewire.entry.request_log.disk import DiskError
+from stagewire.entry.request_log.interface import MIN_STORE_COUNT, StoreId
 from stagewire.entry.request_log.log_context import LogContext
-from stagewire.entry.request_log.lookup import LookupResult
-from stagewire.entry.request_log.queries import DormantRow
-from stagewire.entry.request_log.retention import REQUEST_KINDS
+from stagewire.entry.request_log.registers import RowState
+from stagewire.entry.request_log.transfer import RowTransfer
+from stagewire.entry.request_log.views import View
 
 MAINTENANCE_INTERVAL_S = 1.0
 TRUNCATION_INTERVAL_S = 10.0  # The write-ahead log keeps overwritten content at most this long.
 VERIFICATION_PAUSE_S = 60.0  # Between two passes over all rows.
-MAX_REPAIR_COUNT = 64
+ANTI_ENTROPY_INTERVAL_S = 10.0
+REJOIN_TIME_S = 5.0  # A former member keeps its rows this long after its start, or after a group has had it copy them.
 
 
 class Maintenance:
-    def __init__(self, context: LogContext, look_up_request: Callable[[str], Awaitable[LookupResult]]) -> None:
-        self.restored_row_count = 0
+    def __init__(self, context: LogContext, transfer: RowTransfer) -> None:
         self._context = context
-        self._log = context.log
-        self._look_up_request = look_up_request
-        self._truncated_at = context.clock.now()
+        self._store, self._views, self._rows, self._stores = context.store, context.views, context.rows, context.stores
+        self._transfer = transfer
+        self._groups_with_rows: set[str] = set()
+        self._offered_views: dict[str, int] = {}  # The members of each of these views have this store's rows.
+        self._handover_requested = asyncio.Event()
+        self._unsaved_groups: dict[str, None] = {}
+        self._save_requested, self._pull_requested = asyncio.Event(), asyncio.Event()
+        self._synced_stores: set[StoreId] = set()  # They have answered ever since this store last pulled from them.
+        self._tasks: dict[tuple[str, StoreId], None] = {}
+        self._views.subscribers.append(self._handle_view)
+        self._stores.subscribers.append(self._handle_store_change)
 
-    def start(self, save_state: Callable[[], Awaitable[None]], reload_state: Callable[[], Awaitable[None]]) -> None:
-        """`save_state` writes metadata once in each interval. `reload_state` runs when the disk is writable again."""
-        self._context.actor.spawn_task(self._maintain_log(save_state, reload_state))
-        self._context.actor.spawn_task(self._verify_log())
-        self._context.actor.spawn_task(self._log.watchdog.monitor_disk())
-        if self._log.has_dormant_outcomes:
-            self._context.actor.spawn_task(self._resolve_dormant_outcomes())
+    def start(self) -> None:
+        for coroutine in (
+            self._store.watchdog.monitor_disk(),
+            self._maintain_store(),
+            self._save_views(),
+            self._verify_rows(),
+            self._pull_rows(),
+            self._hand_over_rows(),
+        ):
+            self._context.actor.spawn_task(coroutine)
 
-    async def _maintain_log(
-        self, save_state: Callable[[], Awaitable[None]], reload_state: Callable[[], Awaitable[None]]
-    ) -> None:
-        log = self._log
+    async def list_groups_with_rows(self, states: Iterable[RowState] = RowState) -> set[str]:
+        return await self._store.run_transaction(partial(tables.list_groups_with_rows, states=states))
+
+    def has_rows_to_offer(self, view: View) -> bool:
+        """Return whether this store may have a decided row that the members of `view` lack."""
+        return view.group_id in self._groups_with_rows and self._offered_views.get(view.group_id) != view.view_id
+
+    def _handle_view(self, view: View) -> None:
+        self._unsaved_groups[view.group_id] = None
+        self._save_requested.set()
+
+    def _handle_store_change(self) -> None:
+        self._synced_stores.intersection_update(self._stores.responsive_peers)
+        if len(self._synced_stores) < len(self._stores.responsive_peers):
+            self._pull_requested.set()
+
+    def _start_task(self, key: tuple[str, StoreId], create_coroutine: Callable[[], Coroutine[Any, Any, Any]]) -> None:
+        """Do nothing if the task with `key` still runs."""
+        if key not in self._tasks:
+            self._tasks[key] = None
+            self._context.actor.spawn_task(create_coroutine()).add_done_callback(lambda _: self._tasks.pop(key))
+
+    async def _maintain_store(self) -> None:
+        store, clock = self._store, self._context.clock
+        truncated_at = clock.now()
         while True:
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
             with suppress(DiskError):
-                for tombstone in list(log.unwritten_tombstones.values()):  # The reserve may have room for only one.
-                    await self._context.write_copies([tombstone])
+                await self._erase_expired_rows()
             with suppress(DiskError):
-                await log.delete_expired_requests(self._list_present_stores())
-            with suppress(DiskError):
-                if not log.is_writable:
-                    await log.probe_disk()
-                    if log.is_writable:
-                        await reload_state()
-                    else:  # They cannot be updated, and would keep the tokens of erased requests.
-                        await log.delete_metadata("checkpoints")
-                await log.save_clock()
-                await save_state()
-                if log.has_erased_content or self._context.clock.now() > self._truncated_at + TRUNCATION_INTERVAL_S:
-                    self._truncated_at = self._context.clock.now()
-                    await log.truncate_wal()
+                if not store.is_writable:
+                    await self.recover_store()
+                elif clock.now() > truncated_at + TRUNCATION_INTERVAL_S:
+                    truncated_at = clock.now()
+                    await store.save_time()
+                    await store.truncate_wal()
+                elif store.has_erased_content:
+                    await store.truncate_wal()
 
-    def _list_present_stores(self) -> list[StoreId]:
-        """Holders with equal disks fill together, and must not then keep long tombstones for each other."""
-        stores = self._context.stores
-        return (
-            stores.list_writable_stores() if self._log.is_writable else [self._log.store_id, *stores.responsive_peers]
-        )
+    async def recover_store(self) -> None:
+        await self._store.probe_disk()
+        if self._store.is_writable:
+            await self._rows.load_rows()
+            self._synced_stores.clear()
+            self._handle_store_change()
+            for view in self._views.views.values():
+                if (state := self._rows.groups.get(view.group_id)) is None or state.view.view_id != view.view_id:
+                    self._handle_view(view)
 
-    async def _verify_log(self) -> None:
-        change_number, resume_at = 0, 0.0
+    async def _erase_expired_rows(self) -> None:
+        while self._views.active_views:
+            times_ms = {group_id: int(1000 * self._views.get_time_s(group_id)) for group_id in self._views.active_views}
+            keys = await self._store.run_transaction(partial(tables.list_expired_keys, times_ms=times_ms))
+            if not keys:
+                return
+            group_ids = dict.fromkeys(group_id for group_id, _ in keys)
+            await self._rows.run_transaction(group_ids, partial(Acceptor.load_registers, keys=keys))
+
+    async def _save_views(self) -> None:
+        """Adopting a view installs its staged rows, and ends the tombstones below its horizon."""
+        while True:
+            await self._save_requested.wait()
+            self._save_requested.clear()
+            group_ids, self._unsaved_groups = list(self._unsaved_groups), {}
+            try:
+                drop_rows = partial(Acceptor.drop_old_rows, group_ids=group_ids)
+                while await self._rows.run_transaction(group_ids, drop_rows):
+                    pass
+                self._handover_requested.set()
+            except DiskError:
+                self._unsaved_groups |= dict.fromkeys(group_ids)
+                await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+                self._save_requested.set()
+
+    async def _verify_rows(self) -> None:
+        row_id = 0
         while True:
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
             with suppress(DiskError):
-                if change_number or self._context.clock.now() >= resume_at:
-                    change_number = await self._log.verify_rows(change_number) or 0
-                    resume_at = self._context.clock.now() + VERIFICATION_PAUSE_S
-                    if not change_number:
-                        await self._log.refresh_holder_sets()
-            request_ids = list(itertools.islice(self._log.damaged_ids, MAX_REPAIR_COUNT))
-            await asyncio.gather(*map(self._restore_row, request_ids))
+                row_id = await self._store.run_transaction(partial(tables.verify_rows, after_row_id=row_id))
+                if not row_id:
+                    await asyncio.sleep(VERIFICATION_PAUSE_S)
 
-    async def _resolve_dormant_outcomes(self) -> None:
-        log, delay_s = self._log, MAINTENANCE_INTERVAL_S
-        while log.has_dormant_outcomes:
-            await asyncio.sleep(delay_s)
-            delay_s = min(2 * delay_s, VERIFICATION_PAUSE_S)
+    async def _pull_rows(self) -> None:
+        """Pull from each member in turn, and at once from one that has been silent."""
+        clock, stores = self._context.clock, self._stores
+        while True:
+            await wait_for_event(clock, self._pull_requested, ANTI_ENTROPY_INTERVAL_S)
+            new_stores = stores.responsive_peers.keys() - self._synced_stores
+            self._synced_stores |= new_stores
+            for view in self._views.active_views.values():
+                if not view.get_member(self._store.store_id):
+                    continue
+                peers = [peer for each in view.members if (peer := stores.responsive_peers.get(each.store_id))]
+                if new_stores:
+                    peers = [peer for peer in peers if peer.store_id in new_stores]
+                elif peers:
+                    peers = [peers[int(clock.now() / ANTI_ENTROPY_INTERVAL_S) % len(peers)]]
+                for peer in peers:
+                    arguments = view, peer, peer.status.incarnation
+                    pull_rows = partial(self._transfer.pull_rows, *arguments, adds_rows=self._store.is_writable)
+                    self._start_task((view.group_id, peer.store_id), pull_rows)
+
+    async def _hand_over_rows(self) -> None:
+        while True:
             with suppress(DiskError):
-                for kind in REQUEST_KINDS:
-                    rows = [DormantRow()]
-                    while rows := await log.list_dormant_outcomes(kind, rows[-1], MAX_REPAIR_COUNT):
-                        await asyncio.gather(*map(self._resolve_dormant_outcome, rows))
-                        while self._context.stores.has_backlog:  # This node's health depends on the feeds.
-                            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
-                await log.check_dormant_outcomes()
+                self._groups_with_rows = await self.list_groups_with_rows()
+                for group_id in sorted(self._groups_with_rows):
+                    if (view := self._views.views.get(group_id)) and not view.get_member(self._store.store_id):
+                        self._start_task((group_id, ""), partial(self._hand_over_group, view))
+            await wait_for_event(self._context.clock, self._handover_requested, MAINTENANCE_INTERVAL_S)
 
-    async def _resolve_dormant_outcome(self, row: DormantRow) -> None:
-        """Make a confirmed outcome an ordinary row, which other stores can fetch, and delete a denied one."""
-        result = await self._look_up_request(row.request_id)
+    async def _hand_over_group(self, view: View) -> None:
+        """A former member offers its decided rows to the members, and then deletes its rows."""
+        group_id, stores, clock = view.group_id, self._stores, self._context.clock
+        if self._offered_views.get(group_id) != view.view_id:
+            peers = [peer for each in view.members if (peer := stores.get_peer(each.store_id))]
+            if view.members:
+                if len(peers) < view.majority:
+                    return
+                copies = [self._transfer.push_rows(view, peer, self._store.incarnation) for peer in peers]
+                if sum(await asyncio.gather(*copies)) < view.majority:
+                    return
+            self._offered_views[group_id] = view.view_id
+
+        def may_delete_rows() -> bool:
+            invited_at = self._transfer.invitation_times.get(group_id, clock.now() - stores.uptime_s)
+            is_copy_needed = stores.local_peer.is_draining or 0 < len(view.members) < MIN_STORE_COUNT
+            return clock.now() - invited_at > REJOIN_TIME_S and not is_copy_needed
+
         with suppress(DiskError):
-            if result.copy and result.copy.outcome and self._log.store_id in result.copy.holders:
-                if not result.may_be_stale:
-                    await self._context.write_copies([result.copy])
-            elif self._log.store_id in result.answering_stores and not result.awaits_holder:
-                await self._log.delete_row(row.change_number)
-
-    async def _restore_row(self, request_id: str) -> None:
-        """The lookup also reads the local row, which marks it again if it is still damaged.
-
-        The row may have been one of the two with an outcome or a tombstone, so the other one must have answered.
-        If that one is damaged too, the intact copy's store must have synced with them.
-        """
-        self._log.damaged_ids.pop(request_id, None)
-        result = await self._look_up_request(request_id)
-        if self._log.store_id not in result.answering_stores:  # The read may have failed.
-            self._log.damaged_ids[request_id] = None
-        damaged_stores = () if result.is_unsynced or result.may_be_stale else result.damaged_stores
-        have_all_answered = self._context.stores.have_all_answered(result.answering_stores + damaged_stores)
-        if (copy := result.copy) and (have_all_answered or copy.is_tombstone) and request_id in self._log.damaged_ids:
-            with suppress(DiskError):
-                await self._context.write_copies([copy])
-                self.restored_row_count += 1
-                self._context.environment.log.write_event("request_log_row_restored", request_id=request_id)
+            while may_delete_rows() and await self._rows.run_transaction([group_id], lambda each: each.drop_group_rows(view)):
+                self._store.has_erased_content = True

@@ -1,12 +1,19 @@
 """The replicated log of accepted requests, as the rest of an entry node uses it. docs/request-log.md has the rules."""
 
+import asyncio
 from collections.abc import Callable, Collection
-from typing import TypeVar
+from contextlib import suppress
+from typing import Any, TypeVar
 
-from stagewire.actor import ActorSystem
-from stagewire.entry.request_log.directory import Peer, StoreDirectory
-from stagewire.entry.request_log.disk import Disk
+import msgspec
+
+from stagewire.actor import ActorAddress, ActorSystem, Message
+from stagewire.entry.request_log.directory import Peer
+from stagewire.entry.request_log.disk import Disk, DiskError
+from stagewire.entry.request_log.ids import get_shard, parse_request_id
 from stagewire.entry.request_log.interface import (
+    ERASURE_DELAY_S,
+    MIN_STORE_COUNT,
     BlockedGroup,
     Content,
     KeyLookup,
@@ -15,8 +22,59 @@ from stagewire.entry.request_log.interface import (
     StoredRequest,
     StoreId,
 )
+from stagewire.entry.request_log.large_calls import LargeCallActor
+from stagewire.entry.request_log.locator import POLL_INTERVAL_S, Locator, decode_result
+from stagewire.entry.request_log.log_context import LogContext
+from stagewire.entry.request_log.log_messages import LOG_ACTOR_ID, Announcement, Operations, PullRows, StatusRequest
+from stagewire.entry.request_log.maintenance import Maintenance
+from stagewire.entry.request_log.proposer import Proposer, create_unavailable_error
+from stagewire.entry.request_log.registers import RowState, Value
+from stagewire.entry.request_log.transfer import RowTransfer
+from stagewire.entry.request_log.view_change import ViewChanger
+from stagewire.entry.request_log.views import View
+from stagewire.errors import UsageError
+
+EXPIRY_MARGIN_S = 0.5  # A node's group time may lag that of a member by the delay of a message.
+FORGET_TIMEOUT_S = 10.0
+JOIN_TIMEOUT_S = 10.0  # A node that has nothing to copy is healthy after this long, even if no group has added it.
 
 T = TypeVar("T")
+
+
+class _LogActor(LargeCallActor):
+    message_types = (*LargeCallActor.message_types, Operations, PullRows, StatusRequest, Announcement)
+
+    def __init__(self, system: ActorSystem, disk: Disk, retention_s: float) -> None:
+        super().__init__(system, LOG_ACTOR_ID)
+        self.context = LogContext(self, disk, retention_s)
+        self.transfer = RowTransfer(self.context)
+        self.view_changer = ViewChanger(self.context, self.transfer)
+        self.started = asyncio.Event()
+
+    def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None:
+        stores = self.context.stores
+        if self.started.is_set():
+            self.context.views.learn_views(message.views, stores.get_store_id(sender.node_id))
+            if message.forgotten_members:
+                stores.forgotten_members.update(message.forgotten_members)
+                self.view_changer.check_requested.set()
+            if message.has_new_status:
+                stores.request_status(sender.node_id)
+
+    async def answer_call(self, sender: ActorAddress, message: Any) -> Message:
+        await self.started.wait()
+        stores = self.context.stores
+        match message:
+            case Operations():
+                return await self.context.calls.answer_operations(stores.get_store_id(sender.node_id), message)
+            case PullRows():
+                return await self.transfer.answer_pull(stores.peers.get(sender.node_id), message)
+            case _:
+                return stores.answer_status_request(sender.node_id, message)
+
+    def handle_loss(self, address: ActorAddress, reason: str) -> None:
+        if peer := self.context.stores.peers.get(address.node_id):
+            self.context.stores.mark_unresponsive(peer)
 
 
 class RequestLog:
@@ -26,28 +84,44 @@ class RequestLog:
     A write that raised may still take effect.
     """
 
-    stores: StoreDirectory
-
     def __init__(self, system: ActorSystem, disk: Disk, retention_s: float) -> None:
-        raise NotImplementedError
+        self._actor = _LogActor(system, disk, retention_s)
+        self.context = context = self._actor.context
+        self.stores = context.stores
+        self._views, self._groups = context.views, context.groups
+        self._proposer = Proposer(context)
+        self._locator = Locator(context, self._proposer)
+        self._maintenance = Maintenance(context, self._actor.transfer)
+        self._has_joined = False
 
     @property
     def store_id(self) -> StoreId:
-        raise NotImplementedError
+        return self.context.store.store_id
 
     @property
     def unfinished_ids(self) -> Collection[str]:
         """The requests without a decided outcome that this store holds as a member. `subscribe` reports changes."""
-        raise NotImplementedError
+        return self.context.rows.unfinished_groups.keys()
 
     async def start(self) -> None:
         """Open the store, after `Membership.start`. Raise `UsageError` if that is impossible."""
-        raise NotImplementedError
+        context = self.context
+        await context.store.open()
+        subscribers, context.rows.subscribers = context.rows.subscribers, []
+        with suppress(DiskError):  # A full disk can still be read.
+            await context.rows.load_rows()
+        with suppress(DiskError):
+            await self._maintenance.recover_store()
+        context.rows.subscribers = subscribers
+        self.stores.start()
+        self._actor.started.set()
+        self._maintenance.start()
+        self._actor.spawn_task(self._actor.view_changer.monitor_groups())
 
     def subscribe(self, callback: Callable[[RowChange], None]) -> None:
         """Call `callback` after this store has recorded a request, its decided outcome or its tombstone, or has
         stopped holding an unfinished one. The rows that exist at `start` are not reported."""
-        raise NotImplementedError
+        self.context.rows.subscribers.append(callback)
 
     async def locate_request(self, key: str, *, is_idempotent: bool) -> Location:
         """Choose the group, and so the id, of a new request. Create a group if none of the shard is available.
@@ -55,22 +129,49 @@ class RequestLog:
         With `is_idempotent`, first search the shard's groups for `key`. Otherwise `key` must be random, and no
         message is sent. Raise `UnavailableError` if fewer than two stores are writable and `key` was not found.
         """
-        raise NotImplementedError
+        return await self._locator.locate_request(key, is_idempotent)
 
     async def create_request(self, location: Location, record: bytes) -> StoredRequest:
         """Return once a majority has fsynced `record`, or return the request that a concurrent retry created."""
-        raise NotImplementedError
+        return await self._create_value(location, Value(self.context.create_random_id(), _encode(Content(record))))
+
+    async def import_request(self, location: Location, content: Content, lifetime_s: float) -> StoredRequest:
+        """Like `create_request`, for a request whose id is its key. `content` may have an outcome or be a tombstone."""
+        nonce, outcome = self.context.create_random_id(), content.outcome
+        value = Value(nonce, _encode(content))
+        if outcome is not None:
+            value = self._create_ended_value(location.group_id, nonce, content, lifetime_s)
+            if outcome.erasure_reason is not None:
+                value = value.erase("deleted" if outcome.erasure_reason == "deleted" else "expired")
+        return await self._create_value(location, msgspec.structs.replace(value, has_bare_id=True))
 
     async def read_request(self, request_id: str) -> StoredRequest | None:
         """Return the request or its tombstone, or None if it certainly does not exist. Complete a pending decision.
 
         An id without a group is looked up in every group of its shard.
         """
-        raise NotImplementedError
+        key, group_id = parse_request_id(request_id)
+        if group_id is not None:
+            return await self._locator.read_request(key, group_id)
+        lookup = await self.look_up_key(key)
+        if not lookup.requests and lookup.error_message is not None:
+            raise create_unavailable_error(lookup.error_message)
+        return next(iter(lookup.requests), None)
+
+    async def read_local_request(self, request_id: str) -> StoredRequest | None:
+        """Return this store's row of one of `unfinished_ids`, as a `RowChange` would, or None if it cannot."""
+        if (group_id := self.context.rows.unfinished_groups.get(request_id)) is None:
+            return None
+        keys = [(group_id, parse_request_id(request_id)[0])]
+        try:
+            registers = await self.context.rows.run_transaction([group_id], lambda each: each.load_registers(keys))
+        except DiskError:
+            return None
+        return registers[0].decode_request(group_id)
 
     async def look_up_key(self, key: str) -> KeyLookup:
         """Read `key` in every group of its shard that answers. It never raises `UnavailableError`."""
-        raise NotImplementedError
+        return await self._locator.look_up_key(key)
 
     async def decide_request(self, request: StoredRequest, content: Content, lifetime_s: float) -> StoredRequest | None:
         """Propose `content`, which has an outcome, and which replaces the record. Return the decided request.
@@ -78,56 +179,171 @@ class RequestLog:
         That has another outcome if one was chosen first, and is None if the request no longer exists.
         With the object that `create_request` returned, it takes one round trip, and otherwise two.
         """
-        raise NotImplementedError
+        key, group_id = parse_request_id(request.request_id)[0], request.group_id
+
+        def add_outcome(value: Value | None) -> Value | None:
+            if value is None or value.nonce != request.nonce:
+                return value
+            ended_value = self._create_ended_value(group_id, value.nonce, content, lifetime_s)
+            return msgspec.structs.replace(ended_value, has_bare_id=key == request.request_id)
+
+        ballot, request.owned_ballot = request.owned_ballot, None
+        owned = (ballot, Value(request.nonce, b"")) if ballot else None
+        result = await self._proposer.update_register(group_id, key, add_outcome, owned=owned)
+        if result.value is None or result.value.nonce != request.nonce:
+            self._locator.check_absence(group_id)
+            return None
+        return decode_result(result, key, group_id)
 
     async def erase_request(self, request: StoredRequest) -> None:
         """Return once a majority has fsynced the tombstone of `request`, which must be decided."""
-        raise NotImplementedError
+        if not request.expires_at_ms:
+            raise ValueError(f"request {request.request_id!r} has no outcome")
+        key = parse_request_id(request.request_id)[0]
+        tombstone = Value(request.nonce, b"", request.expires_at_ms, "deleted", has_bare_id=key == request.request_id)
+        await self._proposer.write_tombstone(request.group_id, key, tombstone)
+
+    async def write_tombstone(self, request_id: str) -> None:
+        """Erase an id that `locate_request` returned, and with which no request is created."""
+        key, group_id = parse_request_id(request_id)
+        if group_id is None:
+            raise ValueError(f"request id {request_id!r} names no group")
+        await self._locator.wait_for_group(key, group_id)
+        value = self._create_ended_value(group_id, 0, Content(), self.context.retention_s)
+        await self._proposer.write_tombstone(group_id, key, value.erase("deleted"))
 
     def list_members(self, request_id: str) -> list[Peer]:
         """Return the members of the request's group that answer, in the same order on every node.
 
         It includes `stores.local_peer` if this store is a member. It changes with the view, so do not cache it.
         """
-        raise NotImplementedError
+        view = self._find_view(request_id)
+        return [peer for each in (view.members if view else ()) if (peer := self.stores.get_peer(each.store_id))]
+
+    def count_members(self, request_id: str) -> int:
+        """Return the size of the request's group, including the silent members, or 0 if the group is unknown."""
+        return len(view.members) if (view := self._find_view(request_id)) else 0
 
     def has_majority(self, request_id: str) -> bool:
         """Estimate, without a message, whether the request's group can answer."""
-        raise NotImplementedError
+        return (view := self._find_view(request_id)) is not None and self._groups.has_majority(view)
 
     def check_health(self) -> str | None:
         """Return `insufficient_entry_nodes` or `entry_node_syncing` if this node should receive no prompts."""
-        raise NotImplementedError
+        if len(self.stores.list_writable_stores()) < MIN_STORE_COUNT:
+            return "insufficient_entry_nodes"
+        if not self._has_joined:
+            may_join = self.stores.uptime_s < JOIN_TIMEOUT_S and any(map(self._may_join, self._views.active_views.values()))
+            self._has_joined = not (may_join or self._actor.transfer.fetching_count)
+        return None if self._has_joined else "entry_node_syncing"
 
     def list_blocked_groups(self) -> list[BlockedGroup]:
-        raise NotImplementedError
+        return self._groups.list_blocked_groups()
 
     async def forget_store(self, address: str) -> int:
         """Declare the members at `address` gone for good, and return the number of groups that had one.
 
         Wait a few seconds for their view changes. Raise `UsageError` if that member answers.
         """
-        raise NotImplementedError
+        pairs = [
+            (view, member)
+            for view in self._views.active_views.values()
+            for member in view.members
+            if address in (member.address, member.store_id)
+        ]
+        missing = [(view, member) for view, member in pairs if self.stores.get_peer(member.store_id) is None]
+        if pairs and not missing or any(self.stores.is_reported_alive(member) for _, member in missing):
+            raise UsageError(f"the entry node at {address} is running; forget only a machine that is gone for good")
+        self.stores.forgotten_members.update((view.view_id, member.store_id) for view, member in missing)
+        self.stores.announce(Announcement(forgotten_members=sorted(self.stores.forgotten_members)))
+        self._actor.view_changer.check_requested.set()
+        deadline = self.context.clock.now() + FORGET_TIMEOUT_S
+        while self.context.clock.now() < deadline and any(
+            self._views.views[view.group_id] is view and self._groups.can_change_view(view) for view, _ in missing
+        ):
+            await asyncio.sleep(POLL_INTERVAL_S)
+        return len(missing)
 
     def begin_drain(self) -> None:
         """Leave every group that has another store to continue it. Until then, this store serves as before."""
-        raise NotImplementedError
+        self.stores.begin_drain()
 
     async def describe_handover(self) -> str | None:
         """Return why this store is still needed, with the remedy, or None. It may be called before `begin_drain`."""
-        raise NotImplementedError
+        content_groups = set(self._views.active_views)
+        with suppress(DiskError):
+            states = RowState.RUNNING, RowState.PROPOSED, RowState.DECIDED
+            content_groups = await self._maintenance.list_groups_with_rows(states)
+        views = list(filter(self._is_needed, self._views.active_views.values()))
+        if any(map(self._can_leave, views)):
+            return "other entry nodes have not copied all of its stored requests yet"
+        for view in views:
+            if view.group_id in content_groups:
+                if not self._groups.can_change_view(view):
+                    return self._groups.describe_group(view).message
+                return "too few other entry nodes can store its requests; start one, or free space on their disks"
+        return None
 
     def can_hand_over(self) -> bool:
         """Return whether a view change that lets this store leave is possible now, so that waiting is useful."""
-        raise NotImplementedError
+        return any(self._can_leave(view) for view in self._views.active_views.values() if self._is_needed(view))
 
     def pop_metadata(self, key: str, value_type: type[T]) -> T:
         """Return the value that `key` had at `start`, or an empty `value_type` if it was missing or damaged."""
-        raise NotImplementedError
+        return self.context.store.pop_metadata(key, value_type)
 
     async def write_metadata(self, key: str, value: object) -> None:
         """Save `value` in this store only. None deletes it, also on a full disk. Raise `DiskError` on a failure."""
-        raise NotImplementedError
+        await self.context.store.write_metadata(key, value)
 
     def get_statistics(self) -> dict[str, float]:
-        raise NotImplementedError
+        transfer, store = self._actor.transfer, self.context.store
+        return {
+            "request_copies_fetched_total": transfer.fetched_row_count,
+            "request_log_groups": len(self._views.active_views),
+            "request_log_has_backlog": float(transfer.fetching_count > 0),
+            "request_log_rows_damaged_total": store.damaged_row_count,
+            "request_log_view_changes_total": self._actor.view_changer.change_count,
+            "request_log_writable": float(store.is_writable),
+            "stores_writable": len(self.stores.list_writable_stores()),
+        }
+
+    async def _create_value(self, location: Location, value: Value) -> StoredRequest:
+        key, group_id = parse_request_id(location.request_id)[0], location.group_id
+        ballot, location.owned_ballot = location.owned_ballot, None
+        result = await self._proposer.update_register(
+            group_id, key, lambda known: known or value, is_creation=True, owned=(ballot, None) if ballot else None
+        )
+        if (request := decode_result(result, key, group_id)) is None:
+            raise create_unavailable_error(f"group {group_id} of the request log has just retired; retry")
+        request.is_created_here = request.nonce == value.nonce
+        return request
+
+    def _create_ended_value(self, group_id: str, nonce: int, content: Content, lifetime_s: float) -> Value:
+        expires_at_ms = round(1000 * (self._views.get_time_s(group_id) + max(lifetime_s, 0.0) + EXPIRY_MARGIN_S))
+        return Value(nonce, _encode(content), expires_at_ms, is_ephemeral=lifetime_s <= ERASURE_DELAY_S)
+
+    def _find_view(self, request_id: str) -> View | None:
+        """An id without a group is imported only into a shard with one group, which is then the preferred one."""
+        key, group_id = parse_request_id(request_id)
+        if group_id := group_id or self.context.rows.unfinished_groups.get(request_id):
+            return self._views.views.get(group_id)
+        return next(iter(self._views.list_shard_views(get_shard(key))), None)
+
+    def _may_join(self, view: View) -> bool:
+        member = self.stores.local_peer.create_member()
+        is_chosen = member in self.stores.choose_members(view.shard)
+        return is_chosen and member not in view.members and self._groups.can_change_view(view)
+
+    def _is_needed(self, view: View) -> bool:
+        return view.get_member(self.store_id) is not None or self._maintenance.has_rows_to_offer(view)
+
+    def _can_leave(self, view: View) -> bool:
+        if view.get_member(self.store_id) is None:
+            return self._groups.has_majority(view)
+        members = self._actor.view_changer.choose_successor_members(view, [self.store_id])
+        return bool(members) and self._groups.can_change_view(view)
+
+
+def _encode(content: Content) -> bytes:
+    return msgspec.msgpack.encode(content)

@@ -1,0 +1,247 @@
+"""How a store answers operations. An `Acceptor` lives for one transaction, so its replies follow its fsync."""
+
+import math
+import sqlite3
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from stagewire.entry.request_log import tables
+from stagewire.entry.request_log.interface import StoreId
+from stagewire.entry.request_log.log_messages import (
+    Accept,
+    AnyOperation,
+    AnyReply,
+    Done,
+    FetchRows,
+    ListRows,
+    Prepare,
+    Publish,
+    RegisterOperation,
+    RegisterReply,
+    Rejection,
+    RowsReply,
+    StageRows,
+    SummariesReply,
+    Vote,
+    VoteReply,
+)
+from stagewire.entry.request_log.registers import NO_BALLOT, Register, Value
+from stagewire.entry.request_log.tables import GroupState
+from stagewire.entry.request_log.views import TimedView, View
+
+MAX_SAVED_TIME_LAG_S = 0.1
+
+
+class AcceptorContext(NamedTuple):
+    store_id: StoreId
+    incarnation: int
+    store_time_s: float
+    is_writable: bool
+    views: dict[str, TimedView]  # The latest that the node knows of each group that the transaction may use.
+
+
+class RegisterChange(NamedTuple):
+    group_id: str
+    old: Register
+    new: Register
+
+
+class Acceptor:
+    """It first brings each group up to its view in `context`. `flush` writes the changes."""
+
+    def __init__(self, connection: sqlite3.Connection, context: AcceptorContext) -> None:
+        self.connection = connection
+        self.groups = tables.read_groups(connection, context.views)
+        self.changes: list[RegisterChange] = []
+        self._context = context
+        self._registers: dict[tuple[str, str], Register] = {}
+        self._stored_keys: set[tuple[str, str]] = set()
+        self._changed_keys: dict[tuple[str, str], None] = {}
+        self._changed_groups: dict[str, GroupState] = {}
+        for timed_view in context.views.values():
+            self._adopt_view(timed_view.view, timed_view.time_s - context.store_time_s)
+
+    def flush(self) -> None:
+        self._write_registers()
+        tables.write_groups(self.connection, self._changed_groups.values())
+
+    def run_operations(self, operations: Sequence[AnyOperation]) -> list[AnyReply | None]:
+        self.load_registers((each.group_id, each.key) for each in operations if isinstance(each, RegisterOperation))
+        return list(map(self._run_operation, operations))
+
+    def load_registers(self, keys: Iterable[tuple[str, str]]) -> list[Register]:
+        """Read the pairs of a group id and a key, and erase the content that has expired."""
+        keys = list(keys)
+        missing_keys = [key for key in dict.fromkeys(keys) if key not in self._registers]
+        self._registers |= {key: Register(key[1]) for key in missing_keys}
+        for row in tables.read_rows(self.connection, missing_keys):
+            key, register = (row.group_id, row.key), row.decode_register()
+            self._stored_keys.add(key)
+            if not register.is_decided or row.expires_at_ms >= self.groups[row.group_id].view.horizon_ms:
+                self._registers[key] = register
+            if register.is_decided and register.value:
+                self._merge_decided(row.group_id, row.key, register.value)
+        return [self._registers[key] for key in keys]
+
+    def store_decided_rows(self, group_id: str, registers: Sequence[Register]) -> None:
+        self.load_registers((group_id, register.key) for register in registers)
+        for register in registers:
+            if register.is_decided and register.value:
+                self._merge_decided(group_id, register.key, register.value)
+
+    def drop_old_rows(self, group_ids: Iterable[str]) -> bool:
+        """Delete one page of the rows below their group's horizon. Return whether there was one."""
+        views = (self.groups[group_id].view for group_id in group_ids)
+        return any(tables.delete_decided_rows(self.connection, v.group_id, v.horizon_ms) for v in views if v.horizon_ms)
+
+    def drop_group_rows(self, view: View) -> bool:
+        """Delete one page of a former member's rows, unless it may have joined again. Return whether there was one."""
+        state = self.groups[view.group_id]
+        if state.view.view_id != view.view_id or state.staged_offsets:
+            return False
+        if state.installed_id:
+            state.installed_id, state.installed_epoch = 0, -1
+            self._changed_groups[view.group_id] = state
+        tables.delete_undecided_rows(self.connection, view.group_id, includes_live=True)
+        return tables.delete_decided_rows(self.connection, view.group_id, math.inf) > 0
+
+    def _write_registers(self) -> None:
+        keys, self._changed_keys = list(self._changed_keys), {}
+        rows = [tables.encode_row(self.groups[key[0]].view, self._registers[key]) for key in keys]
+        tables.replace_rows(self.connection, [key for key in keys if key in self._stored_keys], rows)
+        self._stored_keys.update(keys)
+
+    def _adopt_view(self, view: View, offset_s: float) -> None:
+        group_id = view.group_id
+        old = self.groups.get(group_id)
+        if old is not None and old.view.view_id == view.view_id:
+            if offset_s > old.offset_s + MAX_SAVED_TIME_LAG_S and self._context.is_writable:
+                old.offset_s, self._changed_groups[group_id] = offset_s, old
+            return
+        state = self.groups[group_id] = self._changed_groups[group_id] = GroupState(view, offset_s)
+        if old is None:  # A first view has no rows to stage. A store that has lost this state has another incarnation.
+            if view.epoch == 0 and self._has_member_incarnation(view):
+                state.installed_id, state.installed_epoch = view.view_id, 0
+        elif view.view_id in old.staged_offsets:
+            state.offset_s = max(offset_s, old.staged_offsets[view.view_id])
+            state.installed_id, state.installed_epoch = view.view_id, view.epoch
+            state.has_lost_rows = old.has_lost_rows and not self._has_member_incarnation(view)
+            self._install_staged_rows(view)
+        else:
+            state.installed_id, state.installed_epoch = old.installed_id, old.installed_epoch
+            state.has_lost_rows = old.has_lost_rows
+            tables.delete_undecided_rows(self.connection, group_id, includes_live=False)
+
+    def _install_staged_rows(self, view: View) -> None:
+        group_id = view.group_id
+        staged = {
+            row.key: row.decode_register() for row in tables.read_undecided_rows(self.connection, group_id, view.view_id)
+        }
+        for row in tables.read_undecided_rows(self.connection, group_id):
+            if row.key not in staged:
+                self.changes.append(RegisterChange(group_id, row.decode_register(), Register(row.key)))
+        tables.delete_undecided_rows(self.connection, group_id, includes_live=True)
+        for register in self.load_registers((group_id, key) for key in staged):
+            if not register.is_decided:
+                self._put_register(group_id, staged[register.key])
+        self._write_registers()
+
+    def _has_member_incarnation(self, view: View) -> bool:
+        member = view.get_member(self._context.store_id)
+        return member is not None and member.incarnation == self._context.incarnation
+
+    def _is_proven(self, state: GroupState) -> bool:
+        return state.is_installed and self._has_member_incarnation(state.view)
+
+    def _put_register(self, group_id: str, register: Register) -> None:
+        key = group_id, register.key
+        if register.value != (old := self._registers[key]).value or register.is_decided:
+            self.changes.append(RegisterChange(group_id, old, register))
+        self._registers[key], self._changed_keys[key] = register, None
+
+    def _merge_decided(self, group_id: str, key: str, value: Value) -> None:
+        state, known = self.groups[group_id], self._registers[group_id, key]
+        value = value.apply_expiry(self._context.views[group_id].time_s)
+        is_newer = not known.is_decided or known.value is None or value.precedence > known.value.precedence
+        if is_newer and value.expires_at_ms >= state.view.horizon_ms:
+            self._put_register(group_id, Register(key, value, is_decided=True))
+            if state.staged_offsets:
+                tables.delete_staged_rows(self.connection, group_id, key)
+
+    def _run_operation(self, operation: AnyOperation) -> AnyReply | None:
+        state = self.groups[operation.group_id]
+        if operation.view_id != state.view.view_id:
+            return None
+        match operation:
+            case Vote():
+                return self._vote(state, operation)
+            case StageRows():
+                return self._stage_rows(state, operation)
+            case ListRows() | FetchRows() if operation.incarnation != self._context.incarnation:
+                return None
+            case ListRows():
+                page = tables.list_summaries(self.connection, state.view, operation.digests, operation.cursor)
+                return SummariesReply(*page)
+            case FetchRows():
+                keys = [(operation.group_id, key) for key in operation.keys]
+                rows = tables.read_rows(self.connection, keys, tables.PAGE_BYTES)
+                return RowsReply([row.decode_register() for row in rows])
+        if isinstance(operation, Publish):  # A store that may not vote still erases at once.
+            self._merge_decided(operation.group_id, operation.key, operation.value)
+        if state.is_sealed or not self._is_proven(state):
+            return None
+        register = self._registers[operation.group_id, operation.key]
+        if isinstance(operation, Publish):
+            return Done()
+        if isinstance(operation, Prepare) and not register.is_decided:
+            if operation.ballot < register.promise:
+                return Rejection(register.promise)
+            if isinstance(operation, Accept):
+                ballot = operation.ballot
+                self._put_register(operation.group_id, Register(operation.key, operation.value, ballot, ballot))
+                return Done()
+            self._put_register(operation.group_id, replace(register, promise=operation.ballot))
+        return RegisterReply(register)
+
+    def _vote(self, state: GroupState, vote: Vote) -> AnyReply | None:
+        if state.view.get_member(self._context.store_id) is None:
+            return None
+        if vote.ballot < state.promise:
+            return Rejection(state.promise)
+        state.promise, self._changed_groups[vote.group_id] = vote.ballot, state
+        registers = []
+        if vote.successor is not None:
+            state.ballot, state.successor = vote.ballot, vote.successor
+        else:
+            self._write_registers()
+            rows = tables.read_undecided_rows(self.connection, vote.group_id)
+            rows += tables.read_cleared_rows(self.connection, vote.group_id)
+            registers = [each for row in rows if (each := row.decode_register()).value or each.ballot != NO_BALLOT]
+        return VoteReply(
+            registers,
+            self._context.incarnation,
+            self._is_proven(state),
+            state.is_installed and not state.has_lost_rows,
+            state.installed_epoch,
+            state.ballot,
+            state.successor,
+            bool(tables.read_digests(self.connection, state.view)),
+        )
+
+    def _stage_rows(self, state: GroupState, stage: StageRows) -> AnyReply | None:
+        successor = stage.successor
+        if not self._has_member_incarnation(successor):
+            return None
+        if successor.view_id not in state.staged_offsets:
+            known = self.load_registers((stage.group_id, register.key) for register in stage.registers)
+            rows = [
+                tables.encode_row(successor, register, successor.view_id)
+                for register, known_register in zip(stage.registers, known, strict=True)
+                if not known_register.is_decided
+            ]
+            tables.replace_rows(self.connection, [], rows)
+            state.staged_offsets[successor.view_id] = successor.floor_s - self._context.store_time_s
+            self._changed_groups[stage.group_id] = state
+        return Done()

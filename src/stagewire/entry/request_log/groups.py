@@ -1,0 +1,105 @@
+"""What a node can tell about a group without a message. These estimates choose what to try, and never an answer."""
+
+from collections.abc import Collection
+
+from stagewire.entry.request_log.directory import StoreDirectory
+from stagewire.entry.request_log.interface import MIN_STORE_COUNT, BlockedGroup, StoreId
+from stagewire.entry.request_log.view_table import ViewTable
+from stagewire.entry.request_log.views import Member, View
+
+RECONNECT_TIME_S = 1.0  # A store that failed a call this recently may only have been late.
+
+
+class GroupMonitor:
+    def __init__(self, stores: StoreDirectory, views: ViewTable) -> None:
+        self._stores = stores
+        self._views = views
+
+    def list_missing_members(self, view: View) -> list[Member]:
+        return [member for member in view.members if self._stores.get_peer(member.store_id) is None]
+
+    def count_proven_members(self, view: View, *, must_write: bool = False) -> int:
+        return sum(
+            (peer := self._stores.get_peer(member.store_id)) is not None
+            and peer.status.incarnation == member.incarnation
+            and (peer.status.is_writable or not must_write)
+            for member in view.members
+        )
+
+    def has_majority(self, view: View) -> bool:
+        return self.count_proven_members(view) >= view.majority and not self._views.list_rival_views(view.group_id)
+
+    def can_accept_requests(self, view: View) -> bool:
+        required_count = max(view.majority, MIN_STORE_COUNT)
+        is_writable = self.count_proven_members(view, must_write=True) >= required_count
+        return is_writable and not self._views.list_rival_views(view.group_id)
+
+    def is_forgotten(self, view: View, member: Member) -> bool:
+        return (view.view_id, member.store_id) in self._stores.forgotten_members
+
+    def is_change_quorum(self, view: View, voters: Collection[StoreId], proven_count: int) -> bool:
+        """Return whether `voters` may choose the successor of `view`: a proven majority, or else every member.
+
+        A replaced member need not vote as long as every majority includes a voter. Otherwise an acknowledged write
+        may be lost, which only `forget` permits.
+        """
+        if proven_count >= view.majority:
+            return True
+        missing = [member for member in view.members if member.store_id not in voters]
+        may_replace = len(missing) < view.majority
+        return all(
+            self._stores.get_peer(member.store_id) is None
+            and (self.is_forgotten(view, member) or (may_replace and self._stores.is_replaced(member)))
+            for member in missing
+        )
+
+    def can_change_view(self, view: View) -> bool:
+        if self._views.list_rival_views(view.group_id):
+            return False
+        voters = [member.store_id for member in view.members if self._stores.get_peer(member.store_id)]
+        return self.is_change_quorum(view, voters, self.count_proven_members(view))
+
+    def may_answer_soon(self, view: View, wait_s: float = RECONNECT_TIME_S) -> bool:
+        """Return whether the view can change, or would have a majority with the members lost within `wait_s`."""
+        if self.can_change_view(view):
+            return True
+        stores = self._stores
+        lost_count = sum(
+            stores.get_failure_duration_s(member.store_id) >= wait_s
+            and not any(peer.is_new and peer.address == member.address for peer in stores.peers.values())
+            for member in self.list_missing_members(view)
+        )
+        return len(view.members) - lost_count >= view.majority and not self._views.list_rival_views(view.group_id)
+
+    def describe_group(self, view: View) -> BlockedGroup:
+        """Describe why the group does not answer."""
+        name = f"group {view.group_id} of the request log"
+        if rivals := self._views.list_rival_views(view.group_id):
+            addresses = sorted({member.address for rival in rivals for member in rival.members})
+            message = (
+                f"{name} has forked, as after `stagewire forget` of a running node; restart either the entry nodes at "
+                f"{', '.join(member.address for member in view.members)} or those at {', '.join(addresses)} "
+                "with empty data directories"
+            )
+            return BlockedGroup(view.group_id, view.shard, addresses, True, message)
+        missing = [member for member in self.list_missing_members(view) if not self.is_forgotten(view, member)]
+        if missing:
+            stores = ", ".join(f"store {member.store_id} at {member.address}" for member in missing)
+            message = (
+                f"{name} has no majority without {stores}; restart those entry nodes with their data directories, "
+                "or, only for machines that are gone for good, run `stagewire forget ADDRESS`"
+            )
+        else:
+            addresses = [member.address for member in view.members]
+            message = (
+                f"{name} has no majority that can write in time; retry, and check the disks and the load of the "
+                f"entry nodes at {', '.join(addresses)}"
+            )
+        return BlockedGroup(view.group_id, view.shard, [member.address for member in missing], False, message)
+
+    def list_blocked_groups(self) -> list[BlockedGroup]:
+        return [
+            self.describe_group(view)
+            for view in self._views.active_views.values()
+            if not self.has_majority(view) and not self.may_answer_soon(view)
+        ]

@@ -1,0 +1,130 @@
+"""Runs the acceptor on this node's store, and mirrors in memory what the rest of the node needs to know."""
+
+import asyncio
+import sqlite3
+from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
+from typing import TypeVar
+
+from stagewire.entry.request_log import tables
+from stagewire.entry.request_log.acceptor import Acceptor, AcceptorContext, RegisterChange
+from stagewire.entry.request_log.disk import DiskError
+from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION
+from stagewire.entry.request_log.interface import RowChange
+from stagewire.entry.request_log.log_messages import AnyOperation, AnyReply
+from stagewire.entry.request_log.registers import Register
+from stagewire.entry.request_log.store import Store
+from stagewire.entry.request_log.tables import GroupState
+from stagewire.entry.request_log.view_table import ViewTable
+from stagewire.entry.request_log.views import TimedView, View
+
+T = TypeVar("T")
+
+
+class LocalRows:
+    def __init__(self, store: Store, views: ViewTable) -> None:
+        self.groups: dict[str, GroupState] = {}  # As of the last transaction.
+        self.unfinished_groups: dict[str, str] = {}  # The group id of each unfinished request of a member.
+        self.subscribers: list[Callable[[RowChange], None]] = []
+        self._store = store
+        self._views = views
+        views.subscribers.append(self._handle_view)
+
+    async def load_rows(self) -> None:
+        """Call it at the start, and after a disk error, because a transaction may commit after its timeout."""
+
+        def read_rows(connection: sqlite3.Connection) -> tuple[dict[str, GroupState], list[tables.Row]]:
+            groups = tables.read_groups(connection)
+            group_ids = [key for key, state in groups.items() if state.view.get_member(self._store.store_id)]
+            return groups, [row for key in group_ids for row in tables.read_undecided_rows(connection, key)]
+
+        self.groups, rows = await self._store.run_transaction(read_rows)
+        self._learn_views(self.groups.values())
+        changes = [RegisterChange(row.group_id, Register(row.key), row.decode_register()) for row in rows]
+        request_ids = {new.value.format_request_id(new.key, group_id) for group_id, _, new in changes if new.value}
+        for request_id in [request_id for request_id in self.unfinished_groups if request_id not in request_ids]:
+            self._remove_unfinished(request_id)
+        for change in changes:
+            self._handle_change(change)
+
+    async def run_transaction(
+        self,
+        group_ids: Collection[str],
+        function: Callable[[Acceptor], T],
+        reserve_fraction: float = ERASURE_RESERVE_FRACTION,
+    ) -> T:
+        store = self._store
+        if reserve_fraction:
+            await store.prepare_transaction()
+        views = {group_id: self._views.get_timed_view(group_id) for group_id in group_ids}
+        context = AcceptorContext(store.store_id, store.incarnation, store.get_time_s(), store.is_writable, views)
+
+        def run_function(connection: sqlite3.Connection) -> tuple[T, Acceptor]:
+            acceptor = Acceptor(connection, context)
+            result = function(acceptor)
+            acceptor.flush()
+            return result, acceptor
+
+        result, acceptor = await store.run_transaction(run_function, reserve_fraction)
+        self.groups |= acceptor.groups
+        self._learn_views(acceptor.groups.values())
+        for change in acceptor.changes:
+            self._handle_change(change)
+        return result
+
+    async def run_operations(self, operations: Sequence[AnyOperation]) -> list[AnyReply | None]:
+        """Operations with different claims on the reserve fail separately."""
+        replies: list[AnyReply | None] = [None] * len(operations)
+        index_lists: dict[float, list[int]] = {}
+        for index, operation in enumerate(operations):
+            if operation.group_id in self._views.views and not self._views.list_rival_views(operation.group_id):
+                index_lists.setdefault(operation.reserve_fraction, []).append(index)
+
+        async def run_part(reserve_fraction: float, indexes: list[int]) -> None:
+            part = [operations[index] for index in indexes]
+            group_ids = dict.fromkeys(operation.group_id for operation in part)
+            with suppress(DiskError):
+                results = await self.run_transaction(group_ids, lambda each: each.run_operations(part), reserve_fraction)
+                for index, result in zip(indexes, results, strict=True):
+                    replies[index] = result
+
+        if len(index_lists) == 1:
+            await run_part(*index_lists.popitem())
+        else:
+            await asyncio.gather(*(run_part(*item) for item in index_lists.items()))
+        return replies
+
+    def _learn_views(self, states: Collection[GroupState]) -> None:
+        store_time_s = self._store.get_time_s()
+        self._views.learn_views(
+            TimedView(state.view, max(store_time_s + state.offset_s, state.view.floor_s)) for state in states
+        )
+
+    def _handle_view(self, view: View) -> None:
+        if self.unfinished_groups and not view.get_member(self._store.store_id):
+            for request_id in [key for key, group_id in self.unfinished_groups.items() if group_id == view.group_id]:
+                self._remove_unfinished(request_id)
+
+    def _remove_unfinished(self, request_id: str) -> None:
+        if self.unfinished_groups.pop(request_id, None):
+            self._notify_subscribers(RowChange(request_id, None))
+
+    def _handle_change(self, change: RegisterChange) -> None:
+        group_id, old, new = change
+        if (value := new.value or old.value) is None:
+            return
+        request_id = value.format_request_id(new.key, group_id)
+        if new.value is None:
+            self._remove_unfinished(request_id)
+        elif new.is_decided:
+            self.unfinished_groups.pop(request_id, None)
+            if old.value and value.erasure_reason and (value.erasure_reason == "deleted" or old.value.is_ephemeral):
+                self._store.has_erased_content = True
+            self._notify_subscribers(RowChange(request_id, value.decode_request(new.key, group_id)))
+        elif request_id not in self.unfinished_groups and self._views.views[group_id].get_member(self._store.store_id):
+            self.unfinished_groups[request_id] = group_id
+            self._notify_subscribers(RowChange(request_id, new.decode_request(group_id)))
+
+    def _notify_subscribers(self, change: RowChange) -> None:
+        for callback in self.subscribers:
+            callback(change)

@@ -1,0 +1,232 @@
+"""One data directory: its identity, its incarnation, its clock, and the state of its disk."""
+
+import sqlite3
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from typing import TypeVar
+
+import msgspec
+
+from stagewire.entry.request_log import log_schema, tables
+from stagewire.entry.request_log.disk import CorruptionError, Disk, DiskError
+from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION
+from stagewire.entry.request_log.disk_timeout import DiskWatchdog
+from stagewire.entry.request_log.interface import StoreId
+from stagewire.errors import UsageError
+from stagewire.transport.interface import Environment
+
+REPAIR_BACKOFF_FACTOR = 10
+STORE_ID_KEYS = ("store_id", "store_id_copy")
+WRITE_PROBE_BYTES = 256 * 1024  # A disk counts as writable again once it has room for a long prompt.
+
+T = TypeVar("T")
+
+
+class StoreState(msgspec.Struct, frozen=True, array_like=True):
+    """Every transaction that changes the database saves it."""
+
+    incarnation: int = 0
+    transaction_number: int = 0
+    time_s: float = 0.0
+    offset_s: float = 0.0  # Store time minus the monotonic time of the boot in which it was saved.
+
+
+class Store:
+    """It keeps its incarnation only as long as it provably has everything that it has acknowledged."""
+
+    def __init__(self, disk: Disk, environment: Environment) -> None:
+        self.store_id: StoreId = ""
+        self.incarnation = 0
+        self.first_address = ""
+        self.is_writable = False
+        self.has_erased_content = False  # The write-ahead log may still contain it.
+        self.damaged_row_count = 0
+        self.handle_status_change: Callable[[], None] = lambda: None
+        self.watchdog = DiskWatchdog(disk)
+        self._disk = disk
+        self._environment = environment
+        self._offset_s = 0.0
+        self._transaction_number = 0
+        self._marked_number = 0
+        self._damaged_row_ids: set[int] | None = None  # Not None from the detection of any damage until its repair.
+        self._repair_at = 0.0
+        self._may_have_dropped_pages = True  # See `probe_disk`.
+        self._initial_metadata: dict[str, bytes | None] = {}
+
+    def get_time_s(self) -> float:
+        """Return the store time. It follows the monotonic clock, and stands still while the machine is off."""
+        return self._environment.clock.now() + self._offset_s
+
+    async def open(self) -> None:
+        try:
+            try:
+                await self._load_store()
+            except CorruptionError:
+                await self._reset_database()
+                await self._load_store()
+        except DiskError as error:
+            raise UsageError(f"cannot open the request log: {error}") from error
+
+    async def _load_store(self) -> None:
+        version = await self._run_unchecked(log_schema.read_version)
+        if version < log_schema.FORMAT_VERSION:
+            await self._migrate_schema(version)
+        await self._run_unchecked(log_schema.check_columns)
+        self._initial_metadata = await self._run_unchecked(log_schema.read_metadata)
+        store_id = next(filter(None, [self.pop_metadata(key, str) for key in STORE_ID_KEYS]), None)
+        self.store_id = store_id or f"{self._environment.random.getrandbits(64):016x}"
+        self.first_address = self.pop_metadata("first_address", str)
+        state = self.pop_metadata("store_state", StoreState)
+        self._transaction_number = state.transaction_number
+        self._offset_s = state.time_s - self._environment.clock.now()
+        incarnation, _, number = self._disk.read_marker().partition(b" ")
+        # The last commit before a crash may lack its marker, but then it had no reply either.
+        if incarnation == b"%d" % state.incarnation and number.isdigit() and int(number) <= state.transaction_number:
+            self.incarnation, self._offset_s = state.incarnation, max(self._offset_s, state.offset_s)
+        else:
+            self._renew_incarnation()
+
+    async def _migrate_schema(self, version: int) -> None:
+        values = {"previous_version": version} if version else {"first_address": self._environment.network.address}
+        migrate = partial(log_schema.migrate_schema, version=version, metadata=_encode_values(dict(values)))
+        await self.truncate_wal()
+        async with self.watchdog.limit_duration():
+            await self._disk.run_transaction(migrate, durable=True, reserve_fraction=ERASURE_RESERVE_FRACTION)
+
+    async def _reset_database(self) -> None:
+        await self._disk.reset_database()
+        self._environment.log.write_event("request_log_database_reset")
+
+    def _renew_incarnation(self) -> None:
+        self.incarnation = self._environment.random.getrandbits(62) + 1
+        self._disk.write_marker(b"")
+
+    async def probe_disk(self) -> None:
+        """Repair any damage, and enable writes if a large one succeeds.
+
+        A crashed run may have left a commit without its fsync. If the next fsync fails, Linux drops those pages, and
+        recovery would stop at them and ignore every later commit. The write-ahead log is therefore emptied first.
+        """
+        with suppress(DiskError):
+            if self._damaged_row_ids is not None:
+                await self._repair_database(sorted(self._damaged_row_ids))
+            await self.truncate_wal()
+            for probe in (bytes(WRITE_PROBE_BYTES), b""):
+                values = _encode_values({"probe": probe, **dict.fromkeys(STORE_ID_KEYS, self.store_id)})
+                await self._run_checked(partial(log_schema.write_metadata, values=values), 0.0)
+            self.is_writable = self._damaged_row_ids is None
+            self.handle_status_change()
+
+    async def _repair_database(self, row_ids: list[int]) -> None:
+        """It reads the whole log, so it has no timeout, and after a failure it leaves the disk alone for a while."""
+        clock = self._environment.clock
+        if self.watchdog.is_hung or (started_at := clock.now()) < self._repair_at:
+            raise DiskError("the database is damaged")
+        try:
+            repair = partial(tables.repair_tables, damaged_row_ids=row_ids)
+            if await self._disk.run_transaction(log_schema.read_version, durable=False):
+                await self._disk.run_transaction(repair, durable=True, reserve_fraction=ERASURE_RESERVE_FRACTION)
+            else:  # An earlier repair reset the database, and then failed.
+                await self._migrate_schema(0)
+        except CorruptionError:
+            await self._reset_database()
+            await self._migrate_schema(0)
+        except DiskError:
+            self._repair_at = clock.now() + REPAIR_BACKOFF_FACTOR * (clock.now() - started_at)
+            raise
+        self.damaged_row_count += len(row_ids)
+        self._damaged_row_ids = None
+
+    async def truncate_wal(self) -> None:
+        self.has_erased_content = False
+        try:
+            async with self.watchdog.limit_duration():
+                await self._disk.truncate_wal()
+        except DiskError as error:
+            self.has_erased_content = True
+            self._handle_disk_error(error)
+            raise
+        self._may_have_dropped_pages = False
+
+    def pop_metadata(self, key: str, value_type: type[T]) -> T:
+        if key in self._initial_metadata:
+            try:
+                return msgspec.msgpack.decode(self._initial_metadata.pop(key) or b"", type=value_type)
+            except ValueError:
+                self._environment.log.write_event("request_log_metadata_damaged", key=key)
+        return value_type()
+
+    async def write_metadata(self, key: str, value: object) -> None:
+        if value is None:
+            await self.prepare_transaction()
+            await self.run_transaction(partial(log_schema.delete_metadata, key=key))
+        else:
+            values = _encode_values({key: value})
+            await self.run_transaction(partial(log_schema.write_metadata, values=values), 0.0)
+
+    async def save_time(self) -> None:
+        await self.write_metadata("probe", b"")
+
+    async def prepare_transaction(self) -> None:
+        """After a disk error, a transaction can write only once this has succeeded. See `probe_disk`."""
+        if self._may_have_dropped_pages and self._damaged_row_ids is None:
+            with suppress(DiskError):
+                await self.truncate_wal()
+
+    async def run_transaction(
+        self, function: Callable[[sqlite3.Connection], T], reserve_fraction: float = ERASURE_RESERVE_FRACTION
+    ) -> T:
+        """Queue `function` without yielding. Without a `reserve_fraction`, it needs a writable store."""
+        if not (self.is_writable or reserve_fraction):
+            raise DiskError("an earlier write failed, and the disk has not recovered")
+        return await self._run_checked(function, reserve_fraction)
+
+    async def _run_checked(self, function: Callable[[sqlite3.Connection], T], reserve_fraction: float) -> T:
+        if self._damaged_row_ids is not None:
+            raise DiskError("the database is damaged")
+        self._transaction_number += 1
+        state = StoreState(self.incarnation, self._transaction_number, self.get_time_s(), self._offset_s)
+        may_write = not self._may_have_dropped_pages
+
+        def run_function(connection: sqlite3.Connection) -> tuple[T, bool]:
+            change_count = connection.total_changes
+            result = function(connection)
+            if has_changes := connection.total_changes != change_count:
+                if not may_write:
+                    raise DiskError("the write-ahead log may lack pages, and cannot be truncated")
+                log_schema.write_metadata(connection, _encode_values({"store_state": state}))
+            return result, has_changes
+
+        try:
+            result, has_changes = await self._run_unchecked(run_function, reserve_fraction)
+        except DiskError as error:
+            self._handle_disk_error(error)
+            raise
+        if state.incarnation != self.incarnation:
+            raise DiskError("the database is damaged")
+        if has_changes and state.transaction_number > self._marked_number:
+            self._marked_number = state.transaction_number
+            self._disk.write_marker(b"%d %d" % (state.incarnation, state.transaction_number))
+        return result
+
+    async def _run_unchecked(self, function: Callable[[sqlite3.Connection], T], reserve_fraction: float = 0.0) -> T:
+        async with self.watchdog.limit_duration():
+            return await self._disk.run_transaction(function, durable=False, reserve_fraction=reserve_fraction)
+
+    def _handle_disk_error(self, error: DiskError) -> None:
+        if self.is_writable:
+            self._environment.log.write_event("request_log_write_failed", error=str(error))
+        self.is_writable = False
+        self._may_have_dropped_pages = True
+        if isinstance(error, CorruptionError) and self.store_id:
+            if self._damaged_row_ids is None:
+                self._environment.log.write_event("request_log_damaged", error=str(error))
+                self._damaged_row_ids = set()
+                self._renew_incarnation()
+            self._damaged_row_ids.update(error.row_ids if isinstance(error, tables.DamagedRowError) else ())
+        self.handle_status_change()
+
+
+def _encode_values(values: dict[str, object]) -> dict[str, bytes]:
+    return {key: msgspec.msgpack.encode(value) for key, value in values.items()}

@@ -1,0 +1,306 @@
+"""The SQL of the tables `groups`, `registers` and `digests`. Each function runs inside one transaction.
+
+The disk thread waits for the GIL after each SQLite call, so a batch uses one statement and not one for each row.
+"""
+
+import sqlite3
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from stagewire.entry.request_log.disk import CorruptionError
+from stagewire.entry.request_log.interface import Ballot
+from stagewire.entry.request_log.log_messages import Digests, RowCursor
+from stagewire.entry.request_log.registers import NO_BALLOT, Register, RowState
+from stagewire.entry.request_log.views import View, compute_hash
+
+PAGE_ROW_COUNT = 256
+PAGE_BYTES = 2**20
+SUMMARY_ROW_COUNT = 2048
+MAX_DELETE_BYTES = 256 * 1024  # Deleted bytes are overwritten, so they need room in the write-ahead log.
+ROW_HASH_MASK = 2**36 - 1  # The sum of a bucket's hashes fits in an SQLite integer.
+LIVE = 0  # The `staged_for` of a row that is not staged.
+
+_UNDECIDED = f"state < {RowState.DECIDED}"
+_BY_KEY = "registers INDEXED BY registers_by_key"
+_BY_EXPIRY = "registers INDEXED BY registers_by_expiry"
+_LISTED_ROWS = (
+    f"json_each(?) CROSS JOIN {_BY_KEY} ON group_id = json_extract(value, '$[0]') "
+    f"AND registers.key = json_extract(value, '$[1]') AND staged_for = {LIVE}"
+)
+_decode_register = msgspec.msgpack.Decoder(Register).decode
+
+
+class DamagedRowError(CorruptionError):
+    def __init__(self, row_ids: Sequence[int] = ()) -> None:
+        super().__init__("a row does not match its checksum")
+        self.row_ids = row_ids
+
+
+class GroupState(msgspec.Struct, array_like=True):
+    """What one store has saved of one group."""
+
+    view: View  # The latest chosen view that the store knows.
+    offset_s: float  # Group time minus store time.
+    installed_id: int = 0  # Of the view to which the undecided rows belong.
+    installed_epoch: int = -1
+    promise: Ballot = NO_BALLOT  # For the successor of `view`. Any promise seals `view`.
+    ballot: Ballot = NO_BALLOT
+    successor: View | None = None
+    staged_offsets: dict[int, float] = {}  # For each proposed successor whose rows the store has staged.
+    has_lost_rows: bool = False
+
+    @property
+    def is_sealed(self) -> bool:
+        return self.promise != NO_BALLOT
+
+    @property
+    def is_installed(self) -> bool:
+        return self.installed_id == self.view.view_id
+
+
+class Row(NamedTuple):
+    """The columns of `registers`, in the table's order."""
+
+    row_id: int | None
+    group_id: str
+    key: str
+    staged_for: int
+    state: int
+    expires_at_ms: int
+    bucket_ms: int
+    hash: int
+    header: bytes
+    body: bytes
+    checksum: int
+
+    @property
+    def is_intact(self) -> bool:
+        return self.checksum == compute_hash(self[1:-1])
+
+    def decode_register(self) -> Register:
+        register = _decode_register(self.header)
+        return replace(register, key=self.key, value=register.value and replace(register.value, body=self.body))
+
+
+def encode_row(view: View, register: Register, staged_for: int = LIVE) -> Row:
+    key, value = register.key, register.value
+    expires_at_ms = value.expires_at_ms if value else 0
+    columns = (
+        view.group_id,
+        key,
+        staged_for,
+        int(register.state),
+        expires_at_ms,
+        expires_at_ms - expires_at_ms % view.bucket_ms,
+        compute_hash((key, expires_at_ms)) & ROW_HASH_MASK,
+        msgspec.msgpack.encode(replace(register, key="", value=value and replace(value, body=b""))),
+        value.body if value else b"",
+    )
+    return Row(None, *columns, compute_hash(columns))
+
+
+def _encode_json(value: object) -> str:
+    return msgspec.json.encode(value).decode()
+
+
+def _insert_rows(connection: sqlite3.Connection, statement: str, rows: Sequence[Sequence[Any]]) -> None:
+    for index in range(0, len(rows), PAGE_ROW_COUNT):
+        page = rows[index : index + PAGE_ROW_COUNT]
+        placeholders = ",".join([f"({','.join('?' * len(page[0]))})"] * len(page))
+        connection.execute(f"{statement} VALUES {placeholders}", [value for row in page for value in row])
+
+
+def _decode_groups(connection: sqlite3.Connection, source: str, *parameters: str) -> Iterator[GroupState | None]:
+    """Yield None for each damaged row."""
+    query = f"SELECT group_concat(hex(group_id) || ' ' || hex(state) || ' ' || hex(checksum)) FROM {source}"
+    for row in filter(None, (connection.execute(query, parameters).fetchone()[0] or "").split(",")):
+        group_id, state, checksum = map(bytes.fromhex, row.split(" "))
+        is_intact = checksum == b"%d" % compute_hash((group_id, state))
+        yield msgspec.msgpack.decode(state, type=GroupState) if is_intact else None
+
+
+def read_groups(connection: sqlite3.Connection, group_ids: Iterable[str] | None = None) -> dict[str, GroupState]:
+    if group_ids is None:
+        states = list(_decode_groups(connection, "groups"))
+    else:
+        source = "json_each(?) CROSS JOIN groups ON group_id = value"
+        states = list(_decode_groups(connection, source, _encode_json(list(group_ids))))
+    if not all(states):
+        raise DamagedRowError
+    return {state.view.group_id: state for state in states if state}
+
+
+def write_groups(connection: sqlite3.Connection, states: Iterable[GroupState]) -> None:
+    encoded = [(state.view.group_id, msgspec.msgpack.encode(state)) for state in states]
+    rows = [(group_id, state, compute_hash((group_id.encode(), state))) for group_id, state in encoded]
+    _insert_rows(connection, "REPLACE INTO groups", rows)
+
+
+def _read_rows(
+    connection: sqlite3.Connection, source: str, parameters: Sequence[object], max_bytes: int | None = None
+) -> list[Row]:
+    cursor = connection.execute(f"SELECT registers.* FROM {source}", parameters)
+    rows, byte_count = [], 0
+    while (max_bytes is None or byte_count < max_bytes) and (values := cursor.fetchone()):
+        rows.append(Row(*values))
+        byte_count += len(values[-2]) if isinstance(values[-2], bytes) else 0
+    cursor.close()
+    if damaged_ids := [row.row_id or 0 for row in rows if not row.is_intact]:
+        raise DamagedRowError(damaged_ids)
+    return rows
+
+
+def read_rows(
+    connection: sqlite3.Connection, keys: Sequence[tuple[str, str]], max_bytes: int | None = None
+) -> list[Row]:
+    """Read the live rows of the pairs of a group id and a key, in their order."""
+    return _read_rows(connection, _LISTED_ROWS, [_encode_json(keys)], max_bytes) if keys else []
+
+
+def read_undecided_rows(connection: sqlite3.Connection, group_id: str, staged_for: int = LIVE) -> list[Row]:
+    source = f"{_BY_EXPIRY} WHERE group_id = ? AND {_UNDECIDED} AND state != {RowState.ABSENT} AND staged_for = ?"
+    return _read_rows(connection, source, (group_id, staged_for))
+
+
+def read_cleared_rows(connection: sqlite3.Connection, group_id: str) -> list[Row]:
+    """Read the live rows without a value. One with a ballot outranks an earlier value on another member."""
+    return _read_rows(connection, f"{_BY_EXPIRY} WHERE group_id = ? AND state = {RowState.ABSENT}", (group_id,))
+
+
+def verify_rows(connection: sqlite3.Connection, after_row_id: int) -> int:
+    """Check the next page of rows, and return its last row id, or 0 at the end of the table."""
+    source = f"registers WHERE row_id > ? ORDER BY row_id LIMIT {PAGE_ROW_COUNT}"
+    rows = _read_rows(connection, source, (after_row_id,), PAGE_BYTES)
+    return rows[-1].row_id or 0 if rows else 0
+
+
+def replace_rows(connection: sqlite3.Connection, old_keys: Sequence[tuple[str, str]], rows: Sequence[Row]) -> None:
+    """REPLACE would not run the trigger that subtracts a row from its digest."""
+    if old_keys:
+        query = f"DELETE FROM registers WHERE row_id IN (SELECT row_id FROM {_LISTED_ROWS})"
+        connection.execute(query, (_encode_json(old_keys),))
+    _insert_rows(connection, "INSERT INTO registers", rows)
+
+
+def _delete_rows(connection: sqlite3.Connection, row_ids: Sequence[int]) -> None:
+    if row_ids:
+        query = "DELETE FROM registers WHERE row_id IN (SELECT value FROM json_each(?))"
+        connection.execute(query, (_encode_json(row_ids),))
+
+
+def delete_undecided_rows(connection: sqlite3.Connection, group_id: str, *, includes_live: bool) -> None:
+    query = f"DELETE FROM {_BY_EXPIRY} WHERE group_id = ? AND {_UNDECIDED} AND (? OR staged_for != {LIVE})"
+    connection.execute(query, (group_id, includes_live))
+
+
+def delete_staged_rows(connection: sqlite3.Connection, group_id: str, key: str) -> None:
+    query = f"DELETE FROM {_BY_KEY} WHERE group_id = ? AND key = ? AND staged_for != {LIVE}"
+    connection.execute(query, (group_id, key))
+
+
+def _list_deletion_page(
+    connection: sqlite3.Connection, columns: str, source: str, parameters: Sequence[object]
+) -> list[Any]:
+    query = (
+        f"SELECT json_group_array(json(item)) FROM (SELECT item, sum(size) OVER (ROWS UNBOUNDED PRECEDING) - size "
+        f"AS preceding_bytes FROM (SELECT {columns} AS item, length(body) AS size FROM {source} "
+        f"LIMIT {PAGE_ROW_COUNT})) WHERE preceding_bytes < {MAX_DELETE_BYTES}"
+    )
+    return list(msgspec.json.decode(connection.execute(query, parameters).fetchone()[0]))
+
+
+def delete_decided_rows(connection: sqlite3.Connection, group_id: str, before_ms: float) -> int:
+    """Delete one page of the rows that expire before `before_ms`, and return its row count."""
+    states = f"({RowState.DECIDED}, {RowState.ERASED})"
+    source = f"{_BY_EXPIRY} WHERE group_id = ? AND state IN {states} AND expires_at_ms < ?"
+    row_ids = _list_deletion_page(connection, "row_id", source, (group_id, before_ms))
+    _delete_rows(connection, row_ids)
+    return len(row_ids)
+
+
+def list_expired_keys(connection: sqlite3.Connection, times_ms: dict[str, int]) -> list[tuple[str, str]]:
+    """Return one page of the group ids and keys whose content has expired by each group's time in `times_ms`."""
+    source = (
+        f"json_each(?) AS times CROSS JOIN {_BY_EXPIRY} ON group_id = times.key "
+        f"AND state = {RowState.DECIDED} AND expires_at_ms <= times.value"
+    )
+    items = _list_deletion_page(connection, "json_array(group_id, registers.key)", source, [_encode_json(times_ms)])
+    return [(group_id, key) for group_id, key in items]
+
+
+def list_groups_with_rows(connection: sqlite3.Connection, states: Iterable[RowState]) -> set[str]:
+    query = (
+        f"SELECT json_group_array(group_id) FROM groups WHERE EXISTS (SELECT 1 FROM {_BY_EXPIRY} "
+        f"WHERE registers.group_id = groups.group_id AND registers.state IN ({','.join(map(str, states))}))"
+    )
+    return set(msgspec.json.decode(connection.execute(query).fetchone()[0]))
+
+
+def read_digests(connection: sqlite3.Connection, view: View) -> Digests:
+    query = (
+        "SELECT json_group_array(json_array(CAST(state AS INTEGER), CAST(bucket_ms AS INTEGER), "
+        "CAST(hash AS INTEGER))) FROM digests WHERE group_id = ? AND bucket_ms >= ?"
+    )
+    digests = connection.execute(query, (view.group_id, view.horizon_ms)).fetchone()[0]
+    return sorted(msgspec.json.decode(digests, type=Digests))
+
+
+def list_summaries(
+    connection: sqlite3.Connection, view: View, other_digests: Digests, cursor: RowCursor
+) -> tuple[str, RowCursor | None]:
+    """Summarize one page of the buckets that differ from `other_digests`, and return the cursor of the next page.
+
+    Tombstones come last, so a row that is erased between two pages is not missed.
+    """
+    query = (
+        f"SELECT json_group_array(json_array(state, expires_at_ms, key)) FROM (SELECT state, expires_at_ms, key "
+        f"FROM {_BY_EXPIRY} WHERE group_id = ? AND state = ? AND (expires_at_ms, key) > (?, ?) AND expires_at_ms < ? "
+        "ORDER BY expires_at_ms, key LIMIT ?)"
+    )
+    summaries: list[RowCursor] = []
+    for state, bucket_ms, _ in sorted(set(read_digests(connection, view)).difference(other_digests)):
+        end_ms = bucket_ms + view.bucket_ms
+        if (state, end_ms) > cursor[:2]:
+            start = max(cursor, (state, bucket_ms, ""))[1:]
+            parameters = view.group_id, state, *start, end_ms, SUMMARY_ROW_COUNT - len(summaries)
+            summaries += msgspec.json.decode(connection.execute(query, parameters).fetchone()[0], type=list[RowCursor])
+            if len(summaries) == SUMMARY_ROW_COUNT:
+                return _encode_json(summaries), max(summaries)
+    return _encode_json(summaries), None
+
+
+def find_outdated_keys(connection: sqlite3.Connection, group_id: str, summaries: str, adds_rows: bool) -> list[str]:
+    """Return the keys of `summaries` whose rows in this store are older, or, with `adds_rows`, missing."""
+    query = (
+        f"SELECT json_group_array(json_extract(value, '$[2]')) FROM json_each(?) LEFT JOIN {_BY_KEY} ON group_id = ? "
+        f"AND registers.key = json_extract(value, '$[2]') AND staged_for = {LIVE} WHERE coalesce({_UNDECIDED} "
+        "OR (expires_at_ms, state) < (json_extract(value, '$[1]'), json_extract(value, '$[0]')), ?)"
+    )
+    return list(msgspec.json.decode(connection.execute(query, (summaries, group_id, adds_rows)).fetchone()[0]))
+
+
+def repair_tables(connection: sqlite3.Connection, damaged_row_ids: Sequence[int]) -> None:
+    """Rebuild the indexes and digests, and delete the damaged rows. Raise if SQLite still finds damage.
+
+    SQLite refuses to change a row whose indexed columns differ from its index entries.
+    """
+    connection.execute("REINDEX")
+    if (problem := connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
+        raise sqlite3.DatabaseError(problem)
+    states = {state.view.group_id: state for state in _decode_groups(connection, "groups") if state}
+    query = "SELECT group_id FROM json_each(?) CROSS JOIN registers ON row_id = value"
+    group_ids = {group_id for (group_id,) in connection.execute(query, (_encode_json(damaged_row_ids),))}
+    for group_id in group_ids if group_ids <= states.keys() else states:
+        states[group_id].has_lost_rows = True
+    _delete_rows(connection, damaged_row_ids)
+    connection.execute("DELETE FROM groups")
+    write_groups(connection, states.values())
+    connection.execute("DELETE FROM digests")
+    connection.execute(
+        "INSERT INTO digests SELECT group_id, state, bucket_ms, "
+        f"sum(CAST(hash AS INTEGER) & {ROW_HASH_MASK}), count(*) FROM registers "
+        f"WHERE state >= {RowState.DECIDED} GROUP BY group_id, state, bucket_ms"
+    )

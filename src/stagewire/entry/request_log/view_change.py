@@ -1,0 +1,257 @@
+"""Decides when a group needs other members, and chooses its next view by Paxos."""
+
+import asyncio
+import math
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from stagewire.entry.request_log.directory import Peer, wait_for_event
+from stagewire.entry.request_log.interface import MIN_STORE_COUNT, Ballot, StoreId
+from stagewire.entry.request_log.log_context import LogContext
+from stagewire.entry.request_log.log_messages import Announcement, AnyReply, StageRows, Vote, VoteReply
+from stagewire.entry.request_log.registers import NO_BALLOT, Register
+from stagewire.entry.request_log.store_calls import QuorumError
+from stagewire.entry.request_log.transfer import RowTransfer
+from stagewire.entry.request_log.views import MAX_ANCESTOR_COUNT, Member, TimedView, View, choose_members
+
+CHECK_INTERVAL_S = 0.5
+MAX_VIEW_AGE_S = 600.0
+TOMBSTONE_MARGIN_S = 3600.0  # A tombstone is kept for `retention_s` plus this time after the expiry.
+REPLACEMENT_DELAY_S = 3.0  # A member that has failed for this long is replaced, if another store can take its seat.
+SHRINK_DELAY_S = 60.0  # Otherwise after this long, since it likely returns, and a larger view tolerates more losses.
+RANK_DELAY_S = 1.0  # Between the attempts of successive members.
+SEAL_TIMEOUT_S = 1.0  # Plus the round trips of a view change. Then another member may take it over.
+SEAL_ROUND_TRIPS = 8
+MAX_SEALED_COUNT = 8  # Each has its unfinished requests' prompts in flight.
+MIN_BACKOFF_S = 0.05
+MAX_BACKOFF_S = 2.0
+MAX_OPTIONAL_BACKOFF_S = 30.0
+
+
+@dataclass(slots=True)
+class _Change:
+    """This node's attempts to change one view."""
+
+    due_at: float
+    is_running: bool = False
+    ballot_counter: int = 1
+    failure_count: int = 0
+    promise: Ballot = NO_BALLOT  # The last that this node has seen in its store, or made itself.
+
+
+class ViewChanger:
+    def __init__(self, context: LogContext, transfer: RowTransfer) -> None:
+        self.change_count = 0
+        self.check_requested = asyncio.Event()
+        self._context = context
+        self._transfer = transfer
+        self._views, self._stores, self._groups = context.views, context.stores, context.groups
+        self._changes: dict[str, _Change] = {}
+        self._seal_semaphore = asyncio.Semaphore(MAX_SEALED_COUNT)
+        self._stores.subscribers.append(self.check_requested.set)
+        self._views.subscribers.append(self._handle_view)
+
+    async def monitor_groups(self) -> None:
+        while True:
+            await wait_for_event(self._context.clock, self.check_requested, CHECK_INTERVAL_S)
+            store_id, has_forgotten = self._context.store.store_id, bool(self._stores.forgotten_members)
+            for view in list(self._views.active_views.values()):
+                if has_forgotten or view.get_member(store_id):
+                    self._check_group(view)
+
+    def choose_successor_members(self, view: View, excluded: Collection[StoreId] = ()) -> tuple[Member, ...]:
+        """A store that cannot write stays a member only if the group would otherwise have a single one."""
+        stores = self._stores
+        if not excluded and len(members := stores.choose_members(view.shard)) >= MIN_STORE_COUNT:
+            return members
+        peers = [peer for peer in stores.list_writable_stores() if peer.store_id not in excluded]
+        if len(peers) < MIN_STORE_COUNT:
+            peers += [peer for peer in self._list_peers(view.members) if not (peer.is_writable or peer.is_draining)]
+        return choose_members(view.shard, (peer.create_member() for peer in peers if peer.store_id not in excluded))
+
+    def _handle_view(self, view: View) -> None:
+        self._changes.pop(view.group_id, None)
+        if view.get_member(self._context.store.store_id):
+            self.check_requested.set()
+
+    def _list_peers(self, members: Iterable[Member]) -> list[Peer]:
+        return [peer for member in members if (peer := self._stores.get_peer(member.store_id))]
+
+    def _is_broken(self, view: View) -> bool:
+        """Return whether a member that answers cannot serve the view."""
+        state = self._context.rows.groups.get(view.group_id)
+        is_member = state and state.view.view_id == view.view_id and view.get_member(self._context.store.store_id)
+        if state and is_member and (state.is_sealed or state.has_lost_rows or not state.is_installed):
+            return True
+        return self._groups.count_proven_members(view) < len(self._list_peers(view.members))
+
+    def _plan_members(self, view: View, excluded: Collection[StoreId] = ()) -> tuple[Member, ...]:
+        """Return the successor's members, or none if the view should stay."""
+        stores, members = self._stores, self.choose_successor_members(view, excluded)
+        if self._is_broken(view):
+            if len(members) >= MIN_STORE_COUNT:
+                return members
+            return tuple(map(Peer.create_member, self._list_peers(view.members))) or members
+        is_old = self._views.get_time_s(view.group_id) - view.floor_s > MAX_VIEW_AGE_S
+        if members == view.members:
+            return members if is_old else ()
+        if excluded and len(members) < MIN_STORE_COUNT:
+            return ()
+        delay_s = REPLACEMENT_DELAY_S if len(members) >= len(view.members) else SHRINK_DELAY_S
+        is_due = True
+        for member in view.members:
+            peer = stores.get_peer(member.store_id)
+            if peer.is_draining if peer else self._groups.is_forgotten(view, member):
+                return members
+            if member.store_id in excluded or (peer is None and stores.is_reported_alive(member)):
+                is_due &= is_old  # Another member may reach it, and would add it again.
+            elif not peer.is_writable if peer else not stores.is_replaced(member):
+                is_due &= stores.get_failure_duration_s(member.store_id) >= delay_s
+        return members if is_due and len(members) >= MIN_STORE_COUNT else ()
+
+    def _check_group(self, view: View) -> None:
+        change, now = self._changes.get(view.group_id), self._context.clock.now()
+        if change is not None and change.is_running:
+            return
+        members = self._plan_members(view)
+        proposers = self._list_peers(view.members) or self._list_peers(members)
+        if not members or self._stores.local_peer not in proposers or not self._groups.can_change_view(view):
+            if change is not None and not change.failure_count:
+                del self._changes[view.group_id]
+            return
+        if change is None:
+            rank = sorted(proposers, key=lambda peer: not peer.is_writable).index(self._stores.local_peer)
+            change = self._changes[view.group_id] = _Change(now + rank * RANK_DELAY_S)
+        if not self._defer_to_other_proposer(view, change) and now >= change.due_at:
+            change.is_running = True
+            self._context.actor.spawn_task(self._run_change(view, change))
+
+    def _defer_to_other_proposer(self, view: View, change: _Change) -> bool:
+        state = self._context.rows.groups.get(view.group_id)
+        if state is None or state.view.view_id != view.view_id or state.promise <= change.promise:
+            return False
+        peers = self._list_peers(view.members)
+        timeout_s = SEAL_TIMEOUT_S + SEAL_ROUND_TRIPS * max((peer.round_trip_s for peer in peers), default=0.0)
+        timeout_s += self._stores.get_stall_allowance_s(peer.node_id for peer in peers)
+        # A change that takes longer than the timeout must still end, so each takeover lengthens it.
+        timeout_s *= min(state.promise[0], SEAL_ROUND_TRIPS) * self._context.environment.random.uniform(1.0, 1.5)
+        change.promise, change.due_at = state.promise, self._context.clock.now() + timeout_s
+        change.ballot_counter = max(change.ballot_counter, state.promise[0] + 1)
+        return True
+
+    async def _run_change(self, view: View, change: _Change) -> None:
+        try:
+            if members := await self._copy_rows_in_advance(view):
+                async with self._seal_semaphore:
+                    is_current = self._views.views[view.group_id].view_id == view.view_id
+                    if is_current and not self._defer_to_other_proposer(view, change):
+                        await self._change_view(view, change, members)
+                    return
+        except QuorumError as error:
+            change.ballot_counter = max(change.ballot_counter, error.ballot_counter + 1)
+        finally:
+            change.is_running = False
+        change.failure_count += 1
+        max_backoff_s = MAX_BACKOFF_S if self._is_broken(view) else MAX_OPTIONAL_BACKOFF_S
+        backoff_s = min(MIN_BACKOFF_S * 2 ** min(change.failure_count, 16), max_backoff_s)
+        change.due_at = self._context.clock.now() + backoff_s * self._context.environment.random.uniform(0.5, 1.0)
+
+    async def _copy_rows_in_advance(self, view: View) -> tuple[Member, ...]:
+        """Return the planned members, without the stores that cannot copy the rows. The seal is then short."""
+        transfer, incarnation = self._transfer, self._context.store.incarnation
+        sources = self._list_peers(view.members) if self._context.store.is_writable else []
+        await asyncio.gather(*(transfer.pull_rows(view, peer, peer.status.incarnation) for peer in sources))
+        results: dict[StoreId, bool] = {}
+        while members := self._plan_members(view, [store_id for store_id in results if not results[store_id]]):
+            if not (peers := [peer for peer in self._list_peers(members) if peer.store_id not in results]):
+                return members if all(results.get(member.store_id) for member in members) else ()
+            copies = [transfer.push_rows(view, peer, incarnation) for peer in peers]
+            results |= zip((peer.store_id for peer in peers), await asyncio.gather(*copies), strict=True)
+        return ()
+
+    async def _change_view(self, view: View, change: _Change, members: tuple[Member, ...]) -> None:
+        context = self._context
+        ballot = change.promise = (change.ballot_counter, context.create_random_id(), 0)
+        change.ballot_counter += 1
+        incarnation = context.store.incarnation
+        votes = await self._collect_votes(view, Vote(view.group_id, view.view_id, ballot))
+        accepted = max(votes.values(), key=lambda vote: vote.ballot, default=None)
+        if (successor := accepted.successor if accepted else None) is None:
+            registers = _merge_undecided_rows(votes.values())
+            successor = self._create_successor(view, members, votes, bool(registers))
+            await self._stage_successor(view, StageRows(view.group_id, view.view_id, successor, registers), votes, incarnation)
+        await self._collect_votes(view, Vote(view.group_id, view.view_id, ballot, successor))
+        timed_view = TimedView(successor, successor.floor_s)
+        context.views.learn_views([timed_view])
+        context.stores.announce(Announcement([timed_view]))
+        self.change_count += 1
+        context.environment.log.write_event(
+            "request_log_view_changed",
+            group_id=view.group_id,
+            epoch=successor.epoch,
+            addresses=[member.address for member in successor.members],
+            may_have_lost_requests=successor.doubt_until_s > view.doubt_until_s,
+        )
+
+    async def _collect_votes(self, view: View, vote: Vote) -> dict[StoreId, VoteReply]:
+        def get_votes(replies: dict[StoreId, AnyReply]) -> dict[StoreId, VoteReply]:
+            return {store_id: reply for store_id, reply in replies.items() if isinstance(reply, VoteReply)}
+
+        def get_delay_s(replies: dict[StoreId, AnyReply]) -> float:
+            proven_count = sum(reply.is_proven for reply in get_votes(replies).values())
+            return 0.0 if self._groups.is_change_quorum(view, replies, proven_count) else math.inf
+
+        return get_votes(await self._context.calls.call_members(view, vote, get_delay_s))
+
+    def _create_successor(
+        self, view: View, members: tuple[Member, ...], votes: dict[StoreId, VoteReply], has_undecided_rows: bool
+    ) -> View:
+        floor_s, retention_s = self._views.get_time_s(view.group_id), self._context.retention_s
+        horizon_ms = int(1000 * (floor_s - retention_s - TOMBSTONE_MARGIN_S)) // view.bucket_ms * view.bucket_ms
+        has_lost_majority = len(view.members) - sum(vote.is_intact for vote in votes.values()) >= view.majority
+        doubt_until_s = floor_s + retention_s if has_lost_majority else view.doubt_until_s
+        is_empty = not has_undecided_rows and not any(vote.has_decided_rows for vote in votes.values())
+        is_superseded = any(
+            other.rank < view.rank and self._groups.can_accept_requests(other)
+            for other in self._views.list_shard_views(view.shard)
+        )
+        if is_empty and is_superseded and doubt_until_s <= floor_s and floor_s - view.floor_s > MAX_VIEW_AGE_S:
+            members = ()
+        former_stores = view.former_stores or tuple(member.store_id for member in view.members)
+        return replace(
+            view,
+            view_id=self._context.create_random_id(),
+            members=members,
+            epoch=view.epoch + 1,
+            ancestors=(view.view_id, *view.ancestors)[:MAX_ANCESTOR_COUNT],
+            floor_s=floor_s,
+            horizon_ms=max(horizon_ms, view.horizon_ms),
+            doubt_until_s=doubt_until_s,
+            former_stores=former_stores if len(members) == 1 else (),
+        )
+
+    async def _stage_successor(
+        self, view: View, stage: StageRows, votes: dict[StoreId, VoteReply], incarnation: int
+    ) -> None:
+        """All rows pass through this store, so no other two stores need to reach each other."""
+        transfer, get_peer = self._transfer, self._stores.get_peer
+        sources = [(peer, vote.incarnation) for store_id, vote in votes.items() if (peer := get_peer(store_id))]
+        peers = self._list_peers(stage.successor.members)
+        if (
+            len(sources) < len(votes)
+            or len(peers) < len(stage.successor.members)
+            or not all(await asyncio.gather(*(transfer.pull_rows(view, *source) for source in sources)))
+            or not all(await asyncio.gather(*(transfer.push_rows(view, peer, incarnation, stage) for peer in peers)))
+            or self._context.store.incarnation != incarnation
+        ):
+            raise QuorumError
+
+
+def _merge_undecided_rows(votes: Collection[VoteReply]) -> list[Register]:
+    """Return the value with the highest ballot of each key, among the stores with the newest rows."""
+    epoch = max((vote.installed_epoch for vote in votes), default=0)
+    registers = [register for vote in votes if vote.installed_epoch == epoch for register in vote.registers]
+    values = {register.key: register.value for register in sorted(registers, key=lambda each: each.ballot)}
+    return [Register(key, value) for key, value in values.items() if value is not None]

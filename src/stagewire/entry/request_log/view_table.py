@@ -1,0 +1,96 @@
+"""The latest view and the time of every group, as far as this node knows them."""
+
+from collections.abc import Callable, Iterable, Sequence
+
+from stagewire.entry.request_log.ids import SHARD_COUNT
+from stagewire.entry.request_log.interface import StoreId
+from stagewire.entry.request_log.views import TimedView, View
+from stagewire.transport.interface import Clock
+
+MAX_TIME_LAG_S = 0.1
+
+
+class ViewTable:
+    """Every time that a node sends is a lower bound, so the highest one of a view is the most exact."""
+
+    def __init__(self, clock: Clock) -> None:
+        self.views: dict[str, View] = {}
+        self.active_views: dict[str, View] = {}  # Of the groups that have not retired.
+        self.shard_digests = [0] * SHARD_COUNT
+        self.subscribers: list[Callable[[View], None]] = []
+        self.is_responsive: Callable[[StoreId], bool] = lambda store_id: False
+        self._clock = clock
+        self._offsets_s: dict[str, float] = {}
+        self._shard_views: list[list[View]] = [[] for _ in range(SHARD_COUNT)]
+        self._generations = [0] * SHARD_COUNT
+        self._rivals: dict[str, dict[StoreId, View]] = {}  # The members of unrelated views.
+
+    def get_time_s(self, group_id: str) -> float:
+        return self._clock.now() + self._offsets_s[group_id]
+
+    def get_timed_view(self, group_id: str) -> TimedView:
+        return TimedView(self.views[group_id], self.get_time_s(group_id))
+
+    def get_next_generation(self, shard: int) -> int:
+        return self._generations[shard]
+
+    def list_shard_views(self, shard: int) -> list[View]:
+        """Return the shard's active views, the preferred one first."""
+        return self._shard_views[shard]
+
+    def list_related_views(self, group_ids: Iterable[str]) -> list[TimedView]:
+        """Return the views of `group_ids`, and the active views of their shards."""
+        views = {group_id: self.views[group_id] for group_id in group_ids if group_id in self.views}
+        views |= {other.group_id: other for view in views.values() for other in self._shard_views[view.shard]}
+        return list(map(self.get_timed_view, views))
+
+    def list_corrections(self, other_views: Sequence[TimedView]) -> list[TimedView]:
+        """Return the related views that the sender of `other_views` lacks, or whose time it underestimates."""
+        times_s = {each.view.view_id: each.time_s + MAX_TIME_LAG_S for each in other_views}
+        own_views = self.list_related_views(each.view.group_id for each in other_views)
+        return [each for each in own_views if each.time_s > times_s.get(each.view.view_id, -1.0)]
+
+    def list_differing_views(self, other_digests: list[int]) -> list[TimedView]:
+        if other_digests == self.shard_digests:
+            return []
+        return [
+            self.get_timed_view(group_id)
+            for group_id, view in self.views.items()
+            if not other_digests or other_digests[view.shard] != self.shard_digests[view.shard]
+        ]
+
+    def list_rival_views(self, group_id: str) -> list[View]:
+        """Return the other sides of a fork. It lasts while one of their members answers."""
+        rivals = self._rivals.get(group_id)
+        return [view for store_id, view in rivals.items() if self.is_responsive(store_id)] if rivals else []
+
+    def learn_views(self, timed_views: Iterable[TimedView], sender: StoreId = "") -> None:
+        for timed_view in timed_views:
+            view, offset_s = timed_view.view, timed_view.time_s - self._clock.now()
+            known = self.views.get(view.group_id)
+            if rivals := self._rivals.get(view.group_id):
+                rivals.pop(sender, None)
+            if known is None or view.descends_from(known):
+                self._replace_view(known, view, offset_s)
+            elif known.view_id == view.view_id:
+                self._offsets_s[view.group_id] = max(self._offsets_s[view.group_id], offset_s)
+            elif not known.descends_from(view) and view.get_member(sender):
+                if any(self.is_responsive(member.store_id) for member in known.members):
+                    self._rivals.setdefault(view.group_id, {})[sender] = view
+                else:  # This node has only heard of its side, which is gone.
+                    self._replace_view(known, view, offset_s)
+
+    def _replace_view(self, known: View | None, view: View, offset_s: float) -> None:
+        group_id, shard = view.group_id, view.shard
+        self.views[group_id], self._offsets_s[group_id] = view, offset_s
+        self.shard_digests[shard] ^= view.view_id ^ (known.view_id if known else 0)
+        self._generations[shard] = max(self._generations[shard], view.generation + 1)
+        views = [other for other in self._shard_views[shard] if other.group_id != group_id]
+        if view.members:
+            self.active_views[group_id] = view
+            views.append(view)
+        else:
+            self.active_views.pop(group_id, None)
+        self._shard_views[shard] = sorted(views, key=lambda each: each.rank)
+        for callback in self.subscribers:
+            callback(view)

@@ -1,0 +1,88 @@
+"""A group's view, and the choice of its members."""
+
+from collections import Counter
+from collections.abc import Iterable
+
+import msgspec
+import xxhash
+
+from stagewire.entry.request_log.ids import GROUP_ID_LENGTH
+from stagewire.entry.request_log.interface import StoreId
+
+MAX_MEMBER_COUNT = 5
+MAX_ANCESTOR_COUNT = 16  # Views that are further apart count as related.
+MIN_BUCKET_S = 60.0
+BUCKETS_PER_RETENTION = 64
+
+
+class Member(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    store_id: StoreId
+    incarnation: int
+    address: str
+    site: str
+
+
+class View(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """It is part of the storage format. Its times are group times."""
+
+    group_id: str
+    shard: int
+    generation: int  # The shard's groups are preferred in the order of `rank`.
+    bucket_ms: int  # The range of expiry times that one digest covers.
+    view_id: int
+    members: tuple[Member, ...]  # Empty once the group has retired.
+    epoch: int = 0
+    ancestors: tuple[int, ...] = ()  # View ids, the parent first.
+    floor_s: float = 0.0  # When the view was proposed.
+    horizon_ms: int = 0  # A row that expired earlier counts as absent. It is a multiple of `bucket_ms`.
+    doubt_until_s: float = 0.0  # Until then, an absent request may have been lost.
+    former_stores: tuple[StoreId, ...] = ()  # Of the last view with several members, if this one has only one.
+
+    @property
+    def majority(self) -> int:
+        return len(self.members) // 2 + 1
+
+    @property
+    def rank(self) -> tuple[int, str]:
+        return self.generation, self.group_id
+
+    def get_member(self, store_id: StoreId) -> Member | None:
+        for member in self.members:
+            if member.store_id == store_id:
+                return member
+        return None
+
+    def descends_from(self, other: "View") -> bool:
+        distance = self.epoch - other.epoch
+        return distance > len(self.ancestors) or (distance > 0 and self.ancestors[distance - 1] == other.view_id)
+
+
+class TimedView(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    view: View
+    time_s: float  # A lower bound on the group time.
+
+
+def compute_hash(value: object) -> int:
+    """Return 62 bits, so that the sum of two hashes fits in an SQLite integer."""
+    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(value)) >> 2
+
+
+def create_first_view(shard: int, generation: int, members: tuple[Member, ...], retention_s: float) -> View:
+    """Nodes that know the same stores derive the same group, so its creation needs no message."""
+    bucket_ms = 1000 * round(max(MIN_BUCKET_S, retention_s / BUCKETS_PER_RETENTION))
+    view_id = compute_hash((shard, generation, members, bucket_ms))
+    return View(f"{view_id:016x}"[-GROUP_ID_LENGTH:], shard, generation, bucket_ms, view_id, members)
+
+
+def choose_members(shard: int, candidates: Iterable[Member]) -> tuple[Member, ...]:
+    """Return five candidates, or else up to three, by rendezvous hashing and from each site in turn."""
+    site_counts: Counter[str] = Counter()
+    turns = {}
+    for member in sorted(candidates, key=lambda candidate: compute_hash((shard, candidate.store_id))):
+        turns[member] = site_counts[member.site]
+        site_counts[member.site] += 1
+    members = tuple(sorted(turns, key=turns.__getitem__)[:MAX_MEMBER_COUNT])
+    has_majority_site = any(turns[member] >= MAX_MEMBER_COUNT // 2 for member in members)
+    if len(members) < MAX_MEMBER_COUNT or (has_majority_site and len(site_counts) >= 3):
+        return members[:3]
+    return members
