@@ -137,7 +137,8 @@ class Acceptor:
     def _install_staged_rows(self, view: View) -> None:
         group_id = view.group_id
         staged = {
-            row.key: row.decode_register() for row in tables.read_undecided_rows(self.connection, group_id, view.view_id)
+            row.key: row.decode_register()
+            for row in tables.read_undecided_rows(self.connection, group_id, view.view_id)
         }
         for row in tables.read_undecided_rows(self.connection, group_id):
             if row.key not in staged:

@@ -207,7 +207,9 @@ class StoreDirectory:
 
     def _update_local_status(self) -> None:
         store = self._store
-        status = StoreStatus(store.store_id, store.incarnation, store.is_writable, self._is_draining, store.first_address)
+        status = StoreStatus(
+            store.store_id, store.incarnation, store.is_writable, self._is_draining, store.first_address
+        )
         if status != self.local_peer.status:
             self._set_status(self.local_peer, status)
             self.announce(Announcement(has_new_status=True))

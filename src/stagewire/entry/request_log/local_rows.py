@@ -84,7 +84,9 @@ class LocalRows:
             part = [operations[index] for index in indexes]
             group_ids = dict.fromkeys(operation.group_id for operation in part)
             with suppress(DiskError):
-                results = await self.run_transaction(group_ids, lambda each: each.run_operations(part), reserve_fraction)
+                results = await self.run_transaction(
+                    group_ids, lambda each: each.run_operations(part), reserve_fraction
+                )
                 for index, result in zip(indexes, results, strict=True):
                     replies[index] = result
 

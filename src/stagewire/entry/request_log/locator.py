@@ -60,7 +60,9 @@ class Locator:
                 lookup.error_message = error.message
                 return None
 
-        while views := [view for view in self._views.list_shard_views(get_shard(key)) if view.group_id not in group_ids]:
+        while views := [
+            view for view in self._views.list_shard_views(get_shard(key)) if view.group_id not in group_ids
+        ]:
             group_ids.update(view.group_id for view in views)
             lookup.requests += filter(None, await asyncio.gather(*map(read_request, views)))
         return lookup
@@ -130,7 +132,7 @@ class Locator:
                 return view
         view = create_first_view(shard, self._views.get_next_generation(shard), members, self._context.retention_s)
         self._views.learn_views([TimedView(view, 0.0)])
-        self._stores.announce(Announcement([TimedView(view, 0.0)]))
+        self._stores.announce(Announcement((TimedView(view, 0.0),)))
         return view
 
     async def wait_for_group(self, key: str, group_id: str) -> None:

@@ -194,6 +194,6 @@ class StatusReply(Message, tag="log_status_reply"):
 
 
 class Announcement(Message, tag="log_announcement"):
-    views: list[TimedView] = []
-    forgotten_members: list[tuple[int, StoreId]] = []  # With the id of their view.
+    views: tuple[TimedView, ...] = ()
+    forgotten_members: tuple[tuple[int, StoreId], ...] = ()  # With the id of their view.
     has_new_status: bool = False

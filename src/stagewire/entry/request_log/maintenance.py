@@ -180,5 +180,7 @@ class Maintenance:
             return clock.now() - invited_at > REJOIN_TIME_S and not is_copy_needed
 
         with suppress(DiskError):
-            while may_delete_rows() and await self._rows.run_transaction([group_id], lambda each: each.drop_group_rows(view)):
+            while may_delete_rows() and await self._rows.run_transaction(
+                [group_id], lambda each: each.drop_group_rows(view)
+            ):
                 self._store.has_erased_content = True

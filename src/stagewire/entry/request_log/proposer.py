@@ -104,7 +104,9 @@ class Proposer:
             attempt_count += 1
             if not (view := self._views.views[group_id]).members:
                 break
-            is_late = attempt_count >= MIN_ATTEMPT_COUNT and context.clock.now() - started_at > self._get_timeout_s(view)
+            is_late = attempt_count >= MIN_ATTEMPT_COUNT and context.clock.now() - started_at > self._get_timeout_s(
+                view
+            )
             if is_late:
                 self.failure_times[view.view_id] = context.clock.now()
             if is_late or not context.groups.may_answer_soon(view):
@@ -140,7 +142,9 @@ class Proposer:
             return Result(None, owned_ballot=OwnedBallot(view.view_id, ballot))
         return await self._accept_value(view, key, ballot, value, is_creation)
 
-    async def _accept_value(self, view: View, key: str, ballot: Ballot, value: Value | None, is_creation: bool) -> Result:
+    async def _accept_value(
+        self, view: View, key: str, ballot: Ballot, value: Value | None, is_creation: bool
+    ) -> Result:
         replies = await self._call_majority(view, Accept(view.group_id, view.view_id, key, ballot, is_creation, value))
         if result := await self._confirm_decision(view, key, _get_registers(replies)):
             return result
@@ -185,7 +189,9 @@ class Proposer:
             sites = {member.site for member in view.members if member.store_id in replies}
             if len(sites) > 1:
                 return 0.0
-            durations_s = [stores.get_failure_duration_s(each.store_id) for each in view.members if each.site not in sites]
+            durations_s = [
+                stores.get_failure_duration_s(each.store_id) for each in view.members if each.site not in sites
+            ]
             return SITE_TIMEOUT_S - max(clock.now() - started_at, min(durations_s, default=math.inf))
 
         return await self._context.calls.call_members(view, operation, get_delay_s)

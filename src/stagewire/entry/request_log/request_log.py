@@ -233,7 +233,9 @@ class RequestLog:
         if len(self.stores.list_writable_stores()) < MIN_STORE_COUNT:
             return "insufficient_entry_nodes"
         if not self._has_joined:
-            may_join = self.stores.uptime_s < JOIN_TIMEOUT_S and any(map(self._may_join, self._views.active_views.values()))
+            may_join = self.stores.uptime_s < JOIN_TIMEOUT_S and any(
+                map(self._may_join, self._views.active_views.values())
+            )
             self._has_joined = not (may_join or self._actor.transfer.fetching_count)
         return None if self._has_joined else "entry_node_syncing"
 
@@ -252,10 +254,10 @@ class RequestLog:
             if address in (member.address, member.store_id)
         ]
         missing = [(view, member) for view, member in pairs if self.stores.get_peer(member.store_id) is None]
-        if pairs and not missing or any(self.stores.is_reported_alive(member) for _, member in missing):
+        if (pairs and not missing) or any(self.stores.is_reported_alive(member) for _, member in missing):
             raise UsageError(f"the entry node at {address} is running; forget only a machine that is gone for good")
         self.stores.forgotten_members.update((view.view_id, member.store_id) for view, member in missing)
-        self.stores.announce(Announcement(forgotten_members=sorted(self.stores.forgotten_members)))
+        self.stores.announce(Announcement(forgotten_members=tuple(sorted(self.stores.forgotten_members))))
         self._actor.view_changer.check_requested.set()
         deadline = self.context.clock.now() + FORGET_TIMEOUT_S
         while self.context.clock.now() < deadline and any(

@@ -48,7 +48,9 @@ class StoreCalls:
             for lane in (CONTROL_LANE, FETCH_LANE)
         }
 
-    def submit_operation(self, peer: Peer, operation: AnyOperation, callback: Callable[[AnyReply | None], None]) -> None:
+    def submit_operation(
+        self, peer: Peer, operation: AnyOperation, callback: Callable[[AnyReply | None], None]
+    ) -> None:
         lane = CONTROL_LANE if isinstance(operation, RegisterOperation) else FETCH_LANE
         self._batchers[lane].submit_item(peer, operation, callback, operation.byte_count)
 
@@ -99,7 +101,9 @@ class StoreCalls:
         prefix = next(split_items(replies, lambda reply: reply.byte_count if reply else 0))
         return Replies(self._views.list_corrections(message.views), prefix)
 
-    async def _send_operations(self, lane: int, peer: Peer, operations: list[AnyOperation]) -> Sequence[AnyReply | None]:
+    async def _send_operations(
+        self, lane: int, peer: Peer, operations: list[AnyOperation]
+    ) -> Sequence[AnyReply | None]:
         if peer is self._stores.local_peer:
             return await self._rows.run_operations(operations)
         message = Operations(self._views.list_related_views(each.group_id for each in operations), operations)

@@ -9,6 +9,7 @@ from stagewire.entry.request_log import tables
 from stagewire.entry.request_log.directory import Peer
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.disk_space import DECISION_RESERVE_FRACTION, ERASURE_RESERVE_FRACTION
+from stagewire.entry.request_log.large_calls import FETCH_LANE
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import (
     Done,
@@ -21,7 +22,6 @@ from stagewire.entry.request_log.log_messages import (
     StageRows,
     SummariesReply,
 )
-from stagewire.entry.request_log.large_calls import FETCH_LANE
 from stagewire.entry.request_log.registers import Register
 from stagewire.entry.request_log.store_calls import QuorumError
 from stagewire.entry.request_log.views import View
@@ -92,7 +92,9 @@ class RowTransfer:
     ) -> RowCursor | None:
         group_id, rows, calls = view.group_id, self._context.rows, self._context.calls
         digests = await rows.run_transaction([group_id], lambda each: tables.read_digests(each.connection, view))
-        page = await calls.call_store(source, ListRows(group_id, view.view_id, incarnation, digests, cursor), SummariesReply)
+        page = await calls.call_store(
+            source, ListRows(group_id, view.view_id, incarnation, digests, cursor), SummariesReply
+        )
         if page.summaries == "[]":
             return page.cursor
         async with self._fetch_semaphore:

@@ -181,11 +181,13 @@ class ViewChanger:
         if (successor := accepted.successor if accepted else None) is None:
             registers = _merge_undecided_rows(votes.values())
             successor = self._create_successor(view, members, votes, bool(registers))
-            await self._stage_successor(view, StageRows(view.group_id, view.view_id, successor, registers), votes, incarnation)
+            await self._stage_successor(
+                view, StageRows(view.group_id, view.view_id, successor, registers), votes, incarnation
+            )
         await self._collect_votes(view, Vote(view.group_id, view.view_id, ballot, successor))
         timed_view = TimedView(successor, successor.floor_s)
         context.views.learn_views([timed_view])
-        context.stores.announce(Announcement([timed_view]))
+        context.stores.announce(Announcement((timed_view,)))
         self.change_count += 1
         context.environment.log.write_event(
             "request_log_view_changed",
