@@ -192,9 +192,13 @@ class EntryService:
             if stored is None and rebuild_record is None:
                 stored = await self._table.read_request(request_id)
             elif stored is None and rebuild_record is not None:
-                result = await self._read_or_rebuild(request_id, query, rebuild_record)
+                context = self.actor.context
+                timeout_s = MAJORITY_TIMEOUT_S + context.estimate_delay_s(context.list_followers(request_id))
+                deadline = context.clock.now() + timeout_s
+                result = await self._read_or_rebuild(request_id, query, rebuild_record, timeout_s)
                 if isinstance(result, RequestRecord):
                     _check_request(result, owner, digest)
+                    await query.wait_for_replies(deadline)
                     return await self._take_over(result, None, query, owner, last_event_id, requires_client)
                 stored = result
             return await self._resume_stored(request_id, stored, query, owner, last_event_id, digest, requires_client)
@@ -225,7 +229,7 @@ class EntryService:
         return not record.has_random_id and (record.has_date or len(versions) > 1 or is_model_changing(entries))
 
     async def _read_or_rebuild(
-        self, request_id: str, query: ProgressQuery, rebuild_record: RecordBuilder
+        self, request_id: str, query: ProgressQuery, rebuild_record: RecordBuilder, timeout_s: float
     ) -> StoredRequest | RequestRecord | None:
         """Return the result of a majority read, or the record if the group shows no majority in time."""
 
@@ -235,16 +239,21 @@ class EntryService:
             except UnavailableError as error:
                 return error
 
-        read, context = self.actor.spawn_task(read_request()), self.actor.context
-        timeout_s = MAJORITY_TIMEOUT_S + context.estimate_delay_s(context.list_members(request_id))
+        read = self.actor.spawn_task(read_request())
         for _ in range(MAJORITY_POLL_COUNT):
             if not read.done():
                 await asyncio.wait([read], timeout=None if query.has_majority else timeout_s / MAJORITY_POLL_COUNT)
         record = None
         if not read.done() or isinstance(read.result(), UnavailableError):
-            record = driver.record if (driver := self._drivers.get(request_id)) else await rebuild_record()
+            record = await self._find_local_record(request_id) or await rebuild_record()
         result = read.result() if read.done() else record
         return record if isinstance(result, UnavailableError) else result
+
+    async def _find_local_record(self, request_id: str) -> RequestRecord | None:
+        if driver := self._drivers.get(request_id):
+            return driver.record
+        stored = await self.log.read_local_request(request_id)
+        return load_record(stored.content.record) if stored and stored.status == "running" else None
 
     async def _resume_stored(
         self,
@@ -261,7 +270,7 @@ class EntryService:
         if stored.status != "running":
             return self._create_final_state(stored, record)
         if request_id not in self._drivers:
-            await query.wait_for_majority()
+            await query.wait_for_replies()
         return await self._take_over(record, stored, query, owner, last_event_id, requires_client)
 
     async def _take_over(
@@ -316,7 +325,7 @@ class EntryService:
             self._state_factory.check_model(record)
             state = self._state_factory.create_state(record)
             if stored.request_id == request_id:
-                await query.wait_for_majority()
+                await query.wait_for_replies()
                 known = query.merge_replies(state.digest)
             else:
                 known = await self.actor.queries.query_progress(stored.request_id, state.digest)

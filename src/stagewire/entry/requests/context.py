@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable
 
 from stagewire.actor import Actor, ActorAddress, Message
+from stagewire.entry.request_log.ids import get_shard, parse_request_id
 from stagewire.entry.request_log.request_log import RequestLog
 from stagewire.entry.requests.messages import REQUEST_ACTOR_ID, Progress, split_batch
 from stagewire.membership import MemberStatus
@@ -33,6 +34,19 @@ class RequestContext:
 
     def list_members(self, request_id: str) -> list[NodeId]:
         return [peer.node_id for peer in self.log.list_members(request_id)]
+
+    def list_followers(self, request_id: str) -> list[NodeId]:
+        """Return the members that answer. If they are no majority, add the nodes that a new group would have.
+
+        Those may reach a majority, or be where the client resumes next.
+        """
+        node_ids = self.list_members(request_id)
+        if len(node_ids) >= self.get_majority_size(request_id):
+            return node_ids
+        stores = self.log.stores
+        members = stores.choose_members(get_shard(parse_request_id(request_id)[0]))
+        peers = filter(None, (stores.get_peer(member.store_id) for member in members))
+        return list(dict.fromkeys([*node_ids, *(peer.node_id for peer in peers)]))
 
     def get_majority_size(self, request_id: str) -> int:
         return self.log.count_members(request_id) // 2 + 1

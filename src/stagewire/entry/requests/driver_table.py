@@ -3,7 +3,7 @@
 import functools
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
@@ -14,6 +14,7 @@ from stagewire.entry.requests.context import RequestContext
 from stagewire.entry.requests.driver import Driver, Phase
 from stagewire.entry.requests.finish_reporter import FinishReporter
 from stagewire.entry.requests.follower import HEARTBEAT_INTERVAL_S
+from stagewire.entry.requests.follower_table import FollowerTable
 from stagewire.entry.requests.messages import Progress, ProgressBatch, TokenRange
 from stagewire.entry.requests.progress_query import QueryTable
 from stagewire.entry.requests.request_state import RequestState
@@ -32,7 +33,7 @@ class DriverTable:
         context: RequestContext,
         dispatcher: Dispatcher,
         retention_s: float,
-        handle_local_batch: Callable[[NodeId, ProgressBatch], None],
+        follower_table: FollowerTable,
     ) -> None:
         self.context = context
         self.dispatcher = dispatcher
@@ -42,7 +43,7 @@ class DriverTable:
         self.token_times: dict[str, float] = {}  # By fingerprint: when this node last received a new token.
         self.received_token_count = 0
         self._retention_s = retention_s
-        self._handle_local_batch = handle_local_batch
+        self._follower_table = follower_table
         self._pending_drivers: dict[Driver, None] = {}
         self._announced_drivers: dict[Driver, None] = {}
         context.actor.call_every(HEARTBEAT_INTERVAL_S, self._schedule_heartbeats)
@@ -130,14 +131,20 @@ class DriverTable:
         for driver in drivers:
             if driver.phase is not Phase.REMOVED:
                 progress = driver.pop_progress(is_heartbeat=is_heartbeat)
-                for node_id in self.context.list_members(driver.request_id):
+                for node_id in self._list_recipients(driver.request_id):
                     batches[node_id].append(progress)
         create_batch = functools.partial(ProgressBatch, is_release=is_release)
         for node_id, items in batches.items():
             if node_id == self.context.node_id:
-                self._handle_local_batch(node_id, create_batch(items))
+                self._follower_table.handle_batch(node_id, create_batch(items))
             else:
                 self.context.send_progress(node_id, items, create_batch)
+
+    def _list_recipients(self, request_id: str) -> list[NodeId]:
+        """A local follower may be the only one that another driver reaches."""
+        node_ids, local_id = self.context.list_followers(request_id), self.context.node_id
+        is_added = local_id not in node_ids and request_id in self._follower_table.followers
+        return [*node_ids, local_id] if is_added else node_ids
 
     def get_statistics(self) -> dict[str, float]:
         statuses = [driver.state.status for driver in self.drivers.values() if driver.state.outcome is None]

@@ -41,6 +41,10 @@ class Follower:
     avoidable_stall_s: float = 0.0  # Every driver has been stalled for so long, while this node was not.
     has_mismatch: bool = False
 
+    @property
+    def heard_at(self) -> float:
+        return max((driver.heard_at for driver in self.drivers.values()), default=self.created_at)
+
 
 def age_report(report: DriverReport, age_s: float) -> DriverReport:
     """A stall timer that was running continues until another driver inherits it."""

@@ -27,6 +27,7 @@ from stagewire.transport.interface import NodeId
 SILENT_DRIVER_TIMEOUT_S = 2.0
 LOST_DRIVER_TIMEOUT_S = 0.5  # Plus up to one tick. It lets the client resume first, so that the request moves once.
 STALLED_DRIVER_TIMEOUT_S = 3.0  # The driver's node receives no token, and this node is not stalled.
+FOLLOWER_RETENTION_S = 10.0  # Without a row in this store.
 RANK_DELAY_S = 1.0  # Between the timeouts of successive members, and between one member's checks.
 
 
@@ -148,15 +149,18 @@ class FollowerTable:
     def is_orphan(self, follower: Follower) -> bool:
         """Return whether it is this member's turn to take the request over."""
         now, drivers = self._context.get_running_time(), follower.drivers
-        silent_at = max((driver.heard_at for driver in drivers.values()), default=follower.created_at)
         overdue_s = max(
-            now - silent_at - SILENT_DRIVER_TIMEOUT_S, follower.avoidable_stall_s - STALLED_DRIVER_TIMEOUT_S
+            now - follower.heard_at - SILENT_DRIVER_TIMEOUT_S, follower.avoidable_stall_s - STALLED_DRIVER_TIMEOUT_S
         )
         if overdue_s > 0:  # The driver may only be slow.
             overdue_s -= self._context.get_stall_allowance_s(drivers or self._context.list_members(follower.request_id))
         if drivers:
             overdue_s = max(overdue_s, now - max(driver.lost_at for driver in drivers.values()) - LOST_DRIVER_TIMEOUT_S)
         return overdue_s > 0 and overdue_s > self._get_rank(follower.request_id, drivers) * RANK_DELAY_S
+
+    def is_obsolete(self, follower: Follower) -> bool:
+        """Return whether no driver has reported for so long that its client, if any, has resumed elsewhere."""
+        return self._context.get_running_time() - follower.heard_at > FOLLOWER_RETENTION_S
 
     def _get_rank(self, request_id: str, driver_ids: Iterable[NodeId]) -> int:
         """Order the members differently for each request, which spreads a lost node's requests over them."""

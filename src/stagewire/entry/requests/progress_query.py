@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -29,30 +30,31 @@ class ProgressQuery:
     def __init__(self, context: RequestContext, request_id: str, node_ids: list[NodeId]) -> None:
         self._context = context
         self._required_count = context.get_majority_size(request_id)
-        self._timeout_s = QUERY_TIMEOUT_S + context.estimate_delay_s(node_ids)
-        self._deadline = context.clock.now() + self._timeout_s
-        self._node_count = len(node_ids)
+        self._deadline = context.clock.now() + QUERY_TIMEOUT_S + context.estimate_delay_s(node_ids)
+        self._pending_ids = set(node_ids)
+        self._member_ids = set(context.list_members(request_id))
         self._tokens: dict[NodeId, TokenRange] = {}
         self._replies: list[tuple[float, QueryReply]] = []  # With the time at which each was created.
         self._is_complete = asyncio.Event()
 
     @property
     def has_majority(self) -> bool:
-        return len(self._replies) >= self._required_count
+        return len(self._member_ids - self._pending_ids) >= self._required_count
 
     def handle_reply(self, node_id: NodeId, reply: QueryReply) -> None:
         if not self._tokens.setdefault(node_id, TokenRange(reply.tokens.digest)).extend_range(reply.tokens):
             return
         if reply.reports is not None:
             self._replies.append((self._context.clock.now() - self._context.get_round_trip_s(node_id) / 2, reply))
-            if len(self._replies) >= min(self._required_count, self._node_count):
+            self._pending_ids.discard(node_id)
+            if self.has_majority or not self._pending_ids:
                 self._is_complete.set()
 
-    async def wait_for_majority(self) -> None:
-        """Return once a majority has answered, or at the timeout."""
-        if self._node_count and not self._is_complete.is_set():
+    async def wait_for_replies(self, deadline: float = math.inf) -> None:
+        """Return once a majority or every node has answered, or at the timeout or `deadline`."""
+        if self._pending_ids and not self._is_complete.is_set():
             with suppress(TimeoutError):
-                async with asyncio.timeout(self._deadline - self._context.clock.now()):
+                async with asyncio.timeout(min(self._deadline, deadline) - self._context.clock.now()):
                     await self._is_complete.wait()
 
     def merge_replies(self, digest: str) -> KnownProgress:
@@ -83,7 +85,7 @@ class QueryTable:
 
     @contextmanager
     def start_query(self, request_id: str, client_owner: str = "") -> Iterator[ProgressQuery]:
-        query_id, node_ids = next(self._query_ids), self._context.list_members(request_id)
+        query_id, node_ids = next(self._query_ids), self._context.list_followers(request_id)
         query = self._queries[query_id] = ProgressQuery(self._context, request_id, node_ids)
         if not self._unsent:
             self._context.clock.call_soon(self._send_queries)
@@ -96,7 +98,7 @@ class QueryTable:
 
     async def query_progress(self, request_id: str, digest: str) -> KnownProgress:
         with self.start_query(request_id) as query:
-            await query.wait_for_majority()
+            await query.wait_for_replies()
             return query.merge_replies(digest)
 
     def handle_replies(self, node_id: NodeId, replies: list[QueryReply]) -> None:

@@ -69,7 +69,7 @@ class RequestActor(Actor):
         self.context = RequestContext(self, log)
         self.follower_table = FollowerTable(self.context)
         self.driver_table = DriverTable(
-            self.context, dispatcher, config.entry.retention_s, self.follower_table.handle_batch
+            self.context, dispatcher, config.entry.retention_s, self.follower_table
         )
         self.queries = self.driver_table.queries
         self.takeover_count = 0
@@ -225,27 +225,22 @@ class RequestActor(Actor):
 
     async def _check_follower(self, follower: Follower) -> None:
         """Only a majority can tell that a request is unfinished, and that it has no driver that advances."""
-        request_id = follower.request_id
-        try:
-            with self.queries.start_query(request_id) as query:
-                stored = await self.driver_table.read_request(request_id)
-                if stored is not None and stored.status == "running":
-                    record = load_record(stored.content.record)
-                    await query.wait_for_majority()
-                    known = query.merge_replies(record.compute_digest())
-                    stored = await self._recover_request(follower, stored, record, known)
+        request_id, is_needed = follower.request_id, True
+        with suppress(UnavailableError), self.queries.start_query(request_id) as query:
+            stored = await self.driver_table.read_request(request_id)
+            if stored is not None and stored.status == "running":
+                record = load_record(stored.content.record)
+                await query.wait_for_replies()
+                known = query.merge_replies(record.compute_digest())
+                stored = await self._recover_request(follower, stored, record, known)
             if stored is not None and stored.status != "running":
                 self._forward_outcome(follower, stored)
-            is_member = self.address.node_id in self.context.list_members(request_id)
-            is_dropped = not is_member and request_id not in self.log.unfinished_ids
-            if (stored is None or stored.status != "running" or is_dropped) and self._followers.get(
-                request_id
-            ) is follower:
-                del self._followers[request_id]
-        except UnavailableError:
-            pass
-        finally:
-            follower.check_at = self.context.get_running_time() + RANK_DELAY_S
+            is_needed = stored is not None and stored.status == "running"
+        if request_id not in self.log.unfinished_ids:  # Then it only serves the drivers that send to it.
+            is_needed = is_needed and not self.follower_table.is_obsolete(follower)
+        if not is_needed and self._followers.get(request_id) is follower:
+            del self._followers[request_id]
+        follower.check_at = self.context.get_running_time() + RANK_DELAY_S
 
     async def _recover_request(
         self, follower: Follower, stored: StoredRequest, record: RequestRecord, known: KnownProgress
