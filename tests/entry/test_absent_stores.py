@@ -1,5 +1,7 @@
 """A store that was down, paused or unable to write loses no request, and catches up before it answers."""
 
+from stagewire.testing.simulation.storage_checks import DECIDED
+from stagewire.testing.simulation.operator import list_missing_addresses
 import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
@@ -32,6 +34,13 @@ def assert_unavailable(cluster):
     cluster.world.run_for(12)
     for entry in cluster.entries:
         with pytest.raises(UnavailableError):
+            cluster.find_request(entry, "request")
+
+
+def assert_denied(cluster):
+    cluster.world.run_for(12)
+    for entry in cluster.entries:
+        with pytest.raises(RequestNotFoundError):
             cluster.find_request(entry, "request")
 
 
@@ -76,10 +85,12 @@ def test_clock_that_is_ahead_at_boot_erases_nothing(offset_s, is_stored, restart
 
 def test_store_at_the_address_of_another_holder_serves_nothing_before_a_sync():
     with EntryCluster().start() as cluster:
-        _, informed, absent = stop_entries_after_missed_delete(cluster)
-        entry = cluster.start_entry(absent.disk, host=informed.host)
+        first, informed, absent = stop_entries_after_missed_delete(cluster)
+        cluster.start_entry(absent.disk, host=informed.host)
         assert_unavailable(cluster)
-        assert len(entry.node.service.actor.stores.list_unsynced_stores()) == 2
+        cluster.restart_entry(first)
+        cluster.start_entry(informed.disk, host=absent.host)
+        assert_denied(cluster)
 
 
 def test_new_store_does_not_make_a_stale_copy_look_synced():
@@ -87,30 +98,34 @@ def test_new_store_does_not_make_a_stale_copy_look_synced():
         cluster.restart_entry(stop_entries_after_missed_delete(cluster)[2])
         entry = cluster.start_entry()
         assert_unavailable(cluster)
-        assert sorted(entry.node.service.actor.stores.list_awaited_addresses()) == ["entry-0:7000", "entry-1:7000"]
+        assert list_missing_addresses(entry) == ["entry-0:7000", "entry-1:7000"]
 
 
 def test_stale_copy_does_not_replace_a_damaged_tombstone():
     with EntryCluster().start() as cluster:
-        damaged, _, absent = stop_entries_after_missed_delete(cluster)
-        damaged.disk.flip_bit(damaged.disk.query_durable_rows("SELECT output FROM requests")[0][0], 20)
+        damaged, intact, absent = stop_entries_after_missed_delete(cluster)
+        damaged.disk.flip_bit(cluster.read_stored_body(damaged, "request"), 20)
         cluster.restart_entry(damaged)
         cluster.restart_entry(absent)
         assert_unavailable(cluster)
-        assert not cluster.world.get_events("request_log_row_restored")
+        cluster.restart_entry(intact)
+        assert_denied(cluster)
 
 
-def test_store_that_was_paused_is_unsynced_until_its_next_sync():
+def test_store_that_was_paused_serves_no_request_that_was_deleted_meanwhile():
     with EntryCluster().start() as cluster:
         entry = cluster.entries[2]
+        cluster.accept_request(entry, "request", max_tokens=3)
+        cluster.world.run_for(1)
         entry.process.pause()
         cluster.isolate_machines(entry)
+        cluster.delete_request(cluster.entries[0], "request")
         cluster.world.run_for(3)
         entry.process.resume()
-        cluster.world.run_for(1)
-        assert len(entry.node.service.actor.stores.list_unsynced_stores()) == 2
+        with pytest.raises(UnavailableError):
+            cluster.resume_request(entry, "request")
         cluster.network.heal()
-        cluster.wait_until(lambda: not entry.node.service.actor.stores.list_unsynced_stores(), 10)
+        assert_denied(cluster)
 
 
 def test_store_whose_fsync_hangs_is_unwritable_until_it_ends():
@@ -126,20 +141,10 @@ def test_store_whose_fsync_hangs_is_unwritable_until_it_ends():
         cluster.wait_until(lambda: cluster.count_copies()["request"] == 3, 5)
 
 
-def test_unreadable_store_does_not_keep_a_new_store_unhealthy(monkeypatch):
+def test_unreadable_store_does_not_keep_a_new_store_unhealthy():
     with EntryCluster().start() as cluster:
         cluster.complete_requests(3)
-        unreadable_connection, list_changes = (
-            cluster.entries[2].node.service.actor.log._disk._connection,
-            queries.list_changes,
-        )
-
-        def list_changes_or_fail(connection, *arguments):
-            if connection is unreadable_connection:
-                raise DiskError("disk I/O error")
-            return list_changes(connection, *arguments)
-
-        monkeypatch.setattr(queries, "list_changes", list_changes_or_fail)
+        cluster.entries[2].disk.is_unreadable = True
         entry = cluster.start_entry()
         cluster.wait_until(lambda: entry.is_started and entry.node.check_health() is None, 5)
 
@@ -159,6 +164,8 @@ def test_cancelled_request_stays_absent_when_holders_return_after_its_expiry(fau
         else:
             others[0].disk.failing_fsync_count = 10_000
         cluster.isolate_machines(others[0])
+        if fault == "two_restarts":
+            cluster.assert_unavailable_until_forgotten(entry, "request", others)
         cluster.cancel_request(entry, "request")
         cluster.world.run_for(8)
         cluster.network.heal()
@@ -179,7 +186,7 @@ def test_full_disks_record_the_outcome_of_a_running_request():
         cluster.wait_until(lambda: state.outcome)
         cluster.world.run_for(3)
         for entry in cluster.entries:
-            assert entry.disk.query_durable_rows("SELECT count(finished_at) FROM requests") == [(1,)]
+            assert entry.disk.query_durable_rows("SELECT state FROM registers") == [(DECIDED,)]
             assert not entry.disk.query_durable_rows("SELECT 1 FROM metadata WHERE key = 'checkpoints'")
 
 
@@ -201,15 +208,16 @@ def test_draining_store_erases_a_request_that_was_deleted_while_it_was_cut_off()
 def test_rolling_restart_keeps_the_requests_of_two_crashed_stores_readable():
     with EntryCluster().start() as cluster:
         (request_id,) = cluster.complete_requests(1)
-        for entry in cluster.entries[1:]:
+        for entry in (crashed := cluster.entries[1:]):
             entry.process.kill()
             cluster.start_entry()
         for entry in cluster.entries:
             cluster.world.run_for(4)
             cluster.restart_entry(entry)
         cluster.world.run_for(2)
+        cluster.assert_unavailable_until_forgotten(cluster.entries[0], request_id, crashed)
         cluster.verify_request(cluster.entries[0], request_id)
-        assert not cluster.entries[0].node.service.actor.stores.list_awaited_addresses()
+        assert not list_missing_addresses(cluster.entries[0])
 
 
 def test_answer_survives_when_every_holder_boots_with_its_clock_far_ahead():
@@ -224,11 +232,6 @@ def test_answer_survives_when_every_holder_boots_with_its_clock_far_ahead():
         cluster.verify_request(entries[0], request_id)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownBugError,
-    reason="a request of cut-off entry nodes that the other side never heard of is 404",
-)
 def test_request_of_cut_off_nodes_that_joined_through_another_seed_is_not_denied():
     with EntryCluster().start() as cluster:
         cluster.seeds = [cluster.stages[2].process.address]
@@ -236,36 +239,22 @@ def test_request_of_cut_off_nodes_that_joined_through_another_seed_is_not_denied
         cluster.isolate_machines(cluster.stages[2], *joiners)
         cluster.world.run_for(5)
         cluster.accept_request(joiners[0], "request")
-        with pytest.raises(UnavailableError), expect_symptom(RequestNotFoundError):
+        with pytest.raises(UnavailableError):
             cluster.find_request(cluster.entries[0], "request")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownBugError,
-    reason="a restarted holder waits for two lost stores until retention_s has passed",
-)
 def test_request_on_one_surviving_disk_continues_beside_nodes_at_new_addresses():
     with EntryCluster().start() as cluster:
         entries = cluster.entries
         cluster.accept_request(entries[0], "request", max_tokens=100)
         for entry in entries:
             entry.lose_power()
-        cluster.restart_entry(entries[0])
+        survivor = cluster.restart_entry(entries[0])
         for _ in range(2):
             cluster.start_entry()
-        with expect_symptom(match="did not hold"):
-            cluster.wait_until(lambda: cluster.world.get_events("request_finished"), 40)
+        cluster.world.run_for(5)
+        cluster.assert_unavailable_until_forgotten(survivor, "request", entries[1:])
+        cluster.wait_until(lambda: cluster.world.get_events("request_finished"), 35)
+        cluster.verify_request(survivor, "request")
 
 
-def test_rebuild_of_the_indexes_may_outlast_the_disk_timeout(monkeypatch):
-    with EntryCluster().start() as cluster:
-        entry = cluster.entries[0]
-
-        def rebuild_slowly(connection):
-            entry.disk.is_hung = True
-            cluster.world.call_later(8, setattr, entry.disk, "is_hung", False)
-
-        monkeypatch.setattr(log_schema, "rebuild_indexes", rebuild_slowly)
-        entry.node.service.actor.log._handle_disk_error(CorruptionError("database disk image is malformed"))
-        cluster.wait_until(lambda: cluster.sum_statistic("request_log_writable") == 3, 15)

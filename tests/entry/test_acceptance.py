@@ -17,8 +17,8 @@ def assert_refused(cluster, entry, request_id, max_duration_s, **options):
     assert cluster.world.now - started_at <= max_duration_s
 
 
-@pytest.mark.parametrize(("entry_count", "expected_copy_count"), [(2, 2), (3, 3), (6, 3)])
-def test_request_is_accepted_after_two_fsyncs_and_written_to_three_stores(entry_count, expected_copy_count):
+@pytest.mark.parametrize(("entry_count", "expected_copy_count"), [(2, 2), (3, 3), (4, 3), (6, 5)])
+def test_request_is_accepted_after_two_fsyncs_and_written_to_its_whole_group(entry_count, expected_copy_count):
     with EntryCluster().start(entry_count=entry_count) as cluster:
         state = cluster.accept_request(cluster.entries[0], "request")
         assert cluster.count_copies()["request"] >= len(state.recorded_on) >= 2
@@ -96,9 +96,11 @@ def test_retry_of_a_request_that_finished_on_one_store_is_refused():
 
 @pytest.mark.parametrize("entry_count", [3, 8])
 @pytest.mark.parametrize("fault", ["silent_peer", "full_peer", "full_local_disk"])
-def test_one_faulty_store_does_not_delay_acceptance(fault, entry_count):
+@pytest.mark.parametrize("has_groups", [False, True])
+def test_one_faulty_store_does_not_delay_acceptance(has_groups, fault, entry_count):
     with EntryCluster().start(entry_count=entry_count) as cluster:
         entry, peer, *_ = cluster.entries
+        cluster.create_groups(entry, [f"request-{index}" for index in range(12 * has_groups)])
         if fault == "silent_peer":
             peer.process.kill(silent=True)
         else:
@@ -184,8 +186,12 @@ def test_lookup_during_acceptance_waits_for_two_stores():
     with EntryCluster().start() as cluster:
         entry = cluster.entries[0]
         record = create_record("request", fingerprint=cluster.reference.backend.fingerprint)
+        for each in cluster.entries:
+            each.disk.fsync_latency_s = 0.002 if each is entry else 0.1
         entry.process.spawn(entry.node.service.submit_request(record, is_idempotent=False))
+        assert cluster.world.run_until(lambda: cluster.count_copies([entry]), 5, interval_s=0)
         assert len(cluster.find_request(entry, "request").recorded_on) >= 2
+        assert cluster.count_copies()["request"] >= 2
 
 
 def test_node_that_is_cut_off_while_it_waits_for_admission_names_the_missing_stores():
@@ -201,13 +207,14 @@ def test_node_that_is_cut_off_while_it_waits_for_admission_names_the_missing_sto
         assert_refused(cluster, entry, "request", 5.5)
 
 
-@pytest.mark.parametrize(("lost_count", "may_exist"), [(0, False), (1, False), (2, True), (3, True)])
+@pytest.mark.parametrize(("lost_count", "may_exist"), [(0, False), (1, False), (2, False), (3, True)])
 def test_429_reports_whether_lost_stores_may_have_the_request(lost_count, may_exist):
     def refuse_request():
         raise OverloadedError("rate_limit_exceeded", "the key is at its limit")
 
     with EntryCluster().start(entry_count=5) as cluster:
         entry, *others = cluster.entries
+        cluster.create_groups(entry, ["request"])
         for other in others[:lost_count]:
             other.process.kill()
         record, service = cluster.create_record("request"), entry.node.service

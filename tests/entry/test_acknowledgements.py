@@ -8,12 +8,10 @@ from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.disk import SimulatedDisk
 from stagewire.testing.simulation.links import LinkConditions
-from tests.support.entry import PRINCIPAL, EntryCluster
+from tests.support.entry import PRINCIPAL, EntryCluster, list_hosts
 from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=KnownBugError, reason=reason)
 
 
 def accept_at_once(cluster, entry, token_counts):
@@ -23,8 +21,6 @@ def accept_at_once(cluster, entry, token_counts):
     return [call.result() for call in calls]
 
 
-def list_hosts(machines):
-    return [machine.host for machine in machines]
 
 
 async def read_cancel_status(entry, request_id):
@@ -43,7 +39,6 @@ def assert_never_served(cluster, entries, request_ids, duration_s):
         cluster.world.run_for(0.2)
 
 
-@expect_failure("the status 200 follows two fsyncs at one site")
 def test_requests_survive_the_loss_of_their_site_directly_after_acceptance():
     with EntryCluster() as cluster:
         entries = [cluster.start_entry(site=site) for site in "bbccaa"]
@@ -60,13 +55,11 @@ def test_requests_survive_the_loss_of_their_site_directly_after_acceptance():
                 if connection.peer_id == entry.node_id:
                     connection.reset()
         cluster.world.run_for(45)
-        with expect_symptom():
-            assert {event["request_id"] for event in cluster.world.get_events("request_finished")} == set(request_ids)
+        assert {event["request_id"] for event in cluster.world.get_events("request_finished")} == set(request_ids)
         for request_id in request_ids:
             cluster.verify_request(others[0], request_id)
 
 
-@expect_failure("a store that never held the request votes on its outcome")
 def test_cancel_stays_although_the_connections_of_its_driver_are_reset():
     with EntryCluster(max_streams_per_pipeline=100).start(entry_count=5) as cluster:
         driver, *others = cluster.entries
@@ -82,11 +75,9 @@ def test_cancel_stays_although_the_connections_of_its_driver_are_reset():
         cluster.world.run_for(10)
         cancelled_ids = [each for each, call in zip(request_ids, calls, strict=True) if call.result() == "cancelled"]
         statuses = {cluster.find_request(others[0], each).status for each in cancelled_ids}
-        with expect_symptom(match="completed"):
-            assert statuses == {"cancelled"}
+        assert statuses == {"cancelled"}
 
 
-@expect_failure("a stale holder and a store without a copy satisfy a lookup")
 def test_deleted_answer_is_not_served_by_a_node_whose_connections_are_reset():
     with EntryCluster().start(entry_count=5) as cluster:
         reader, deleter, *others = cluster.entries
@@ -98,11 +89,9 @@ def test_deleted_answer_is_not_served_by_a_node_whose_connections_are_reset():
         request_ids = [state.record.request_id for state in states]
         for request_id in request_ids:
             cluster.delete_request(deleter, request_id)
-        with expect_symptom(match="served the deleted"):
-            assert_never_served(cluster, [reader], request_ids, 4)
+        assert_never_served(cluster, [reader], request_ids, 4)
 
 
-@expect_failure("an old disk has authority")
 @pytest.mark.parametrize("mode", ["replaced", "retired", "lost_disk"])
 def test_deleted_requests_stay_deleted_when_a_crashed_disk_returns_after_drains(mode):
     settings = {"retention_s": 20, "stall_timeout_s": 5} if mode == "retired" else {}
@@ -123,13 +112,11 @@ def test_deleted_requests_stay_deleted_when_a_crashed_disk_returns_after_drains(
         is_refused = len(cluster.entries) > (mode == "lost_disk")  # A drain that waits keeps its tombstones.
         for entry in entries:
             if not (is_refused and entry.process.is_alive):
-                cluster.restart_entry(entry, crashed.disk if entry is crashed else SimulatedDisk(cluster.world))
-        with expect_symptom(match="served the deleted"):
-            assert_never_served(cluster, cluster.entries[-1:], request_ids, 20)
+                cluster.restart_entry(entry, crashed.disk if entry is crashed else cluster.create_disk())
+        assert_never_served(cluster, cluster.entries[-1:], request_ids, 20)
         assert [event["status"] for event in cluster.world.get_events("request_finished")] == ["completed", "cancelled"]
 
 
-@expect_failure("an outcome omits its tokens")
 @pytest.mark.parametrize("entry_index", [0, 1])
 def test_token_count_of_a_cancel_is_final_and_equals_the_stream_and_the_usage(entry_index):
     with EntryCluster().start() as cluster:
@@ -142,11 +129,9 @@ def test_token_count_of_a_cancel_is_final_and_equals_the_stream_and_the_usage(en
         cluster.world.run_for(5)
         (event,) = cluster.world.get_events("request_finished")
         counts = [len(cluster.find_request(entry, state.record.request_id).texts) for entry in cluster.entries]
-        with expect_symptom():
-            assert {*counts, len(state.texts), event["completion_tokens"]} == {token_count}
+        assert {*counts, len(state.texts), event["completion_tokens"]} == {token_count}
 
 
-@expect_failure("a cut-off entry node ends its stream as if the outcome were final")
 def test_whole_answer_of_a_cancelled_request_is_marked_provisional():
     with EntryCluster().start() as cluster:
         entry, *others = cluster.entries
@@ -159,5 +144,4 @@ def test_whole_answer_of_a_cancelled_request_is_marked_provisional():
         cluster.world.run_for(10)
         for entry in cluster.entries:
             assert cluster.find_request(entry, client.stream.request_id).status == "cancelled"
-        with expect_symptom():
-            assert client.is_provisional
+        assert client.is_provisional

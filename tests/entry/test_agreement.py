@@ -101,7 +101,7 @@ def test_racing_cancels_reads_and_drivers_reach_one_outcome(seed):
 
         def call_service(method_name, request_id):
             if (entry := random.choice(cluster.entries)).is_started:
-                call = getattr(entry.node.service, method_name)(request_id, PRINCIPAL)
+                call = getattr(entry.node.service, method_name)(cluster.get_request_id(request_id), PRINCIPAL)
                 calls.append((request_id, entry.process.spawn(read_status(call))))
 
         async def read_status(call):
@@ -124,7 +124,7 @@ def test_racing_cancels_reads_and_drivers_reach_one_outcome(seed):
                 call.result() for each, call in calls if each == request_id and call.done() and not call.cancelled()
             }
             assert len(statuses.union(list_statuses(cluster, request_id)) - {None}) == 1
-            finish_count = len(world.get_events("request_finished", request_id=request_id))
+            finish_count = len(cluster.get_finish_events(request_id))
             assert finish_count == 1 or (seed % 2 and finish_count == 0)
 
 
@@ -143,7 +143,7 @@ def test_one_id_that_two_of_eight_nodes_accept_at_once_ends_on_both(method_name)
             getattr(cluster, method_name)(entries[0], request_id)
             cluster.world.run_for(0.2)
             assert [call.result().status for call in calls] == ["cancelled"] * 2
-            assert len(cluster.world.get_events("request_finished", request_id=request_id)) == 1
+            assert len(cluster.get_finish_events(request_id)) == 1
 
 
 def test_one_id_that_ends_on_two_nodes_before_its_acceptance_is_counted_once():
@@ -160,22 +160,6 @@ def test_one_id_that_ends_on_two_nodes_before_its_acceptance_is_counted_once():
         assert len(cluster.world.get_events("request_finished")) == 12
 
 
-def test_failure_that_becomes_final_after_its_driver_has_released_the_request_is_counted():
-    with EntryCluster().start() as cluster:
-        entry = cluster.entries[0]
-        cluster.accept_request(entry, "request", max_tokens=400)
-        actor = entry.node.service.actor
-        driver = actor.driver_table.drivers["request"]
-
-        def withdraw_failure():
-            driver.handle_error("stage_unavailable", "no pipeline")
-            copy = replace(driver.build_copy(), outcome=driver.outcome)
-            driver.withdraw_request()
-            actor.replicator.replicate_in_background(copy)
-
-        entry.process.run(withdraw_failure)
-        cluster.world.run_for(1)
-        assert [event["status"] for event in cluster.world.get_events("request_finished")] == ["failed"]
 
 
 def test_cancel_that_races_with_a_completion_over_relay_links_is_counted_once():
@@ -187,18 +171,15 @@ def test_cancel_that_races_with_a_completion_over_relay_links_is_counted_once():
             cluster.accept_request(cluster.entries[0], str(index), max_tokens=30 + 20 * index)
             status = cluster.cancel_request(cluster.entries[1], str(index)).status
             cluster.world.run_for(4)
-            events = cluster.world.get_events("request_finished", request_id=str(index))
+            events = cluster.get_finish_events(str(index))
             assert [event["status"] for event in events] == [status] == list_statuses(cluster, str(index))[:1]
 
 
-READ_FAILURE = pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="a stream on a cut-off entry node completes, and the status is failed"
-)
 
 
-@pytest.mark.parametrize("is_read", [False, pytest.param(True, marks=READ_FAILURE)])
+@pytest.mark.parametrize("is_read", [False, True])
 @pytest.mark.parametrize("max_tokens", [100, 3000])
-def test_status_equals_the_end_of_a_stream_on_a_cut_off_entry_node(max_tokens, is_read):
+def test_end_of_a_stream_on_a_cut_off_entry_node_equals_the_status_or_is_provisional(max_tokens, is_read):
     with EntryCluster(stall_timeout_s=3).start() as cluster:
         client = cluster.submit_request(
             sampling=SamplingParams(max_tokens=max_tokens, ignore_eos=True), entry=cluster.entries[0]
@@ -207,36 +188,32 @@ def test_status_equals_the_end_of_a_stream_on_a_cut_off_entry_node(max_tokens, i
         cluster.isolate_machines(*cluster.entries[1:])
         cluster.world.run_for(15)
         if is_read:
-            cluster.find_request(cluster.entries[1], client.record.request_id)
+            cluster.find_request(cluster.entries[1], client.request_id)
+        assert client.is_finished == client.is_provisional == (max_tokens == 100)
+        assert client.stream.error_code is None
         cluster.network.heal()
+        cluster.wait_until(lambda: client.is_finished)
         cluster.world.run_for(20)
-        with expect_symptom(match="failed: stage_unavailable"):
-            cluster.verify_completion()
-        with expect_symptom():
-            assert list_statuses(cluster, client.record.request_id) == ["completed"] * 3
+        assert not cluster.find_stream_violations()
+        (status,) = set(list_statuses(cluster, client.request_id))
+        assert client.is_provisional or status == client.stream.outcome
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownBugError,
-    reason="a request without a client stays paused if two entry nodes may run it elsewhere",
-)
-def test_request_without_a_client_is_refused_although_two_entry_nodes_are_unreachable():
-    with EntryCluster(stall_timeout_s=3).start(entry_count=4) as cluster:
+@pytest.mark.parametrize("entry_count", [4, 5])
+def test_request_without_a_client_is_refused_although_two_entry_nodes_are_unreachable(entry_count):
+    with EntryCluster(stall_timeout_s=3).start(entry_count=entry_count) as cluster:
         cluster.accept_request(cluster.entries[0], "request", max_tokens=400)
         cluster.world.run_for(0.5)
-        for machine in (*cluster.entries[:2], *cluster.stages):
+        lost_entries = cluster.list_holders("request")[:2]
+        for machine in (*lost_entries, *cluster.stages):
             machine.process.kill(silent=True)
         cluster.world.run_for(15)
-        with expect_symptom():
-            assert list_statuses(cluster) == ["failed"] * 2
+        if entry_count == 4:  # The group has three members.
+            cluster.assert_unavailable_until_forgotten(cluster.entries[0], "request", lost_entries)
+            cluster.world.run_for(5)
+        assert list_statuses(cluster) == ["failed"] * (entry_count - 2)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownBugError,
-    reason="with two entry nodes on each side of a partition, a cancel becomes completed",
-)
 def test_cancel_stays_although_two_cut_off_stores_complete_the_request():
     with EntryCluster().start(entry_count=4) as cluster:
         cluster.accept_request(cluster.entries[0], "request", max_tokens=600)
@@ -247,8 +224,7 @@ def test_cancel_stays_although_two_cut_off_stores_complete_the_request():
         cluster.world.run_for(15)
         cluster.network.heal()
         cluster.world.run_for(20)
-        with expect_symptom():
-            assert list_statuses(cluster) == [status] * 4
+        assert list_statuses(cluster) == [status] * 4
 
 
 @pytest.mark.xfail(
@@ -256,10 +232,12 @@ def test_cancel_stays_although_two_cut_off_stores_complete_the_request():
 )
 def test_idempotent_request_whose_acknowledgements_were_late_does_not_run():
     with EntryCluster().start() as cluster:
+        cluster.create_groups(cluster.entries[0], ["request"])
         for entry in cluster.entries[1:]:
             entry.disk.fsync_latency_s = 3
-        with pytest.raises(UnavailableError):
+        with pytest.raises(UnavailableError) as error:
             cluster.accept_request(cluster.entries[0], "request", is_idempotent=True, max_tokens=400)
+        assert error.value.may_exist
         for entry in cluster.entries:
             entry.disk.fsync_latency_s = 0.002
         cluster.world.run_for(30)

@@ -6,11 +6,9 @@ from msgspec.structs import replace
 from stagewire import VERSION_TAG
 from stagewire.api.health import publish_tag
 from stagewire.entry.errors import UnavailableError
-from tests.support.entry import PRINCIPAL, EntryCluster
+from tests.support.entry import MEMBER_DEATH_S, PRINCIPAL, EntryCluster
 
 
-def submit_record(entry, record):
-    return entry.process.run_until_complete(entry.node.service.submit_request(record, is_idempotent=True))
 
 
 def resume_without_digest(entry):
@@ -29,7 +27,7 @@ def test_resume_is_refused_while_the_other_side_may_have_another_prompt(cause, h
             cluster.world.run_for(2)
         if has_lost_store:
             cluster.isolate_machines(cluster.entries[3])
-            cluster.wait_until(lambda: first.node.service.actor.stores.roster.lost_stores, 120)
+            cluster.world.run_for(2 * MEMBER_DEATH_S)
             cluster.network.heal()
         stages = [cluster.find_holder(0, index) for index in range(cluster.config.model.stage_count)]
         hosts = [machine.host for machine in (*cluster.entries[:2], *stages)]
@@ -37,7 +35,7 @@ def test_resume_is_refused_while_the_other_side_may_have_another_prompt(cause, h
         cluster.world.run_for(30 if has_lost_store else 4)
         for entry, prompt_length in ((first, 20), (second, 21)):
             record = cluster.create_record("request", prompt_length=prompt_length, max_tokens=400)
-            state = submit_record(entry, replace(record, has_date=cause == "date"))
+            state = cluster.submit_record(entry, replace(record, has_date=cause == "date"))
         cluster.wait_until(lambda: len(state.texts) >= 10)
         with pytest.raises(UnavailableError):
             resume_without_digest(first)
@@ -46,11 +44,15 @@ def test_resume_is_refused_while_the_other_side_may_have_another_prompt(cause, h
 def test_last_of_three_entry_nodes_resumes_a_prompt_with_a_date():
     with EntryCluster().start() as cluster:
         first, second, last = cluster.entries
-        state = submit_record(first, replace(cluster.create_record("request", max_tokens=400), has_date=True))
+        state = cluster.submit_record(first, replace(cluster.create_record("request", max_tokens=400), has_date=True))
         cluster.wait_until(lambda: len(state.texts) >= 20)
         for entry in (first, second):
             entry.process.kill()
-        assert resume_without_digest(last).token_ids[:10] == state.token_ids[:10]
+        with pytest.raises(UnavailableError):
+            resume_without_digest(last)
+        resumed = cluster.resume_with_prompt(last, state, 9)
+        cluster.wait_until(lambda: len(resumed.token_ids) >= 20, 1)
+        assert resumed.token_ids[:20] == state.token_ids[:20]
 
 
 def test_every_entry_node_knows_whether_a_request_exists():

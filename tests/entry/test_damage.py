@@ -16,8 +16,6 @@ from tests.support.known_bugs import KnownBugError, expect_symptom
 HOUR_S = 3600
 
 
-def read_column(entry, column):
-    return entry.disk.query_durable_rows(f"SELECT {column} FROM requests WHERE request_id = 'finished-0'")[0][0]
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -106,7 +104,9 @@ def test_last_copy_of_an_unfinished_request_survives_a_long_outage_and_the_denia
         cluster.world.run_for(40)
         survivor = cluster.restart_entry(survivor)
         cluster.start_entry(host=replaced.host)
-        cluster.world.run_for(25)
+        cluster.world.run_for(5)
+        cluster.assert_unavailable_until_forgotten(survivor, "request", [replaced])
+        cluster.world.run_for(20)
         cluster.verify_request(survivor, "request")
 
 
@@ -136,13 +136,13 @@ def test_repaired_copy_expires_with_the_original():
 
 
 @pytest.mark.parametrize("is_read", [False, True])
-@pytest.mark.parametrize(("column", "byte_index"), [("output", 3), ("output", 0), ("record", 0), ("record", -40)])
-def test_damaged_row_is_never_served_and_is_repaired(column, byte_index, is_read):
+@pytest.mark.parametrize("byte_index", [0, 3, 40, -1])
+def test_damaged_row_is_never_served_and_is_repaired(byte_index, is_read):
     with EntryCluster().start() as cluster:
         (request_id,) = cluster.complete_requests(1)
         cluster.world.run_for(1)
         entry = cluster.entries[0]
-        content = read_column(entry, column)
+        content = cluster.read_stored_body(entry, request_id)
         entry.process.kill()
         entry.disk.flip_bit(content, byte_index)
         entry = cluster.restart_entry(entry)
@@ -155,21 +155,21 @@ def test_damaged_row_is_never_served_and_is_repaired(column, byte_index, is_read
                 cluster.find_request(entry, request_id)
             cluster.network.heal()
         cluster.world.run_for(10)
-        assert read_column(entry, column) == content
+        assert cluster.read_stored_body(entry, request_id) == content
         assert cluster.sum_statistic("request_log_rows_damaged") == 0
         cluster.verify_stored_request(entry, request_id)
 
 
-def test_damaged_holders_do_not_add_a_store_to_the_roster():
+@pytest.mark.parametrize("assignment", ["expires_at_ms = 1", "state = 1", "state = 4"])
+def test_damaged_column_neither_erases_nor_reruns_an_answer(assignment):
     with EntryCluster().start() as cluster:
-        (request_id,) = cluster.complete_requests(1)
+        (request_id,), entry = cluster.complete_requests(1), cluster.entries[0]
         cluster.world.run_for(2)
-        entry = cluster.entries[0]
-        entry.process.kill()
-        entry.disk.flip_bit(read_column(entry, "holders").encode(), 2)
+        entry.disk.damage_rows(f"UPDATE registers SET {assignment}")
         entry = cluster.restart_entry(entry)
-        cluster.world.run_for(5)
-        assert cluster.sum_statistic("stores_in_roster") == 9
+        cluster.world.run_for(15)
+        assert cluster.count_copies() == {request_id: 3}
+        assert not cluster.world.get_events("request_taken_over")
         cluster.verify_stored_request(entry, request_id)
 
 

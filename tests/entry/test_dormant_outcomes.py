@@ -1,4 +1,4 @@
-"""After a downtime that only wall clocks have measured, an answer stands if its holders still have it."""
+"""A downtime of all stores, which only wall clocks can measure, neither erases an answer nor restores an erased one."""
 
 import pytest
 from msgspec.structs import replace
@@ -14,10 +14,10 @@ for_each_offset = pytest.mark.parametrize("offset_s", [pytest.param(DAY_S, marks
 
 
 def stop_entries(cluster, entries, offset_s):
-    """Entry nodes that start afterwards have wall clocks that are `offset_s` ahead."""
+    """With an `offset_s`, the machines also reboot. Entry nodes that start afterwards have wall clocks that are `offset_s` ahead."""
     cluster.world.run_for(1.5)
     for entry in entries:
-        entry.process.kill()
+        entry.lose_power() if offset_s else entry.process.kill()
     cluster.start_callbacks.append(lambda machine: setattr(machine.process.clock, "unix_offset_s", offset_s))
 
 
@@ -43,7 +43,7 @@ def test_answer_expires_after_the_rest_of_its_retention_period(offset_s, is_stor
 @pytest.mark.extended
 @for_each_offset
 def test_answer_survives_holders_that_boot_in_turn_and_are_then_drained(offset_s):
-    with EntryCluster().start(entry_count=5) as cluster:
+    with EntryCluster().start(entry_count=7) as cluster:
         (request_id,) = cluster.complete_requests(1)
         stop_entries(cluster, holders := cluster.list_holders(request_id), offset_s)
         restarted = restart_entries(cluster, restart_entries(cluster, holders[:1]))
@@ -91,34 +91,25 @@ def test_retry_directly_after_the_boot_returns_the_stored_outcome():
         stop_entries(cluster, entries := cluster.entries, YEAR_S)
         entry, *_ = map(cluster.restart_entry, entries)
         cluster.world.run_for(0.6)
-        assert entry.node.service.actor.log.has_dormant_outcomes
         record = replace(cluster.create_record("request", max_tokens=400), created_at=UNIX_TIME + YEAR_S)
         retry = entry.node.service.submit_request(record, is_idempotent=True)
         assert entry.process.run_until_complete(retry).status == "cancelled"
 
 
-async def test_feed_omits_a_dormant_outcome(tmp_path):
-    async with open_log(tmp_path) as log:
-        await log.write_copies([create_copy("answer", outcome=Outcome("completed", "length")), create_copy("prompt")])
-    async with open_log(tmp_path, unix_time=UNIX_TIME + DAY_S) as log:
-        assert (await log.list_changes("a", 0))[0] == '[["prompt","a,b",0]]'
 
 
-async def test_answer_survives_two_long_downtimes_in_a_row(tmp_path):
-    async with open_log(tmp_path) as log:
-        await log.write_copies([create_copy("answer", outcome=Outcome("completed", "length"))])
-    for day_count in (1, 2):
-        async with open_log(tmp_path, unix_time=UNIX_TIME + day_count * DAY_S) as log:
-            assert (await log.read_copies(["answer"], 1)).copies
+def test_answer_survives_two_long_downtimes_in_a_row():
+    with EntryCluster().start() as cluster:
+        (request_id,) = cluster.complete_requests(1)
+        for day_count in (1, 2):
+            stop_entries(cluster, entries := cluster.entries, day_count * DAY_S)
+            cluster.verify_request(restart_entries(cluster, entries)[0], request_id)
 
 
-REPLACED_HOLDER = pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="with clocks over 7 days ahead, an answer needs its replaced holder"
-)
 
 
 @pytest.mark.extended
-@pytest.mark.parametrize("offset_s", [DAY_S, pytest.param(YEAR_S, marks=REPLACED_HOLDER)])
+@pytest.mark.parametrize("offset_s", [DAY_S, YEAR_S])
 def test_answer_with_a_replaced_holder_survives(offset_s):
     with EntryCluster().start() as cluster:
         (request_id,) = cluster.complete_requests(1)
@@ -127,8 +118,7 @@ def test_answer_with_a_replaced_holder_survives(offset_s):
         cluster.world.run_for(MEMBER_DEATH_S)
         stop_entries(cluster, entries := cluster.entries, offset_s)
         for entry in restart_entries(cluster, entries):
-            with expect_symptom(UnavailableError):
-                cluster.verify_request(entry, request_id)
+            cluster.verify_request(entry, request_id)
 
 
 @pytest.mark.extended
@@ -144,7 +134,8 @@ def test_outcome_that_waits_for_a_holder_is_not_replaced(has_missed_outcome):
         cluster.world.run_for(12)
         record = replace(cluster.create_record("request", max_tokens=400), created_at=UNIX_TIME + DAY_S)
         with pytest.raises(UnavailableError):
-            entry.process.run_until_complete(entry.node.service.submit_request(record, is_idempotent=True))
+            cluster.find_request(entry, "request")
+        assert cluster.submit_record(entry, record).record.request_id != cluster.get_request_id("request")
         restart_entries(cluster, entries[1:2])
         assert cluster.find_request(entry, "request").status == "cancelled"
 
@@ -160,14 +151,14 @@ def test_answer_that_a_drain_left_on_one_store_survives():
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="after a long downtime, an answer with one copy is 503")
 def test_answer_survives_the_loss_of_its_other_holder_during_a_downtime():
     with EntryCluster().start(entry_count=2) as cluster:
         (request_id,) = cluster.complete_requests(1)
         stop_entries(cluster, entries := cluster.entries, DAY_S)
         cluster.start_entry(host=entries[1].host)
-        with expect_symptom(UnavailableError):
-            cluster.verify_request(restart_entries(cluster, entries[:1])[0], request_id)
+        (survivor,) = restart_entries(cluster, entries[:1])
+        cluster.assert_unavailable_until_forgotten(survivor, request_id, entries[1:])
+        cluster.verify_request(survivor, request_id)
 
 
 @pytest.mark.extended

@@ -1,5 +1,7 @@
-"""`request_expired` ends an unfinished request only if all of its copies are dormant, and reveals no text."""
+"""One store that returns with an old copy of an unfinished request neither fails it nor restores it."""
 
+from stagewire.testing.simulation.storage_checks import read_durable_rows
+from tests.support.entry import shorten_tombstones
 import pytest
 from msgspec.structs import replace
 
@@ -10,46 +12,41 @@ from tests.support.entry import EntryCluster
 from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
-def test_one_dormant_copy_does_not_fail_a_running_request():
+def test_holder_that_reboots_with_its_clock_ahead_does_not_fail_a_running_request():
     with EntryCluster().start() as cluster:
         state = cluster.accept_request(cluster.entries[0], "request", max_tokens=30)
-        (driver,) = cluster.entries[0].node.service.actor.driver_table.drivers.values()
         holder = cluster.entries[2]
         boot_with_clock_offset(cluster, 8 * HOUR_S)
         cluster.stages[1].process.pause()
         cluster.world.run_for(0.1)
+        holder.lose_power()
         holder = cluster.restart_entry(holder)
         cluster.world.run_for(0.5)
-        decision = holder.node.service.actor.decide_outcome(state.record, replace(driver.build_copy(), is_dormant=True))
-        assert holder.process.run_until_complete(decision).outcome is None
+        assert cluster.find_request(holder, "request").outcome is None
         cluster.stages[1].process.resume()
         cluster.wait_until(lambda: state.outcome)
         assert state.status == "completed"
 
 
-def restore_copy_of_erased_request(cluster):
-    """Give one store the row of an old backup, whose request the other stores have erased and forgotten."""
-    entry, record = cluster.entries[0], cluster.create_record("request")
-    holders = tuple(sorted(each.node.service.store_id for each in cluster.entries))
-    copy = RequestCopy("request", encode_record(record), holders, holders, [1, 2, 3], is_dormant=True)
-    entry.process.run_until_complete(entry.node.service.actor.replicator.store_local_copies([copy]))
 
 
-def test_expired_request_has_no_text():
-    with EntryCluster().start() as cluster:
-        restore_copy_of_erased_request(cluster)
-        for entry in cluster.entries:
-            state = cluster.find_request(entry, "request")
-            assert (state.outcome.error_code, list(state.token_ids)) == ("request_expired", [])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownBugError,
-    reason="an erased request from one node's old backup is request_expired instead of 404",
-)
-def test_old_backup_of_one_store_leaves_an_erased_request_unknown():
-    with EntryCluster().start() as cluster:
-        restore_copy_of_erased_request(cluster)
-        with expect_symptom(pytest.fail.Exception), pytest.raises(RequestNotFoundError):
-            cluster.find_request(cluster.entries[1], "request")
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_old_backup_of_one_store_leaves_an_erased_request_unknown(monkeypatch, is_finished):
+    shorten_tombstones(monkeypatch)
+    with EntryCluster(retention_s=3).start() as cluster:
+        entry = cluster.entries[0]
+        state = cluster.accept_request(entry, "request")
+        cluster.wait_until(lambda: state.outcome or not is_finished)
+        cluster.world.run_for(0.1)
+        backup = entry.disk.create_snapshot()
+        cluster.wait_until(lambda: not any(read_durable_rows(each.disk) for each in cluster.entries))
+        cluster.restart_entry(entry, backup)
+        for _ in range(15):
+            cluster.world.run_for(1)
+            for each in cluster.entries:
+                with pytest.raises(RequestNotFoundError):
+                    cluster.find_request(each, "request")
+        assert not cluster.count_copies()
+        assert len(cluster.world.get_events("request_finished")) == 1

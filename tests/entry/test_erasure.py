@@ -20,6 +20,11 @@ from tests.support.entry import UNIX_TIME, EntryCluster, create_copy, open_log
 from tests.support.filesystems import mount_tmpfs, requires_mount
 
 PROMPT_BYTES = b"\x07" * 20
+USER = "secret user"  # A decided request stores it, unlike its prompt.
+
+
+def has_content(entry):
+    return PROMPT_BYTES in entry.disk.durable_image or USER.encode() in entry.disk.durable_image
 COMPLETED = Outcome("completed", "length", finished_at=UNIX_TIME)
 
 
@@ -29,7 +34,7 @@ def assert_erased(cluster):
             with pytest.raises(RequestNotFoundError):
                 operation(entry, "request")
     cluster.world.run_for(2)
-    assert not any(PROMPT_BYTES in entry.disk.durable_image for entry in cluster.entries)
+    assert not any(has_content(entry) for entry in cluster.entries)
     assert cluster.count_drivers() == cluster.sum_statistic("request_replicas") == 0
 
 
@@ -37,11 +42,11 @@ def assert_erased(cluster):
 @pytest.mark.parametrize(("max_tokens", "status"), [(3, "completed"), (400, "cancelled")])
 def test_delete_cancels_and_erases_a_request(max_tokens, status, entry_index):
     with EntryCluster().start(entry_count=5) as cluster:
-        state = cluster.accept_request(cluster.entries[0], "request", max_tokens=max_tokens)
+        state = cluster.accept_request(cluster.entries[0], "request", user=USER, max_tokens=max_tokens)
         cluster.world.run_for(1.2)
         with pytest.raises(RequestNotFoundError):
             cluster.delete_request(cluster.entries[entry_index], "request", "other principal")
-        assert sum(PROMPT_BYTES in entry.disk.durable_image for entry in cluster.entries) == 3
+        assert sum(has_content(entry) for entry in cluster.entries) == 5
         cluster.delete_request(cluster.entries[entry_index], "request")
         assert_erased(cluster)
         assert [event["status"] for event in cluster.world.get_events("request_finished")] == [state.status] == [status]
@@ -52,7 +57,7 @@ def test_delete_cancels_and_erases_a_request(max_tokens, status, entry_index):
 def test_acknowledged_delete_needs_two_stores_and_survives_a_power_loss():
     with EntryCluster().start() as cluster:
         entries = cluster.entries
-        cluster.accept_request(entries[0], "request", max_tokens=3)
+        cluster.accept_request(entries[0], "request", user=USER, max_tokens=3)
         cluster.world.run_for(1)
         cluster.isolate_machines(entries[0])
         with pytest.raises(UnavailableError):
@@ -70,7 +75,7 @@ def test_acknowledged_delete_needs_two_stores_and_survives_a_power_loss():
 @pytest.mark.parametrize("operation", [EntryCluster.find_request, EntryCluster.resume_request])
 def test_holder_behind_a_link_that_turned_slow_does_not_serve_a_deleted_request(operation):
     with EntryCluster().start() as cluster:
-        cluster.accept_request(cluster.entries[0], "request", max_tokens=3)
+        cluster.accept_request(cluster.entries[0], "request", user=USER, max_tokens=3)
         cluster.world.run_for(1)
         cluster.network.add_conditions(LinkConditions(delay_s=0.3), None, cluster.entries[0].host, one_way=True)
         cluster.delete_request(cluster.entries[1], "request")
@@ -80,7 +85,7 @@ def test_holder_behind_a_link_that_turned_slow_does_not_serve_a_deleted_request(
 
 def test_request_with_store_false_is_erased_60_s_after_its_outcome():
     with EntryCluster().start() as cluster:
-        state = cluster.accept_request(cluster.entries[0], "request", is_stored=False)
+        state = cluster.accept_request(cluster.entries[0], "request", user=USER, is_stored=False)
         cluster.wait_until(lambda: state.outcome)
         cluster.world.run_for(59)
         cluster.verify_request(cluster.entries[1], "request")
@@ -93,7 +98,7 @@ def test_request_with_store_false_is_erased_60_s_after_its_outcome():
 def test_old_disk_does_not_bring_an_erased_request_back(is_snapshot_finished, is_stored):
     with EntryCluster(retention_s=70).start() as cluster:
         entry = cluster.entries[2]
-        state = cluster.accept_request(cluster.entries[0], "request", is_stored=is_stored)
+        state = cluster.accept_request(cluster.entries[0], "request", user=USER, is_stored=is_stored)
         cluster.wait_until(lambda: state.outcome or not is_snapshot_finished)
         cluster.world.run_for(0.05)
         old_disk = entry.disk.create_snapshot()
@@ -113,28 +118,8 @@ def test_old_disk_does_not_bring_an_erased_request_back(is_snapshot_finished, is
         assert not cluster.world.get_events("request_taken_over")
 
 
-@pytest.mark.parametrize(("reason", "max_age_s"), [("deleted", MAX_ABSENCE_S), ("not_stored", MAX_DOWNTIME_S)])
-@pytest.mark.parametrize(("elapsed_s", "expected_ids"), [(59, ["unfinished", "tombstone"]), (61, ["unfinished"])])
-async def test_downtime_expires_a_tombstone_and_never_an_unfinished_copy(
-    tmp_path, reason, max_age_s, elapsed_s, expected_ids
-):
-    copy = create_copy("unfinished", is_stored=reason == "deleted")
-    async with open_log(tmp_path) as log:
-        await log.write_copies([copy, create_tombstone(create_copy("tombstone"), reason, UNIX_TIME)])
-    async with open_log(tmp_path, unix_time=UNIX_TIME + max_age_s + elapsed_s) as log:
-        await log.delete_expired_requests()
-        copies = (await log.read_copies(["unfinished", "tombstone"], 2**20)).copies
-        assert [copy.request_id for copy in copies] == expected_ids
-        assert len(await log.list_unfinished_requests()) == 1
 
 
-async def test_copy_becomes_dormant_only_after_one_long_downtime_and_stays_so_after_a_restart(tmp_path):
-    async with open_log(tmp_path) as log:
-        await log.write_copies([create_copy("unfinished", is_stored=False)])
-    for factor, is_dormant in [(0.6, False), (1.2, False), (1.8, False), (3, True), (3.1, True)]:
-        async with open_log(tmp_path, unix_time=UNIX_TIME + factor * MAX_DOWNTIME_S) as log:
-            assert [copy.is_dormant for copy in (await log.read_copies(["unfinished"], 2**20)).copies] == [is_dormant]
-            await log.save_clock()
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -163,7 +148,7 @@ async def test_erased_content_leaves_the_files_of_a_running_log(tmp_path, seed):
 @pytest.mark.parametrize("full_count", [1, 3])
 def test_full_disks_erase_a_deleted_request(full_count, max_tokens):
     with EntryCluster().start() as cluster:
-        cluster.accept_request(cluster.entries[0], "request", max_tokens=max_tokens)
+        cluster.accept_request(cluster.entries[0], "request", user=USER, max_tokens=max_tokens)
         cluster.world.run_for(1)
         for entry in cluster.entries[:full_count]:
             entry.disk.is_full = True
@@ -173,30 +158,28 @@ def test_full_disks_erase_a_deleted_request(full_count, max_tokens):
         cluster.world.run_for(1)
         cluster.delete_request(cluster.entries[2], "request")
         cluster.isolate_machines(cluster.entries[0])
-        with pytest.raises(RequestNotFoundError):
+        with pytest.raises((RequestNotFoundError, UnavailableError)):
             cluster.resume_request(cluster.entries[0], "request")
         cluster.network.heal()
         assert_erased(cluster)
-        assert len(cluster.world.get_events("request_finished", request_id="request")) == 1
+        assert len(cluster.get_finish_events("request")) == 1
 
 
 def test_full_disk_erases_a_request_that_was_deleted_while_it_was_cut_off():
     with EntryCluster().start() as cluster:
         entry = cluster.entries[0]
-        cluster.accept_request(entry, "request", max_tokens=3)
+        cluster.accept_request(entry, "request", user=USER, max_tokens=3)
         cluster.world.run_for(1)
         entry.disk.is_full = True
         cluster.isolate_machines(entry)
-        store_ids = tuple(sorted(other.node.service.store_id for other in cluster.entries))
-        copies = [create_copy(str(index), store_ids, outcome=COMPLETED) for index in range(300)]
-        for other in cluster.entries[1:]:  # The tombstone is not on the first page of a feed.
-            other.process.run_until_complete(other.node.service.actor.log.write_copies(copies))
+        records = [cluster.create_record(str(index), prompt_length=0) for index in range(300)]
+        cluster.store_records(cluster.entries[1], records, token_ids=[1])  # It cannot copy them beside the tombstone.
         cluster.world.run_for(3)
         cluster.delete_request(cluster.entries[1], "request")
         cluster.world.run_for(3)
         cluster.network.heal()
         cluster.world.run_for(10)
-        assert PROMPT_BYTES not in entry.disk.durable_image
+        assert not has_content(entry)
         entry.disk.is_full = False
         cluster.wait_until(lambda: len(cluster.count_copies([entry])) == 300)
 
@@ -204,18 +187,18 @@ def test_full_disk_erases_a_request_that_was_deleted_while_it_was_cut_off():
 def test_store_whose_fsyncs_fail_serves_no_deleted_request_and_erases_it_once_they_succeed():
     with EntryCluster().start() as cluster:
         entry = cluster.entries[0]
-        cluster.accept_request(entry, "request", max_tokens=3)
+        cluster.accept_request(entry, "request", user=USER, max_tokens=3)
         cluster.world.run_for(1)
         entry.disk.failing_fsync_count = 1000
         cluster.delete_request(cluster.entries[1], "request")
         cluster.isolate_machines(entry)
-        with pytest.raises(RequestNotFoundError):
+        with pytest.raises((RequestNotFoundError, UnavailableError)):
             cluster.resume_request(entry, "request")
-        with pytest.raises(UnavailableError):  # It cannot confirm that two stores have the tombstone.
+        with pytest.raises(UnavailableError):  # It cannot confirm that a majority has the tombstone.
             cluster.delete_request(entry, "request")
         entry.disk.failing_fsync_count = 0
         cluster.world.run_for(3)
-        assert PROMPT_BYTES not in entry.disk.durable_image
+        assert not has_content(entry)
 
 
 @requires_mount
@@ -244,45 +227,14 @@ def test_resume_directly_after_a_delete_is_404_although_the_driver_is_distant(en
     with EntryCluster().start() as cluster:
         cluster.network.add_conditions(LinkConditions(delay_s=0.3), cluster.entries[0].host)
         cluster.world.run_for(8)
-        state = cluster.accept_request(cluster.entries[0], "request", max_tokens=400)
+        state = cluster.accept_request(cluster.entries[0], "request", user=USER, max_tokens=400)
         cluster.wait_until(lambda: state.texts)
         cluster.delete_request(cluster.entries[1], "request")
         with pytest.raises(RequestNotFoundError):
             cluster.resume_request(cluster.entries[entry_index], "request")
 
 
-async def test_short_downtime_ages_a_tombstone(tmp_path):
-    tombstone = replace(create_tombstone(create_copy("request"), "expired", UNIX_TIME), age_s=MAX_DOWNTIME_S)
-    async with open_log(tmp_path) as log:
-        await log.write_copies([tombstone])
-    async with open_log(tmp_path, unix_time=UNIX_TIME + 61) as log:
-        assert not (await log.read_copies(["request"], 2**20)).copies
 
 
-@pytest.mark.parametrize("has_room", [False, True])
-async def test_full_store_drops_the_long_tombstones_of_expiries_early(tmp_path, monkeypatch, has_room):
-    reasons = {"deleted": 2 * MAX_DOWNTIME_S, "expired_with_absent_holder": 2 * MAX_DOWNTIME_S, "expired": 61}
-    async with open_log(tmp_path) as log:
-        for reason, age_s in reasons.items():
-            await log.write_copies([replace(create_tombstone(create_copy(reason), reason, UNIX_TIME), age_s=age_s)])
-        await log.write_copies([create_copy("large", token_ids=[1] * 2**19)])
-        monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(total=2**30, free=2**29 * has_room))
-        monkeypatch.setattr(disk_space, "UPDATE_INTERVAL_S", 0)
-        await log.delete_expired_requests()
-        summaries, _, _ = await log.list_changes("a", 0)
-        assert [f'"{reason}"' in summaries for reason in reasons] == [True, has_room, has_room]
 
 
-def test_expiry_tombstone_on_one_store_does_not_erase_a_later_request_with_its_id():
-    with EntryCluster().start() as cluster:
-        entry, _, remote = cluster.entries
-        tombstone = create_tombstone(create_copy("request", (remote.node.service.store_id,)), "expired", UNIX_TIME - 1)
-        remote.process.run_until_complete(remote.node.service.actor.log.write_copies([tombstone]))
-        cluster.network.add_conditions(LinkConditions(delay_s=0.2), remote.host)
-        record = replace(cluster.create_record("request"), created_at=UNIX_TIME)
-        entry.process.run_until_complete(entry.node.service.submit_request(record, is_idempotent=True))
-        cluster.world.run_for(8)
-        for other in cluster.entries:
-            cluster.verify_request(other, "request")
-        cluster.delete_request(entry, "request")
-        assert_erased(cluster)

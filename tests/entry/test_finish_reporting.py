@@ -1,22 +1,19 @@
 """Each finished request has one `request_finished` event."""
 
+from stagewire.testing.simulation.storage_checks import PROPOSED
 import pytest
 
 from tests.support.entry import EntryCluster
 from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
-@pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="a request is not counted if its node dies before its outcome is final"
-)
 def test_request_is_counted_although_the_creator_of_its_outcome_dies():
     with EntryCluster().start() as cluster:
         entry, holder, _ = cluster.entries
         cluster.accept_request(entry, "request")
-        query = "SELECT 1 FROM requests WHERE precedence > 0 AND finished_at IS NULL"  # A proposal.
+        query = f"SELECT 1 FROM registers WHERE state = {PROPOSED}"
         assert cluster.world.run_until(lambda: holder.disk.query_durable_rows(query), 5, interval_s=0)
         entry.process.kill()
         cluster.world.run_for(5)
         cluster.verify_request(holder, "request")
-        with expect_symptom():
-            assert len(cluster.world.get_events("request_finished")) == 1
+        assert len(cluster.world.get_events("request_finished")) == 1

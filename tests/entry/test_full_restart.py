@@ -1,5 +1,7 @@
 """Stores that had continued without two dead ones continue after they restart together."""
 
+from tests.support.entry import create_key_in_shard
+from stagewire.testing.simulation.operator import list_missing_addresses
 import pytest
 from msgspec.structs import replace
 
@@ -14,9 +16,7 @@ def outlive_entries(cluster, entries):
     cluster.world.run_for(1)
     for entry in entries:
         entry.process.kill()
-    stores = [entry.node.service.actor.stores for entry in cluster.entries]
-    cluster.wait_until(lambda: all(len(each.peers) == len(stores) - 1 for each in stores), 2 * MEMBER_DEATH_S)
-    cluster.world.run_for(2)
+    cluster.world.run_for(MEMBER_DEATH_S)
 
 
 def restart_only(cluster, entries):
@@ -40,10 +40,12 @@ def test_requests_of_two_dead_stores_continue_after_all_other_stores_restart(ent
         request_ids = cluster.complete_requests(entry_count)
         cluster.stages[1].process.kill()
         cluster.accept_request(cluster.entries[-1], "request")
-        outlive_entries(cluster, cluster.entries[-2:])
+        outlive_entries(cluster, dead_entries := cluster.entries[-2:])
         restart_only(cluster, cluster.entries)
+        if list_missing_addresses(cluster.entries[0]):
+            cluster.forget_stores(cluster.entries[0], dead_entries)
         cluster.start_stage(1, 0)
-        cluster.wait_until(lambda: cluster.world.get_events("request_finished", request_id="request"), 20)
+        cluster.wait_until(lambda: cluster.get_finish_events("request"), 20)
         for entry in cluster.entries:
             for request_id in ("request", *request_ids):
                 cluster.verify_request(entry, request_id)
@@ -68,6 +70,7 @@ def test_one_store_that_outlived_two_others_may_only_have_been_cut_off():
 def test_stores_that_returned_meanwhile_are_awaited_again(restart_count):
     with EntryCluster().start(entry_count=4) as cluster:
         (request_id,), entries = cluster.complete_requests(1), cluster.entries
+        entries.sort(key=lambda entry: entry not in cluster.list_holders(request_id), reverse=True)
         outlive_entries(cluster, entries[2:])
         entries[0].process.kill()
         returned = list(map(cluster.restart_entry, entries[2:]))
@@ -79,18 +82,20 @@ def test_stores_that_returned_meanwhile_are_awaited_again(restart_count):
         assert_unavailable(cluster, request_id)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="unknown ids get 503 for 7 days after two stores died")
 def test_unknown_id_is_denied_after_two_stores_were_replaced_at_new_addresses():
     with EntryCluster(retention_s=5, stall_timeout_s=5).start() as cluster:
-        for entry in cluster.entries[1:]:
+        (request_id,) = cluster.complete_requests(1)
+        for entry in (lost_entries := cluster.entries[1:]):
             entry.lose_power()
             cluster.start_entry()
         cluster.world.run_for(2 * MEMBER_DEATH_S)
-        with pytest.raises(RequestNotFoundError), expect_symptom(UnavailableError):
-            cluster.find_request(cluster.entries[0], "unknown")
+        cluster.forget_stores(cluster.entries[0], lost_entries)
+        cluster.world.run_for(6)
+        for key in ("unknown", create_key_in_shard(request_id), request_id):
+            with pytest.raises(RequestNotFoundError):
+                cluster.find_request(cluster.entries[0], key)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="after two stores died, a resume needs its digest")
 def test_prompt_with_a_date_resumes_without_a_digest_after_two_stores_were_replaced():
     with EntryCluster().start() as cluster:
         entry, *others = cluster.entries
@@ -101,5 +106,4 @@ def test_prompt_with_a_date_resumes_without_a_digest_after_two_stores_were_repla
         service, record = entry.node.service, replace(cluster.create_record("request"), has_date=True)
         state = entry.process.run_until_complete(service.submit_request(record, is_idempotent=True))
         cluster.wait_until(lambda: state.texts)
-        with expect_symptom(UnavailableError):
-            assert entry.process.run_until_complete(service.resume_request("request", record.principal, 0)).texts
+        assert entry.process.run_until_complete(service.resume_request("request", record.principal, 0)).texts

@@ -34,7 +34,7 @@ def test_gossip_that_a_holder_is_alive_does_not_end_the_deferral():
         stage_hosts = queue_requests(cluster, map(str, range(12)), lambda: entries[0])
         cluster.network.cut_links([isolated.host], [entry.host for entry in entries])
         rule = cluster.network.cut_links([isolated.host], stage_hosts)
-        stores = isolated.node.service.actor.stores
+        stores = isolated.node.service.log.stores
         cluster.wait_until(lambda: not stores.peers, 120)
         cluster.world.run_for(15)
         cluster.network.remove_rule(rule)
@@ -99,18 +99,14 @@ def test_queued_requests_survive_links_that_return_in_any_order(seed, is_polled)
         assert cluster.count_drivers() == len(request_ids)
 
 
-def test_lost_store_that_becomes_active_during_a_lookup_does_not_expose_a_deleted_answer():
+def test_store_that_returns_during_a_lookup_does_not_expose_a_deleted_answer():
     with EntryCluster().start() as cluster:
         (request_id,), (reader, deleter, absent) = cluster.complete_requests(1), cluster.entries
-        roster, store_id = reader.node.service.actor.stores.roster, absent.node.service.store_id
         cluster.isolate_machines(absent)
-        cluster.wait_until(lambda: store_id in roster.lost_stores)
+        cluster.world.run_for(MEMBER_DEATH_S)
         cluster.network.heal()
         cluster.isolate_machines(reader)
-        cluster.wait_until(lambda: store_id in deleter.node.service.actor.stores.list_writable_stores())
+        cluster.wait_until(lambda: absent.node.service.store_id in deleter.node.service.log.stores.responsive_peers)
         cluster.delete_request(deleter, request_id)
-        lookup = reader.process.spawn(reader.node.service.find_request(request_id, "principal"))
-        cluster.world.run_for(1e-6)
-        roster.set_state(store_id, StoreState.ACTIVE)  # As gossip does.
         with pytest.raises(UnavailableError):
-            cluster.wait_until(lookup.done)
+            cluster.find_request(reader, request_id)

@@ -10,11 +10,8 @@ from tests.support.entry import EntryCluster
 @pytest.mark.parametrize("wait_s", [0, 10])
 def test_stored_record_with_a_null_parameter_fails_and_stays_deletable(wait_s):
     with EntryCluster().start() as cluster:
-        store_ids = tuple(sorted(entry.node.service.store_id for entry in cluster.entries))
-        record = cluster.create_record("request", temperature=None)
-        copy = RequestCopy("request", encode_record(record), store_ids, store_ids)
-        for entry in cluster.entries:
-            entry.process.run_until_complete(entry.node.service.actor.context.write_copies([copy]))
+        entry = cluster.entries[2]
+        cluster.store_records(entry, [cluster.create_record("request", temperature=None)])
         cluster.world.run_for(wait_s)
         assert len(cluster.world.get_events("request_finished")) == bool(wait_s)
         with pytest.raises(RequestNotFoundError):

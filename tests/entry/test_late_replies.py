@@ -1,5 +1,6 @@
 """A late or missing reply never means that an id is new, unknown or not deleted."""
 
+from stagewire.testing.simulation.storage_checks import read_durable_rows
 import pytest
 from msgspec.structs import replace
 
@@ -11,14 +12,12 @@ from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
 def retry_request(cluster, entry):
-    record = cluster.create_record("request", max_tokens=400)
-    call = entry.node.service.submit_request(record, is_idempotent=True, check_quota=lambda: 1 / 0)
-    return entry.process.run_until_complete(call)
+    return cluster.submit_record(entry, cluster.create_record("request", max_tokens=400), check_quota=lambda: 1 / 0)
 
 
 @pytest.mark.parametrize("delay_s", [0.15, 0.8])
 def test_retry_waits_for_holders_whose_links_have_become_slow(delay_s):
-    with EntryCluster().start(entry_count=5) as cluster:
+    with EntryCluster().start(entry_count=7) as cluster:
         cluster.accept_request(cluster.entries[0], "request", is_idempotent=True, max_tokens=400)
         cluster.cancel_request(cluster.entries[0], "request")
         entry = next(each for each in cluster.entries if each not in cluster.list_holders("request"))
@@ -27,7 +26,7 @@ def test_retry_waits_for_holders_whose_links_have_become_slow(delay_s):
 
 
 def test_retry_is_refused_while_its_holders_are_late_but_not_yet_silent():
-    with EntryCluster().start(entry_count=5) as cluster:
+    with EntryCluster().start(entry_count=6) as cluster:
         cluster.accept_request(cluster.entries[0], "request", is_idempotent=True, max_tokens=400)
         cluster.world.run_for(0.1)
         holders = cluster.list_holders("request")
@@ -67,18 +66,13 @@ def test_tombstone_on_one_store_causes_no_404():
 
 def test_cancel_that_meets_a_tombstone_on_one_store_replicates_it_before_its_404():
     with EntryCluster().start(entry_count=2) as cluster:
-        entry, other = cluster.entries
-        cluster.accept_request(entry, "request", max_tokens=400)
-        actor, other.disk.fsync_latency_s = entry.node.service.actor, 0.3
-        decide_outcome = actor.decide_outcome
-
-        async def decide_after_partial_delete(record, copy, outcome):
-            await actor.context.write_copies([replace(create_tombstone(copy, "deleted", 0.0), recorded_on=())])
-            return await decide_outcome(record, copy, outcome)
-
-        actor.decide_outcome = decide_after_partial_delete
+        (request_id,), (entry, other) = cluster.complete_requests(1), cluster.entries
+        cluster.world.run_for(1)
+        other.disk.fsync_latency_s = 0.3
+        entry.process.spawn(entry.node.service.delete_request(cluster.get_request_id(request_id), PRINCIPAL))
+        assert cluster.world.run_until(lambda: cluster.list_holders(request_id) == [other], 5, interval_s=0)
         with pytest.raises(RequestNotFoundError):
-            cluster.cancel_request(entry, "request")
+            cluster.cancel_request(entry, request_id)
         assert not cluster.count_copies()
 
 
@@ -104,14 +98,15 @@ def test_two_stores_do_not_continue_without_holders_that_one_of_them_reaches(max
     with EntryCluster().start(entry_count=6) as cluster:
         cluster.accept_request(cluster.entries[0], "request", max_tokens=max_tokens)
         cluster.world.run_for(0.5)
-        entry, *others = cluster.entries
+        entry = cluster.list_holders("request")[0]
+        others = [each for each in cluster.entries if each is not entry]
         cluster.network.partition([entry.host], [each.host for each in others])
         cluster.delete_request(others[0], "request")
         cluster.world.run_for(0.6)
-        peer = next(each for each in others if not each.disk.query_durable_rows("SELECT 1 FROM requests"))
+        peer = next(each for each in others if not read_durable_rows(each.disk))
         cluster.network.heal()
         cluster.network.partition([entry.host], [each.host for each in others if each is not peer])
-        assert cluster.world.run_until(lambda: entry.node.service.actor.stores.responsive_peers, 20, interval_s=0)
+        assert cluster.world.run_until(lambda: entry.node.service.log.stores.responsive_peers, 20, interval_s=0)
         with pytest.raises((UnavailableError, RequestNotFoundError)):
             cluster.find_request(entry, "request")
 
@@ -122,7 +117,7 @@ def test_node_that_was_itself_stalled_repeats_its_lookup():
         cluster.world.run_for(1)
         entry = cluster.entries[0]
         cluster.network.add_conditions(LinkConditions(delay_s=0.05))
-        call = entry.process.spawn(entry.node.service.find_request(request_id, PRINCIPAL))
+        call = entry.process.spawn(entry.node.service.find_request(cluster.get_request_id(request_id), PRINCIPAL))
         entry.process.loop.call_soon(entry.process.pause)
         cluster.world.run_for(2.2)
         entry.process.resume()
@@ -173,18 +168,18 @@ def test_resume_waits_for_a_distant_holder_that_confirmed_a_delete_behind_a_bloc
             cluster.resume_request(entry, "request")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="two entry nodes across a partition still serve a deleted request"
-)
 def test_two_cut_off_holders_do_not_serve_a_deleted_request():
     with EntryCluster().start(entry_count=4) as cluster:
         (request_id,) = cluster.complete_requests(1)
         cluster.world.run_for(0.5)
         cluster.isolate_machines(*(others := cluster.list_holders(request_id)[1:]))
         cluster.world.run_for(4)
-        cluster.delete_request(cluster.entries[0], request_id)
-        with expect_symptom(pytest.fail.Exception), pytest.raises((UnavailableError, RequestNotFoundError)):
-            cluster.find_request(others[0], request_id)
+        with pytest.raises(UnavailableError):
+            cluster.delete_request(next(each for each in cluster.entries if each not in others), request_id)
+        cluster.delete_request(others[0], request_id)
+        for entry in cluster.entries:
+            with pytest.raises((UnavailableError, RequestNotFoundError)):
+                cluster.find_request(entry, request_id)
 
 
 @pytest.mark.extended
@@ -202,13 +197,12 @@ def test_syncs_with_one_peer_do_not_let_a_resume_overlook_the_delete_of_another(
             cluster.resume_request(entry, "request")
 
 
-def test_delete_outlasts_the_resume_lease_of_a_holder_whose_connections_are_reset():
+def test_holder_whose_connections_are_reset_resumes_no_deleted_request():
     with EntryCluster().start() as cluster:
-        entry, _, holder = cluster.entries
+        entry, other, holder = cluster.entries
         cluster.accept_request(entry, "request", max_tokens=400)
-        lease, clock = holder.node.service.actor._lease, entry.process.clock
-        cluster.wait_until(lambda: lease.is_valid)
-        expires_at = clock.now() + lease._expiry_times[entry.process.node_id] - holder.process.clock.now()
-        holder.process.kill()  # Its peers cannot tell this from a firewall's resets.
+        cluster.world.run_for(1)
+        cluster.network.reject_connections(holder.host, [entry.host, other.host])
         cluster.delete_request(entry, "request")
-        assert clock.now() >= expires_at
+        with pytest.raises((UnavailableError, RequestNotFoundError)):
+            cluster.resume_request(holder, "request")

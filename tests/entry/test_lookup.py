@@ -28,7 +28,6 @@ def accept_on_two_lost_stores(cluster):
     cluster.network.heal()
     cluster.isolate_machines(first, second)
     cluster.world.run_for(3 * MEMBER_DEATH_S)
-    assert cluster.entries[0].node.service.get_statistics()["stores_in_roster"] == len(cluster.entries) - 2
     cluster.accept_request(first, "request")
     return first, second
 
@@ -117,27 +116,22 @@ def test_request_of_nodes_that_joined_through_a_cut_off_seed_is_not_denied(seed_
         assert_unavailable(cluster, cluster.entries[1])
 
 
-def test_seed_that_never_starts_delays_a_denial_only_until_a_request_can_have_expired():
+def test_seed_that_never_starts_delays_no_denial():
     with EntryCluster(retention_s=30) as cluster:
         cluster.seeds.append("absent:7000")
         (request_id,) = cluster.start().complete_requests(1)
-        assert_unavailable(cluster, cluster.entries[0], "unknown")
-        cluster.world.run_for(27)
+        assert_unknown_id_is_denied(cluster)
+        cluster.world.run_for(31)
         with pytest.raises(RequestNotFoundError):
             cluster.find_request(cluster.entries[0], request_id)
-        assert_unknown_id_is_denied(cluster)
 
 
-def test_two_lost_stores_are_retired_only_after_the_maximum_absence(monkeypatch):
-    monkeypatch.setattr("stagewire.entry.request_log.repair.MAX_ABSENCE_S", 120)
+def test_two_stores_that_are_lost_in_turn_delay_no_denial():
     with EntryCluster(retention_s=30).start(entry_count=4) as cluster:
+        cluster.create_groups(cluster.entries[0], ["unknown"])
         for entry in cluster.entries[2:]:
             entry.lose_power()
             cluster.world.run_for(MEMBER_DEATH_S)
-        assert_unavailable(cluster, cluster.entries[0], "unknown")
-        cluster.world.run_for(cluster.config.entry.stall_timeout_s)
-        assert_unavailable(cluster, cluster.entries[0], "unknown")
-        cluster.world.run_for(25)
         assert_unknown_id_is_denied(cluster)
 
 
@@ -152,6 +146,8 @@ def test_replacing_every_entry_node_in_turn_keeps_requests_and_denies_unknown_id
             cluster.wait_until(lambda entry=entry: not entry.process.is_alive, 2)
             cluster.start_entry(host=None if fault == "drain" else entry.host)
             cluster.wait_until(lambda: cluster.is_ready(1))
+            if entry_count == 2 and fault != "drain" and request_ids:
+                cluster.assert_unavailable_until_forgotten(cluster.entries[0], request_ids[0], [entry])
         assert all(cluster.count_copies()[request_id] >= min(3, entry_count) for request_id in request_ids)
         assert_unknown_id_is_denied(cluster)
 
@@ -199,7 +195,6 @@ def restart_drained_entries(cluster):
         entry.drain()
         cluster.wait_until(lambda entry=entry: not entry.process.is_alive, 2)
     cluster.world.run_for(2)
-    assert cluster.entries[0].node.service.get_statistics()["stores_in_roster"] == 2
     others, cluster.seeds = cluster.entries, ["stage-0:7000"]
     for machine in cluster.live_machines:  # No node remembers the records with which the two left.
         machine.process.kill()

@@ -1,5 +1,7 @@
 """A lost or full store delays a drain, a 404 or a refusal only while it can affect a request."""
 
+from stagewire.testing.simulation.operator import list_missing_addresses
+from tests.support.entry import create_key_in_shard
 import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
@@ -13,9 +15,7 @@ pytestmark = pytest.mark.extended
 def lose_entry(cluster, entry):
     cluster.world.run_for(1)
     entry.process.kill()
-    roster = cluster.entries[0].node.service.actor.stores.roster
-    cluster.wait_until(lambda: entry.node.service.store_id in roster.lost_stores, MEMBER_DEATH_S)
-    cluster.world.run_for(2)
+    cluster.world.run_for(MEMBER_DEATH_S)
 
 
 @pytest.mark.parametrize("site", ["", "west"])
@@ -76,33 +76,17 @@ def test_unreadable_store_drains_after_another_drain_only_if_that_left_a_second_
         assert cluster.count_copies().keys() == set(request_ids)
 
 
-def test_store_that_drained_beside_a_lost_one_is_retired_once_its_requests_are_replicated():
+def test_requests_continue_after_a_drain_beside_a_lost_store():
     with EntryCluster().start() as cluster:
-        cluster.complete_requests(1)
+        (request_id,) = cluster.complete_requests(1)
         lose_entry(cluster, cluster.entries[2])
         cluster.entries[1].drain(is_command=True)
         cluster.wait_until(lambda: len(cluster.entries) == 1, 5)
-        cluster.world.run_for(3)
-        stores = cluster.entries[0].node.service.actor.stores
-        assert len(stores.list_lost_stores()) == 2
+        cluster.verify_request(cluster.entries[0], request_id)
         add_entries(cluster, 1)
-        cluster.wait_until(lambda: len(stores.list_lost_stores()) == 1, 5)
+        cluster.wait_until(lambda: cluster.count_copies()[request_id] == 2, 5)
 
 
-@pytest.mark.parametrize("is_peer_absent", [False, True])
-def test_store_that_drained_unsynced_is_retired_unless_that_peer_is_absent(is_peer_absent):
-    with EntryCluster().start(entry_count=5) as cluster:
-        cluster.complete_requests(5)
-        cluster.world.run_for(2)
-        entry, *_, peer, crashed = cluster.entries
-        drained = cluster.restart_entry(crashed)
-        cluster.world.run_for(2)
-        drained.node.service.actor.stores.list_unsynced_stores = lambda **_: (peer.node.service.store_id,)
-        if is_peer_absent:
-            peer.process.kill()
-        drained.drain(is_command=True)
-        cluster.world.run_for(MEMBER_DEATH_S)
-        assert len(entry.node.service.actor.stores.list_lost_stores()) == 2 * is_peer_absent
 
 
 def test_last_store_hands_over_a_tombstone_that_a_lost_store_needs():
@@ -118,22 +102,20 @@ def test_last_store_hands_over_a_tombstone_that_a_lost_store_needs():
         assert not cluster.count_copies()
 
 
-def test_addresses_of_lost_stores_are_listed_while_unknown_ids_are_unavailable():
-    with EntryCluster().start() as cluster:
-        entry, lost_entries = cluster.entries[0], add_entries(cluster, 2)
-        stores = entry.node.service.actor.stores
+def test_addresses_of_lost_stores_are_listed_while_their_ids_are_unavailable():
+    with EntryCluster(retention_s=30).start() as cluster:
+        (request_id,), (entry, *lost_entries) = cluster.complete_requests(1), cluster.entries
         for lost_entry in lost_entries:
-            assert not stores.list_lost_addresses()
+            assert not list_missing_addresses(entry)
             lose_entry(cluster, lost_entry)
-        assert sorted(stores.list_lost_addresses()) == [each.process.address for each in lost_entries]
-        with pytest.raises(UnavailableError):
-            cluster.find_request(entry, "unknown")
         for lost_entry in lost_entries:
             cluster.start_entry(host=lost_entry.host)
         cluster.world.run_for(8)
-        assert not stores.list_lost_addresses()
+        cluster.assert_unavailable_until_forgotten(entry, create_key_in_shard(request_id), lost_entries)
+        cluster.world.run_for(31)
+        assert not list_missing_addresses(entry)
         with pytest.raises(RequestNotFoundError):
-            cluster.find_request(entry, "unknown")
+            cluster.find_request(entry, create_key_in_shard(request_id))
 
 
 def test_unread_request_is_refused_after_membership_has_forgotten_its_first_driver():
@@ -143,8 +125,8 @@ def test_unread_request_is_refused_after_membership_has_forgotten_its_first_driv
         cluster.accept_request(cluster.entries[2], "request", max_tokens=4000)
         cluster.world.run_for(1)
         cluster.entries[2].process.kill(silent=True)
-        stores = [entry.node.service.actor.stores for entry in cluster.entries]
-        cluster.wait_until(lambda: all(len(each.entry_records) == 2 for each in stores))
+        memberships = [entry.node.membership for entry in cluster.entries]
+        cluster.wait_until(lambda: all(len(list(each.get_members())) == 5 for each in memberships))
         cluster.find_holder(0, 1).process.kill()
         cluster.world.run_for(10)
         assert [event["error_code"] for event in cluster.world.get_events("request_finished")] == ["stage_unavailable"]

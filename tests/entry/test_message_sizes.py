@@ -15,9 +15,9 @@ def test_holder_that_lost_them_receives_tokens_whose_logprobs_exceed_a_frame():
         cluster.wait_until(lambda: len(state.token_ids) >= 40)
         state.logprobs[:40] = [bytes(MAX_FRAME_BYTES // 39)] * 40
         entry.process.run(
-            lambda: entry.node.service.actor.driver_table.drivers["request"].schedule_heartbeat(resend_tokens=True)
+            lambda: cluster.get_driver(entry).schedule_heartbeat(resend_tokens=True)
         )
-        replica = holder.node.service.actor.replica_table.replicas["request"]
+        replica = holder.node.service.actor.follower_table.followers[state.record.request_id]
         replica.token_ids, replica.logprobs = [], []
         cluster.wait_until(lambda: len(replica.token_ids) >= 40, 2)
         assert replica.logprobs[:40] == state.logprobs[:40]
@@ -25,11 +25,8 @@ def test_holder_that_lost_them_receives_tokens_whose_logprobs_exceed_a_frame():
 
 def test_simultaneous_reads_of_large_requests_are_all_answered():
     with EntryCluster().start() as cluster:
-        store_ids = tuple(sorted(entry.node.service.store_id for entry in cluster.entries))
         record = replace(cluster.create_record("request"), user="x" * 200_000)
-        copy = RequestCopy("request", encode_record(record), store_ids, store_ids, [], Outcome("completed", "stop"))
-        for entry in cluster.entries:
-            entry.process.run_until_complete(entry.node.service.actor.context.write_copies([copy]))
+        cluster.store_records(entry := cluster.entries[2], [record], token_ids=[1])
         calls = [entry.process.spawn(entry.node.service.find_request("request", PRINCIPAL)) for _ in range(64)]
         cluster.wait_until(lambda: all(call.done() for call in calls))
         assert {call.result().status for call in calls} == {"completed"}

@@ -58,7 +58,7 @@ def test_paused_requests_of_another_model_do_not_prevent_a_takeover():
     with EntryCluster().start() as cluster:
         entry, *others = cluster.entries
         for index, other in enumerate(others):
-            other.node.service.actor._state_factory.models[0].backend.shares_tokenizer = lambda fingerprint: True
+            other.node.models[0].backend.shares_tokenizer = lambda fingerprint: True
             record = create_record(f"paused-{index}", fingerprint="without-pipeline")
             other.process.run_until_complete(other.node.service.submit_request(record, is_idempotent=False))
         state = cluster.accept_request(entry, "request")

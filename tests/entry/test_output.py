@@ -1,5 +1,6 @@
 """Every entry node serves the same output of a request, and one of them reports its end."""
 
+from stagewire.entry.errors import UnavailableError
 import pytest
 
 from stagewire.entry.requests.driver import Driver
@@ -58,9 +59,10 @@ def test_request_is_reported_once(status, driver_count):
                 cluster.cancel_request(entry, "request")
         cluster.world.run_for(10)
         (event,), (reported,) = cluster.world.get_events("request_finished"), reported_states
-        assert (event["request_id"], event["status"], reported.status) == ("request", status, status)
-        assert (event["prompt_tokens"], event["completion_tokens"]) == (27, len(reported.token_ids))
-        assert len(reported.token_ids) == 100 if status == "completed" else 0 < len(reported.token_ids) < 100
+        assert (event["request_id"], event["status"], reported.outcome.status) == (state.record.request_id, status, status)
+        token_count = len(cluster.find_request(entry, "request").token_ids)
+        assert (event["prompt_tokens"], event["completion_tokens"]) == (27, token_count)
+        assert token_count == 100 if status == "completed" else 0 < token_count < 100
 
 
 def test_clients_of_a_finished_request_share_one_state():
@@ -80,7 +82,7 @@ def test_idempotent_retry_with_another_prompt_resumes_the_stored_request():
 
 
 @pytest.mark.parametrize("max_tokens", [1, 2000])
-def test_records_with_one_id_and_different_content_are_not_merged(max_tokens):
+def test_records_with_one_key_and_different_content_are_not_merged(max_tokens):
     with EntryCluster().start(entry_count=4) as cluster:
         cluster.isolate_machines(*cluster.entries[2:])
         cluster.world.run_for(5)
@@ -90,21 +92,20 @@ def test_records_with_one_id_and_different_content_are_not_merged(max_tokens):
             )
             for index in (0, 2)
         ]
-        states[1].subscribe(lambda: None)
+        for state in states:
+            state.subscribe(lambda: None)
         cluster.world.run_for(1)
         cluster.network.heal()
-        cluster.world.run_for(20)
+        cluster.wait_until(lambda: all(state.outcome for state in states))
+        assert states[0].texts != states[1].texts
         for state in states:
-            expected = cluster.reference.generate(state.record.prompt_ids, state.record.sampling)
-            assert state.texts == expected.texts[: len(state.texts)]
-        found = [cluster.find_request(entry, "request") for entry in cluster.entries]
-        if max_tokens == 1:  # The first side had completed the request.
-            assert {(state.status, state.get_text()) for state in found} == {("completed", states[0].get_text())}
-        else:
-            assert {state.outcome.error_code for state in found} == {"token_mismatch"}
-        for entry in cluster.entries:
-            state = entry.process.run_until_complete(entry.node.service.resume_request("request", "principal", 0))
-            assert (state.outcome.error_code, state.texts) == ("token_mismatch", [])
+            assert state.texts == cluster.generate_reference(state.record.request_id).texts
+            for entry in cluster.entries:
+                cluster.verify_request(entry, state.record.request_id)
+                assert cluster.resume_with_prompt(entry, state, 0).texts == state.texts
+        for entry in cluster.entries:  # Without a digest, the client's tokens may belong to either.
+            with pytest.raises(UnavailableError):
+                entry.process.run_until_complete(entry.node.service.resume_request("request", "principal", 0))
 
 
 class FailingTokenizer(SyntheticTokenizer):

@@ -105,7 +105,7 @@ def test_timer_does_not_run_during_an_acceptance_that_outlasts_the_timeout():
         cluster.world.run_for(3)
         cluster.network.add_conditions(LinkConditions(delay_s=0.9))
         state = cluster.accept_request(entries[0], "request")
-        assert entries[0].node.service.actor.driver_table.drivers["request"].outcome is None
+        assert cluster.get_driver(entries[0]).outcome is None
         accepted_at = cluster.world.now
         cluster.wait_until(lambda: state.outcome)
         assert 1 <= cluster.world.now - accepted_at <= 3
@@ -123,7 +123,7 @@ def test_unread_request_is_refused_after_the_loss_of_its_driver(silent):
 
 
 def test_request_without_a_client_is_refused_after_two_entry_nodes_and_a_stage_fall_silent():
-    with EntryCluster(stall_timeout_s=8).start(entry_count=4) as cluster:
+    with EntryCluster(stall_timeout_s=8).start(entry_count=5) as cluster:
         cluster.accept_request(cluster.entries[0], "request", max_tokens=400)
         cluster.world.run_for(0.5)
         for machine in (*cluster.entries[:2], cluster.find_holder(0, 1)):

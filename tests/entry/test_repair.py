@@ -1,5 +1,6 @@
 """Copies are restored, and 404 is answered only when the absence of a request is proven."""
 
+from tests.support.entry import create_key_in_shard
 import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
@@ -18,25 +19,27 @@ def test_replacing_every_entry_node_with_an_empty_disk_loses_nothing(fault, entr
             cluster.wait_until(lambda entry=entry: not entry.process.is_alive, 2)
             cluster.start_entry()
             cluster.wait_until(lambda: cluster.is_ready(1))
+            if entry_count == 2 and fault != "drain":
+                cluster.assert_unavailable_until_forgotten(cluster.entries[0], "unfinished", [entry])
         cluster.world.run_for(8)
         assert min(cluster.count_copies()[request_id] for request_id in request_ids) >= min(3, entry_count)
         for request_id in request_ids:
             cluster.verify_request(cluster.entries[0], request_id)
 
 
-def test_lost_stores_are_replaced_and_only_one_counts_as_a_denial():
-    with EntryCluster().start(entry_count=5) as cluster:
+def test_lost_stores_are_replaced_and_block_no_denial():
+    with EntryCluster().start(entry_count=7) as cluster:
         request_ids = cluster.complete_requests(20)
-        for expected_roster_size, expected_error in ((4, RequestNotFoundError), (3, UnavailableError)):
-            cluster.entries[-1].process.kill(silent=True)  # No seed: other nodes may have joined through a silent one.
+        for _ in range(2):
+            cluster.entries[-1].process.kill(silent=True)
             cluster.world.run_for(6)
-            assert cluster.count_copies() == dict.fromkeys(request_ids, 3)
+            assert cluster.count_copies() == dict.fromkeys(request_ids, 5)
             cluster.world.run_for(MEMBER_DEATH_S)
-            assert cluster.sum_statistic("stores_in_roster") == expected_roster_size**2
-            with pytest.raises(expected_error):
-                cluster.find_request(cluster.entries[0], "unknown")
-        store_ids = sorted(entry.node.service.store_id for entry in cluster.entries)
-        assert cluster.find_request(cluster.entries[0], request_ids[0]).recorded_on == store_ids
+            with pytest.raises(RequestNotFoundError):
+                cluster.find_request(cluster.entries[0], create_key_in_shard(request_ids[0]))
+        store_ids = {entry.node.service.store_id for entry in cluster.entries}
+        recorded_on = cluster.find_request(cluster.entries[0], request_ids[0]).recorded_on
+        assert len(recorded_on) >= 3 and store_ids.issuperset(recorded_on)
 
 
 def test_drain_waits_for_the_repair():
@@ -96,6 +99,7 @@ def test_old_disk_denies_nothing_until_it_has_synced():
         peer.process.resume()
         cluster.wait_until(lambda: cluster.is_ready(1))
         peer.process.kill()
+        cluster.assert_unavailable_until_forgotten(entry, request_ids[0], [peer])
         for request_id in request_ids:
             cluster.verify_request(entry, request_id)
 
@@ -109,7 +113,7 @@ def test_old_disk_does_not_revive_a_cancelled_request():
         cluster.cancel_request(entry, "request")
         cluster.isolate_machines(entry)
         entry = cluster.restart_entry(entry, old_disk)
-        with pytest.raises(UnavailableError, match="has not synced"):
+        with pytest.raises(UnavailableError):
             cluster.resume_request(entry, "request")
         cluster.network.heal()
         cluster.world.run_for(15)
@@ -124,7 +128,7 @@ def test_restart_with_the_same_disk_fetches_nothing():
         cluster.restart_entry(cluster.entries[0])
         cluster.world.run_for(5)
         assert cluster.sum_statistic("request_copies_fetched_total") == 0
-        assert cluster.count_copies() == dict.fromkeys(request_ids, 3)
+        assert cluster.count_copies() == dict.fromkeys(request_ids, 5)
 
 
 def test_request_behind_a_long_partition_is_unavailable_and_never_absent():
@@ -145,17 +149,17 @@ def test_request_behind_a_long_partition_is_unavailable_and_never_absent():
 
 
 @pytest.mark.parametrize(("silent_count", "expected_error"), [(1, RequestNotFoundError), (2, UnavailableError)])
-def test_unknown_id_is_undecided_until_the_silent_stores_are_retired(silent_count, expected_error):
+def test_unknown_id_is_denied_only_by_a_majority_of_its_group(silent_count, expected_error):
     with EntryCluster().start(entry_count=4) as cluster:
-        with pytest.raises(RequestNotFoundError):
-            cluster.find_request(cluster.entries[0], "unknown")
-        for entry in cluster.entries[-silent_count:]:
-            entry.process.pause()
-        with pytest.raises(UnavailableError):
-            cluster.find_request(cluster.entries[0], "unknown")
-        cluster.world.run_for(MEMBER_DEATH_S)
-        with pytest.raises(expected_error):
-            cluster.find_request(cluster.entries[0], "unknown")
+        (request_id,) = cluster.complete_requests(1)
+        cluster.world.run_for(1)
+        entry, *others = cluster.list_holders(request_id)
+        for other in others[:silent_count]:
+            other.process.pause()
+        for _ in range(2):
+            with pytest.raises(expected_error):
+                cluster.find_request(entry, create_key_in_shard(request_id))
+            cluster.world.run_for(MEMBER_DEATH_S)
 
 
 def test_request_on_a_silent_store_and_an_unknown_one_is_not_denied():

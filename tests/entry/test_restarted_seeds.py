@@ -9,11 +9,10 @@ from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import EntryCluster
 from tests.support.known_bugs import KnownBugError, expect_symptom
 
-LATE_SEED = pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a late restarted seed is ignored")
 
 
 @pytest.mark.extended
-@pytest.mark.parametrize("delay_s", [0, pytest.param(0.2, marks=LATE_SEED)])
+@pytest.mark.parametrize("delay_s", [0, 0.2])
 def test_request_of_restarted_seeds_is_not_denied(delay_s):
     with EntryCluster() as cluster:
         cluster.seeds = ["entry-0:7000", "entry-1:7000"]
@@ -30,7 +29,7 @@ def test_request_of_restarted_seeds_is_not_denied(delay_s):
         cluster.accept_request(entry, "request")
         cluster.network.add_conditions(LinkConditions(delay_s=delay_s), [seed.host for seed in seeds])
         cluster.network.heal()
-        with suppress(UnavailableError), expect_symptom(RequestNotFoundError):
-            assert cluster.find_request(reader, "request").record.request_id == "request"
+        with suppress(UnavailableError):
+            assert cluster.find_request(reader, "request").record.request_id == cluster.get_request_id("request")
         cluster.world.run_for(10)
         cluster.verify_request(reader, "request")

@@ -1,5 +1,7 @@
 """After a long downtime, a backup that lacks an answer does not erase it on the other holders."""
 
+from stagewire.entry.errors import RequestNotFoundError
+from tests.support.entry import shorten_tombstones
 from unittest.mock import AsyncMock
 
 import pytest
@@ -17,10 +19,6 @@ from tests.support.entry import UNIX_TIME, EntryCluster, create_copy, create_rec
 from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
-def advance_clock(log, duration_s):
-    clock = log._environment.clock
-    unix_time, now = clock.get_unix_time() + duration_s, clock.now() + duration_s
-    clock.get_unix_time, clock.now = lambda: unix_time, lambda: now
 
 
 @pytest.mark.extended
@@ -41,11 +39,6 @@ def test_answers_that_are_later_than_a_backup_survive(entry_count, restored_coun
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownBugError,
-    reason="a backup that is restored soon after a downtime erases late holders' answers",
-)
 def test_answer_survives_a_backup_that_is_restored_soon_after_another_downtime():
     with EntryCluster().start() as cluster:
         stop_entries(cluster, entries := cluster.entries, 120)
@@ -57,13 +50,12 @@ def test_answer_survives_a_backup_that_is_restored_soon_after_another_downtime()
         cluster.restart_entry(restored, backup)
         stop_entries(cluster, [], DAY_S)
         restart_entries(cluster, others)
-        with expect_symptom():
-            assert cluster.count_copies()[request_id]
+        cluster.verify_request(cluster.entries[0], request_id)
 
 
 @pytest.mark.extended
 def test_backup_from_before_an_outage_does_not_restore_an_answer_that_expired_after_it(monkeypatch):
-    monkeypatch.setattr(retention, "MAX_DOWNTIME_S", 1)
+    shorten_tombstones(monkeypatch)
     with EntryCluster(retention_s=8).start() as cluster:
         cluster.complete_requests(1)
         stop_entries(cluster, entries := cluster.entries, DAY_S)
@@ -75,72 +67,46 @@ def test_backup_from_before_an_outage_does_not_restore_an_answer_that_expired_af
         assert not cluster.count_copies()
 
 
-async def test_two_long_downtimes_in_a_row_count_as_one_only_for_expiries(tmp_path):
-    for day_count in range(3):
-        async with open_log(tmp_path, unix_time=UNIX_TIME + day_count * DAY_S) as log:
-            downtime = log.get_downtime()
-    assert downtime == Downtime(UNIX_TIME + DAY_S, UNIX_TIME + 2 * DAY_S, DAY_S + 60)
 
 
-async def test_downtime_that_makes_no_row_dormant_is_reported_after_a_restart(tmp_path):
-    for offset_s in (0, 1800, 1805):
-        async with open_log(tmp_path, unix_time=UNIX_TIME + offset_s) as log:
-            downtime = log.get_downtime()
-    assert downtime == Downtime(UNIX_TIME, UNIX_TIME + 1805, 60)
 
 
-def test_holder_with_a_duplicate_record_confirms_an_answer_and_a_later_request_denies_it():
-    outcome = Outcome("completed", "length", finished_at=10)
-    answer = create_copy("request", recorded_on=("a", "b"), outcome=outcome, is_dormant=True)
-    for created_at, is_duplicate in [(1, True), (11, False)]:
-        record = encode_record(replace(create_record("request"), created_at=created_at))
-        copies = {"a": answer, "b": replace(answer, record=record, outcome=None)}
-        assert is_outcome_confirmed(answer, copies, None) == is_duplicate != is_outcome_denied(answer, copies)
 
 
-async def test_delete_on_a_full_disk_after_a_long_downtime_does_not_expire_other_answers(tmp_path, monkeypatch):
-    async with open_log(tmp_path) as log:
-        await log.write_copies([create_copy("answer", outcome=Outcome("completed", "length"))])
-    monkeypatch.setattr(RequestLog, "_write_metadata", AsyncMock(side_effect=DiskError("database or disk is full")))
-    for _ in range(2):
-        async with open_log(tmp_path, unix_time=UNIX_TIME + DAY_S) as log:
-            await log.write_copies([create_tombstone(create_copy("other"), "deleted", UNIX_TIME + DAY_S)])
-            assert (await log.read_copies(["answer"], 1)).copies
+def test_delete_on_a_full_disk_after_a_long_downtime_does_not_expire_other_answers():
+    with EntryCluster().start() as cluster:
+        deleted_id, request_id = cluster.complete_requests(2)
+        stop_entries(cluster, entries := cluster.entries, DAY_S)
+        for entry in restart_entries(cluster, entries):
+            entry.disk.is_full = True
+        cluster.delete_request(entry, deleted_id)
+        cluster.world.run_for(3)
+        cluster.verify_request(entry, request_id)
 
 
-async def test_uptime_between_two_downtimes_ages_an_answer(tmp_path):
-    for day_count in range(3):
-        async with open_log(tmp_path, unix_time=UNIX_TIME + day_count * DAY_S) as log:
-            downtime = log.get_downtime()
-            advance_clock(log, 40)
-            await log.save_clock()
-    assert downtime.started_at - downtime.min_lifetime_s == UNIX_TIME + 40 - (60 - 40)
 
 
-@pytest.mark.parametrize(("uptime_s", "is_confirmed"), [(600, True), (8 * DAY_S, False)])
-async def test_old_downtime_neither_confirms_nor_denies_an_answer(tmp_path, uptime_s, is_confirmed):
-    for offset_s in (0, 120):
-        async with open_log(tmp_path, unix_time=UNIX_TIME + offset_s) as log:
-            advance_clock(log, uptime_s)
-            downtime = log.get_downtime()
-    outcome = Outcome("completed", "length", finished_at=UNIX_TIME + 60)
-    answer = create_copy("request", recorded_on=("a", "b"), outcome=outcome, is_dormant=True)
-    copies = {"a": answer, "b": downtime}
-    assert (is_outcome_confirmed(answer, copies, None), is_outcome_denied(answer, copies)) == (is_confirmed, False)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownBugError,
-    reason="after three long downtimes in a row, a backup brings expired answers back",
-)
-async def test_downtime_before_an_answer_does_not_extend_its_lifetime(tmp_path):
-    for day_count in range(4):
-        async with open_log(tmp_path, unix_time=UNIX_TIME + day_count * DAY_S) as log:
-            downtime = log.get_downtime()
-            advance_clock(log, 40)
-            await log.save_clock()
-    outcome = Outcome("completed", "length", finished_at=UNIX_TIME + DAY_S + 1)
-    answer = create_copy("request", recorded_on=("a", "b"), outcome=outcome, is_dormant=True)
-    with expect_symptom():
-        assert is_outcome_denied(answer, {"a": answer, "b": downtime})
+@pytest.mark.extended
+@pytest.mark.parametrize("is_full", [False, True])
+def test_backup_restores_no_expired_answer_after_further_downtimes(is_full):
+    with EntryCluster(retention_s=8).start() as cluster:
+        stop_entries(cluster, entries := cluster.entries, DAY_S)
+        entries = restart_entries(cluster, entries)
+        (request_id,) = cluster.complete_requests(1)
+        cluster.world.run_for(1)
+        backup = entries[0].disk.create_snapshot()
+        for day_count in (2, 3):
+            stop_entries(cluster, entries, day_count * DAY_S)
+            entries = restart_entries(cluster, entries)
+        cluster.wait_until(lambda: not cluster.count_copies(), 10)
+        for entry in entries[1:]:
+            entry.disk.is_full = is_full
+        cluster.world.run_for(70)
+        cluster.restart_entry(entries[0], backup)
+        cluster.world.run_for(15)
+        assert not cluster.count_copies()
+        for entry in cluster.entries:
+            with pytest.raises(RequestNotFoundError):
+                cluster.find_request(entry, request_id)

@@ -52,14 +52,14 @@ def test_starved_entry_nodes_keep_their_requests_and_holders(seed):
             call.result().subscribe(lambda: None)
         cluster.world.run_for(40)
         assert count_takeovers(cluster) == 0
-        assert set(cluster.count_copies().values()) == {3}
+        assert set(cluster.count_copies().values()) == {5}
 
 
 def test_stalled_node_suspects_no_peer():
     with EntryCluster().start(entry_count=6) as cluster:
         entry = cluster.entries[0]
         cluster.network.add_conditions(LinkConditions(delay_s=0.15))
-        stores = entry.node.service.actor.stores
+        stores = entry.node.service.log.stores
         for _ in range(6):
             cluster.world.run_for(31.1)
             entry.process.pause()
@@ -111,4 +111,4 @@ def test_slow_disks_stop_adding_holders_to_each_write():
         for index in range(12):
             cluster.accept_request(cluster.entries[0], str(index), max_tokens=1)
         cluster.world.run_for(10)
-        assert [cluster.count_copies()[str(index)] for index in range(6, 12)] == [3] * 6
+        assert [cluster.count_copies()[str(index)] for index in range(6, 12)] == [5] * 6

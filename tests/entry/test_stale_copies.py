@@ -1,5 +1,6 @@
 """A stale replica or a damaged row blocks neither a drain nor a read."""
 
+from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 import pytest
 
 from stagewire.testing.simulation.links import LinkConditions
@@ -54,7 +55,10 @@ def test_two_damaged_tombstones_are_not_restored_from_a_stale_copy():
             damage_rows(cluster, entry, ZERO_OUTPUT)
         stop_entries(cluster, holders, 0)
         restart_entries(cluster, [*holders, stale])
-        assert not cluster.world.get_events("request_log_row_restored")
+        cluster.world.run_for(15)
+        for entry in cluster.entries:
+            with pytest.raises((RequestNotFoundError, UnavailableError)):
+                cluster.find_request(entry, request_id)
 
 
 @pytest.mark.parametrize("seed", range(6))

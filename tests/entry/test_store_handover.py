@@ -1,5 +1,6 @@
 """A store gives up its copies only when other stores hold them."""
 
+from stagewire.testing.simulation.operator import list_missing_addresses
 import pytest
 
 from stagewire.entry.errors import UnavailableError
@@ -26,7 +27,7 @@ def add_entries(cluster, entry_count, site=""):
 def fill_disks(cluster, entries):
     for entry in entries:
         entry.disk.is_full = True
-    cluster.wait_until(lambda: not any(entry.node.service.actor.log.is_writable for entry in entries), 70)
+    cluster.wait_until(lambda: not any(entry.node.get_statistics()["request_log_writable"] for entry in entries), 70)
 
 
 def test_full_stores_hand_their_requests_to_new_stores():
@@ -81,18 +82,15 @@ def test_stores_that_drain_together_do_not_count_each_other():
 
 def test_store_behind_a_slow_link_is_unhealthy_until_it_has_its_copies():
     with EntryCluster().start() as cluster:
-        store_ids = tuple(sorted(entry.node.service.store_id for entry in cluster.entries))
-        fields = {"outcome": Outcome("completed", "length"), "logprobs": [bytes(50_000)], "token_ids": [1]}
-        copies = [create_copy(str(index), store_ids, **fields) for index in range(60)]
-        for entry in cluster.entries:
-            entry.process.run_until_complete(entry.node.service.actor.log.write_copies(copies))
+        records = [cluster.create_record(str(index)) for index in range(60)]
+        cluster.store_records(cluster.entries[0], records, token_ids=[1], logprobs=[bytes(50_000)])
         (new_entry,) = add_entries(cluster, 1)
         cluster.network.add_conditions(LinkConditions(delay_s=0.15, bytes_per_s=2e5), new_entry.host)
         cluster.entries[0].process.kill()
         cluster.wait_until(lambda: new_entry.node.check_health() == "entry_node_syncing", 8)
         assert cluster.sum_statistic("request_log_has_backlog") == 1
         cluster.wait_until(lambda: cluster.is_ready(1))
-        assert len(cluster.count_copies([new_entry])) == len(copies)
+        assert len(cluster.count_copies([new_entry])) == len(records)
 
 
 @pytest.mark.parametrize("fault", ["drain", "outage"])
@@ -117,7 +115,7 @@ def test_later_of_two_processes_with_one_store_id_fails():
     with EntryCluster().start() as cluster:
         original = cluster.entries[0]
         clone = cluster.start_entry(original.disk.create_snapshot())
-        clone.node.service.actor.stores.started_at -= 3600  # Its wall clock is behind.
+        clone.process.clock.unix_offset_s = -3600
         cluster.world.run_for(2)
         assert not original.node.system.failure.done()
         with pytest.raises(UsageError, match=f"runs at {original.process.address}"):
@@ -158,15 +156,17 @@ def test_drain_command_waits_for_the_last_store_only_until_its_requests_have_exp
         cluster.wait_until(lambda: not cluster.entries, 5)
 
 
-def test_unsynced_store_leaves_the_active_roster_when_it_drains():
+def test_store_that_restarted_beside_a_dead_one_blocks_no_request_after_its_drain():
     with EntryCluster().start(entry_count=4) as cluster:
+        request_ids = cluster.complete_requests(8)
         cluster.world.run_for(2)
         cluster.entries[3].process.kill()
         entry = cluster.restart_entry(cluster.entries[2])
         cluster.world.run_for(1)
         entry.drain()
-        cluster.world.run_for(1)
-        assert entry.node.service.store_id not in cluster.entries[0].node.service.actor.stores.roster.active_stores
+        cluster.wait_until(lambda: not entry.process.is_alive, 21)
+        for request_id in request_ids:
+            cluster.verify_request(cluster.entries[0], request_id)
 
 
 def test_drain_command_of_an_unreadable_store_ends_once_the_other_stores_have_repaired():
@@ -209,7 +209,7 @@ def test_two_stores_that_drain_together_are_not_lost():
             entry.drain(is_command=True)
         cluster.world.run_for(2)
         cluster.verify_request(last, request_id)
-        assert cluster.entries == [last] and not last.node.service.actor.stores.list_lost_stores()
+        assert cluster.entries == [last] and not list_missing_addresses(last)
 
 
 @pytest.mark.extended

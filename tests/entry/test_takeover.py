@@ -265,7 +265,7 @@ def stream_past_cut_off_holders(cluster, holder_count, has_expired=True):
     entry = cluster.entries[0]
     client = cluster.submit_request(sampling=SamplingParams(max_tokens=1800, ignore_eos=True), entry=entry)
     cluster.wait_until(lambda: client.stream.texts)
-    cut_off_entries = cluster.list_holders(client.record.request_id)[1 : 1 + holder_count]
+    cut_off_entries = [each for each in cluster.entries if each is not entry][:holder_count]
     cluster.isolate_machines(*cut_off_entries)
     tables = {each: each.node.service.actor.driver_table.drivers for each in cut_off_entries}
     cluster.wait_until(lambda: any(tables.values()))
@@ -279,7 +279,7 @@ def stream_past_cut_off_holders(cluster, holder_count, has_expired=True):
 @pytest.mark.parametrize("sync_time_s", [0, 8])
 @pytest.mark.parametrize("holder_count", [1, 2])
 def test_failure_of_a_cut_off_holder_does_not_end_a_request_that_has_later_tokens(holder_count, sync_time_s):
-    with EntryCluster(stall_timeout_s=5).start(entry_count=2 + holder_count) as cluster:
+    with EntryCluster(stall_timeout_s=5).start(entry_count=1 + 2 * holder_count) as cluster:
         client, cut_off_entry = stream_past_cut_off_holders(cluster, holder_count)
         cluster.network.heal()
         cut_off_entry = cluster.restart_entry(cut_off_entry)
@@ -293,15 +293,16 @@ def test_failure_of_a_cut_off_holder_does_not_end_a_request_that_has_later_token
 
 @pytest.mark.parametrize("has_failed", [False, True])
 def test_client_that_is_ahead_of_a_failure_gets_the_stall_timeout_once(has_failed):
-    with EntryCluster(stall_timeout_s=5).start(entry_count=4) as cluster:
+    with EntryCluster(stall_timeout_s=5).start(entry_count=5) as cluster:
         client, cut_off_entry = stream_past_cut_off_holders(cluster, 2, has_failed)
         client.connect(cut_off_entry)
         cluster.wait_until(lambda: client.is_finished)
         stream = client.stream
         assert stream.error_code == "stage_unavailable"
         assert 5 <= stream.ended_at - stream.token_times[-1] <= 7
-        call = cut_off_entry.node.service.resume_request(stream.request_id, "principal", stream.token_indexes[-1])
-        assert cut_off_entry.process.run_until_complete(call).status == "failed"
+        assert client.is_provisional
+        with pytest.raises(UnavailableError):
+            cluster.resume_request(cut_off_entry, client.request_id, last_event_id=stream.token_indexes[-1])
 
 
 @pytest.mark.parametrize("entry_index", range(5))
@@ -363,8 +364,7 @@ def test_request_that_a_store_missed_the_end_of_runs_again_only_if_it_never_ende
             cluster.verify_request(cluster.entries[0], "request")
         else:
             assert not cluster.world.get_events("request_taken_over")
-            query = "SELECT 1 FROM requests WHERE length(record)"
-            assert not any(entry.disk.query_durable_rows(query) for entry in cluster.entries)
+            assert not cluster.count_copies()
 
 
 def test_cancel_needs_two_stores_and_leaves_a_completed_request_unchanged():
