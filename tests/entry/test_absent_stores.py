@@ -1,14 +1,11 @@
 """A store that was down, paused or unable to write loses no request, and catches up before it answers."""
 
-from stagewire.testing.simulation.storage_checks import DECIDED
-from stagewire.testing.simulation.operator import list_missing_addresses
 import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
-from stagewire.entry.request_log import log_schema, queries
-from stagewire.entry.request_log.disk import CorruptionError, DiskError
+from stagewire.testing.simulation.operator import list_missing_addresses
+from stagewire.testing.simulation.storage_checks import DECIDED
 from tests.support.entry import EntryCluster
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 HOUR_S = 3600
 
@@ -256,5 +253,3 @@ def test_request_on_one_surviving_disk_continues_beside_nodes_at_new_addresses()
         cluster.assert_unavailable_until_forgotten(survivor, "request", entries[1:])
         cluster.wait_until(lambda: cluster.world.get_events("request_finished"), 35)
         cluster.verify_request(survivor, "request")
-
-

@@ -6,12 +6,8 @@ import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.model.interface import SamplingParams
-from stagewire.testing.simulation.disk import SimulatedDisk
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import PRINCIPAL, EntryCluster, list_hosts
-from tests.support.known_bugs import KnownBugError, expect_symptom
-
-
 
 
 def accept_at_once(cluster, entry, token_counts):
@@ -19,8 +15,6 @@ def accept_at_once(cluster, entry, token_counts):
     calls = [entry.process.spawn(entry.node.service.submit_request(each, is_idempotent=False)) for each in records]
     cluster.wait_until(lambda: all(call.done() for call in calls))
     return [call.result() for call in calls]
-
-
 
 
 async def read_cancel_status(entry, request_id):

@@ -3,7 +3,6 @@
 from contextlib import suppress
 
 import pytest
-from msgspec.structs import replace
 
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.requests.request_state import RequestState
@@ -160,8 +159,6 @@ def test_one_id_that_ends_on_two_nodes_before_its_acceptance_is_counted_once():
         assert len(cluster.world.get_events("request_finished")) == 12
 
 
-
-
 def test_cancel_that_races_with_a_completion_over_relay_links_is_counted_once():
     with EntryCluster().start() as cluster:
         hosts = [entry.host for entry in cluster.entries]
@@ -173,8 +170,6 @@ def test_cancel_that_races_with_a_completion_over_relay_links_is_counted_once():
             cluster.world.run_for(4)
             events = cluster.get_finish_events(str(index))
             assert [event["status"] for event in events] == [status] == list_statuses(cluster, str(index))[:1]
-
-
 
 
 @pytest.mark.parametrize("is_read", [False, True])

@@ -9,8 +9,6 @@ from stagewire.entry.errors import UnavailableError
 from tests.support.entry import MEMBER_DEATH_S, PRINCIPAL, EntryCluster
 
 
-
-
 def resume_without_digest(entry):
     return entry.process.run_until_complete(entry.node.service.resume_request("request", PRINCIPAL, 9))
 

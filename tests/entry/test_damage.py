@@ -10,12 +10,10 @@ import pytest
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.request_log.disk import DATABASE_NAME, DiskError, open_disk
 from stagewire.errors import UsageError
-from tests.support.entry import EntryCluster, create_copy, open_log
-from tests.support.known_bugs import KnownBugError, expect_symptom
+from tests.support.disk_log import VIEW, create_request, open_log
+from tests.support.entry import EntryCluster
 
 HOUR_S = 3600
-
-
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -174,23 +172,22 @@ def test_damaged_column_neither_erases_nor_reruns_an_answer(assignment):
 
 
 async def test_row_that_differs_from_its_index_entry_can_be_replaced(tmp_path):
-    copy = create_copy("request", ("holder", "other"))
+    register = create_request("request")
     async with open_log(tmp_path) as log:
-        await log.write_copies([copy])
-    path = tmp_path / DATABASE_NAME
-    path.write_bytes(path.read_bytes().replace(b"requestholder,", b"request\xe8older,"))
+        await log.write_registers([register])
+    path, key = tmp_path / DATABASE_NAME, f"{VIEW.group_id}request".encode()
+    path.write_bytes(path.read_bytes().replace(key, key[:-1] + b"\xe8", 1))
     async with open_log(tmp_path) as log:
-        assert await log.read_copies(["request"], 2**20) == ([], [], ["request"])
         with suppress(DiskError):
-            await log.write_copies([copy])
-        await log.probe_disk()
-        await log.write_copies([copy])
-        assert (await log.read_copies(["request"], 2**20)).copies[0].holders == copy.holders
+            await log.list_unfinished_keys()
+        await log.store.probe_disk()
+        await log.write_registers([register])
+        assert await log.read_registers(["request"]) == [register]
 
 
 async def test_flipped_bit_anywhere_in_the_file_gives_right_copies_or_a_clear_error(tmp_path):
     async with open_log(tmp_path) as log:
-        copies = await log.write_copies([create_copy(str(index), token_ids=[index] * 5) for index in range(8)])
+        await log.write_registers(copies := [create_request(str(index), bytes([index]) * 50) for index in range(8)])
     path, random, error_count = tmp_path / DATABASE_NAME, Random(0), 0
     data = path.read_bytes()
     for index in random.sample([index for index, value in enumerate(data) if value], 150):
@@ -198,8 +195,7 @@ async def test_flipped_bit_anywhere_in_the_file_gives_right_copies_or_a_clear_er
         path.write_bytes(data[:index] + bytes([data[index] ^ 1 << random.randrange(8)]) + data[index + 1 :])
         try:
             async with open_log(tmp_path) as log:
-                result = await log.read_copies([copy.request_id for copy in copies], 2**20)
-                assert all(copy in copies for copy in result.copies)
+                assert all(copy in copies for copy in await log.read_registers(copy.key for copy in copies))
         except (UsageError, DiskError):
             error_count += 1
     assert error_count < 75
@@ -213,28 +209,23 @@ def damage_metadata(data_directory, key, value):
 @pytest.mark.parametrize("value", [b"\xc1", msgspec.msgpack.encode("b" * 16), 7])
 async def test_damaged_metadata_is_restored_or_discarded(tmp_path, value):
     async with open_log(tmp_path) as log:
-        await log.write_metadata("roster", {log.store_id: 0})
-    for key in ("store_id", "store_id_copy", "runs", "roster"):
+        await log.store.write_metadata("counts", {"a": 1})
+    for key in ("store_id", "store_id_copy", "store_state", "counts"):
         damage_metadata(tmp_path, key, value)
         async with open_log(tmp_path) as reopened:
-            assert (reopened.store_id, reopened.is_writable) == (log.store_id, True)
-            assert reopened.pop_metadata("roster", dict[str, int]) == ({} if key == "roster" else {log.store_id: 0})
+            assert (reopened.store.store_id, reopened.store.is_writable) == (log.store.store_id, True)
+            assert reopened.store.pop_metadata("counts", dict[str, int]) == ({} if key == "counts" else {"a": 1})
     for key in ("store_id", "store_id_copy"):
         damage_metadata(tmp_path, key, value)
-    with pytest.raises(UsageError, match="store id is damaged"):
-        async with open_log(tmp_path):
-            pass
+    async with open_log(tmp_path) as reopened:
+        assert reopened.store.store_id not in (log.store.store_id, "b" * 16)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="a node refuses to start if SQLite's structures are damaged"
-)
 async def test_log_with_a_damaged_page_opens(tmp_path):
     async with open_log(tmp_path):
         pass
     with (tmp_path / DATABASE_NAME).open("r+b") as file:
         file.seek(4096)
         file.write(bytes(4096))
-    with expect_symptom(UsageError):
-        async with open_log(tmp_path) as log:
-            assert log.is_writable
+    async with open_log(tmp_path) as log:
+        assert log.store.is_writable

@@ -4,9 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
-from stagewire.entry.records import Outcome
-from tests.support.entry import MEMBER_DEATH_S, UNIX_TIME, EntryCluster, create_copy, open_log
-from tests.support.known_bugs import KnownBugError, expect_symptom
+from tests.support.entry import MEMBER_DEATH_S, UNIX_TIME, EntryCluster
 
 DAY_S = 24 * 3600
 YEAR_S = 365 * DAY_S
@@ -96,16 +94,12 @@ def test_retry_directly_after_the_boot_returns_the_stored_outcome():
         assert entry.process.run_until_complete(retry).status == "cancelled"
 
 
-
-
 def test_answer_survives_two_long_downtimes_in_a_row():
     with EntryCluster().start() as cluster:
         (request_id,) = cluster.complete_requests(1)
         for day_count in (1, 2):
             stop_entries(cluster, entries := cluster.entries, day_count * DAY_S)
             cluster.verify_request(restart_entries(cluster, entries)[0], request_id)
-
-
 
 
 @pytest.mark.extended

@@ -1,15 +1,11 @@
 """One store that returns with an old copy of an unfinished request neither fails it nor restores it."""
 
-from stagewire.testing.simulation.storage_checks import read_durable_rows
-from tests.support.entry import shorten_tombstones
 import pytest
-from msgspec.structs import replace
 
 from stagewire.entry.errors import RequestNotFoundError
-from stagewire.entry.request_log.copies import RequestCopy, encode_record
+from stagewire.testing.simulation.storage_checks import read_durable_rows
 from tests.entry.test_absent_stores import HOUR_S, boot_with_clock_offset
-from tests.support.entry import EntryCluster
-from tests.support.known_bugs import KnownBugError, expect_symptom
+from tests.support.entry import EntryCluster, shorten_tombstones
 
 
 def test_holder_that_reboots_with_its_clock_ahead_does_not_fail_a_running_request():
@@ -26,10 +22,6 @@ def test_holder_that_reboots_with_its_clock_ahead_does_not_fail_a_running_reques
         cluster.stages[1].process.resume()
         cluster.wait_until(lambda: state.outcome)
         assert state.status == "completed"
-
-
-
-
 
 
 @pytest.mark.parametrize("is_finished", [False, True])

@@ -2,9 +2,7 @@
 
 import pytest
 
-from stagewire.entry.records import Outcome
-from stagewire.entry.request_log.request_log import PAGE_ROW_COUNT
-from tests.support.entry import EntryCluster, create_copy
+from tests.support.entry import EntryCluster
 
 ZERO_OUTPUT = "body = zeroblob(length(body))"
 

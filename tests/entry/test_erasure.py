@@ -1,22 +1,16 @@
 """A deleted request, or one with `store: false`, leaves every store and never returns."""
 
 import re
-import shutil
 from contextlib import suppress
 from random import Random
-from types import SimpleNamespace
 
 import pytest
-from msgspec.structs import replace
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
-from stagewire.entry.records import Outcome
-from stagewire.entry.request_log import disk_space
-from stagewire.entry.request_log.copies import create_tombstone
 from stagewire.entry.request_log.disk import DiskError
-from stagewire.entry.request_log.retention import MAX_ABSENCE_S, MAX_DOWNTIME_S
 from stagewire.testing.simulation.links import LinkConditions
-from tests.support.entry import UNIX_TIME, EntryCluster, create_copy, open_log
+from tests.support.disk_log import create_answer, create_request, create_tombstone, open_log
+from tests.support.entry import EntryCluster
 from tests.support.filesystems import mount_tmpfs, requires_mount
 
 PROMPT_BYTES = b"\x07" * 20
@@ -25,7 +19,6 @@ USER = "secret user"  # A decided request stores it, unlike its prompt.
 
 def has_content(entry):
     return PROMPT_BYTES in entry.disk.durable_image or USER.encode() in entry.disk.durable_image
-COMPLETED = Outcome("completed", "length", finished_at=UNIX_TIME)
 
 
 def assert_erased(cluster):
@@ -118,10 +111,6 @@ def test_old_disk_does_not_bring_an_erased_request_back(is_snapshot_finished, is
         assert not cluster.world.get_events("request_taken_over")
 
 
-
-
-
-
 @pytest.mark.parametrize("seed", range(3))
 async def test_erased_content_leaves_the_files_of_a_running_log(tmp_path, seed):
     """Rows of mixed sizes are rewritten and erased in random order, so that SQLite moves them between pages."""
@@ -132,14 +121,13 @@ async def test_erased_content_leaves_the_files_of_a_running_log(tmp_path, seed):
             for index in range(25):
                 request_id = f"{round_index}-{index}"
                 contents[request_id] = f"<secret {request_id}>".encode()
-                token_ids = [*contents[request_id]] * random.choice([1, 2, 5, 20, 60, 400])
-                copies.append(create_copy(request_id, token_ids=token_ids, outcome=COMPLETED))
-            await log.write_copies(copies)
+                copies.append(create_answer(request_id, contents[request_id] * random.choice([1, 2, 5, 20, 60, 400])))
+            await log.write_registers(copies)
             request_ids = random.sample(sorted(contents), 20)
-            await log.write_copies([create_tombstone(create_copy(key), "deleted", UNIX_TIME) for key in request_ids])
+            await log.write_registers(list(map(create_tombstone, request_ids)))
             erased_ids.update(request_ids)
-            assert log.has_erased_content
-            await log.truncate_wal()
+            assert log.store.has_erased_content
+            await log.store.truncate_wal()
             data = b"".join(path.read_bytes() for path in tmp_path.iterdir())
             assert {key.decode() for key in re.findall(rb"<secret (\d+-\d+)>", data)} == contents.keys() - erased_ids
 
@@ -207,18 +195,18 @@ async def test_log_on_a_full_filesystem_erases_its_requests(tmp_path, is_filled_
     directory = tmp_path / "data"
     with mount_tmpfs(directory, 8):
         async with open_log(directory) as log:
-            copies = [create_copy(str(index), token_ids=[*b"secret"] * index) for index in range(300)]
-            await log.write_copies(copies)
-            await log.truncate_wal()
+            copies = [create_request(str(index), b"secret" * index) for index in range(300)]
+            await log.write_registers(copies)
+            await log.store.truncate_wal()
             if not is_filled_by_log:
                 with pytest.raises(OSError, match="No space"):
                     (directory / "other").write_bytes(bytes(2**23))
             with pytest.raises(DiskError, match="full"):
                 for index in range(10_000):
-                    await log.write_copies([create_copy(f"filler-{index}", token_ids=[1] * 1500)])
+                    await log.write_registers([create_request(f"filler-{index}", bytes(1500))])
             for copy in copies:
-                await log.write_copies([create_tombstone(copy, "deleted", UNIX_TIME)])
-            await log.truncate_wal()
+                await log.write_registers([create_tombstone(copy.key)])
+            await log.store.truncate_wal()
             assert not any(b"secret" in path.read_bytes() for path in directory.iterdir())
 
 
@@ -232,9 +220,3 @@ def test_resume_directly_after_a_delete_is_404_although_the_driver_is_distant(en
         cluster.delete_request(cluster.entries[1], "request")
         with pytest.raises(RequestNotFoundError):
             cluster.resume_request(cluster.entries[entry_index], "request")
-
-
-
-
-
-

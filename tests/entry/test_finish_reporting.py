@@ -1,10 +1,7 @@
 """Each finished request has one `request_finished` event."""
 
 from stagewire.testing.simulation.storage_checks import PROPOSED
-import pytest
-
 from tests.support.entry import EntryCluster
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
 def test_request_is_counted_although_the_creator_of_its_outcome_dies():

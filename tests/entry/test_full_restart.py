@@ -1,13 +1,11 @@
 """Stores that had continued without two dead ones continue after they restart together."""
 
-from tests.support.entry import create_key_in_shard
-from stagewire.testing.simulation.operator import list_missing_addresses
 import pytest
 from msgspec.structs import replace
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
-from tests.support.entry import MEMBER_DEATH_S, EntryCluster
-from tests.support.known_bugs import KnownBugError, expect_symptom
+from stagewire.testing.simulation.operator import list_missing_addresses
+from tests.support.entry import MEMBER_DEATH_S, EntryCluster, create_key_in_shard
 
 pytestmark = pytest.mark.extended
 

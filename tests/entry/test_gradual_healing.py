@@ -6,7 +6,6 @@ from random import Random
 import pytest
 
 from stagewire.entry.errors import UnavailableError
-from stagewire.entry.request_log.roster import StoreState
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import EntryCluster
 

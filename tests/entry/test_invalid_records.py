@@ -3,7 +3,6 @@
 import pytest
 
 from stagewire.entry.errors import RequestNotFoundError
-from stagewire.entry.request_log.copies import RequestCopy, encode_record
 from tests.support.entry import EntryCluster
 
 

@@ -2,10 +2,8 @@
 
 import pytest
 
-from stagewire.entry.records import Outcome
-from stagewire.entry.request_log.lookup import LookupMode
 from stagewire.transport.interface import MAX_FRAME_BYTES
-from tests.support.entry import EntryCluster, create_copy
+from tests.support.entry import EntryCluster
 
 
 @pytest.mark.extended

@@ -1,14 +1,11 @@
 """A late or missing reply never means that an id is new, unknown or not deleted."""
 
-from stagewire.testing.simulation.storage_checks import read_durable_rows
 import pytest
-from msgspec.structs import replace
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
-from stagewire.entry.request_log.copies import create_tombstone
 from stagewire.testing.simulation.links import LinkConditions
+from stagewire.testing.simulation.storage_checks import read_durable_rows
 from tests.support.entry import PRINCIPAL, EntryCluster
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
 def retry_request(cluster, entry):

@@ -1,13 +1,12 @@
 """A lost or full store delays a drain, a 404 or a refusal only while it can affect a request."""
 
-from stagewire.testing.simulation.operator import list_missing_addresses
-from tests.support.entry import create_key_in_shard
 import pytest
 
-from stagewire.entry.errors import RequestNotFoundError, UnavailableError
+from stagewire.entry.errors import RequestNotFoundError
 from stagewire.membership import MembershipSettings
+from stagewire.testing.simulation.operator import list_missing_addresses
 from tests.entry.test_store_handover import add_entries, fill_disks
-from tests.support.entry import MEMBER_DEATH_S, EntryCluster
+from tests.support.entry import MEMBER_DEATH_S, EntryCluster, create_key_in_shard
 
 pytestmark = pytest.mark.extended
 
@@ -85,8 +84,6 @@ def test_requests_continue_after_a_drain_beside_a_lost_store():
         cluster.verify_request(cluster.entries[0], request_id)
         add_entries(cluster, 1)
         cluster.wait_until(lambda: cluster.count_copies()[request_id] == 2, 5)
-
-
 
 
 def test_last_store_hands_over_a_tombstone_that_a_lost_store_needs():

@@ -1,8 +1,8 @@
 """Every entry node serves the same output of a request, and one of them reports its end."""
 
-from stagewire.entry.errors import UnavailableError
 import pytest
 
+from stagewire.entry.errors import UnavailableError
 from stagewire.entry.requests.driver import Driver
 from stagewire.model.synthetic import SyntheticBackend
 from stagewire.model.synthetic_tokenizer import SyntheticTokenizer
@@ -59,7 +59,11 @@ def test_request_is_reported_once(status, driver_count):
                 cluster.cancel_request(entry, "request")
         cluster.world.run_for(10)
         (event,), (reported,) = cluster.world.get_events("request_finished"), reported_states
-        assert (event["request_id"], event["status"], reported.outcome.status) == (state.record.request_id, status, status)
+        assert (event["request_id"], event["status"], reported.outcome.status) == (
+            state.record.request_id,
+            status,
+            status,
+        )
         token_count = len(cluster.find_request(entry, "request").token_ids)
         assert (event["prompt_tokens"], event["completion_tokens"]) == (27, token_count)
         assert token_count == 100 if status == "completed" else 0 < token_count < 100

@@ -1,11 +1,10 @@
 """Copies are restored, and 404 is answered only when the absence of a request is proven."""
 
-from tests.support.entry import create_key_in_shard
 import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.model.interface import SamplingParams
-from tests.support.entry import MEMBER_DEATH_S, EntryCluster
+from tests.support.entry import MEMBER_DEATH_S, EntryCluster, create_key_in_shard
 
 
 @pytest.mark.parametrize("entry_count", [2, 3, 5])

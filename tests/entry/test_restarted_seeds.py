@@ -7,8 +7,6 @@ import pytest
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import EntryCluster
-from tests.support.known_bugs import KnownBugError, expect_symptom
-
 
 
 @pytest.mark.extended

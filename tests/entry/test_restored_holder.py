@@ -1,24 +1,10 @@
 """After a long downtime, a backup that lacks an answer does not erase it on the other holders."""
 
-from stagewire.entry.errors import RequestNotFoundError
-from tests.support.entry import shorten_tombstones
-from unittest.mock import AsyncMock
-
 import pytest
-from msgspec.structs import replace
 
-from stagewire.entry.records import Outcome
-from stagewire.entry.request_log import retention
-from stagewire.entry.request_log.copies import create_tombstone, encode_record
-from stagewire.entry.request_log.disk import DiskError
-from stagewire.entry.request_log.dormancy import is_outcome_confirmed, is_outcome_denied
-from stagewire.entry.request_log.log_messages import Downtime
-from stagewire.entry.request_log.request_log import RequestLog
+from stagewire.entry.errors import RequestNotFoundError
 from tests.entry.test_dormant_outcomes import DAY_S, YEAR_S, restart_entries, stop_entries
-from tests.support.entry import UNIX_TIME, EntryCluster, create_copy, create_record, open_log
-from tests.support.known_bugs import KnownBugError, expect_symptom
-
-
+from tests.support.entry import EntryCluster, shorten_tombstones
 
 
 @pytest.mark.extended
@@ -67,12 +53,6 @@ def test_backup_from_before_an_outage_does_not_restore_an_answer_that_expired_af
         assert not cluster.count_copies()
 
 
-
-
-
-
-
-
 def test_delete_on_a_full_disk_after_a_long_downtime_does_not_expire_other_answers():
     with EntryCluster().start() as cluster:
         deleted_id, request_id = cluster.complete_requests(2)
@@ -82,10 +62,6 @@ def test_delete_on_a_full_disk_after_a_long_downtime_does_not_expire_other_answe
         cluster.delete_request(entry, deleted_id)
         cluster.world.run_for(3)
         cluster.verify_request(entry, request_id)
-
-
-
-
 
 
 @pytest.mark.extended

@@ -1,14 +1,12 @@
 """An expiry's tombstone that only one store still has does not affect a later request with the same id."""
 
-from stagewire.testing.simulation.storage_checks import read_durable_rows
-from tests.support.entry import shorten_tombstones
 import pytest
 from msgspec.structs import replace
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
-from stagewire.entry.request_log.copies import RequestCopy, create_tombstone, encode_record
 from stagewire.testing.simulation.links import LinkConditions
-from tests.support.entry import UNIX_TIME, EntryCluster, create_copy
+from stagewire.testing.simulation.storage_checks import read_durable_rows
+from tests.support.entry import UNIX_TIME, EntryCluster, shorten_tombstones
 
 RETENTION_S = 8
 
@@ -30,10 +28,6 @@ def accept_later_request(cluster, max_tokens):
     assert state.record.request_id == cluster.get_request_id("request")
     cluster.world.run_for(0.5)
     return state, cluster.restart_entry(holder, backup)
-
-
-
-
 
 
 @pytest.mark.parametrize("has_failed_disk", [False, True])

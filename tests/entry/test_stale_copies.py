@@ -1,8 +1,8 @@
 """A stale replica or a damaged row blocks neither a drain nor a read."""
 
-from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 import pytest
 
+from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.testing.simulation.links import LinkConditions
 from tests.entry.test_dormant_outcomes import DAY_S, restart_entries, stop_entries
 from tests.entry.test_drain_with_damage import ZERO_OUTPUT, damage_rows

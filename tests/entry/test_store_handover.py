@@ -1,14 +1,13 @@
 """A store gives up its copies only when other stores hold them."""
 
-from stagewire.testing.simulation.operator import list_missing_addresses
 import pytest
 
 from stagewire.entry.errors import UnavailableError
-from stagewire.entry.records import Outcome
 from stagewire.errors import UsageError
 from stagewire.node.control import StartDrain, call_node
 from stagewire.testing.simulation.links import LinkConditions
-from tests.support.entry import MEMBER_DEATH_S, EntryCluster, create_copy
+from stagewire.testing.simulation.operator import list_missing_addresses
+from tests.support.entry import MEMBER_DEATH_S, EntryCluster
 
 
 def start_drain_command(cluster, entry, reasons):

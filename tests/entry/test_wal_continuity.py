@@ -8,8 +8,7 @@ import pytest
 
 from stagewire.entry.request_log.disk import DATABASE_NAME
 from stagewire.errors import UsageError
-from tests.support.entry import create_copy, open_log
-from tests.support.known_bugs import KnownBugError, expect_symptom
+from tests.support.disk_log import create_request, open_log
 
 WAL_NAME = f"{DATABASE_NAME}-wal"
 WAL_HEADER_BYTES, FRAME_BYTES, PAGE_BYTES = 32, 4120, 4096
@@ -18,16 +17,16 @@ LEGACY_APPLICATION_ID = 0x53574C47
 
 async def read_request_ids(directory):
     async with open_log(directory) as log:
-        return sorted(request_id for request_id, _ in await log.list_unfinished_requests())
+        return await log.list_unfinished_keys()
 
 
 @pytest.mark.parametrize("offset", [8, 20, 64, 512, WAL_HEADER_BYTES + FRAME_BYTES])
 async def test_torn_first_commit_does_not_prevent_the_start(tmp_path, offset):
     data, crashed = tmp_path / "data", tmp_path / "crashed"
     async with open_log(data) as log:
-        await log.write_copies([create_copy("first")])
-        await log.truncate_wal()
-        await log.write_copies([create_copy("torn")])
+        await log.write_registers([create_request("first")])
+        await log.store.truncate_wal()
+        await log.write_registers([create_request("torn")])
         shutil.copytree(data, crashed)
     content = (crashed / WAL_NAME).read_bytes()
     (crashed / WAL_NAME).write_bytes(content[:offset].ljust(len(content), b"\x11"))
@@ -38,8 +37,8 @@ async def test_torn_first_commit_does_not_prevent_the_start(tmp_path, offset):
 async def test_crash_during_a_checkpoint_loses_nothing(tmp_path, page_count):
     data, crashed = tmp_path / "data", tmp_path / "crashed"
     async with open_log(data) as log:
-        await log.write_copies([create_copy("first")])
-        await log.delete_metadata("probe")
+        await log.write_registers([create_request("first")])
+        await log.store.write_metadata("probe", None)
         shutil.copytree(data, crashed)
     with (crashed / DATABASE_NAME).open("r+b") as file:
         file.write((data / DATABASE_NAME).read_bytes()[: page_count * PAGE_BYTES])
@@ -50,9 +49,9 @@ async def test_later_wal_with_one_commit_that_demanded_no_fsync_is_refused(tmp_p
     data, backup = tmp_path / "data", tmp_path / "backup"
     async with open_log(data) as log:
         shutil.copytree(data, backup)
-        await log.write_copies([create_copy("first")])
-        await log.truncate_wal()
-        await log.delete_metadata("probe")
+        await log.write_registers([create_request("first")])
+        await log.store.truncate_wal()
+        await log.store.write_metadata("probe", None)
         shutil.copy(data / WAL_NAME, backup)
     with pytest.raises(UsageError, match="newer than the database"):
         await read_request_ids(backup)
@@ -60,7 +59,7 @@ async def test_later_wal_with_one_commit_that_demanded_no_fsync_is_refused(tmp_p
 
 async def test_wal_that_ends_inside_the_last_commit_of_its_database_is_refused(tmp_path):
     async with open_log(tmp_path) as log:
-        await log.write_copies([create_copy("first")])
+        await log.write_registers([create_request("first")])
         content = (tmp_path / WAL_NAME).read_bytes()
     (tmp_path / WAL_NAME).write_bytes(content[:-FRAME_BYTES])
     with pytest.raises(UsageError, match="older than the database"):
@@ -74,24 +73,19 @@ async def test_commit_numbers_wrap(tmp_path, application_id):
     with closing(sqlite3.connect(data / DATABASE_NAME)) as connection:
         connection.execute(f"PRAGMA application_id = {application_id}")
     async with open_log(data) as log:
-        await log.write_copies([create_copy("first")])
+        await log.write_registers([create_request("first")])
         shutil.copytree(data, crashed)
     assert await read_request_ids(crashed) == ["first"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="a database file that was copied during a checkpoint lacks rows"
-)
-async def test_database_that_changed_while_it_was_copied_is_refused_or_consistent(tmp_path):
+async def test_database_that_changed_while_it_was_copied_is_refused_or_loses_its_vote(tmp_path):
     data, backup = tmp_path / "data", tmp_path / "backup"
     async with open_log(data) as log:
-        await log.truncate_wal()
+        await log.store.truncate_wal()
         shutil.copytree(data, backup)
-        await log.write_copies([create_copy("first")])
-        await log.write_metadata("row_count", 1)
+        await log.write_registers([create_request("first")])
     with (backup / DATABASE_NAME).open("r+b") as file:  # The copy overtakes the checkpoint after the metadata.
         file.write((data / DATABASE_NAME).read_bytes()[: 3 * PAGE_BYTES])
     with suppress(UsageError):
-        async with open_log(backup) as log:
-            with expect_symptom():
-                assert len(await log.list_unfinished_requests()) == log.pop_metadata("row_count", int)
+        async with open_log(backup) as restored:
+            assert restored.store.incarnation != log.store.incarnation
