@@ -12,7 +12,7 @@ for_each_offset = pytest.mark.parametrize("offset_s", [pytest.param(DAY_S, marks
 
 
 def stop_entries(cluster, entries, offset_s):
-    """With an `offset_s`, the machines also reboot. Entry nodes that start afterwards have wall clocks that are `offset_s` ahead."""
+    """With an `offset_s`, the machines reboot, and later entry nodes have wall clocks that are so far ahead."""
     cluster.world.run_for(1.5)
     for entry in entries:
         entry.lose_power() if offset_s else entry.process.kill()

@@ -7,7 +7,7 @@ import pytest
 
 from stagewire.entry.errors import UnavailableError
 from stagewire.testing.simulation.links import LinkConditions
-from tests.support.entry import EntryCluster
+from tests.support.entry import MEMBER_DEATH_S, EntryCluster
 
 pytestmark = pytest.mark.extended
 

@@ -51,7 +51,7 @@ class SimulatedClient:
         self.handle_acceptance: Callable[[SimulatedClient], None] = lambda client: None
         self._world = world
         self._random = world.create_random()
-        self._get_entries = get_entries
+        self.get_entries = get_entries
         self._connection_number = 0
         self._heard_at = 0.0
         self._digest, self._created_at = "", 0.0  # Of the accepted record.
@@ -82,7 +82,7 @@ class SimulatedClient:
         if self.is_finished:
             return
         self._world.call_later(POLL_INTERVAL_S, self._poll_connection, self._connection_number)
-        entries = [other for other in self._get_entries() if other.is_started]
+        entries = [other for other in self.get_entries() if other.is_started]
         candidates = [entry] if entry else [other for other in entries if other is not self.entry] or entries
         if not candidates:
             self._heard_at = float("-inf")

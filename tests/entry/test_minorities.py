@@ -1,0 +1,75 @@
+"""Any two connected stores accept prompts, and a client with its prompt continues on any node with a pipeline."""
+
+import pytest
+
+from stagewire.entry.errors import UnavailableError
+from stagewire.model.interface import SamplingParams
+from tests.support.entry import MEMBER_DEATH_S, EntryCluster, list_hosts
+
+ENTRY_COUNTS = [3, 5, pytest.param(9, marks=pytest.mark.extended)]
+
+
+def submit_and_verify(cluster, entries, request_count, timeout_s):
+    for index in range(request_count):
+        entry = entries[index % len(entries)]
+        cluster.submit_request(sampling=SamplingParams(max_tokens=5), entry=entry).get_entries = lambda: entries
+    cluster.verify_completion(timeout_s)
+    assert not any(client.is_provisional for client in cluster.clients)
+
+
+@pytest.mark.parametrize("entry_count", [5, pytest.param(9, marks=pytest.mark.extended)])
+def test_two_cut_off_stores_accept_prompts_that_every_node_serves_after_the_partition(entry_count):
+    with EntryCluster().start(entry_count=entry_count) as cluster:
+        cluster.create_groups(cluster.entries[0], [f"request-{index}" for index in range(12)])
+        minority, majority = cluster.entries[-2:], cluster.entries[:-2]
+        cluster.network.partition(list_hosts(minority), list_hosts(majority))
+        submit_and_verify(cluster, minority, 12, 10)
+        cluster.network.heal()
+        cluster.world.run_for(MEMBER_DEATH_S)
+        for entry in cluster.entries:
+            for client in cluster.clients:
+                cluster.verify_request(entry, client.request_id)
+
+
+@pytest.mark.parametrize("entry_count", ENTRY_COUNTS)
+def test_two_new_stores_accept_prompts_after_all_others_are_lost(entry_count):
+    with EntryCluster().start(entry_count=entry_count) as cluster:
+        cluster.create_groups(cluster.entries[0], [f"request-{index}" for index in range(12)])
+        for entry in cluster.entries:
+            entry.lose_power()
+        submit_and_verify(cluster, [cluster.start_entry() for _ in range(2)], 12, 10)
+
+
+@pytest.mark.parametrize("entry_count", ENTRY_COUNTS)
+def test_stream_continues_on_the_only_entry_node_that_its_client_reaches(entry_count):
+    with EntryCluster().start(entry_count=entry_count) as cluster:
+        *others, last = cluster.entries
+        clients = [cluster.submit_request(entry=others[0]) for _ in range(6)]
+        cluster.wait_until(lambda: all(len(client.stream.texts) > 10 for client in clients))
+        cluster.isolate_machines(*others)
+        for client in clients:
+            client.connect(last)
+        cluster.verify_completion(10)
+        assert all(client.is_provisional and not client.error_codes for client in clients)
+        with pytest.raises(UnavailableError, match="forget"):
+            cluster.find_request(last, clients[0].request_id)
+        cluster.network.heal()
+        cluster.world.run_for(MEMBER_DEATH_S)
+        for client in clients:
+            cluster.verify_request(last, client.request_id)
+        assert len(cluster.world.get_events("request_finished")) == len(clients)
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("seed", range(3))
+def test_entry_nodes_that_start_in_any_order_under_load_lose_no_request(seed):
+    with EntryCluster(seed).start(entry_count=0) as cluster:
+        random = cluster.world.create_random()
+        for _ in range(12):
+            cluster.world.call_later(random.uniform(0, 6), cluster.start_entry)
+        for _ in range(40):
+            cluster.submit_request(sampling=SamplingParams(max_tokens=20))
+            cluster.world.run_for(0.2)
+        cluster.verify_completion(20)
+        for client in cluster.clients:
+            cluster.verify_request(random.choice(cluster.entries), client.request_id)
