@@ -3,9 +3,8 @@
 import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
-from stagewire.testing.simulation.operator import list_missing_addresses
-from stagewire.testing.simulation.storage_checks import DECIDED
-from tests.support.entry import EntryCluster
+from stagewire.entry.request_log.registers import RowState
+from tests.support.entry import EntryCluster, list_missing_addresses
 
 HOUR_S = 3600
 
@@ -183,7 +182,7 @@ def test_full_disks_record_the_outcome_of_a_running_request():
         cluster.wait_until(lambda: state.outcome)
         cluster.world.run_for(3)
         for entry in cluster.entries:
-            assert entry.disk.query_durable_rows("SELECT state FROM registers") == [(DECIDED,)]
+            assert entry.disk.query_durable_rows("SELECT state FROM registers") == [(RowState.DECIDED,)]
             assert not entry.disk.query_durable_rows("SELECT 1 FROM metadata WHERE key = 'checkpoints'")
 
 

@@ -209,7 +209,7 @@ def test_node_that_is_cut_off_while_it_waits_for_admission_names_the_missing_sto
 
 @pytest.mark.parametrize(("lost_count", "may_exist"), [(0, False), (1, False), (2, False), (3, True)])
 def test_429_reports_whether_lost_stores_may_have_the_request(lost_count, may_exist):
-    def refuse_request():
+    def refuse_request(record):
         raise OverloadedError("rate_limit_exceeded", "the key is at its limit")
 
     with EntryCluster().start(entry_count=5) as cluster:

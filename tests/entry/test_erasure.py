@@ -28,7 +28,7 @@ def assert_erased(cluster):
                 operation(entry, "request")
     cluster.world.run_for(2)
     assert not any(has_content(entry) for entry in cluster.entries)
-    assert cluster.count_drivers() == cluster.sum_statistic("request_replicas") == 0
+    assert cluster.count_drivers() == cluster.sum_statistic("requests_followed") == 0
 
 
 @pytest.mark.parametrize("entry_index", [0, 1, 4])

@@ -4,8 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
-from stagewire.testing.simulation.operator import list_missing_addresses
-from tests.support.entry import MEMBER_DEATH_S, EntryCluster, create_key_in_shard
+from tests.support.entry import MEMBER_DEATH_S, EntryCluster, create_key_in_shard, list_missing_addresses
 
 pytestmark = pytest.mark.extended
 

@@ -9,7 +9,9 @@ from tests.support.entry import PRINCIPAL, EntryCluster
 
 
 def retry_request(cluster, entry):
-    return cluster.submit_record(entry, cluster.create_record("request", max_tokens=400), check_quota=lambda: 1 / 0)
+    return cluster.submit_record(
+        entry, cluster.create_record("request", max_tokens=400), check_quota=lambda record: 1 / 0
+    )
 
 
 @pytest.mark.parametrize("delay_s", [0.15, 0.8])

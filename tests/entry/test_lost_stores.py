@@ -4,9 +4,8 @@ import pytest
 
 from stagewire.entry.errors import RequestNotFoundError
 from stagewire.membership import MembershipSettings
-from stagewire.testing.simulation.operator import list_missing_addresses
 from tests.entry.test_store_handover import add_entries, fill_disks
-from tests.support.entry import MEMBER_DEATH_S, EntryCluster, create_key_in_shard
+from tests.support.entry import MEMBER_DEATH_S, EntryCluster, create_key_in_shard, list_missing_addresses
 
 pytestmark = pytest.mark.extended
 

@@ -191,7 +191,7 @@ def test_finished_requests_expire_and_the_log_levels_off():
             assert set(cluster.count_copies()) <= set(request_ids)
             with pytest.raises(RequestNotFoundError):
                 cluster.find_request(cluster.entries[0], request_ids[0])
-        assert cluster.sum_statistic("request_replicas") == cluster.count_drivers() == 0
+        assert cluster.sum_statistic("requests_followed") == cluster.count_drivers() == 0
 
 
 def test_replacement_becomes_healthy_while_requests_of_the_lost_store_keep_finishing():

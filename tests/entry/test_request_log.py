@@ -8,10 +8,10 @@ from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
-from stagewire.entry.request_log.tables import PAGE_ROW_COUNT
 
 from stagewire.entry.request_log.disk import DATABASE_NAME, DiskError, open_disk
 from stagewire.entry.request_log.disk_space import MAX_CHECKPOINT_BYTES
+from stagewire.entry.request_log.tables import PAGE_ROW_COUNT
 from stagewire.errors import UsageError
 from tests.support.disk_log import create_answer, create_request, open_log
 from tests.support.filesystems import mount_tmpfs, requires_mount

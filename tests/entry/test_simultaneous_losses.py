@@ -6,8 +6,7 @@ import pytest
 
 from stagewire.entry.errors import RequestNotFoundError
 from stagewire.testing.simulation.links import LinkConditions
-from stagewire.testing.simulation.operator import list_missing_addresses
-from tests.support.entry import EntryCluster, list_hosts
+from tests.support.entry import EntryCluster, list_hosts, list_missing_addresses
 
 
 def lose_entries_under_load(cluster, lost_entries):

@@ -6,8 +6,7 @@ from stagewire.entry.errors import UnavailableError
 from stagewire.errors import UsageError
 from stagewire.node.control import StartDrain, call_node
 from stagewire.testing.simulation.links import LinkConditions
-from stagewire.testing.simulation.operator import list_missing_addresses
-from tests.support.entry import MEMBER_DEATH_S, EntryCluster
+from tests.support.entry import MEMBER_DEATH_S, EntryCluster, list_missing_addresses
 
 
 def start_drain_command(cluster, entry, reasons):

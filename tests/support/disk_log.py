@@ -4,15 +4,14 @@ from contextlib import asynccontextmanager
 from random import Random
 from types import SimpleNamespace
 
+from stagewire.entry.request_log import tables
+from stagewire.entry.request_log.disk import open_disk
+from stagewire.entry.request_log.disk_space import DECISION_RESERVE_FRACTION, ERASURE_RESERVE_FRACTION
 from stagewire.entry.request_log.local_rows import LocalRows
 from stagewire.entry.request_log.registers import Register, Value
 from stagewire.entry.request_log.store import Store
 from stagewire.entry.request_log.view_table import ViewTable
 from stagewire.entry.request_log.views import TimedView, create_first_view
-
-from stagewire.entry.request_log import tables
-from stagewire.entry.request_log.disk import open_disk
-from stagewire.entry.request_log.disk_space import DECISION_RESERVE_FRACTION, ERASURE_RESERVE_FRACTION
 
 RETENTION_S = 60
 VIEW = create_first_view(0, 0, (), RETENTION_S)

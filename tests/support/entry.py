@@ -9,12 +9,12 @@ from msgspec.structs import replace
 
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.records import Outcome, RequestRecord, encode_record
+from stagewire.entry.request_log import view_change, views
 from stagewire.entry.request_log.ids import get_shard, parse_request_id
 from stagewire.entry.request_log.interface import Content
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.disk import SimulatedDisk
-from stagewire.testing.simulation.operator import list_missing_addresses
 from stagewire.testing.simulation.storage_checks import count_durable_copies, read_durable_rows
 
 PRINCIPAL = "principal"
@@ -38,6 +38,17 @@ def create_key_in_shard(key):
     """Return another key of the shard of `key`."""
     candidates = (f"{key}-{index}" for index in itertools.count())
     return next(candidate for candidate in candidates if get_shard(candidate) == get_shard(key))
+
+
+def shorten_tombstones(monkeypatch):
+    """A tombstone is then dropped within about `retention_s` + 6 s of its request's expiry."""
+    monkeypatch.setattr(view_change, "TOMBSTONE_MARGIN_S", 1.0)
+    monkeypatch.setattr(view_change, "MAX_VIEW_AGE_S", 4.0)
+    monkeypatch.setattr(views, "MIN_BUCKET_S", 1.0)
+
+
+def list_missing_addresses(entry):
+    return entry.node.service.list_missing_addresses()
 
 
 def list_hosts(machines):

@@ -13,7 +13,7 @@ from stagewire.testing.simulation.links import LinkConditions
 from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMachine
 from stagewire.testing.simulation.shape import RunShape
 from stagewire.testing.simulation.sites import SiteTable
-from stagewire.testing.simulation.storage_checks import read_durable_rows
+from stagewire.testing.simulation.storage_checks import can_lose_stores, read_durable_rows
 from stagewire.transport.interface import NodeId
 
 Undo = Callable[[], object]
@@ -297,7 +297,7 @@ class FaultInjector:
     def _can_lose_copies(self, *targets: EntryMachine) -> bool:
         """Answers are exact only while a majority of each group keeps its rows, so each loss must be repaired first."""
         is_due = self._world.now - self._disk_lost_at >= MIN_DISK_LOSS_INTERVAL_S
-        return is_due and not self.has_recent_fault() and not self.find_damaged_copies()
+        return is_due and can_lose_stores(self._cluster, targets) and not self.find_damaged_copies()
 
     def _inject_double_loss(self, target: EntryMachine) -> Undo | None:
         others = [entry for entry in self._cluster.entries if entry is not target]
@@ -327,10 +327,11 @@ class FaultInjector:
 
     def _inject_returning_disk(self, target: EntryMachine) -> Undo | None:
         """A disk that was drained or given up as lost starts again, at a new address."""
-        if not self._abandoned_entries:
+        if not self._abandoned_entries or not self._can_lose_copies():
             return None
         entry = self._abandoned_entries.pop(self._random.randrange(len(self._abandoned_entries)))
         entry.disk.lose_power()
+        self._disk_lost_at = self._world.now
         self._discarded_disks = [disk for disk in self._discarded_disks if disk is not entry.disk]
         self._cluster.start_entry(entry.disk, host=self._sites.add_host("entry", entry.site), site=entry.site)
         return lambda: None

@@ -5,7 +5,7 @@ from stagewire.testing.simulation.cluster import SimulatedCluster
 _IDLE_GAUGES = (
     "num_requests_running",
     "num_requests_waiting",
-    "request_replicas",
+    "requests_followed",
     "kv_cache_usage_perc",
     "kv_blocks_pinned",
     "kv_blocks_above_budget",

@@ -2,10 +2,13 @@
 
 import traceback
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 
 from stagewire.config import ComputeConfig
 from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.service import EntryService
+from stagewire.errors import UsageError
 from stagewire.testing import checks
 from stagewire.testing.simulation.client import SimulatedClient
 from stagewire.testing.simulation.clock import START_UNIX_TIME
@@ -16,7 +19,6 @@ from stagewire.testing.simulation.lane_probe import LaneProbe
 from stagewire.testing.simulation.leak_checks import find_leaks
 from stagewire.testing.simulation.livelock_checks import find_livelocks
 from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMachine
-from stagewire.testing.simulation.operator import forget_store, list_missing_addresses
 from stagewire.testing.simulation.shape import SHORT_SUSPICION_SETTINGS, RunShape, choose_shape, scale_delays
 from stagewire.testing.simulation.sites import SiteTable
 from stagewire.testing.simulation.storage_checks import (
@@ -150,11 +152,17 @@ class SeededRun:
 
     def _forget_lost_stores(self) -> None:
         """Do what `stagewire status` advises, but only for the addresses of disks that were destroyed."""
-        for entry in self.cluster.entries[:1]:
-            for address in list_missing_addresses(entry):
+
+        async def forget_store(service: EntryService, address: str) -> None:
+            with suppress(UsageError):  # A member answers at that address.
+                await service.log.forget_store(address)
+
+        if entries := [entry for entry in self.cluster.entries if entry.is_started]:
+            service = (entry := self._random.choice(entries)).node.service
+            for address in service.list_missing_addresses():
                 if address in self._injector.lost_addresses:
-                    self._world.write_event("operator_forgot_store", address=address)
-                    entry.process.spawn(forget_store(entry, address))
+                    entry.process.write_event("operator_forgot_store", address=address)
+                    entry.process.spawn(forget_store(service, address))
         self._world.call_later(_OPERATOR_INTERVAL_S, self._forget_lost_stores)
 
     def _wait_for_no_violation(self, find_violations: Callable[[], list[str]], timeout_s: float) -> None:

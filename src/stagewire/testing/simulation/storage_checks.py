@@ -1,24 +1,23 @@
 """Checks what the entry nodes have stored: on their disks, and through lookups."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from stagewire.entry.errors import RequestNotFoundError
 from stagewire.entry.request_log.ids import format_request_id
+from stagewire.entry.request_log.registers import RowState
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.model.reference import ReferenceOutput
 from stagewire.testing.simulation.client import Response, SimulatedClient
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.disk import SimulatedDisk
-
-RUNNING, PROPOSED, DECIDED, ERASED = range(1, 5)  # The values of the column `state`.
+from stagewire.testing.simulation.machine import EntryMachine
 
 
 class DurableRow(NamedTuple):
     request_id: str
     state: int
-    is_staged: bool
     body: bytes
 
 
@@ -26,7 +25,7 @@ def read_durable_rows(disk: SimulatedDisk) -> list[DurableRow]:
     """Return the requests and tombstones that would survive a power loss."""
     if not disk.query_durable_rows("SELECT 1 FROM sqlite_master WHERE name = 'registers'"):
         return []
-    query = f"SELECT key, group_id, state, staged_for != 0, body FROM registers WHERE state >= {RUNNING}"
+    query = f"SELECT key, group_id, state, body FROM registers WHERE state != {RowState.ABSENT}"
     return [
         DurableRow(format_request_id(key, group_id), *rest) for key, group_id, *rest in disk.query_durable_rows(query)
     ]
@@ -37,12 +36,34 @@ def count_durable_copies(disks: Iterable[SimulatedDisk]) -> Counter[str]:
     return Counter(
         request_id
         for disk in dict.fromkeys(disks)
-        for request_id in dict.fromkeys(row.request_id for row in read_durable_rows(disk) if row.state != ERASED)
+        for request_id in dict.fromkeys(
+            row.request_id for row in read_durable_rows(disk) if row.state != RowState.ERASED
+        )
     )
 
 
 def get_group_size(store_count: int) -> int:
     return 5 if store_count >= 5 else min(store_count, 3)
+
+
+def can_lose_stores(cluster: SimulatedCluster, lost_entries: Collection[EntryMachine]) -> bool:
+    """Return whether every earlier loss is repaired, and each majority of each group has a store that remains."""
+    if not all(entry.is_started and not entry.is_draining for entry in cluster.entries):
+        return False
+    contexts = [entry.node.service.log.context for entry in cluster.entries]
+    members = {(context.store.store_id, context.store.incarnation): context for context in contexts}
+    lost_ids = {entry.node.service.store_id for entry in lost_entries}
+    for view in {view for context in contexts for view in context.views.active_views.values()}:
+        if sum(member.store_id in lost_ids for member in view.members) >= view.majority:
+            return False
+        for context in contexts:
+            if (state := context.rows.groups.get(view.group_id)) is None or state.view != view or state.is_sealed:
+                return False
+        for member in view.members:
+            holder = members.get((member.store_id, member.incarnation))
+            if holder is None or not holder.rows.groups[view.group_id].is_installed:
+                return False
+    return True
 
 
 def find_unrepaired_requests(cluster: SimulatedCluster) -> list[str]:
