@@ -154,7 +154,7 @@ def test_damaged_row_is_never_served_and_is_repaired(byte_index, is_read):
             cluster.network.heal()
         cluster.world.run_for(10)
         assert cluster.read_stored_body(entry, request_id) == content
-        assert cluster.sum_statistic("request_log_rows_damaged") == 0
+        assert cluster.sum_statistic("request_log_rows_damaged_total") == 1
         cluster.verify_stored_request(entry, request_id)
 
 

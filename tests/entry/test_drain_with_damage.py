@@ -26,7 +26,7 @@ def test_drain_command_leaves_an_intact_copy(is_full, assignment):
         if is_full:
             survivor.disk.is_full = True
             wait_until_unwritable(cluster, survivor)
-        assert cluster.sum_statistic("request_log_rows_damaged") == 0
+        assert cluster.sum_statistic("request_log_rows_damaged_total") == 0
         entry.drain(is_command=True)
         cluster.world.run_for(2)
         assert not entry.process.is_alive

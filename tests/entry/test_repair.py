@@ -206,4 +206,4 @@ def test_replacement_becomes_healthy_while_requests_of_the_lost_store_keep_finis
         cluster.start_entry(host=lost.host)
         cluster.wait_until(lambda: cluster.is_ready(3), 2)
         assert cluster.count_drivers() > 10
-        assert cluster.sum_statistic("stores_in_roster") == 9
+        assert cluster.sum_statistic("stores_writable") == 9

@@ -4,9 +4,12 @@ from contextlib import asynccontextmanager
 from random import Random
 from types import SimpleNamespace
 
+import msgspec
+
 from stagewire.entry.request_log import tables
 from stagewire.entry.request_log.disk import open_disk
 from stagewire.entry.request_log.disk_space import DECISION_RESERVE_FRACTION, ERASURE_RESERVE_FRACTION
+from stagewire.entry.request_log.interface import Content
 from stagewire.entry.request_log.local_rows import LocalRows
 from stagewire.entry.request_log.registers import Register, Value
 from stagewire.entry.request_log.store import Store
@@ -18,12 +21,16 @@ VIEW = create_first_view(0, 0, (), RETENTION_S)
 BODY = b"the record of a request"
 
 
+def _encode_content(record):
+    return msgspec.msgpack.encode(Content(record))
+
+
 def create_request(key, body=BODY):
-    return Register(key, Value(1, body))
+    return Register(key, Value(1, _encode_content(body)))
 
 
 def create_answer(key, body=BODY):
-    return Register(key, Value(1, body, 1000 * RETENTION_S), is_decided=True)
+    return Register(key, Value(1, _encode_content(body), 1000 * RETENTION_S), is_decided=True)
 
 
 def create_tombstone(key):
@@ -63,11 +70,11 @@ class DiskLog:
 
     async def read_registers(self, keys):
         pairs = [(VIEW.group_id, key) for key in keys]
-        rows = await self.store.run_transaction(lambda: lambda connection: tables.read_rows(connection, pairs))
+        rows = await self.store.run_transaction(lambda connection: tables.read_rows(connection, pairs))
         return [row.decode_register() for row in rows]
 
     async def list_unfinished_keys(self):
-        rows = await self.store.run_transaction(lambda: lambda db: tables.read_undecided_rows(db, VIEW.group_id))
+        rows = await self.store.run_transaction(lambda db: tables.read_undecided_rows(db, VIEW.group_id))
         return sorted(row.key for row in rows)
 
     async def expire_answers(self):
@@ -82,7 +89,7 @@ class DiskLog:
 
     async def drop_tombstones(self):
         """Do what the members do once a view's horizon has passed them."""
-        while await self.store.run_transaction(lambda: lambda db: tables.delete_decided_rows(db, VIEW.group_id, 2**62)):
+        while await self.store.run_transaction(lambda db: tables.delete_decided_rows(db, VIEW.group_id, 2**62)):
             pass
 
 

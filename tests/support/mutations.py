@@ -1,9 +1,9 @@
 """Each function removes one safety mechanism from the product, for the duration of one test."""
 
-from stagewire.entry.requests.log_actor import LogActor
-
-from stagewire.entry.request_log import replication
-from stagewire.entry.request_log.log_messages import StoreCopies, StoreReplies, StoreReply
+from stagewire.entry.request_log.log_messages import Accept, Done, Replies
+from stagewire.entry.request_log.store import Store
+from stagewire.entry.request_log.store_calls import StoreCalls
+from stagewire.entry.request_log.views import View
 from stagewire.entry.requests import request_state
 from stagewire.pipeline.execution.sequence import NOT_STARTED, Sequence
 from stagewire.pipeline.wiring import coordinator
@@ -26,20 +26,31 @@ def remove_position_check(monkeypatch):
 
 
 def remove_second_copy(monkeypatch):
-    monkeypatch.setattr(replication, "QUORUM_SIZE", 1)
+    monkeypatch.setattr(View, "majority", 1)
 
 
 def remove_second_fsync(monkeypatch):
-    """A store acknowledges another node's copies before it has written them."""
-    handle_call = LogActor.handle_call
+    """A store acknowledges another node's request before it has written it."""
+    answer_operations = StoreCalls.answer_operations
 
     async def acknowledge_at_once(self, sender, message):
-        if not isinstance(message, StoreCopies):
-            return await handle_call(self, sender, message)
-        self.spawn_task(handle_call(self, sender, message))
-        return StoreReplies([StoreReply() for _ in message.copies])
+        if not all(isinstance(operation, Accept) for operation in message.operations):
+            return await answer_operations(self, sender, message)
+        self._actor.spawn_task(answer_operations(self, sender, message))
+        return Replies([], [Done() for _ in message.operations])
 
-    monkeypatch.setattr(LogActor, "handle_call", acknowledge_at_once)
+    monkeypatch.setattr(StoreCalls, "answer_operations", acknowledge_at_once)
+
+
+def remove_marker(monkeypatch):
+    """A store keeps its incarnation, and so its vote, after a restore."""
+    renew_incarnation = Store._renew_incarnation
+
+    def keep_incarnation(self):
+        renew_incarnation(self)
+        self.incarnation = 1
+
+    monkeypatch.setattr(Store, "_renew_incarnation", keep_incarnation)
 
 
 def remove_resume_index(monkeypatch):
