@@ -2,6 +2,7 @@
 
 import pytest
 
+from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.testing.simulation.links import LinkConditions
 from tests.entry.test_dormant_outcomes import DAY_S, restart_entries, stop_entries
 from tests.entry.test_drain_with_damage import ZERO_OUTPUT, damage_rows
@@ -54,7 +55,10 @@ def test_two_damaged_tombstones_are_not_restored_from_a_stale_copy():
             damage_rows(cluster, entry, ZERO_OUTPUT)
         stop_entries(cluster, holders, 0)
         restart_entries(cluster, [*holders, stale])
-        assert not cluster.world.get_events("request_log_row_restored")
+        cluster.world.run_for(15)
+        for entry in cluster.entries:
+            with pytest.raises((RequestNotFoundError, UnavailableError)):
+                cluster.find_request(entry, request_id)
 
 
 @pytest.mark.parametrize("seed", range(6))
