@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from types import SimpleNamespace
 
 import pytest
@@ -13,6 +13,7 @@ from stagewire.entry.errors import OverloadedError
 from stagewire.entry.records import Outcome, RequestRecord, format_owner
 from stagewire.entry.tenancy.quotas import Quotas
 from stagewire.model.interface import SamplingParams
+from stagewire.pipeline.messages import OUTPUT_RESERVE_TOKENS
 from tests.support.entry import EntryCluster
 from tests.support.http_api import ScriptedService
 
@@ -141,6 +142,39 @@ async def test_unused_output_is_refunded_on_both_nodes():
         await cluster.submit_request(1)
 
 
+async def test_output_limit_of_a_whole_context_is_charged_as_it_is_generated():
+    cluster = QuotaCluster(max_tokens_per_minute=6000)
+    states = [await cluster.submit_request(index % 2, max_tokens=100_000) for index in range(4)]
+    states[0].append_tokens([1] * 3000)
+    cluster.advance_time(0)
+    for index in range(2):
+        with pytest.raises(OverloadedError, match="6000 tokens per minute") as raised:
+            await cluster.submit_request(index)
+        assert raised.value.retry_after_s == pytest.approx((4 * (10 + OUTPUT_RESERVE_TOKENS) + 3001 - 6000) / 100)
+
+
+async def test_token_rate_holds_when_answers_are_longer_than_their_reserve():
+    cluster, states = QuotaCluster(max_tokens_per_minute=6000), []
+    for second in range(3600):
+        with suppress(OverloadedError):
+            states.append(await cluster.submit_request(second % 2, max_tokens=100_000))
+        for state in states:
+            if state.outcome is None:
+                state.append_tokens([1] * 100)
+                if len(state.token_ids) == 5000:
+                    state.set_outcome(Outcome("completed"))
+        cluster.advance_time(1)
+    assert sum(10 + len(state.token_ids) for state in states) == pytest.approx(61 * 6000, abs=6 * 5000)
+
+
+async def test_request_without_a_client_is_not_abandoned_for_output_that_it_may_never_generate():
+    cluster = QuotaCluster(max_tokens_per_minute=6000)
+    state = await cluster.submit_request(0, max_tokens=100_000)
+    cluster.clients[state].close()
+    await cluster.submit_request(1, max_tokens=100_000)
+    assert state.outcome is None
+
+
 async def test_request_without_a_client_is_charged_only_its_prompt_and_its_tokens():
     cluster = QuotaCluster(max_streams=1, max_tokens_per_minute=100)
     for index in range(3):
@@ -224,10 +258,10 @@ async def test_peer_that_was_silent_is_not_refunded_twice():
 @pytest.mark.parametrize("idle_s", [1, 15])
 async def test_lower_limit_does_not_charge_earlier_usage_again(idle_s):
     cluster = QuotaCluster(max_tokens_per_minute=120_000)
-    await cluster.submit_request(0, max_tokens=20_000)
+    (await cluster.submit_request(0, max_tokens=20_000)).append_tokens([1] * 20_000)
     cluster.advance_time(idle_s)
     cluster.limits["max_tokens_per_minute"] = 6_000
-    await cluster.submit_request(1, max_tokens=6_000)
+    (await cluster.submit_request(1, max_tokens=6_000)).append_tokens([1] * 6_000)
     with pytest.raises(OverloadedError, match="6000 tokens per minute"):
         await cluster.submit_request(1)
 

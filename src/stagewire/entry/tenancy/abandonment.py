@@ -18,7 +18,7 @@ ABANDONED_MESSAGE = (
 class DetachedRequest(NamedTuple):
     detached_at: float  # Unix seconds at which its last client left, or else of its creation.
     request_id: str
-    remaining_count: int  # The tokens that it may still generate.
+    remaining_count: int  # The output tokens that a resume would reserve.
     is_exempt: bool  # From abandonment, because it is not accepted yet, or a fault may have cost it its client.
 
 

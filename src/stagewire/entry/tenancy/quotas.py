@@ -2,7 +2,7 @@
 
 Each node keeps a token bucket per name, and debits it with its own charges and those that its peers report. A request
 is charged its prompt and its tokens so far. While it has a client, or runs in the background, it also holds a stream
-and the rest of its `max_tokens`. Each node refunds only its own charges, and those of a peer that has gone.
+and a bounded reserve of output. Each node refunds only its own charges, and those of a peer that has gone.
 """
 
 from collections import Counter
@@ -25,6 +25,7 @@ from stagewire.entry.tenancy.abandonment import (
 from stagewire.entry.tenancy.key_policy import KeyPolicy
 from stagewire.entry.tenancy.peer_exchange import REPORT_TIMEOUT_S, PeerExchange
 from stagewire.entry.tenancy.request_service import ActiveRequest, RequestService, RequestT
+from stagewire.pipeline.messages import count_reserved_tokens
 from stagewire.transport.interface import Clock, NodeId
 
 _MINUTE_S = 60.0
@@ -207,7 +208,8 @@ class Quotas(Generic[RequestT]):
         for request_id, charge in self._charges.items():
             record = charge.record
             if not record.is_background and not self._clients.has_client(record):
-                remaining_count = record.sampling.max_tokens - charge.output_count
+                reserved_count = count_reserved_tokens(charge.generated_count, record.sampling.max_tokens)
+                remaining_count = reserved_count - charge.output_count
                 is_exempt = charge.state is None or self._service.is_recently_orphaned(request_id)
                 item = DetachedRequest(charge.detached_at or record.created_at, request_id, remaining_count, is_exempt)
                 detached.setdefault(record.key_name, []).append(item)
@@ -218,12 +220,12 @@ class Quotas(Generic[RequestT]):
         if not (policy := self._get_policy(record.key_name)).has_limit:
             return
         stream_count, detached = self._collect_other_requests(record)
-        # It counts its `max_tokens` even if its client has already left, but no more than the limit.
+        # It counts its reserve even if its client has already left, but no more than the limit.
         charge = self._charges.get(record.request_id)
         used_tokens = self._debit_bucket(record.key_name, 0)
         if charge is not None:
-            prompt_count = len(record.prompt_ids)
-            token_count = min(prompt_count + record.sampling.max_tokens, policy.max_tokens_per_minute or 0)
+            prompt_count, reserved_count = len(record.prompt_ids), count_reserved_tokens(0, record.sampling.max_tokens)
+            token_count = min(prompt_count + reserved_count, policy.max_tokens_per_minute or 0)
             used_tokens += token_count - prompt_count - charge.output_count
         if request_ids := select_abandoned_ids(detached, stream_count + 1, used_tokens, policy):
             self._abandoned_ids = request_ids
@@ -268,7 +270,7 @@ class Quotas(Generic[RequestT]):
                 del self._charges[request_id]
             elif record.is_background or self._clients.has_client(record):
                 stream_ids.setdefault(record.key_name, []).append(request_id)
-                output_count = record.sampling.max_tokens
+                output_count = count_reserved_tokens(output_count, record.sampling.max_tokens)
             self._charge_tokens(record.key_name, output_count - charge.output_count)
             charge.output_count = output_count
         return stream_ids
