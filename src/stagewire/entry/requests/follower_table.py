@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from stagewire.entry.checkpoint import Checkpoint
+from stagewire.entry.request_log.ids import parse_request_id
 from stagewire.entry.requests.context import RequestContext
 from stagewire.entry.requests.follower import HEARTBEAT_INTERVAL_S, Follower, KnownDriver, choose_checkpoint
 from stagewire.entry.requests.messages import (
@@ -164,10 +165,10 @@ class FollowerTable:
 
     def _get_rank(self, request_id: str, driver_ids: Iterable[NodeId]) -> int:
         """Order the members differently for each request, which spreads a lost node's requests over them."""
-        context = self._context
+        context, key = self._context, parse_request_id(request_id)[0]
         other_ids = set(filter(context.can_take_over, context.list_members(request_id))).difference(driver_ids)
         candidates = sorted({context.node_id, *other_ids})
-        return (candidates.index(context.node_id) + zlib.crc32(request_id.encode())) % len(candidates)
+        return (candidates.index(context.node_id) + zlib.crc32(key.encode())) % len(candidates)
 
 
 def _merge_tokens(follower: Follower, tokens: TokenRange) -> bool:
