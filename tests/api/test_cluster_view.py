@@ -116,8 +116,7 @@ def test_a_killed_entry_node_is_missing_until_it_is_replaced(cluster):
     cluster.entries[2].process.kill()
     cluster.start_entry()  # Both are live members for some seconds, which must not raise the expected count.
     cluster.world.run_for(30)
-    (notice,) = cluster.get_view().problems
-    assert notice.message.startswith("Unknown request ids get 503") and cluster.get_view().health == "healthy"
+    assert (cluster.get_view().problems, cluster.get_view().health) == ([], "healthy")
 
 
 @pytest.mark.parametrize("uptime_s", [0.05, 1, 3])

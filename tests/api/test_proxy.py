@@ -54,7 +54,7 @@ async def test_proxy_is_transparent(api, path, body, headers):
 
 
 async def test_proxy_forwards_the_digest_of_a_resume(api, monkeypatch):
-    async def resume_request(request_id, owner, last_event_id, digest, *, requires_client):
+    async def resume_request(request_id, owner, last_event_id, digest, rebuild_record, *, requires_client):
         digests.append(digest)
         return await api.service.find_request(request_id, owner)
 

@@ -15,7 +15,7 @@ from stagewire.entry.tenancy.quotas import Quotas
 from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.messages import OUTPUT_RESERVE_TOKENS
 from tests.support.entry import EntryCluster
-from tests.support.http_api import ScriptedService
+from tests.support.http_api import ScriptedService, get_request_id
 
 OWNER, OTHER_OWNER = format_owner("key", "team"), format_owner("other-key", "other-team")
 
@@ -65,10 +65,10 @@ class QuotaCluster:
         _, quotas = self._nodes[index]
         sampling = SamplingParams(max_tokens=max_tokens)
         record = RequestRecord(str(next(self._request_numbers)), "", "", 0.0, "", [1] * 10, sampling, key_name=key_name)
-        with ExitStack() as client:
-            client.enter_context(quotas.attach_client(record.request_id, OWNER))
+        with quotas.attach_client(record.request_id, OWNER):
             state = await quotas.submit_request(record, is_idempotent=False)
-            self.clients[state] = client.pop_all()
+        self.clients[state] = ExitStack()
+        self.clients[state].enter_context(quotas.attach_client(state.record.request_id, OWNER))
         return state
 
     def report_end(self, index, state):
@@ -380,7 +380,7 @@ async def test_requests_whose_clients_left_before_their_acceptance_fit_within_tw
     submit_request = service.submit_request
 
     async def submit_after_admission(record, **options):
-        options["check_quota"]()
+        options["check_quota"](replace(record, request_id=get_request_id(record.request_id)))
         await is_admitted.wait()
         return await submit_request(record, **options)
 
@@ -440,7 +440,9 @@ def test_resume_prevents_an_abandonment_from_its_arrival_at_a_node_that_is_no_ho
         state = driver.process.run_until_complete(driver.node.service.submit_request(record, is_idempotent=False))
         cluster.wait_until(lambda: len(cluster.list_holders("request")) == 3)
         (other,) = (entry for entry in cluster.entries if entry not in cluster.list_holders("request"))
-        with other.node.service.attached_clients.attach_client("request", owner):
-            driver.process.run(driver.node.service.abandon_request, "request", "over the limit")
-            cluster.wait_until(lambda: state.outcome)
+        other.node.service.log.read_request = lambda request_id: asyncio.Event().wait()  # It never takes over.
+        other.process.spawn(other.node.service.resume_request(state.record.request_id, owner))
+        cluster.world.run_for(0.01)
+        driver.process.run(driver.node.service.abandon_request, state.record.request_id, "over the limit")
+        cluster.wait_until(lambda: state.outcome)
         assert state.status == expected_status

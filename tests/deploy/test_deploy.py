@@ -49,7 +49,7 @@ def test_every_node_has_probes_and_the_alerts_use_exported_metrics():
         exported_names = set()
         for node in cluster.nodes:
             assert [fetch_metrics_route(node, path)[0] for path in ("/health", "/live")] == [200, 200]
-            exported_names |= read_metrics(node).keys()
+            exported_names |= set(re.findall(r"^# TYPE (\w+)", fetch_metrics_route(node, "/metrics")[1], re.MULTILINE))
         used_names = set(re.findall(r"stagewire_\w+", (DEPLOY_DIRECTORY / "alerts.yml").read_text()))
         assert used_names and used_names - exported_names == set()
 

@@ -13,7 +13,7 @@ def test_holder_that_lost_them_receives_tokens_whose_logprobs_exceed_a_frame():
         cluster.wait_until(lambda: len(state.token_ids) >= 40)
         state.logprobs[:40] = [bytes(MAX_FRAME_BYTES // 39)] * 40
         entry.process.run(lambda: cluster.get_driver(entry).schedule_heartbeat(resend_tokens=True))
-        replica = holder.node.service.actor.follower_table.followers[state.record.request_id]
+        replica = holder.node.service.actor.follower_table.followers[state.record.request_id].tokens
         replica.token_ids, replica.logprobs = [], []
         cluster.wait_until(lambda: len(replica.token_ids) >= 40, 2)
         assert replica.logprobs[:40] == state.logprobs[:40]

@@ -88,6 +88,7 @@ def test_idempotent_retry_with_another_prompt_resumes_the_stored_request():
 @pytest.mark.parametrize("max_tokens", [1, 2000])
 def test_records_with_one_key_and_different_content_are_not_merged(max_tokens):
     with EntryCluster().start(entry_count=4) as cluster:
+        cluster.world.run_for(2)
         cluster.isolate_machines(*cluster.entries[2:])
         cluster.world.run_for(5)
         states = [
@@ -101,6 +102,7 @@ def test_records_with_one_key_and_different_content_are_not_merged(max_tokens):
         cluster.world.run_for(1)
         cluster.network.heal()
         cluster.wait_until(lambda: all(state.outcome for state in states))
+        cluster.world.run_for(10)  # The sides find each other.
         assert states[0].texts != states[1].texts
         for state in states:
             assert state.texts == cluster.generate_reference(state.record.request_id).texts

@@ -63,7 +63,7 @@ def test_holder_that_returns_from_a_partition_fails_no_request_that_waits_for_it
         cluster.isolate_machines(cluster.entries[2])
         cluster.world.run_for(10)
         for driver in cluster.entries[2].node.service.actor.driver_table.drivers.values():
-            driver.handle_progress = lambda node_id, progress: True  # The first driver's heartbeats come too late.
+            driver.handle_progress = lambda progress: None  # The first driver's heartbeats come too late.
         cluster.network.heal()
         cluster.world.run_for(10)
         assert not cluster.world.get_events("request_finished", status="failed")
@@ -90,7 +90,7 @@ def test_later_token_on_another_holder_withdraws_a_refusal():
         client = cluster.submit_request(sampling=LONG_OUTPUT)
         cluster.wait_until(lambda: client.stream.texts)
         (driver,) = client.entry.node.service.actor.driver_table.drivers.values()
-        driver.handle_progress = lambda node_id, progress: True  # The next driver's tokens do not arrive.
+        driver.handle_progress = lambda progress: None  # The next driver's tokens do not arrive.
         cluster.network.partition([client.entry.host], [stage.host for stage in cluster.stages])
         cluster.world.run_for(7)
         cluster.find_holder(0, 1).process.kill()
@@ -105,7 +105,7 @@ def test_timer_does_not_run_during_an_acceptance_that_outlasts_the_timeout():
         cluster.world.run_for(3)
         cluster.network.add_conditions(LinkConditions(delay_s=0.9))
         state = cluster.accept_request(entries[0], "request")
-        assert cluster.get_driver(entries[0]).outcome is None
+        assert cluster.get_driver(entries[0]).proposal is None
         accepted_at = cluster.world.now
         cluster.wait_until(lambda: state.outcome)
         assert 1 <= cluster.world.now - accepted_at <= 3
@@ -134,10 +134,10 @@ def test_request_without_a_client_is_refused_after_two_entry_nodes_and_a_stage_f
         assert 8 <= refusal["time"] - takeover["time"] <= 10
 
 
-def test_stage_that_returns_from_a_partition_before_the_driver_causes_no_refusal():
+def test_majority_refuses_a_request_that_a_cut_off_driver_ends_only_provisionally():
     with EntryCluster(stall_timeout_s=8).start() as cluster:
         entry, *others = cluster.entries
-        cluster.accept_request(entry, "request", max_tokens=100).subscribe(lambda: None)
+        (state := cluster.accept_request(entry, "request", max_tokens=100)).subscribe(lambda: None)
         cluster.world.run_for(0.1)
         cluster.isolate_machines(*others)
         cluster.world.run_for(15)
@@ -146,7 +146,10 @@ def test_stage_that_returns_from_a_partition_before_the_driver_causes_no_refusal
         cluster.world.run_for(15)
         cluster.network.heal()
         cluster.world.run_for(15)
-        assert [event["status"] for event in cluster.world.get_events("request_finished")] == ["completed"]
+        assert (state.status, state.is_provisional) == ("completed", True)
+        assert [event["error_code"] for event in cluster.world.get_events("request_finished")] == ["stage_unavailable"]
+        assert {cluster.find_request(each, "request").status for each in cluster.entries} == {"failed"}
+        assert not entry.node.service.list_active_states()
 
 
 @pytest.mark.extended

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import OverloadedError
+from stagewire.entry.requests.messages import TokenRange
 from stagewire.entry.scheduler.settings import MAX_ADMISSION_WAIT_S
 from stagewire.pipeline.messages import OpenAttempt
 from stagewire.testing.simulation.client import capture_response
@@ -77,7 +78,7 @@ def test_stream_with_tokens_never_takes_the_reservation_of_a_duplicate(cluster):
 
     async def restart_beside_duplicate():
         await entry.node.dispatcher.reserve_capacity(replace(record), 3)
-        entry.node.service.actor.driver_table.drivers["request"]._relay_tokens([], [], Checkpoint())
+        cluster.get_driver(entry)._restart_stream(TokenRange(state.digest), Checkpoint())
 
     entry.process.run_until_complete(restart_beside_duplicate())
     cluster.wait_until(lambda: state.outcome)

@@ -68,21 +68,17 @@ def test_stalled_node_suspects_no_peer():
             assert not cluster.world.run_until(lambda: len(stores.responsive_peers) < 5, 1)
 
 
-def test_cut_off_node_waits_20_s_before_it_takes_over_the_requests_of_all_its_peers():
+def test_cut_off_node_takes_over_no_request_of_its_peers():
     with EntryCluster().start() as cluster:
         cluster.submit_request(sampling=LONG_OUTPUT, entry=cluster.entries[0])
         cluster.world.run_for(1)
         cluster.isolate_machines(cluster.entries[1])
-        cluster.world.run_for(19)
+        cluster.world.run_for(23)
         assert count_takeovers(cluster) == 0
-        cluster.world.run_for(4)
-        assert count_takeovers(cluster) == 1
-        (driver,) = cluster.entries[1].node.service.actor.driver_table.drivers.values()
-        assert driver.update_state().stalled_s > 15
 
 
-def test_resets_of_all_peers_cause_a_takeover_at_once():
-    with EntryCluster().start() as cluster:
+def test_resets_of_a_minority_cause_a_takeover_at_once():
+    with EntryCluster().start(entry_count=5) as cluster:
         cluster.accept_request(cluster.entries[0], "request", max_tokens=400)
         cluster.world.run_for(1)
         for entry in cluster.entries[:2]:

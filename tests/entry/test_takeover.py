@@ -267,10 +267,16 @@ def stream_past_cut_off_holders(cluster, holder_count, has_expired=True):
     cluster.wait_until(lambda: client.stream.texts)
     cut_off_entries = [each for each in cluster.entries if each is not entry][:holder_count]
     cluster.isolate_machines(*cut_off_entries)
-    tables = {each: each.node.service.actor.driver_table.drivers for each in cut_off_entries}
-    cluster.wait_until(lambda: any(tables.values()))
-    cut_off_entry = next(filter(tables.get, tables))
-    (driver,) = tables[cut_off_entry].values()
+    cut_off_entry, state = cut_off_entries[0], cluster.get_driver(entry).state
+
+    async def rebuild_record():
+        return state.record
+
+    resumed = cluster.resume_request(
+        cut_off_entry, client.request_id, digest=state.digest, rebuild_record=rebuild_record
+    )
+    resumed.subscribe(lambda: None)  # Without a client, a node that reaches no majority takes nothing over.
+    driver = cluster.get_driver(cut_off_entry)
     assert cluster.world.run_until(lambda: driver.update_state().stalled_s > 5.2, 60, interval_s=0)
     cluster.world.run_for(0.5 if has_expired else 0)
     return client, cut_off_entry
@@ -325,6 +331,7 @@ def test_acknowledged_cancel_survives_a_power_loss():
         for entry in (entries[0], entries[2]):
             cluster.restart_entry(entry)
         cluster.world.run_for(20)
+        cluster.assert_unavailable_until_forgotten(cluster.entries[0], "request", [entries[1]])
         assert cluster.resume_request(cluster.entries[0], "request").status == "cancelled"
         assert not cluster.world.get_events("request_taken_over")
 
@@ -396,6 +403,7 @@ def test_token_mismatch_between_two_drivers_fails_the_request():
         cluster.world.run_for(0.3)
         states.append(cluster.resume_request(cluster.entries[1], "request"))
         states[1].token_ids[3] += 1
+        cluster.entries[1].process.run(cluster.get_driver(cluster.entries[1]).schedule_heartbeat, resend_tokens=True)
         for state in states:
             state.subscribe(lambda: None)
         cluster.wait_until(lambda: all(state.outcome for state in states))

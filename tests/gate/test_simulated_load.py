@@ -45,7 +45,7 @@ def start_unequal_cluster(cluster, seed):
 
 def count_streams_by_pipeline(cluster):
     pipelines = {event["request_id"]: event["pipeline"] for event in cluster.world.get_events("attempt_started")}
-    open_ids = [client.record.request_id for client in cluster.clients if client.is_accepted and not client.is_finished]
+    open_ids = [client.request_id for client in cluster.clients if client.is_accepted and not client.is_finished]
     return [sum(pipelines.get(item) == pipeline for item in open_ids) for pipeline in range(PIPELINE_COUNT)]
 
 

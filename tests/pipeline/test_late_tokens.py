@@ -53,7 +53,7 @@ def test_late_tokens_arrive_in_order_and_delay_no_other_stream(cluster, monkeypa
         cluster.wait_until(lambda: all(other.stream.finish_reason for other in others))
         assert pending and not client.stream.texts
         if is_killed:  # The sample then belongs to an epoch that has ended.
-            (attempt,) = cluster.world.get_events("attempt_started", request_id=client.record.request_id)
+            (attempt,) = cluster.world.get_events("attempt_started", request_id=client.request_id)
             cluster.find_holder(attempt["pipeline"], 1).process.kill()
             cluster.world.run_for(10)
             assert pending[0][0].cancelled()

@@ -142,7 +142,7 @@ def lose_stages_during_attempts(cluster, client, stage_indexes):
     """Restart each of those stages shortly after every stage has opened the next attempt of `client`."""
     cluster.wait_until(lambda: client.is_accepted)
     streams = client.entry.node.dispatcher.streams
-    (stream,) = (item for item in streams if item.record.request_id == client.record.request_id)
+    (stream,) = (item for item in streams if item.record.request_id == client.request_id)
     for stage_index in stage_indexes:
         cluster.wait_until(lambda: stream.attempt and stream.attempt.start_position is not None)
         cluster.world.run_for(0.5)

@@ -241,7 +241,11 @@ def test_resume_never_continues_with_the_model_of_a_retry_beyond_a_partition(clu
     cluster.network.heal()
     cluster.world.run_for(10)
     digests.clear()
-    assert [resume_request(entry).outcome.error_code for entry in (first, second)] == ["token_mismatch"] * 2
+    for entry in (first, second):
+        with pytest.raises(UnavailableError, match="X-Request-Digest"):
+            resume_request(entry)
+    digests.append(state.digest)
+    assert [resume_request(entry).record.fingerprint for entry in (first, second)] == [state.record.fingerprint] * 2
 
 
 def test_previous_model_with_the_same_fingerprint_is_refused():

@@ -49,7 +49,7 @@ def describe_request(state: RequestState) -> dict[str, object]:
         "id": state.record.request_id,
         "status": state.status,
         "text": state.get_text(),
-        "token_count": len(state.texts),
+        "token_count": len(state.texts) + state.undecoded_count,
         "finish_reason": outcome and outcome.finish_reason,
         "error": error,
         "recorded_on": state.recorded_on,

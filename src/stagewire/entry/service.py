@@ -21,7 +21,7 @@ from stagewire.entry.errors import (
 from stagewire.entry.records import RequestRecord, encode_record, load_record
 from stagewire.entry.request_log.disk import Disk
 from stagewire.entry.request_log.ids import parse_request_id
-from stagewire.entry.request_log.interface import KeyLookup, Location, StoredRequest
+from stagewire.entry.request_log.interface import MIN_STORE_COUNT, KeyLookup, Location, StoredRequest
 from stagewire.entry.request_log.request_log import RequestLog
 from stagewire.entry.requests.driver import Driver, Phase
 from stagewire.entry.requests.finish_reporter import FinishedRequest
@@ -33,6 +33,7 @@ from stagewire.entry.requests.time_slice import TimeSlice
 from stagewire.entry.scheduler import Dispatcher, ServedModel, is_model_changing
 from stagewire.entry.tenancy.attached_clients import AttachedClients
 from stagewire.entry.tenancy.request_service import RecordBuilder
+from stagewire.membership import MemberRecord, MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE
 
 # A client that has its prompt waits this long for a sign of a majority, plus `RequestContext.estimate_delay_s`.
@@ -218,15 +219,25 @@ class EntryService:
         message = f"cannot tell which model and prompt the client's tokens came from; {remedy}"
         if len({record.compute_digest() for _, record in records}) > 1:
             raise UnavailableError("request_conflict", message)
-        if lookup.error_message and self._may_content_differ(records[0][1]):
-            raise UnavailableError("insufficient_entry_nodes", f"{message}, or {lookup.error_message}")
+        if self._may_content_differ(records[0][1]) and (lookup.error_message or self._may_have_unknown_group()):
+            raise UnavailableError("insufficient_entry_nodes", f"too few entry nodes answer, so this one {message}")
         return records[0][0]
 
     def _may_content_differ(self, record: RequestRecord) -> bool:
         """Return whether one body may give another record. Releases differ in their grammars and prompts."""
-        entries = [member for member in self._membership.get_members() if member.role == ENTRY_ROLE]
+        entries = self._list_entry_records()
         versions = {entry.tags.get(VERSION_TAG) for entry in entries} - {None}
         return not record.has_random_id and (record.has_date or len(versions) > 1 or is_model_changing(entries))
+
+    def _may_have_unknown_group(self) -> bool:
+        """Return whether enough entry nodes are silent to have created a group."""
+        stores = self.log.stores
+        addresses = {entry.address for entry in self._list_entry_records() if entry.status is not MemberStatus.LEFT}
+        addresses -= {peer.address for peer in (stores.local_peer, *stores.responsive_peers.values())}
+        return len(addresses) >= MIN_STORE_COUNT
+
+    def _list_entry_records(self) -> list[MemberRecord]:
+        return [member for member in self._membership.get_members() if member.role == ENTRY_ROLE]
 
     async def _read_or_rebuild(
         self, request_id: str, query: ProgressQuery, rebuild_record: RecordBuilder, timeout_s: float
@@ -241,13 +252,18 @@ class EntryService:
 
         read = self.actor.spawn_task(read_request())
         for _ in range(MAJORITY_POLL_COUNT):
-            if not read.done():
+            if not read.done() and not self._lacks_majority(request_id):
                 await asyncio.wait([read], timeout=None if query.has_majority else timeout_s / MAJORITY_POLL_COUNT)
         record = None
         if not read.done() or isinstance(read.result(), UnavailableError):
             record = await self._find_local_record(request_id) or await rebuild_record()
         result = read.result() if read.done() else record
         return record if isinstance(result, UnavailableError) else result
+
+    def _lacks_majority(self, request_id: str) -> bool:
+        """Return whether most members are known to be unreachable, so that no wait is useful."""
+        member_count, responsive_count = self.log.count_members(request_id), len(self.log.list_members(request_id))
+        return member_count > 0 and 2 * responsive_count <= member_count and not self.log.stores.is_discovering
 
     async def _find_local_record(self, request_id: str) -> RequestRecord | None:
         if driver := self._drivers.get(request_id):
@@ -317,7 +333,8 @@ class EntryService:
 
     async def find_request(self, request_id: str, owner: str) -> RequestState:
         """Return a snapshot of the request, which never has a provisional outcome."""
-        with self.actor.queries.start_query(request_id) as query:
+        client_owner = owner if owner in self.attached_clients.get_owners(request_id) else ""  # A resume may follow.
+        with self.actor.queries.start_query(request_id, client_owner) as query:
             stored, record = _open_request(request_id, await self._table.read_request(request_id), owner)
             stored = _check_stored(request_id, await self.actor.fail_if_invalid(stored, record))
             if stored.status != "running":
@@ -406,7 +423,9 @@ class EntryService:
         state = self._finished_states.get(stored.request_id)  # Many clients may read one long answer.
         if state is None or state.outcome != content.outcome:
             state = self._finished_states[stored.request_id] = factory.create_state(record)
-            state.append_tokens(content.token_ids, content.logprobs)
+            if factory.can_decode(record):
+                state.append_tokens(content.token_ids, content.logprobs)
+            state.undecoded_count = len(content.token_ids) - len(state.token_ids)
             state.set_outcome(content.outcome)
         state.recorded_on = list(stored.recorded_on)
         return state

@@ -131,6 +131,8 @@ class DriverTable:
         for driver in drivers:
             if driver.phase is not Phase.REMOVED:
                 progress = driver.pop_progress(is_heartbeat=is_heartbeat)
+                if progress.driver is None and not progress.tokens.token_ids:  # It would pass for a new token.
+                    continue
                 for node_id in self._list_recipients(driver.request_id):
                     batches[node_id].append(progress)
         create_batch = functools.partial(ProgressBatch, is_release=is_release)

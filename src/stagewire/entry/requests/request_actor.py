@@ -43,6 +43,7 @@ from stagewire.entry.requests.messages import (
 from stagewire.entry.requests.progress_query import KnownProgress
 from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.scheduler import Dispatcher
+from stagewire.entry.stall_timer import advance_checkpoint
 from stagewire.transport.interface import NodeId
 
 CANCEL_TIMEOUT_S = 1.0  # For a driver's decision. Plus `RequestContext.estimate_delay_s` for the call and for that.
@@ -68,9 +69,7 @@ class RequestActor(Actor):
         self.log = log
         self.context = RequestContext(self, log)
         self.follower_table = FollowerTable(self.context)
-        self.driver_table = DriverTable(
-            self.context, dispatcher, config.entry.retention_s, self.follower_table
-        )
+        self.driver_table = DriverTable(self.context, dispatcher, config.entry.retention_s, self.follower_table)
         self.queries = self.driver_table.queries
         self.takeover_count = 0
         self.is_draining = False
@@ -94,8 +93,10 @@ class RequestActor(Actor):
                 self.monitor(sender)
                 self.follower_table.handle_batch(sender.node_id, message)
             case ForwardedProgress():
+                latency_s = self.context.get_round_trip_s(sender.node_id) / 2
                 for progress in message.items:
                     if driver := self._drivers.get(progress.request_id):
+                        progress.checkpoint = advance_checkpoint(progress.checkpoint, latency_s)
                         driver.handle_progress(progress)
             case ResendTokens():
                 for driver in filter(None, map(self._drivers.get, message.request_ids)):

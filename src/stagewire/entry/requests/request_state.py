@@ -21,6 +21,7 @@ class RequestState:
         self.logprobs: list[bytes] = []  # Opaque, and empty for each token unless the request asks for them.
         self.texts = self.output_text.texts
         self.final_text = ""  # Held back as a possible stop string, and released by the finish chunk.
+        self.undecoded_count = 0  # The tokens of a failed request whose tokenizer this node lacks.
         self.outcome: Outcome | None = None
         self.is_provisional = False  # No majority has recorded `outcome`, so the request's status may differ.
         self.status = "queued"
