@@ -194,6 +194,12 @@ class History:
         for node in self.cluster.all_nodes:
             node.disk.is_full, node.disk.failing_fsync_count = False, 0
 
+    def may_have_single_member(self):
+        """Drains can leave a group on one store, whose disk is then a majority."""
+        logs = [node.log for node in self.cluster.nodes]
+        sizes = [len(view.members) for log in logs for view in log.context.views.active_views.values()]
+        return 1 in sizes or any(log.stores.local_peer.is_draining for log in logs)
+
     def run_episode(self):
         random, end_time = self.random, self.world.now + 20
         disk_fault_at, fault_rate = self.world.now + random.uniform(0, 25), random.choice((0.02, 0.06, 0.15))
@@ -205,7 +211,7 @@ class History:
             if random.random() < 0.05 and self.cluster.nodes:
                 node = random.choice(self.cluster.nodes)
                 self.backups[node.host] = node.disk.create_snapshot()
-            if self.world.now > disk_fault_at:
+            if self.world.now > disk_fault_at and not self.may_have_single_member():
                 disk_fault_at = math.inf
                 self.inject_fault(random.choice(DISK_FAULTS))
 

@@ -120,6 +120,8 @@ class Acceptor:
             if offset_s > old.offset_s + MAX_SAVED_TIME_LAG_S and self._context.is_writable:
                 old.offset_s, self._changed_groups[group_id] = offset_s, old
             return
+        if old is not None and old.view.descends_from(view):  # The node could not read it at its start.
+            return
         state = self.groups[group_id] = self._changed_groups[group_id] = GroupState(view, offset_s)
         if old is None:  # A first view has no rows to stage. A store that has lost this state has another incarnation.
             if view.epoch == 0 and self._has_member_incarnation(view):
@@ -207,8 +209,6 @@ class Acceptor:
         return RegisterReply(register)
 
     def _vote(self, state: GroupState, vote: Vote) -> AnyReply | None:
-        if state.view.get_member(self._context.store_id) is None:
-            return None
         if vote.ballot < state.promise:
             return Rejection(state.promise)
         state.promise, self._changed_groups[vote.group_id] = vote.ballot, state

@@ -120,7 +120,7 @@ class Locator:
             await asyncio.sleep(POLL_INTERVAL_S)
 
     def _is_available(self, view: View) -> bool:
-        failed_at = self._proposer.failure_times.get(view.view_id)
+        failed_at = self._proposer.failure_times.get(view.group_id)
         if failed_at is not None and self._context.clock.now() - failed_at < RETRY_TIMEOUT_S:
             return False
         return self._groups.can_accept_requests(view)

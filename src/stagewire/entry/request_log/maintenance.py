@@ -53,8 +53,12 @@ class Maintenance:
         return await self._store.run_transaction(partial(tables.list_groups_with_rows, states=states))
 
     def has_rows_to_offer(self, view: View) -> bool:
-        """Return whether this store may have a decided row that the members of `view` lack."""
-        return view.group_id in self._groups_with_rows and self._offered_views.get(view.group_id) != view.view_id
+        """Return whether the members of `view` may lack a decided row of this store, or `view` itself."""
+        return self._has_rows(view.group_id) and self._offered_views.get(view.group_id) != view.view_id
+
+    def _has_rows(self, group_id: str) -> bool:
+        state = self._rows.groups.get(group_id)
+        return group_id in self._groups_with_rows or (state is not None and state.installed_id != 0)
 
     def _handle_view(self, view: View) -> None:
         self._unsaved_groups[view.group_id] = None
@@ -135,29 +139,31 @@ class Maintenance:
     async def _pull_rows(self) -> None:
         """Pull from each member in turn, and at once from one that has been silent."""
         clock, stores = self._context.clock, self._stores
+        turn, turn_at = 0, clock.now() + ANTI_ENTROPY_INTERVAL_S
         while True:
-            await wait_for_event(clock, self._pull_requested, ANTI_ENTROPY_INTERVAL_S)
+            await wait_for_event(clock, self._pull_requested, max(turn_at - clock.now(), 0.0))
             new_stores = stores.responsive_peers.keys() - self._synced_stores
             self._synced_stores |= new_stores
+            if is_due := clock.now() >= turn_at - MAINTENANCE_INTERVAL_S:
+                turn, turn_at = turn + 1, clock.now() + ANTI_ENTROPY_INTERVAL_S
             for view in self._views.active_views.values():
-                if not view.get_member(self._store.store_id):
+                is_member = view.get_member(self._store.store_id) is not None
+                if not (is_member or view.group_id in self._groups_with_rows):
                     continue
                 peers = [peer for each in view.members if (peer := stores.responsive_peers.get(each.store_id))]
-                if new_stores:
-                    peers = [peer for peer in peers if peer.store_id in new_stores]
-                elif peers:
-                    peers = [peers[int(clock.now() / ANTI_ENTROPY_INTERVAL_S) % len(peers)]]
-                for peer in peers:
-                    arguments = view, peer, peer.status.incarnation
-                    pull_rows = partial(self._transfer.pull_rows, *arguments, adds_rows=self._store.is_writable)
-                    self._start_task((view.group_id, peer.store_id), pull_rows)
+                for index, peer in enumerate(peers):
+                    if peer.store_id in new_stores or (is_due and index == turn % len(peers)):
+                        arguments = view, peer, peer.status.incarnation
+                        adds_rows = is_member and self._store.is_writable
+                        pull_rows = partial(self._transfer.pull_rows, *arguments, adds_rows=adds_rows)
+                        self._start_task((view.group_id, peer.store_id), pull_rows)
 
     async def _hand_over_rows(self) -> None:
         while True:
             with suppress(DiskError):
                 self._groups_with_rows = await self.list_groups_with_rows()
-                for group_id in sorted(self._groups_with_rows):
-                    if (view := self._views.views.get(group_id)) and not view.get_member(self._store.store_id):
+                for group_id in filter(self._has_rows, self._rows.groups):
+                    if not (view := self._views.views[group_id]).get_member(self._store.store_id):
                         self._start_task((group_id, ""), partial(self._hand_over_group, view))
             await wait_for_event(self._context.clock, self._handover_requested, MAINTENANCE_INTERVAL_S)
 
@@ -177,7 +183,8 @@ class Maintenance:
         def may_delete_rows() -> bool:
             invited_at = self._transfer.invitation_times.get(group_id, clock.now() - stores.uptime_s)
             is_copy_needed = stores.local_peer.is_draining or 0 < len(view.members) < MIN_STORE_COUNT
-            return clock.now() - invited_at > REJOIN_TIME_S and not is_copy_needed
+            may_join = bool(view.members) and stores.local_peer.create_member() in stores.choose_members(view.shard)
+            return clock.now() - invited_at > REJOIN_TIME_S and not (is_copy_needed or may_join)
 
         with suppress(DiskError):
             while may_delete_rows() and await self._rows.run_transaction(

@@ -48,7 +48,7 @@ class Proposer:
     """Each method raises `UnavailableError` without a majority. A retired group has only absent registers."""
 
     def __init__(self, context: LogContext) -> None:
-        self.failure_times: dict[int, float] = {}  # When each view last failed although its members answered.
+        self.failure_times: dict[str, float] = {}  # When each group last failed although its members answered.
         self._context = context
         self._views = context.views
 
@@ -61,7 +61,8 @@ class Proposer:
                 if result := await self._confirm_decision(view, key, registers):
                     return result
                 first, *others = registers.values()
-                if first.state != RowState.PROPOSED and all(other.ballot == first.ballot for other in others):
+                is_unanimous = all((other.ballot, other.state) == (first.ballot, first.state) for other in others)
+                if is_unanimous and first.state != RowState.PROPOSED:
                     return Result(first.value, _list_recording_stores(view, registers))
             return await self._run_round(view, key, counter, lambda value: value)
 
@@ -81,6 +82,8 @@ class Proposer:
         async def update(view: View, counter: int) -> Result:
             nonlocal owned
             if is_creation and not self._context.groups.can_accept_requests(view):
+                if self._context.groups.has_majority(view):
+                    raise create_unavailable_error(self._context.groups.describe_group(view).message)
                 raise QuorumError
             previous, owned = owned, None
             if previous is not None and previous[0].view_id == view.view_id:
@@ -108,7 +111,7 @@ class Proposer:
                 view
             )
             if is_late:
-                self.failure_times[view.view_id] = context.clock.now()
+                self.failure_times[group_id] = context.clock.now()
             if is_late or not context.groups.may_answer_soon(view):
                 raise create_unavailable_error(context.groups.describe_group(view).message)
             backoff_s = min(MIN_BACKOFF_S * 2 ** min(attempt_count, 16), MAX_BACKOFF_S + self._get_round_trip_s(view))
@@ -131,7 +134,8 @@ class Proposer:
         change_value: Callable[[Value | None], Value | None],
         is_creation: bool = False,
     ) -> Result:
-        ballot = (counter, self._context.create_random_id(), 0)
+        # With the group time as its counter, a later round rarely needs a second attempt.
+        ballot = (max(counter, int(1000 * self._views.get_time_s(view.group_id))), self._context.create_random_id(), 0)
         prepare = Prepare(view.group_id, view.view_id, key, ballot, is_creation)
         registers = _get_registers(await self._call_majority(view, prepare))
         if result := await self._confirm_decision(view, key, registers):

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Collection, Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -56,6 +57,8 @@ class ViewChanger:
     async def monitor_groups(self) -> None:
         while True:
             await wait_for_event(self._context.clock, self.check_requested, CHECK_INTERVAL_S)
+            if self._stores.uptime_s < REPLACEMENT_DELAY_S and self._stores.is_discovering:
+                continue
             store_id, has_forgotten = self._context.store.store_id, bool(self._stores.forgotten_members)
             for view in list(self._views.active_views.values()):
                 if has_forgotten or view.get_member(store_id):
@@ -73,6 +76,9 @@ class ViewChanger:
 
     def _handle_view(self, view: View) -> None:
         self._changes.pop(view.group_id, None)
+        self._stores.forgotten_members = {
+            each for each in self._stores.forgotten_members if each[0] not in view.ancestors
+        }
         if view.get_member(self._context.store.store_id):
             self.check_requested.set()
 
@@ -179,6 +185,8 @@ class ViewChanger:
         votes = await self._collect_votes(view, Vote(view.group_id, view.view_id, ballot))
         accepted = max(votes.values(), key=lambda vote: vote.ballot, default=None)
         if (successor := accepted.successor if accepted else None) is None:
+            if _has_lost_majority(view, votes):
+                votes |= await self._ask_former_members(Vote(view.group_id, view.view_id, ballot), votes)
             registers = _merge_undecided_rows(votes.values())
             successor = self._create_successor(view, members, votes, bool(registers))
             await self._stage_successor(
@@ -207,13 +215,25 @@ class ViewChanger:
 
         return get_votes(await self._context.calls.call_members(view, vote, get_delay_s))
 
+    async def _ask_former_members(self, vote: Vote, voters: Collection[StoreId]) -> dict[StoreId, VoteReply]:
+        """Return the rows of the other stores that have any, as the last store that a drain left does."""
+        votes = {}
+
+        async def ask_store(peer: Peer) -> None:
+            with suppress(QuorumError):
+                if (reply := await self._context.calls.call_store(peer, vote, VoteReply)).installed_epoch >= 0:
+                    votes[peer.store_id] = reply
+
+        peers = self._stores.local_peer, *self._stores.responsive_peers.values()
+        await asyncio.gather(*(ask_store(peer) for peer in peers if peer.store_id not in voters))
+        return votes
+
     def _create_successor(
         self, view: View, members: tuple[Member, ...], votes: dict[StoreId, VoteReply], has_undecided_rows: bool
     ) -> View:
         floor_s, retention_s = self._views.get_time_s(view.group_id), self._context.retention_s
         horizon_ms = int(1000 * (floor_s - retention_s - TOMBSTONE_MARGIN_S)) // view.bucket_ms * view.bucket_ms
-        has_lost_majority = len(view.members) - sum(vote.is_intact for vote in votes.values()) >= view.majority
-        doubt_until_s = floor_s + retention_s if has_lost_majority else view.doubt_until_s
+        doubt_until_s = floor_s + retention_s if _has_lost_majority(view, votes) else view.doubt_until_s
         is_empty = not has_undecided_rows and not any(vote.has_decided_rows for vote in votes.values())
         is_superseded = any(
             other.rank < view.rank and self._groups.can_accept_requests(other)
@@ -249,6 +269,10 @@ class ViewChanger:
             or self._context.store.incarnation != incarnation
         ):
             raise QuorumError
+
+
+def _has_lost_majority(view: View, votes: dict[StoreId, VoteReply]) -> bool:
+    return len(view.members) - sum(vote.is_intact for vote in votes.values()) >= view.majority
 
 
 def _merge_undecided_rows(votes: Collection[VoteReply]) -> list[Register]:

@@ -1,0 +1,55 @@
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from stagewire.entry.request_log.ids import SHARD_COUNT, format_request_id, parse_request_id
+from stagewire.entry.request_log.views import MAX_ANCESTOR_COUNT, Member, choose_members, create_first_view
+
+
+def create_members(sites):
+    return [Member(f"store-{index}", 1, f"entry-{index}:7000", site) for index, site in enumerate(sites)]
+
+
+@pytest.mark.parametrize(
+    ("sites", "expected_counts"),
+    [
+        ("aa", [2]),
+        ("aaaa", [3]),
+        ("a" * 9, [5]),
+        ("aab", [1, 2]),
+        ("aaaaaab", [1, 4]),
+        ("aaabbb", [2, 3]),
+        ("aaabc", [1, 1, 1]),
+        ("aaabbc", [1, 2, 2]),
+        ("aaabbbccc", [1, 2, 2]),
+        ("aaaaabcd", [1, 1, 1, 2]),
+    ],
+)
+def test_members_are_spread_over_the_sites(sites, expected_counts):
+    for shard in range(SHARD_COUNT):
+        members = choose_members(shard, create_members(sites))
+        assert sorted(Counter(member.site for member in members).values()) == expected_counts
+
+
+def test_lost_store_changes_only_its_own_seats():
+    members = create_members("a" * 20)
+    for shard in range(SHARD_COUNT):
+        before, after = (set(choose_members(shard, candidates)) for candidates in (members, members[1:]))
+        assert before - after <= {members[0]}
+
+
+def test_view_descends_only_from_its_ancestors():
+    first = create_first_view(0, 0, tuple(create_members("aa")), 3600)
+    second, rival = (replace(first, view_id=view_id, epoch=1, ancestors=(first.view_id,)) for view_id in (1, 2))
+    third = replace(first, view_id=3, epoch=2, ancestors=(1, first.view_id))
+    assert third.descends_from(first) and third.descends_from(second)
+    assert not (third.descends_from(rival) or second.descends_from(rival) or first.descends_from(second))
+    assert replace(third, epoch=100, ancestors=(0,) * MAX_ANCESTOR_COUNT).descends_from(second)
+
+
+def test_id_with_a_wrong_checksum_has_no_group():
+    request_id = format_request_id("cmpl-00ff", "0123456789")
+    assert parse_request_id(request_id) == ("cmpl-00ff", "0123456789")
+    for other_id in (request_id.replace("345", "346"), request_id[:-1], "cmpl-" + "a" * 32):
+        assert parse_request_id(other_id) == (other_id, None)
