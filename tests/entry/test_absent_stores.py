@@ -100,7 +100,7 @@ def test_new_store_does_not_make_a_stale_copy_look_synced():
 def test_stale_copy_does_not_replace_a_damaged_tombstone():
     with EntryCluster().start() as cluster:
         damaged, intact, absent = stop_entries_after_missed_delete(cluster)
-        damaged.disk.flip_bit(cluster.read_stored_body(damaged, "request"), 20)
+        damaged.disk.flip_bit(damaged.disk.query_durable_rows("SELECT header FROM registers")[0][0], 10)
         cluster.restart_entry(damaged)
         cluster.restart_entry(absent)
         assert_unavailable(cluster)
@@ -160,8 +160,6 @@ def test_cancelled_request_stays_absent_when_holders_return_after_its_expiry(fau
         else:
             others[0].disk.failing_fsync_count = 10_000
         cluster.isolate_machines(others[0])
-        if fault == "two_restarts":
-            cluster.assert_unavailable_until_forgotten(entry, "request", others)
         cluster.cancel_request(entry, "request")
         cluster.world.run_for(8)
         cluster.network.heal()

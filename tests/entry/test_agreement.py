@@ -47,17 +47,20 @@ def test_cut_off_holder_neither_reports_a_failure_nor_erases_a_running_request(e
         assert list_statuses(cluster) == ["running"] * entry_count
 
 
-def test_completion_that_a_client_received_survives_full_disks_and_the_loss_of_its_driver():
+def test_completion_that_a_client_received_beside_failing_disks_is_provisional():
     with EntryCluster(stall_timeout_s=5).start() as cluster:
         client = cluster.submit_request(sampling=SamplingParams(max_tokens=50, ignore_eos=True))
         cluster.wait_until(lambda: client.stream.texts)
         for entry in cluster.entries:
             entry.disk.failing_fsync_count = 1000
         cluster.verify_completion()
+        assert client.is_provisional
         for machine in (client.entry, *cluster.stages):
             machine.process.kill()
         for entry in cluster.entries:
             entry.disk.failing_fsync_count = 0
+        for stage_index in range(cluster.config.model.stage_count):
+            cluster.start_stage(stage_index, 1)
         cluster.world.run_for(15)
         cluster.verify_request(cluster.entries[0], client.record.request_id)
 
@@ -227,14 +230,17 @@ def test_cancel_stays_although_two_cut_off_stores_complete_the_request():
 )
 def test_idempotent_request_whose_acknowledgements_were_late_does_not_run():
     with EntryCluster().start() as cluster:
-        cluster.create_groups(cluster.entries[0], ["request"])
-        for entry in cluster.entries[1:]:
-            entry.disk.fsync_latency_s = 3
+
+        def hang_disks():
+            for entry in cluster.entries[1:]:
+                entry.disk.is_hung = True
+
+        record = cluster.create_record("request", max_tokens=400)
         with pytest.raises(UnavailableError) as error:
-            cluster.accept_request(cluster.entries[0], "request", is_idempotent=True, max_tokens=400)
+            cluster.submit_record(cluster.entries[0], record, check_quota=lambda record: hang_disks())
         assert error.value.may_exist
         for entry in cluster.entries:
-            entry.disk.fsync_latency_s = 0.002
+            entry.disk.is_hung = False
         cluster.world.run_for(30)
         with expect_symptom():
             assert not cluster.world.get_events("request_finished", status="completed")

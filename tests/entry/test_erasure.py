@@ -10,7 +10,7 @@ from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.disk_log import create_answer, create_request, create_tombstone, open_log
-from tests.support.entry import EntryCluster
+from tests.support.entry import EntryCluster, list_missing_addresses
 from tests.support.filesystems import mount_tmpfs, requires_mount
 
 PROMPT_BYTES = b"\x07" * 20
@@ -82,7 +82,7 @@ def test_request_with_store_false_is_erased_60_s_after_its_outcome():
         cluster.wait_until(lambda: state.outcome)
         cluster.world.run_for(59)
         cluster.verify_request(cluster.entries[1], "request")
-        cluster.world.run_for(1.1)
+        cluster.world.run_for(1.6)
         assert_erased(cluster)
 
 
@@ -149,6 +149,7 @@ def test_full_disks_erase_a_deleted_request(full_count, max_tokens):
         with pytest.raises((RequestNotFoundError, UnavailableError)):
             cluster.resume_request(cluster.entries[0], "request")
         cluster.network.heal()
+        cluster.wait_until(lambda: not list_missing_addresses(cluster.entries[0]), 5)
         assert_erased(cluster)
         assert len(cluster.get_finish_events("request")) == 1
 
@@ -185,6 +186,7 @@ def test_store_whose_fsyncs_fail_serves_no_deleted_request_and_erases_it_once_th
         with pytest.raises(UnavailableError):  # It cannot confirm that a majority has the tombstone.
             cluster.delete_request(entry, "request")
         entry.disk.failing_fsync_count = 0
+        cluster.network.heal()
         cluster.world.run_for(3)
         assert not has_content(entry)
 

@@ -1,7 +1,8 @@
-"""The drain of the last store waits for a dead one only while that may lack a tombstone."""
+"""The drain of the last store does not wait for a dead one, which has no majority when it returns."""
 
 import pytest
 
+from tests.entry.test_acknowledgements import assert_never_served
 from tests.entry.test_lost_stores import lose_entry
 from tests.support.entry import EntryCluster
 
@@ -31,19 +32,18 @@ def test_drain_does_not_wait_for_a_lost_store_that_has_every_tombstone(is_delete
 
 @pytest.mark.parametrize("is_deleted", [False, True])
 @pytest.mark.parametrize("has_disk", [False, True])
-def test_drain_names_a_lost_store_that_lacks_a_tombstone_and_ends_once_its_address_answers(has_disk, is_deleted):
+def test_lost_store_that_lacks_a_tombstone_serves_nothing_after_the_last_drain(has_disk, is_deleted):
     with EntryCluster(retention_s=25).start() as cluster:
-        (request_id,), lost = cluster.complete_requests(1), cluster.entries[2]
+        (request_id,), (*drained, lost) = cluster.complete_requests(1), cluster.entries
         lose_entry(cluster, lost)
         if is_deleted:
             cluster.delete_request(cluster.entries[0], request_id)
         cluster.wait_until(lambda: not cluster.count_copies(), 30)
-        last = drain_remaining_entries(cluster)
-        assert last.process.is_alive
-        assert f"entry nodes at {lost.process.address} may" in last.node.service.drain_delay_reason
-        returned = cluster.start_entry(lost.disk if has_disk else None, host=lost.host)
-        cluster.wait_until(lambda: not last.process.is_alive, 20)
-        returned.drain(is_command=True)
-        cluster.wait_until(lambda: not returned.process.is_alive, 20)
-        assert not cluster.count_copies([returned])
+        assert not drain_remaining_entries(cluster).process.is_alive
         assert not cluster.world.get_events("request_log_drain_incomplete")
+        cluster.start_entry(lost.disk if has_disk else None, host=lost.host)
+        for entry in drained:
+            cluster.start_entry(host=entry.host)
+        cluster.world.run_for(1)
+        assert_never_served(cluster, cluster.entries, [request_id], 10)
+        assert not cluster.count_copies()

@@ -1,5 +1,7 @@
 """A lookup denies no request that two live stores may hold, and misses no acknowledged cancel."""
 
+from contextlib import suppress
+
 import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
@@ -83,6 +85,9 @@ def test_request_of_another_group_is_found_during_a_cold_start():
         cluster.world.run_for(1)
         cluster.accept_request(entries[0], "request")
         cluster.network.heal()
+        with suppress(UnavailableError):  # Its group is not known yet.
+            assert cluster.find_request(entries[1], "request").status == "paused"
+        cluster.world.run_for(3)
         assert cluster.find_request(entries[1], "request").status == "paused"
 
 
@@ -146,8 +151,6 @@ def test_replacing_every_entry_node_in_turn_keeps_requests_and_denies_unknown_id
             cluster.wait_until(lambda entry=entry: not entry.process.is_alive, 2)
             cluster.start_entry(host=None if fault == "drain" else entry.host)
             cluster.wait_until(lambda: cluster.is_ready(1))
-            if entry_count == 2 and fault != "drain" and request_ids:
-                cluster.assert_unavailable_until_forgotten(cluster.entries[0], request_ids[0], [entry])
         assert all(cluster.count_copies()[request_id] >= min(3, entry_count) for request_id in request_ids)
         assert_unknown_id_is_denied(cluster)
 

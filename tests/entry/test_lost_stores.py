@@ -4,6 +4,7 @@ import pytest
 
 from stagewire.entry.errors import RequestNotFoundError
 from stagewire.membership import MembershipSettings
+from tests.entry.test_acknowledgements import assert_never_served
 from tests.entry.test_store_handover import add_entries, fill_disks
 from tests.support.entry import MEMBER_DEATH_S, EntryCluster, create_key_in_shard, list_missing_addresses
 
@@ -85,17 +86,18 @@ def test_requests_continue_after_a_drain_beside_a_lost_store():
         cluster.wait_until(lambda: cluster.count_copies()[request_id] == 2, 5)
 
 
-def test_last_store_hands_over_a_tombstone_that_a_lost_store_needs():
-    with EntryCluster().start() as cluster:
+def test_lost_store_that_returns_during_the_last_drain_serves_no_deleted_request():
+    with EntryCluster(retention_s=40).start() as cluster:
         (request_id,), (*drained, lost) = cluster.complete_requests(1), cluster.entries
         lose_entry(cluster, lost)
         cluster.delete_request(drained[0], request_id)
         for entry in reversed(drained):
             entry.drain(is_command=True)
             cluster.world.run_for(2)
-        cluster.restart_entry(lost)
+        returned = cluster.restart_entry(lost)
         cluster.wait_until(lambda: len(cluster.entries) == 1, 10)
-        assert not cluster.count_copies()
+        assert_never_served(cluster, [returned], [request_id], 5)
+        cluster.wait_until(lambda: not cluster.count_copies(), 15)
 
 
 def test_addresses_of_lost_stores_are_listed_while_their_ids_are_unavailable():

@@ -6,7 +6,7 @@ from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.testing.simulation.links import LinkConditions
 from tests.entry.test_dormant_outcomes import DAY_S, restart_entries, stop_entries
 from tests.entry.test_drain_with_damage import ZERO_OUTPUT, damage_rows
-from tests.support.entry import EntryCluster
+from tests.support.entry import PRINCIPAL, EntryCluster
 
 pytestmark = pytest.mark.extended
 
@@ -21,7 +21,8 @@ def test_heartbeat_that_follows_a_cancel_does_not_block_a_drain():
         for entry in drained:
             entry.drain(is_command=True)
         for index in range(4):
-            cluster.cancel_request(drained[0], str(index))
+            call = drained[0].node.service.cancel_request(cluster.get_request_id(str(index)), PRINCIPAL)
+            drained[0].process.spawn(call) if drained[0].process.is_alive else call.close()
             cluster.world.run_for(0.12)
         cluster.wait_until(lambda: cluster.entries == [driver], 10)
 

@@ -78,17 +78,17 @@ def test_stores_that_drain_together_do_not_count_each_other():
         assert cluster.count_copies() == dict.fromkeys(request_ids, 3)
 
 
-def test_store_behind_a_slow_link_is_unhealthy_until_it_has_its_copies():
+def test_store_behind_a_slow_link_reports_a_backlog_until_it_has_its_copies():
     with EntryCluster().start() as cluster:
         records = [cluster.create_record(str(index)) for index in range(60)]
         cluster.store_records(cluster.entries[0], records, token_ids=[1], logprobs=[bytes(50_000)])
         (new_entry,) = add_entries(cluster, 1)
         cluster.network.add_conditions(LinkConditions(delay_s=0.15, bytes_per_s=2e5), new_entry.host)
         cluster.entries[0].process.kill()
-        cluster.wait_until(lambda: new_entry.node.check_health() == "entry_node_syncing", 8)
+        cluster.wait_until(lambda: new_entry.node.get_statistics()["request_log_has_backlog"], 8)
         assert cluster.sum_statistic("request_log_has_backlog") == 1
-        cluster.wait_until(lambda: cluster.is_ready(1))
-        assert len(cluster.count_copies([new_entry])) == len(records)
+        cluster.wait_until(lambda: len(cluster.count_copies([new_entry])) == len(records))
+        cluster.wait_until(lambda: not cluster.sum_statistic("request_log_has_backlog"), 5)
 
 
 @pytest.mark.parametrize("fault", ["drain", "outage"])
@@ -130,9 +130,9 @@ def test_stores_from_backups_deny_no_request_of_the_stores_that_have_not_started
             cluster.world.run_for(1)
         restored = [cluster.restart_entry(entry, backups[entry]) for entry in entries[:2]]
         cluster.world.run_for(5)
-        request_id = next(each for each in request_ids if each not in cluster.count_copies())
-        with pytest.raises(UnavailableError):
-            cluster.find_request(restored[0], request_id)
+        for request_id in request_ids:
+            with pytest.raises(UnavailableError):
+                cluster.find_request(restored[0], request_id)
 
 
 def test_request_behind_a_partition_that_outlasts_the_retention_period_is_not_denied():

@@ -70,6 +70,12 @@ class EntryCluster(SimulatedCluster):
         super().__exit__(*exception_info)
         assert not self.find_actor_failures()
 
+    def start(self, *arguments, **options):
+        """Also run until the entry nodes know each other, which a node's health does not require."""
+        super().start(*arguments, **options)
+        self.wait_until(lambda: self.sum_statistic("stores_writable") == len(self.entries) ** 2)
+        return self
+
     def create_record(self, key, **fields):
         self._records[key] = create_record(key, fingerprint=self.reference.backend.fingerprint, **fields)
         return self._records[key]
@@ -155,8 +161,10 @@ class EntryCluster(SimulatedCluster):
         addresses = sorted(each.process.address for each in lost_entries)
         self.world.run_until(lambda: list_missing_addresses(entry) == addresses, 10, 0.1)
         assert list_missing_addresses(entry) == addresses
-        for address in addresses:
-            entry.process.run_until_complete(entry.node.service.log.forget_store(address))
+        deadline = self.world.now + MEMBER_DEATH_S  # The command refuses while membership reports a node as alive.
+        while errors := entry.process.run_until_complete(entry.node.forget_stores(addresses)).errors:
+            assert self.world.now < deadline, errors
+            self.world.run_for(1)
 
     def assert_unavailable_until_forgotten(self, entry, key, lost_entries):
         with pytest.raises(UnavailableError, match="forget"):
