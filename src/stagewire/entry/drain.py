@@ -5,6 +5,7 @@ import math
 from collections.abc import Callable
 from contextlib import suppress
 
+from stagewire.entry.requests.follower import is_advancing
 from stagewire.entry.requests.request_actor import RequestActor
 
 DRAIN_TIMEOUT_S = 20.0
@@ -60,9 +61,17 @@ class EntryDrain:
         if not self._actor.is_draining:
             self._actor.is_draining, self._started_at = True, self._clock.now()
             self._log.begin_drain()
-        keep_streaming = self._clock.now() - self._started_at < STREAM_DRAIN_TIMEOUT_S
-        self._actor.driver_table.release_requests(keep_streaming=keep_streaming)
+        self._actor.driver_table.release_requests(keep_streaming=self._may_streams_continue())
+
+    def _may_streams_continue(self) -> bool:
+        return self._clock.now() - self._started_at < STREAM_DRAIN_TIMEOUT_S
 
     def _describe_pending_work(self) -> str | None:
-        table = self._actor.driver_table
-        return "its streams have not ended yet" if table.drivers or table.finish_reporter.pending_count else None
+        table, follower_table = self._actor.driver_table, self._actor.follower_table
+        if table.drivers or table.finish_reporter.has_recent_claims:
+            return "its streams have not ended yet"
+        followers = filter(None, map(follower_table.followers.get, self._log.unfinished_ids))
+        reports = (report for follower in followers for report in follower_table.list_reports(follower))
+        if self._may_streams_continue() and any(is_advancing(each) and each.driver.has_client for each in reports):
+            return "another entry node needs it to record the outcome of a stream"
+        return None

@@ -1,18 +1,19 @@
 """Reports each decided request once in the cluster, to the event log and to subscribers."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
-from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from stagewire.actor import ActorAddress, CallError
 from stagewire.entry.errors import ABANDONED
 from stagewire.entry.records import Outcome, RequestRecord, load_record
 from stagewire.entry.request_log.interface import StoredRequest
 from stagewire.entry.requests.context import RequestContext
-from stagewire.entry.requests.messages import REQUEST_ACTOR_ID, ClaimReply, ClaimReport
+from stagewire.entry.requests.messages import Claim, ClaimBatch, GrantBatch
+from stagewire.transport.interface import NodeId
 
-MAX_CLAIMED_COUNT = 10_000  # The claims for one request arrive within seconds.
+MAX_GRANT_COUNT = 10_000  # Of each kind.
+CLAIM_INTERVAL_S = 1.0
+CLAIM_TIMEOUT_S = 600.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -22,46 +23,89 @@ class FinishedRequest:
     token_ids: list[int]
 
 
+@dataclass(slots=True)
+class _PendingReport:
+    request: FinishedRequest
+    claim: Claim
+    created_at: float
+    granted_ids: dict[NodeId, int] = field(default_factory=dict)  # By member.
+
+
 class FinishReporter:
-    """A node that completes a decision reports it. Several may, so each first asks the proposer, if that answers."""
+    """Several nodes may complete one decision. The one whose claim a majority of the group grants reports it."""
 
     def __init__(self, context: RequestContext) -> None:
         self.subscribers: list[Callable[[FinishedRequest], None]] = []
         self.outcome_counts = Counter(completed=0, failed=0, cancelled=0, abandoned=0)
-        self.pending_count = 0
         self._context = context
-        self._claimed_ids: dict[tuple[str, float], None] = {}
+        self._pending_reports: dict[int, _PendingReport] = {}  # By claim id.
+        self._unsent_claims: list[Claim] = []
+        # By `is_proposer`. The rare grants to other nodes must outlast a partition that hides them from the proposer.
+        self._grants: dict[bool, dict[tuple[str, float], int]] = {False: {}, True: {}}
+        context.actor.call_every(CLAIM_INTERVAL_S, self._repeat_claims)
 
-    def claim_report(self, claim: ClaimReport) -> bool:
-        """Return True for the first claim of an outcome."""
-        if (key := (claim.request_id, claim.finished_at)) in self._claimed_ids:
-            return False
-        self._claimed_ids[key] = None
-        if len(self._claimed_ids) > MAX_CLAIMED_COUNT:
-            del self._claimed_ids[next(iter(self._claimed_ids))]
-        return True
+    @property
+    def has_recent_claims(self) -> bool:
+        oldest_time = self._context.clock.now() - 2 * CLAIM_INTERVAL_S
+        return any(report.created_at > oldest_time for report in self._pending_reports.values())
 
     def handle_decision(self, stored: StoredRequest) -> None:
         """Call it after this node has completed the decision of `stored`."""
-        content = stored.content
+        context, content = self._context, stored.content
         assert content.outcome is not None
         request = FinishedRequest(load_record(content.record), content.outcome, content.token_ids)
-        claim = ClaimReport(stored.request_id, content.outcome.finished_at)
-        if content.outcome.proposer_id in self._context.log.stores.peers:
-            self.pending_count += 1
-            self._context.actor.spawn_task(self._claim_from_proposer(request, claim))
-        elif self.claim_report(claim):
-            self._report_request(request)
+        claim_id = context.actor.system.environment.random.getrandbits(63)
+        is_proposer = content.outcome.proposer_id == context.node_id
+        claim = Claim(stored.request_id, content.outcome.finished_at, is_proposer, claim_id)
+        self._pending_reports[claim_id] = _PendingReport(request, claim, context.clock.now())
+        if not self._unsent_claims:
+            context.clock.call_soon(self._send_claims)
+        self._unsent_claims.append(claim)
 
-    async def _claim_from_proposer(self, request: FinishedRequest, claim: ClaimReport) -> None:
-        stores, is_granted = self._context.log.stores, True
-        if peer := stores.peers.get(request.outcome.proposer_id):
-            with suppress(CallError):
-                address, timeout_s = ActorAddress(peer.node_id, REQUEST_ACTOR_ID), stores.get_call_timeout_s(peer)
-                is_granted = (await self._context.actor.call(address, claim, ClaimReply, timeout_s)).is_granted
-        self.pending_count -= 1
-        if is_granted and self.claim_report(claim):
-            self._report_request(request)
+    def grant_claims(self, batch: ClaimBatch) -> GrantBatch:
+        items = []
+        for claim in batch.items:
+            key, grants = (claim.request_id, claim.finished_at), self._grants[claim.is_proposer]
+            granted_id = self._grants[not claim.is_proposer].get(key) or grants.setdefault(key, claim.claim_id)
+            if len(grants) > MAX_GRANT_COUNT:
+                del grants[next(iter(grants))]
+            items.append((claim.claim_id, granted_id))
+        return GrantBatch(items)
+
+    def handle_grants(self, node_id: NodeId, batch: GrantBatch) -> None:
+        for claim_id, granted_id in batch.items:
+            if report := self._pending_reports.get(claim_id):
+                report.granted_ids[node_id] = granted_id
+                if (winner_id := self._find_winner(report)) is not None:
+                    del self._pending_reports[claim_id]
+                    if winner_id == claim_id:
+                        self._report_request(report.request)
+
+    def _find_winner(self, report: _PendingReport) -> int | None:
+        """Return the claim with a majority of the grants, or the lowest if all members have answered."""
+        request_id, counts = report.claim.request_id, Counter(report.granted_ids.values())
+        [(claim_id, count)] = counts.most_common(1)
+        if count >= self._context.get_majority_size(request_id):
+            return claim_id
+        return min(counts) if len(report.granted_ids) >= self._context.log.count_members(request_id) else None
+
+    def _repeat_claims(self) -> None:
+        now = self._context.clock.now()
+        for claim_id, report in list(self._pending_reports.items()):
+            if now - report.created_at > CLAIM_TIMEOUT_S:
+                del self._pending_reports[claim_id]
+            elif now - report.created_at > CLAIM_INTERVAL_S / 2:
+                self._unsent_claims.append(report.claim)
+        self._send_claims()
+
+    def _send_claims(self) -> None:
+        claims, self._unsent_claims = self._unsent_claims, []
+        batches: defaultdict[NodeId, list[Claim]] = defaultdict(list)
+        for claim in claims:
+            for node_id in self._context.list_members(claim.request_id):
+                batches[node_id].append(claim)
+        for node_id, items in batches.items():
+            self._context.send_message(node_id, ClaimBatch(items))
 
     def _report_request(self, request: FinishedRequest) -> None:
         record, outcome = request.record, request.outcome

@@ -139,15 +139,21 @@ class CancelReply(Message, tag="cancel_reply"):
     pass
 
 
-class ClaimReport(Message, tag="claim_report"):
-    """Asks the proposer of an outcome whether the sender is the first that has completed its decision."""
+class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """For the right to report an outcome. A member grants it to the first claim that it receives."""
 
     request_id: str
-    finished_at: float
+    finished_at: float  # Tells the outcome from that of a later request with the same id.
+    is_proposer: bool
+    claim_id: int
 
 
-class ClaimReply(Message, tag="claim_reply"):
-    is_granted: bool
+class ClaimBatch(Message, tag="claim_batch"):
+    items: list[Claim]
+
+
+class GrantBatch(Message, tag="grant_batch"):
+    items: list[tuple[int, int]]  # The id of each claim, and of the one that was granted.
 
 
 def split_batch(items: Iterable[T], get_tokens: Callable[[T], TokenRange]) -> Iterator[list[T]]:

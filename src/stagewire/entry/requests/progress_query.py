@@ -8,10 +8,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
+from stagewire.actor import ActorAddress
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.requests.context import RequestContext
 from stagewire.entry.requests.follower import age_report, choose_checkpoint
-from stagewire.entry.requests.messages import DriverReport, Query, QueryBatch, QueryReply, TokenRange
+from stagewire.entry.requests.messages import REQUEST_ACTOR_ID, DriverReport, Query, QueryBatch, QueryReply, TokenRange
 from stagewire.transport.interface import NodeId
 
 QUERY_TIMEOUT_S = 1.0  # Plus `RequestContext.estimate_delay_s`.
@@ -32,6 +33,7 @@ class ProgressQuery:
         self._required_count = context.get_majority_size(request_id)
         self._deadline = context.clock.now() + QUERY_TIMEOUT_S + context.estimate_delay_s(node_ids)
         self._pending_ids = set(node_ids)
+        self._answered_ids: set[NodeId] = set()
         self._member_ids = set(context.list_members(request_id))
         self._tokens: dict[NodeId, TokenRange] = {}
         self._replies: list[tuple[float, QueryReply]] = []  # With the time at which each was created.
@@ -39,16 +41,20 @@ class ProgressQuery:
 
     @property
     def has_majority(self) -> bool:
-        return len(self._member_ids - self._pending_ids) >= self._required_count
+        return len(self._member_ids & self._answered_ids) >= self._required_count
 
     def handle_reply(self, node_id: NodeId, reply: QueryReply) -> None:
         if not self._tokens.setdefault(node_id, TokenRange(reply.tokens.digest)).extend_range(reply.tokens):
             return
         if reply.reports is not None:
             self._replies.append((self._context.clock.now() - self._context.get_round_trip_s(node_id) / 2, reply))
-            self._pending_ids.discard(node_id)
-            if self.has_majority or not self._pending_ids:
-                self._is_complete.set()
+            self._answered_ids.add(node_id)
+            self.stop_waiting(node_id)
+
+    def stop_waiting(self, node_id: NodeId) -> None:
+        self._pending_ids.discard(node_id)
+        if self.has_majority or not self._pending_ids:
+            self._is_complete.set()
 
     async def wait_for_replies(self, deadline: float = math.inf) -> None:
         """Return once a majority or every node has answered, or at the timeout or `deadline`."""
@@ -106,7 +112,12 @@ class QueryTable:
             if query := self._queries.get(reply.query_id):
                 query.handle_reply(node_id, reply)
 
+    def handle_loss(self, node_id: NodeId) -> None:
+        for query in self._queries.values():
+            query.stop_waiting(node_id)
+
     def _send_queries(self) -> None:
         batches, self._unsent = self._unsent, defaultdict(list)
         for node_id, queries in batches.items():
+            self._context.actor.monitor(ActorAddress(node_id, REQUEST_ACTOR_ID))
             self._context.send_message(node_id, QueryBatch(queries))

@@ -29,9 +29,9 @@ from stagewire.entry.requests.messages import (
     REQUEST_ACTOR_ID,
     CancelReply,
     CancelRequest,
-    ClaimReply,
-    ClaimReport,
+    ClaimBatch,
     ForwardedProgress,
+    GrantBatch,
     Progress,
     ProgressBatch,
     QueryBatch,
@@ -59,7 +59,8 @@ class RequestActor(Actor):
         QueryBatch,
         QueryReplyBatch,
         CancelRequest,
-        ClaimReport,
+        ClaimBatch,
+        GrantBatch,
     )
 
     def __init__(
@@ -108,10 +109,12 @@ class RequestActor(Actor):
                     self.send(sender, QueryReplyBatch(batch))
             case QueryReplyBatch():
                 self.queries.handle_replies(sender.node_id, message.items)
+            case ClaimBatch():
+                self.send(sender, self.driver_table.finish_reporter.grant_claims(message))
+            case GrantBatch():
+                self.driver_table.finish_reporter.handle_grants(sender.node_id, message)
 
-    async def handle_call(self, sender: ActorAddress, message: CancelRequest | ClaimReport) -> Message:
-        if isinstance(message, ClaimReport):
-            return ClaimReply(self.driver_table.finish_reporter.claim_report(message))
+    async def handle_call(self, sender: ActorAddress, message: CancelRequest) -> Message:
         if driver := self._drivers.get(message.request_id):
             driver.end_request(create_cancel_outcome(self._clock.get_unix_time()))
             await driver.has_ended.wait()
@@ -120,6 +123,7 @@ class RequestActor(Actor):
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         self.demonitor(address)
         self.follower_table.handle_driver_loss(address.node_id)
+        self.queries.handle_loss(address.node_id)
 
     def take_over_request(
         self, record: RequestRecord, stored: StoredRequest | None, known: KnownProgress, reason: str
