@@ -3,6 +3,7 @@
 import pytest
 
 from stagewire.entry.errors import UnavailableError
+from stagewire.entry.request_log.registers import RowState
 from stagewire.model.interface import SamplingParams
 from tests.support.entry import MEMBER_DEATH_S, EntryCluster, list_hosts
 
@@ -73,3 +74,18 @@ def test_entry_nodes_that_start_in_any_order_under_load_lose_no_request(seed):
         cluster.verify_completion(20)
         for client in cluster.clients:
             cluster.verify_request(random.choice(cluster.entries), client.request_id)
+
+
+def test_member_with_a_proposed_outcome_resumes_with_the_right_tokens():
+    """The proposal's record has no prompt."""
+    with EntryCluster().start() as cluster:
+        entry, other, member = cluster.entries
+        state = cluster.accept_request(entry, "request")
+        query = f"SELECT 1 FROM registers WHERE state = {RowState.PROPOSED}"
+        assert cluster.world.run_until(lambda: member.disk.query_durable_rows(query), 5, interval_s=0)
+        for each in (entry, other):
+            each.process.kill()
+        resumed = cluster.resume_with_prompt(cluster.restart_entry(member), state, 0)
+        resumed.subscribe(lambda: None)
+        cluster.wait_until(lambda: resumed.outcome, 10)
+        assert resumed.texts == cluster.generate_reference("request").texts
