@@ -269,7 +269,8 @@ class EntryService:
         if driver := self._drivers.get(request_id):
             return driver.record
         stored = await self.log.read_local_request(request_id)
-        return load_record(stored.content.record) if stored and stored.status == "running" else None
+        record = load_record(stored.content.record) if stored and stored.content.record else None
+        return record if record and record.prompt_ids else None  # A proposed outcome has replaced the prompt.
 
     async def _resume_stored(
         self,

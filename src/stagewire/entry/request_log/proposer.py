@@ -99,11 +99,14 @@ class Proposer:
         context = self._context
         started_at, counter, attempt_count = context.clock.now(), 1, 0
         while (view := self._views.views[group_id]).members:
+            conflict_s = 0.0
             try:
                 if not self._views.list_rival_views(group_id):
                     return await attempt(view, counter)
             except QuorumError as error:
                 counter = max(counter, error.ballot_counter + 1)
+                if error.ballot_counter:  # The other proposer needs a round trip to accept, and half of one to publish.
+                    conflict_s = 1.5 * self._get_round_trip_s(view)
             attempt_count += 1
             if not (view := self._views.views[group_id]).members:
                 break
@@ -115,7 +118,7 @@ class Proposer:
             if is_late or not context.groups.may_answer_soon(view):
                 raise create_unavailable_error(context.groups.describe_group(view).message)
             backoff_s = min(MIN_BACKOFF_S * 2 ** min(attempt_count, 16), MAX_BACKOFF_S + self._get_round_trip_s(view))
-            await asyncio.sleep(backoff_s * context.environment.random.random())
+            await asyncio.sleep(conflict_s + backoff_s * context.environment.random.random())
         return Result(None)
 
     def _get_round_trip_s(self, view: View) -> float:

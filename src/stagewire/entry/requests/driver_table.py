@@ -49,6 +49,8 @@ class DriverTable:
         context.actor.call_every(HEARTBEAT_INTERVAL_S, self._schedule_heartbeats)
 
     def start_driver(self, record: RequestRecord, state: RequestState, checkpoint: Checkpoint, phase: Phase) -> Driver:
+        if record.dropped_prompt_count:
+            raise ValueError(f"the record of request {record.request_id!r} has no prompt to run")
         driver = self.drivers[record.request_id] = Driver(self, record, state, checkpoint, phase)
         if state.output_text.is_stopped:
             self.context.actor.call_later(0, driver.handle_finish, "stop")
