@@ -308,9 +308,11 @@ class EntryService:
             if requires_client and not self.attached_clients.has_client(record):  # A member takes over an orphan (S8).
                 message = f"the client of request {record.request_id!r} has disconnected"
                 raise UnavailableError("client_disconnected", message)
-            driver = self.actor.take_over_request(
-                record, stored, query.merge_replies(record.compute_digest()), "resume"
-            )
+            known = query.merge_replies(record.compute_digest())
+            if stored is not None and self.actor.canceller.is_cancelling(record.request_id, known):
+                decided = await self.actor.canceller.cancel_request(stored, record)
+                return self._create_final_state(*_open_request(record.request_id, decided, owner))
+            driver = self.actor.take_over_request(record, stored, known, "resume")
         return self._attach_client(driver, owner, last_event_id)
 
     def _attach_client(self, driver: Driver, owner: str, last_event_id: int | None) -> RequestState:
@@ -378,7 +380,7 @@ class EntryService:
         await erase_request(stored, record)
 
     async def _end_request(self, stored: StoredRequest, record: RequestRecord) -> StoredRequest | None:
-        return await self.actor.cancel_request(stored, record) if stored.status == "running" else stored
+        return await self.actor.canceller.cancel_request(stored, record) if stored.status == "running" else stored
 
     async def _end_other_runs(
         self,

@@ -81,7 +81,6 @@ class Driver:
         self._is_stall_timer_running = False
         self._delivered_count = checkpoint.delivered_count
         self._remote_client_until = 0.0
-        self._other_driver_until = 0.0
         self._subscribe_deadline = 0.0
         self._waiting_client_count = 0
         self._first_token_at: float | None = None  # Unix seconds.
@@ -136,15 +135,15 @@ class Driver:
     def handle_error(self, code: str, message: str) -> None:
         self.end_request(Outcome("failed", None, code, message, self._context.clock.get_unix_time()))
 
-    def end_request(self, outcome: Outcome) -> None:
-        """Stop the stream, so that no client gets a further token, and propose `outcome`."""
+    def end_request(self, outcome: Outcome, delay_s: float = 0.0) -> None:
+        """Stop the stream, so that no client gets a further token, and propose `outcome` after `delay_s`."""
         if self.proposal is None and self.phase is not Phase.REMOVED:
             cached_count = self.state.cached_token_count
             self.proposal = replace(outcome, cached_token_count=cached_count, first_token_at=self._first_token_at)
             self._stream.stop()
             if outcome.status == "cancelled":  # Whoever completes the cancel then has every delivered token.
                 self._table.announce_driver(self)
-            self._advance_proposal()
+            self._advance_proposal(delay_s)
 
     def abandon_request(self, message: str) -> None:
         """End with `abandoned` unless a client has resumed. The caller knows that none is about to subscribe here."""
@@ -282,9 +281,8 @@ class Driver:
                 self._append_tokens(tokens)
         elif self.proposal is None and not self._tokens.conflicts_with(tokens):
             now, token_lag = self._context.clock.now(), tokens.end_index - len(self.state.token_ids)
-            self._other_driver_until = now + 2 * SUBSCRIBE_TIMEOUT_S
             if other.has_client:
-                self._remote_client_until = self._other_driver_until
+                self._remote_client_until = now + 2 * SUBSCRIBE_TIMEOUT_S
             is_current = token_lag >= 0 and checkpoint.delivered_count >= self._delivered_count
             is_advanced = (is_current or not checkpoint.is_stalled) and not other.is_stalled
             if is_advanced and checkpoint.stalled_s < self._stall_timer.stalled_s:
@@ -340,19 +338,20 @@ class Driver:
             self._delivered_count = delivered_count
             self._stall_timer.reset()
 
-    def _advance_proposal(self) -> None:
+    def _advance_proposal(self, delay_s: float = 0.0) -> None:
         if self.proposal is not None and self.phase is Phase.UNCONFIRMED:
             self._end_provisionally(self.proposal)
         elif self.proposal is not None and self.phase is Phase.RECORDED:
-            self._context.actor.spawn_task(self._decide_proposal(self.proposal))
+            self._context.actor.spawn_task(self._decide_proposal(self.proposal, delay_s))
 
-    async def _decide_proposal(self, proposal: Outcome) -> None:
+    async def _decide_proposal(self, proposal: Outcome, delay_s: float) -> None:
+        if delay_s:
+            await asyncio.sleep(delay_s)
         clock, timer = self._context.clock, None
         if self._is_refusing():
             timer = clock.call_later(REFUSAL_TIMEOUT_S, self._publish_provisional, proposal)
         try:
-            is_contested = proposal.status == "cancelled" and clock.now() < self._other_driver_until
-            if (is_contested or _is_refutable(proposal)) and not await self._consult_members(proposal):
+            if _is_refutable(proposal) and not await self._consult_members(proposal):
                 return
             while self.phase is Phase.RECORDED:
                 assert self._stored is not None
@@ -374,9 +373,6 @@ class Driver:
         known = await self._table.queries.query_progress(self.request_id, self.state.digest)
         if self.phase is Phase.REMOVED:
             return False
-        if not _is_refutable(proposal):
-            self._append_tokens(known.tokens)
-            return True
         if not self._is_refuted(known):
             if not known.has_majority:
                 self._end_provisionally(proposal)
@@ -391,7 +387,7 @@ class Driver:
     def _is_refuted(self, known: KnownProgress) -> bool:
         others = [report for report in known.live_reports if report.driver.node_id != self._context.node_id]
         if not self._is_refusing():
-            is_resuming = any(map(self.record.belongs_to, known.client_owners))
+            is_resuming = any(self.record.belongs_to(owner) for _, owner in known.clients)
             return is_resuming or self.has_client or any(report.driver.has_client for report in others)
         known_count = max(len(self.state.token_ids), self._delivered_count)
         has_time_left = known.checkpoint.stalled_s < self._table.dispatcher.stall_timeout_s

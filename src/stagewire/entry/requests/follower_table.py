@@ -28,6 +28,7 @@ from stagewire.transport.interface import NodeId
 SILENT_DRIVER_TIMEOUT_S = 2.0
 LOST_DRIVER_TIMEOUT_S = 0.5  # Plus up to one tick. It lets the client resume first, so that the request moves once.
 STALLED_DRIVER_TIMEOUT_S = 3.0  # The driver's node receives no token, and this node is not stalled.
+ANNOUNCEMENT_LIFETIME_S = 2.0  # Of a resume or a cancel.
 FOLLOWER_RETENTION_S = 10.0  # Without a row in this store.
 RANK_DELAY_S = 1.0  # Between the timeouts of successive members, and between one member's checks.
 
@@ -74,15 +75,20 @@ class FollowerTable:
         now, get_allowance_s = self._context.get_running_time(), self._context.get_stall_allowance_s
         return [driver.build_report(now, get_allowance_s([node_id])) for node_id, driver in follower.drivers.items()]
 
-    def answer_query(self, query: Query) -> list[QueryReply]:
+    def answer_query(self, node_id: NodeId, query: Query) -> list[QueryReply]:
         if (follower := self.followers.get(query.request_id)) is None:
             return [QueryReply(query.query_id, TokenRange(""), [])]
         now = self._context.get_running_time()
-        times = follower.client_times | ({query.client_owner: now} if query.client_owner else {})
-        follower.client_times = {owner: time for owner, time in times.items() if now - time < SILENT_DRIVER_TIMEOUT_S}
-        replies = [QueryReply(query.query_id, part) for part in follower.tokens.split_range()]
-        replies[-1].reports, replies[-1].client_owners = self.list_reports(follower), list(follower.client_times)
-        return replies
+        times = follower.client_times | ({(node_id, query.client_owner): now} if query.client_owner else {})
+        follower.client_times = {key: time for key, time in times.items() if now - time < ANNOUNCEMENT_LIFETIME_S}
+        is_cancelling = now - follower.cancelled_at < ANNOUNCEMENT_LIFETIME_S
+        follower.cancelled_at = now if query.is_cancel else follower.cancelled_at
+        *parts, last_part = follower.tokens.split_range()
+        reports, clients = self.list_reports(follower), list(follower.client_times)
+        return [
+            *(QueryReply(query.query_id, part) for part in parts),
+            QueryReply(query.query_id, last_part, reports, clients, is_cancelling),
+        ]
 
     def handle_batch(self, node_id: NodeId, batch: ProgressBatch) -> None:
         context, incomplete_ids = self._context, []

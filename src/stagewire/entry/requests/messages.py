@@ -112,6 +112,7 @@ class Query(msgspec.Struct, array_like=True, gc=False):
     query_id: int
     request_id: str
     client_owner: str  # Of the call that is about to resume the request, or empty.
+    is_cancel: bool = False
 
 
 class QueryBatch(Message, tag="query_batch"):
@@ -122,7 +123,9 @@ class QueryReply(msgspec.Struct, array_like=True, gc=False):
     query_id: int
     tokens: TokenRange
     reports: list[DriverReport] | None = None  # None if another part of `tokens` follows.
-    client_owners: list[str] = []  # Of the recent queries.
+    # From the recent queries. Majorities intersect, so of a concurrent resume and cancel, one sees the other.
+    clients: list[tuple[NodeId, str]] = []  # With the owner.
+    is_cancelling: bool = False
 
 
 class QueryReplyBatch(Message, tag="query_reply_batch"):
@@ -130,13 +133,14 @@ class QueryReplyBatch(Message, tag="query_reply_batch"):
 
 
 class CancelRequest(Message, tag="cancel_request"):
-    """A call to a driver. The reply follows its attempt to decide."""
+    """Stops the request on a node. The only driver also proposes, and replies after its attempt to decide."""
 
     request_id: str
+    is_only_driver: bool
 
 
 class CancelReply(Message, tag="cancel_reply"):
-    pass
+    token_count: int = 0  # That the node has sent to the members, for the caller to propose.
 
 
 class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -23,7 +23,8 @@ class KnownProgress:
     tokens: TokenRange  # The longest list.
     checkpoint: Checkpoint
     live_reports: list[DriverReport]  # The latest of each live driver, the most advanced first.
-    client_owners: set[str]  # Of the calls that are resuming the request. Not all of them need own it.
+    clients: set[tuple[NodeId, str]]  # The node and the owner of each recent resume. Not all need own the request.
+    is_cancelling: bool
     has_majority: bool
 
 
@@ -75,7 +76,8 @@ class ProgressQuery:
             tokens,
             choose_checkpoint(latest, tokens.end_index),
             sorted((report for report in latest if report.is_live), key=lambda report: -report.token_count),
-            {owner for _, reply in self._replies for owner in reply.client_owners},
+            {client for _, reply in self._replies for client in reply.clients},
+            any(reply.is_cancelling for _, reply in self._replies),
             self.has_majority,
         )
 
@@ -90,20 +92,22 @@ class QueryTable:
         self._unsent: defaultdict[NodeId, list[Query]] = defaultdict(list)
 
     @contextmanager
-    def start_query(self, request_id: str, client_owner: str = "") -> Iterator[ProgressQuery]:
+    def start_query(
+        self, request_id: str, client_owner: str = "", *, is_cancel: bool = False
+    ) -> Iterator[ProgressQuery]:
         query_id, node_ids = next(self._query_ids), self._context.list_followers(request_id)
         query = self._queries[query_id] = ProgressQuery(self._context, request_id, node_ids)
         if not self._unsent:
             self._context.clock.call_soon(self._send_queries)
         for node_id in node_ids:
-            self._unsent[node_id].append(Query(query_id, request_id, client_owner))
+            self._unsent[node_id].append(Query(query_id, request_id, client_owner, is_cancel))
         try:
             yield query
         finally:
             del self._queries[query_id]
 
-    async def query_progress(self, request_id: str, digest: str) -> KnownProgress:
-        with self.start_query(request_id) as query:
+    async def query_progress(self, request_id: str, digest: str, *, is_cancel: bool = False) -> KnownProgress:
+        with self.start_query(request_id, is_cancel=is_cancel) as query:
             await query.wait_for_replies()
             return query.merge_replies(digest)
 

@@ -5,7 +5,7 @@ import math
 from contextlib import suppress
 from typing import Any
 
-from stagewire.actor import Actor, ActorAddress, ActorSystem, CallError, Message
+from stagewire.actor import Actor, ActorAddress, ActorSystem, Message
 from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import UnavailableError
@@ -13,13 +13,13 @@ from stagewire.entry.records import (
     INVALID_FINGERPRINT,
     Outcome,
     RequestRecord,
-    create_cancel_outcome,
     create_mismatch_outcome,
     load_record,
 )
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.interface import RowChange, StoredRequest
 from stagewire.entry.request_log.request_log import RequestLog
+from stagewire.entry.requests.canceller import Canceller
 from stagewire.entry.requests.context import TICK_INTERVAL_S, RequestContext
 from stagewire.entry.requests.driver import Driver, Phase
 from stagewire.entry.requests.driver_table import DriverTable
@@ -27,7 +27,6 @@ from stagewire.entry.requests.follower import HEARTBEAT_INTERVAL_S, Follower
 from stagewire.entry.requests.follower_table import RANK_DELAY_S, FollowerTable, SavedProgress
 from stagewire.entry.requests.messages import (
     REQUEST_ACTOR_ID,
-    CancelReply,
     CancelRequest,
     ClaimBatch,
     ForwardedProgress,
@@ -44,9 +43,7 @@ from stagewire.entry.requests.progress_query import KnownProgress
 from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.scheduler import Dispatcher
 from stagewire.entry.stall_timer import advance_checkpoint
-from stagewire.transport.interface import NodeId
 
-CANCEL_TIMEOUT_S = 1.0  # For a driver's decision. Plus `RequestContext.estimate_delay_s` for the call and for that.
 SAVE_INTERVAL_S = 1.0
 PROGRESS_KEY = "progress"
 
@@ -72,6 +69,7 @@ class RequestActor(Actor):
         self.follower_table = FollowerTable(self.context)
         self.driver_table = DriverTable(self.context, dispatcher, config.entry.retention_s, self.follower_table)
         self.queries = self.driver_table.queries
+        self.canceller = Canceller(self.driver_table)
         self.takeover_count = 0
         self.is_draining = False
         self._drivers, self._followers = self.driver_table.drivers, self.follower_table.followers
@@ -104,7 +102,11 @@ class RequestActor(Actor):
                     driver.schedule_heartbeat(resend_tokens=True)
             case QueryBatch():
                 self.driver_table.report_locally(query.request_id for query in message.items)
-                replies = (reply for query in message.items for reply in self.follower_table.answer_query(query))
+                replies = (
+                    reply
+                    for query in message.items
+                    for reply in self.follower_table.answer_query(sender.node_id, query)
+                )
                 for batch in split_batch(replies, lambda reply: reply.tokens):
                     self.send(sender, QueryReplyBatch(batch))
             case QueryReplyBatch():
@@ -115,10 +117,7 @@ class RequestActor(Actor):
                 self.driver_table.finish_reporter.handle_grants(sender.node_id, message)
 
     async def handle_call(self, sender: ActorAddress, message: CancelRequest) -> Message:
-        if driver := self._drivers.get(message.request_id):
-            driver.end_request(create_cancel_outcome(self._clock.get_unix_time()))
-            await driver.has_ended.wait()
-        return CancelReply()
+        return await self.canceller.stop_request(message)
 
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         self.demonitor(address)
@@ -144,27 +143,6 @@ class RequestActor(Actor):
             "request_taken_over", request_id=record.request_id, token_count=len(state.token_ids), reason=reason
         )
         return driver
-
-    async def cancel_request(self, stored: StoredRequest, record: RequestRecord) -> StoredRequest | None:
-        """Return the decided request. Its drivers propose first, because only they know what they have delivered."""
-        request_id, digest = stored.request_id, record.compute_digest()
-        known = await self.queries.query_progress(request_id, digest)
-        node_ids = {report.driver.node_id for report in known.live_reports}
-        if node_ids := node_ids | ({self.address.node_id} if request_id in self._drivers else set()):
-            await asyncio.gather(*(self._cancel_at_driver(request_id, node_id) for node_id in sorted(node_ids)))
-            latest = await self.driver_table.read_request(request_id)
-            if latest is None or latest.status != "running":
-                return latest
-            known = await self.queries.query_progress(request_id, digest)
-        outcome = create_cancel_outcome(self._clock.get_unix_time(), known.checkpoint.cached_token_count or 0)
-        return await self.driver_table.decide_request(stored, record, outcome, known.tokens)
-
-    async def _cancel_at_driver(self, request_id: str, node_id: NodeId) -> None:
-        context = self.context
-        delay_s = context.estimate_delay_s([node_id]) + context.estimate_delay_s(context.list_members(request_id))
-        address = ActorAddress(node_id, REQUEST_ACTOR_ID)
-        with suppress(CallError):
-            await self.call(address, CancelRequest(request_id), CancelReply, CANCEL_TIMEOUT_S + delay_s)
 
     async def fail_if_invalid(self, stored: StoredRequest, record: RequestRecord) -> StoredRequest | None:
         """Return `stored`, after failing it if an earlier release stored a record that no model can run."""
