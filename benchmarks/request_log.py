@@ -1,6 +1,8 @@
 """Measures one entry service among three processes, with real sockets and disks, and without HTTP or pipelines.
 
-python benchmarks/request_log.py accept|accept-idempotent|tokens|retained [--request-count 1000000]
+python benchmarks/request_log.py accept|accept-idempotent|tokens|retained [--request-count 100000]
+
+The case `simulated` instead measures the idle CPU time and a request's messages on `--entry-count` simulated nodes.
 """
 
 import argparse
@@ -15,23 +17,30 @@ import statistics
 import tempfile
 import time
 from contextlib import ExitStack, asynccontextmanager, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
+import msgspec
 import psutil
 
 from stagewire.actor import ActorSystem
+from stagewire.actor.messages import CONTROL_LANE
 from stagewire.config import Config, EntryConfig
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import RequestNotFoundError
-from stagewire.entry.records import Outcome, RequestRecord
-from stagewire.entry.request_log.copies import RequestCopy, encode_record
+from stagewire.entry.records import Outcome, RequestRecord, encode_record
 from stagewire.entry.request_log.disk import DATABASE_NAME, open_disk
+from stagewire.entry.request_log.ids import SHARD_COUNT, format_request_id, get_shard
+from stagewire.entry.request_log.interface import Content
+from stagewire.entry.request_log.registers import Register, Value
+from stagewire.entry.request_log.views import TimedView, create_first_view
 from stagewire.entry.requests.request_state import StreamCursor
 from stagewire.entry.scheduler import ServedModel
 from stagewire.entry.service import EntryService
 from stagewire.membership import Membership
 from stagewire.model.backends import create_backend
 from stagewire.model.interface import SamplingParams
+from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.transport.environment import open_environment, run_event_loop
 from stagewire.transport.keys import generate_cluster_key
 
@@ -96,7 +105,7 @@ async def open_service(data_directory, seeds=()):
 
 
 def get_address(service):
-    return service.actor.system.environment.network.address
+    return service.log.context.environment.network.address
 
 
 def run_peer(data_directory, seed, addresses):
@@ -193,26 +202,34 @@ async def measure_tokens(service, round_count=300):
     }
 
 
-async def fill_log(log, request_count, batch_size=1000):
-    """Return a sample of the request ids."""
-    sample_ids, outcome = [], Outcome("completed", "stop", finished_at=time.time())
-    for _ in range(request_count // batch_size):
-        records = [create_record() for _ in range(batch_size)]
-        await log.write_copies(
-            [
-                RequestCopy(record.request_id, encode_record(record), (log.store_id,), (), OUTPUT_IDS, outcome)
-                for record in records
-            ]
-        )
-        sample_ids += [record.request_id for record in records[: max(1, batch_size**2 // request_count)]]
+def create_decided_rows(request_count):
+    """Return the rows of each shard. They expire within the next 5 to 65 minutes."""
+    record = encode_record(msgspec.structs.replace(create_record(), prompt_ids=[]))
+    body = msgspec.msgpack.encode(Content(record, Outcome("completed", "stop"), OUTPUT_IDS))
+    rows = [[] for _ in range(SHARD_COUNT)]
+    for index in range(request_count):
+        key, value = f"chatcmpl-{index:032x}", Value(index, body, 300_000 + 3_600_000 * index // request_count)
+        rows[get_shard(key)].append(Register(key, value, is_decided=True))
+    return rows
+
+
+async def store_rows(log, group_id, registers):
+    await log.context.rows.run_transaction([group_id], lambda each: each.store_decided_rows(group_id, registers))
+
+
+async def fill_log(log, request_count):
+    """Make `log` the only member of a group in each shard. Return a sample of the request ids."""
+    sample_ids, members = [], (log.stores.local_peer.create_member(),)
+    for shard, registers in enumerate(create_decided_rows(request_count)):
+        view = create_first_view(shard, 0, members, CONFIG.entry.retention_s)
+        log.context.views.learn_views([TimedView(view, 0.0)])
+        await store_rows(log, view.group_id, registers)
+        sample_ids += [format_request_id(register.key, view.group_id) for register in registers[-16:]]
     return sample_ids
 
 
-def is_repaired(actor):
-    holder_sets, peers = actor.log.holder_sets, actor.stores.peers.values()
-    return all(len(holders) == 3 for holders in holder_sets) and all(
-        peer.acknowledged_change_number >= max(holder_sets.values()) for peer in peers
-    )
+def is_repaired(log):
+    return all(len(view.members) == 3 for view in log.context.views.active_views.values())
 
 
 async def measure_lookups(operation, request_ids, expected_token_ids):
@@ -231,22 +248,74 @@ async def measure_retained_log(directory, request_count):
     results = {}
     with ExitStack() as peers:
         async with open_service(directory / "a") as service:
-            sample_ids = await fill_log(service.actor.log, request_count)
+            sample_ids = await fill_log(service.log, request_count)
             results["bytes_per_request"] = (directory / "a" / DATABASE_NAME).stat().st_size // request_count
             addresses, started_at = peers.enter_context(start_peers(directory, get_address(service))), time.time()
             async with measure_loop_lag(results):
-                await wait_until(lambda: is_repaired(service.actor))
+                await wait_until(lambda: is_repaired(service.log))
             results["repair_s"] = round(time.time() - started_at, 1)
         started_at = time.time()
         async with open_service(directory / "a", [addresses.get()]) as service:
             results["restart_ms"] = round((time.time() - started_at) * 1e3)
-            await wait_until(lambda: service.check_health() is None and not service.actor.stores.list_unsynced_stores())
+            await wait_until(lambda: service.check_health() is None)
             results["healthy_ms"] = round((time.time() - started_at) * 1e3)
             results["status"] = await measure_lookups(service.find_request, sample_ids, OUTPUT_IDS)
             results["resume"] = await measure_lookups(service.resume_request, sample_ids, OUTPUT_IDS)
-            unknown_ids = [create_record().request_id for _ in sample_ids]
+            locations = [await service.log.locate_request(f"{each}-", is_idempotent=False) for each in sample_ids]
+            unknown_ids = [location.request_id for location in locations]
             results["not_found"] = await measure_lookups(service.find_request, unknown_ids, None)
             return results | {"rss_mib": psutil.Process().memory_info().rss >> 20}
+
+
+def count_log_messages(cluster, operation, operation_count=100):
+    """Return the calls and replies between request logs for each `operation`, without the periodic ones."""
+    recipients = []
+
+    def send_call(system, node_id, lane, header, payload):
+        if lane == CONTROL_LANE and b"log_operations" in header:
+            recipients.append(node_id)
+        system.send_frame(node_id, lane, header, payload)
+
+    for entry in cluster.entries:
+        entry.node.system.calls._send_frame = partial(send_call, entry.node.system)
+    for index in range(operation_count):
+        entry = cluster.entries[index % len(cluster.entries)]
+        entry.process.run_until_complete(operation(entry.node.service.log))
+        cluster.world.run_for(0.05)
+    return 2 * len(recipients) / operation_count
+
+
+def measure_simulated_cluster(entry_count, request_count, idle_duration_s=60.0):
+    with SimulatedCluster().start(entry_count=entry_count) as cluster:
+        entries = {entry.node.service.store_id: entry for entry in cluster.entries}
+        cluster.wait_until(
+            lambda: all(each.node.get_statistics()["stores_writable"] == entry_count for each in entries.values())
+        )
+        first = cluster.entries[0]
+        for registers in create_decided_rows(request_count):
+            log = first.node.service.log
+            location = first.process.run_until_complete(log.locate_request(registers[0].key, is_idempotent=True))
+            cluster.world.run_for(0.1)
+            for member in log.context.views.views[location.group_id].members:
+                entry = entries[member.store_id]
+                entry.process.run_until_complete(store_rows(entry.node.service.log, location.group_id, registers))
+        cluster.world.run_for(15)
+        started_at = time.process_time()
+        cluster.world.run_for(idle_duration_s)
+        results = {
+            "idle_cpu_percent": round(100 * (time.process_time() - started_at) / idle_duration_s / entry_count, 2)
+        }
+
+        async def complete_request(log, is_idempotent):
+            location = await log.locate_request(secrets.token_hex(16), is_idempotent=is_idempotent)
+            request = await log.create_request(location, encode_record(create_record()))
+            await log.decide_request(request, Content(request.content.record, Outcome("completed", "stop")), 3600)
+
+        return results | {
+            "messages_without_key": count_log_messages(cluster, partial(complete_request, is_idempotent=False)),
+            "messages_with_key": count_log_messages(cluster, partial(complete_request, is_idempotent=True)),
+            "messages_of_a_read": count_log_messages(cluster, lambda log: log.read_request(secrets.token_hex(16))),
+        }
 
 
 async def run_case(case, directory, request_count):
@@ -266,9 +335,13 @@ async def run_case(case, directory, request_count):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("case", choices=["accept", "accept-idempotent", "tokens", "retained"])
-    parser.add_argument("--request-count", type=int, default=1_000_000, help="for `retained`; each needs 13 KB of disk")
+    parser.add_argument("case", choices=["accept", "accept-idempotent", "tokens", "retained", "simulated"])
+    parser.add_argument("--request-count", type=int, default=100_000, help="for `retained` and `simulated`")
+    parser.add_argument("--entry-count", type=int, default=64, help="for `simulated`")
     arguments = parser.parse_args()
+    if arguments.case == "simulated":
+        print(json.dumps(measure_simulated_cluster(arguments.entry_count, arguments.request_count)))
+        return
     os.environ["STAGEWIRE_CLUSTER_KEY"] = generate_cluster_key()
     with tempfile.TemporaryDirectory() as directory:
         print(json.dumps(run_event_loop(run_case(arguments.case, Path(directory), arguments.request_count))))

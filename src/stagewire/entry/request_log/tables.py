@@ -171,9 +171,11 @@ def read_cleared_rows(connection: sqlite3.Connection, group_id: str) -> list[Row
 
 
 def verify_rows(connection: sqlite3.Connection, after_row_id: int) -> int:
-    """Check the next page of rows, and return its last row id, or 0 at the end of the table."""
+    """Check the next page of rows, and return its last row id, or check the groups and return 0."""
     source = f"registers WHERE row_id > ? ORDER BY row_id LIMIT {PAGE_ROW_COUNT}"
     rows = _read_rows(connection, source, (after_row_id,), PAGE_BYTES)
+    if not rows:
+        read_groups(connection)
     return rows[-1].row_id or 0 if rows else 0
 
 
