@@ -24,6 +24,7 @@ from stagewire.transport.interface import Clock, NodeId
 CALL_TIMEOUT_S = 2.0  # Plus four round trips.
 MAX_ROUND_TRIP_S = 1.0
 MAX_STALL_ALLOWANCE_S = 20.0
+TICK_INTERVAL_S = 0.25
 MIN_STATUS_INTERVAL_S = 0.5
 MAX_STATUS_CALLS_PER_S = 8.0  # To the peers that answer. Failed calls and membership report a loss sooner.
 
@@ -87,6 +88,7 @@ class StoreDirectory:
         self._started_at = self._clock.now()
         self._started_unix_time = self._clock.get_unix_time()
         self._is_draining = False
+        self._ticked_at = self._stalled_at = self._started_at
         self._failure_times: dict[StoreId, float] = {}  # When each store stopped answering or writing.
         self._chosen_members: dict[int, tuple[Member, ...]] = {}
         views.is_responsive = lambda store_id: self.get_peer(store_id) is not None
@@ -106,7 +108,8 @@ class StoreDirectory:
         return self._clock.now() - self._started_at
 
     def start(self) -> None:
-        self._started_at = self._clock.now()
+        self._started_at = self._ticked_at = self._clock.now()
+        self._actor.call_every(TICK_INTERVAL_S, self._detect_stall)
         self._store.handle_status_change = self._update_local_status
         self._update_local_status()
         self._membership.subscribe(self._handle_member_change)
@@ -184,6 +187,16 @@ class StoreDirectory:
         views = self._views.list_differing_views(request.shard_digests)
         return StatusReply(self.local_peer.status, self.uptime_s, self._started_unix_time, views)
 
+    def report_failed_call(self, peer: Peer, sent_at: float) -> bool:
+        """Return whether it counts. It does not if this node has stalled since, so that the reply may be unread."""
+        self._detect_stall()
+        record = self._membership.get_member(peer.node_id)
+        if self._stalled_at > sent_at and record is not None and record.status is MemberStatus.ALIVE:
+            peer.status_requested.set()
+            return False
+        self.mark_unresponsive(peer)
+        return True
+
     def mark_unresponsive(self, peer: Peer) -> None:
         if self.responsive_peers.get(peer.store_id) is peer:
             del self.responsive_peers[peer.store_id]
@@ -193,6 +206,11 @@ class StoreDirectory:
                 if other.store_id == peer.store_id:
                     other.status_requested.set()
             self._notify_subscribers()
+
+    def _detect_stall(self) -> None:
+        previous, self._ticked_at = self._ticked_at, self._clock.now()
+        if self._ticked_at - previous > CALL_TIMEOUT_S / 2:
+            self._stalled_at = self._ticked_at
 
     def _notify_subscribers(self) -> None:
         self._chosen_members.clear()
@@ -230,13 +248,13 @@ class StoreDirectory:
         self._membership.push_local_record([peer.node_id])
         try:
             while True:
-                interval_s = MIN_STATUS_INTERVAL_S
+                interval_s, sent_at = MIN_STATUS_INTERVAL_S, self._clock.now()
                 try:
                     await self._request_status(peer)
                     interval_s = max(interval_s, len(self.responsive_peers) / MAX_STATUS_CALLS_PER_S)
                 except CallError:
-                    self.mark_unresponsive(peer)
-                    self._actor.system.calls.fail_calls(peer.node_id, LOG_ACTOR_ID, "timeout")
+                    if self.report_failed_call(peer, sent_at):
+                        self._actor.system.calls.fail_calls(peer.node_id, LOG_ACTOR_ID, "timeout")
                     if (record := self._membership.get_member(peer.node_id)) is None or not record.is_live:
                         return
                 peer.is_new = False

@@ -2,12 +2,12 @@
 
 from collections.abc import Collection
 
-from stagewire.entry.request_log.directory import StoreDirectory
+from stagewire.entry.request_log.directory import Peer, StoreDirectory
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT, BlockedGroup, StoreId
 from stagewire.entry.request_log.view_table import ViewTable
-from stagewire.entry.request_log.views import Member, View
+from stagewire.entry.request_log.views import Member, View, choose_members
 
-RECONNECT_TIME_S = 1.0  # A store that failed a call this recently may only have been late.
+RECONNECT_TIME_S = 0.5  # A store that failed a call this recently may only have been late.
 
 
 class GroupMonitor:
@@ -60,16 +60,24 @@ class GroupMonitor:
         return self.is_change_quorum(view, voters, self.count_proven_members(view))
 
     def may_answer_soon(self, view: View, wait_s: float = RECONNECT_TIME_S) -> bool:
-        """Return whether the view can change, or would have a majority with the members lost within `wait_s`."""
-        if self.can_change_view(view):
-            return True
+        """Return whether the view can serve or change, if the members that failed within `wait_s` return."""
         stores = self._stores
-        lost_count = sum(
-            stores.get_failure_duration_s(member.store_id) >= wait_s
-            and not any(peer.is_new and peer.address == member.address for peer in stores.peers.values())
+        voters = [member.store_id for member in view.members if stores.get_peer(member.store_id)]
+        returning = [
+            member.store_id
             for member in self.list_missing_members(view)
-        )
-        return len(view.members) - lost_count >= view.majority and not self._views.list_rival_views(view.group_id)
+            if stores.get_failure_duration_s(member.store_id) < wait_s
+            or any(peer.is_new and peer.address == member.address for peer in stores.peers.values())
+        ]
+        has_quorum = self.is_change_quorum(view, voters + returning, self.count_proven_members(view) + len(returning))
+        return has_quorum and not self._views.list_rival_views(view.group_id)
+
+    def awaits_space(self, view: View) -> bool:
+        """Return whether the group lacks a copy or a second site that the remaining stores have once they can write."""
+        peers = [peer for peer in self._stores.responsive_peers.values() if not peer.is_draining]
+        members = choose_members(view.shard, map(Peer.create_member, peers))[:3]
+        site_count, possible_site_count = (len({each.site for each in group}) for group in (view.members, members))
+        return len(view.members) < len(members) or site_count < min(possible_site_count, 2)
 
     def describe_group(self, view: View) -> BlockedGroup:
         """Describe why the group does not answer."""

@@ -76,7 +76,10 @@ class KeyLookup:
 
 
 class RowChange(NamedTuple):
-    """A change of this store's rows. An outcome in `request` is final, but a running request may be unconfirmed."""
+    """A change of this store's rows. An outcome in `request` is final.
+
+    A running request may be unconfirmed. If an outcome has been proposed, it has the record of that proposal.
+    """
 
     request_id: str
     request: StoredRequest | None  # None if this store no longer holds the unfinished request.

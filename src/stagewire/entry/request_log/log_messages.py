@@ -172,6 +172,7 @@ class PullRows(Message, tag="log_pull_rows"):
     view: TimedView
     incarnation: int
     stage: StageRows | None = None
+    must_verify: bool = False  # First check the rows that the recipient already has, which the digests do not.
 
 
 class StoreStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -85,11 +85,9 @@ class Maintenance:
             with suppress(DiskError):
                 if not store.is_writable:
                     await self.recover_store()
-                elif clock.now() > truncated_at + TRUNCATION_INTERVAL_S:
+                await store.save_time()
+                if store.has_erased_content or clock.now() > truncated_at + TRUNCATION_INTERVAL_S:
                     truncated_at = clock.now()
-                    await store.save_time()
-                    await store.truncate_wal()
-                elif store.has_erased_content:
                     await store.truncate_wal()
 
     async def recover_store(self) -> None:

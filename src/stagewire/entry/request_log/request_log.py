@@ -276,13 +276,13 @@ class RequestLog:
         with suppress(DiskError):
             states = RowState.RUNNING, RowState.PROPOSED, RowState.DECIDED
             content_groups = await self._maintenance.list_groups_with_rows(states)
-        views = list(filter(self._is_needed, self._views.active_views.values()))
-        if any(map(self._can_leave, views)):
+        views = self._views.active_views.values()
+        if self.can_hand_over():
             return "other entry nodes have not copied all of its stored requests yet"
-        for view in views:
-            if view.group_id in content_groups:
-                if not self._groups.can_change_view(view):
-                    return self._groups.describe_group(view).message
+        for view in (view for view in views if view.group_id in content_groups):
+            if self._is_needed(view) and not self._groups.can_change_view(view):
+                return self._groups.describe_group(view).message
+            if self._is_needed(view) or self._groups.awaits_space(view):
                 return "too few other entry nodes can store its requests; start one, or free space on their disks"
         return None
 

@@ -166,6 +166,7 @@ class Store:
             await self.run_transaction(partial(log_schema.write_metadata, values=values), 0.0)
 
     async def save_time(self) -> None:
+        """It also shows whether an idle disk still works."""
         await self.write_metadata("probe", b"")
 
     async def prepare_transaction(self) -> None:

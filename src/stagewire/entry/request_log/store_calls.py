@@ -109,11 +109,12 @@ class StoreCalls:
         message = Operations(self._views.list_related_views(each.group_id for each in operations), operations)
         timeout_s = self._stores.get_call_timeout_s(peer) + (PART_TIMEOUT_S if lane == FETCH_LANE else 0.0)
         timeout_s += sum(operation.byte_count for operation in operations) / MIN_BANDWIDTH_BYTES_PER_S
+        sent_at = self._clock.now()
         try:
             reply = await self._actor.call(peer.log_address, message, Replies, timeout_s, lane)
         except CallError:
             if lane == CONTROL_LANE:
-                self._stores.mark_unresponsive(peer)
+                self._stores.report_failed_call(peer, sent_at)
             raise
         self._views.learn_views(reply.views, peer.store_id)
         return reply.replies

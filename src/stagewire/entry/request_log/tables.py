@@ -179,6 +179,13 @@ def verify_rows(connection: sqlite3.Connection, after_row_id: int) -> int:
     return rows[-1].row_id or 0 if rows else 0
 
 
+def verify_group_rows(connection: sqlite3.Connection, group_id: str, after_key: str) -> str:
+    """Check the next page of the group's rows, and return its last key, or an empty string after the last page."""
+    source = f"{_BY_KEY} WHERE group_id = ? AND key > ? ORDER BY key LIMIT {PAGE_ROW_COUNT}"
+    rows = _read_rows(connection, source, (group_id, after_key), PAGE_BYTES)
+    return rows[-1].key if rows else ""
+
+
 def replace_rows(connection: sqlite3.Connection, old_keys: Sequence[tuple[str, str]], rows: Sequence[Row]) -> None:
     """REPLACE would not run the trigger that subtracts a row from its digest."""
     if old_keys:

@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections.abc import Sequence
+from functools import partial
 
 from stagewire.actor import CallError
 from stagewire.entry.request_log import tables
@@ -54,10 +55,12 @@ class RowTransfer:
             return False
         return True
 
-    async def push_rows(self, view: View, peer: Peer, incarnation: int, stage: StageRows | None = None) -> bool:
+    async def push_rows(
+        self, view: View, peer: Peer, incarnation: int, stage: StageRows | None = None, *, must_verify: bool = False
+    ) -> bool:
         """Return whether `peer` has performed `stage`, and has every decided row of this store's `incarnation`."""
         context = self._context
-        message = PullRows(context.views.get_timed_view(view.group_id), incarnation, stage)
+        message = PullRows(context.views.get_timed_view(view.group_id), incarnation, stage, must_verify)
         if message.view.view.view_id != view.view_id:
             return False
         try:
@@ -82,10 +85,22 @@ class RowTransfer:
         if source is not None and is_done:
             self.invitation_times[view.group_id] = math.inf
             try:
-                is_done = await self.pull_rows(view, source, message.incarnation)
+                is_intact = not message.must_verify or await self._verify_rows(view.group_id)
+                is_done = is_intact and await self.pull_rows(view, source, message.incarnation)
             finally:
                 self.invitation_times[view.group_id] = context.clock.now()
         return Replies(context.views.list_corrections([message.view]), [Done() if is_done else None])
+
+    async def _verify_rows(self, group_id: str) -> bool:
+        store, key = self._context.store, ""
+        try:
+            while key := await store.run_transaction(
+                partial(tables.verify_group_rows, group_id=group_id, after_key=key)
+            ):
+                pass
+        except DiskError:
+            return False
+        return True
 
     async def _pull_page(
         self, view: View, source: Peer, incarnation: int, cursor: RowCursor, adds_rows: bool, reserve_fraction: float

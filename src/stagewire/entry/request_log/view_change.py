@@ -173,7 +173,8 @@ class ViewChanger:
         while members := self._plan_members(view, [store_id for store_id in results if not results[store_id]]):
             if not (peers := [peer for peer in self._list_peers(members) if peer.store_id not in results]):
                 return members if all(results.get(member.store_id) for member in members) else ()
-            copies = [transfer.push_rows(view, peer, incarnation) for peer in peers]
+            must_verify = len(members) < min(len(view.members), 3)  # Few copies remain, and none is new.
+            copies = [transfer.push_rows(view, peer, incarnation, must_verify=must_verify) for peer in peers]
             results |= zip((peer.store_id for peer in peers), await asyncio.gather(*copies), strict=True)
         return ()
 
