@@ -171,10 +171,19 @@ def read_cleared_rows(connection: sqlite3.Connection, group_id: str) -> list[Row
 
 
 def verify_rows(connection: sqlite3.Connection, after_row_id: int) -> int:
-    """Check the next page of rows, and return its last row id, or 0 at the end of the table."""
+    """Check the next page of rows, and return its last row id, or check the groups and return 0."""
     source = f"registers WHERE row_id > ? ORDER BY row_id LIMIT {PAGE_ROW_COUNT}"
     rows = _read_rows(connection, source, (after_row_id,), PAGE_BYTES)
+    if not rows:
+        read_groups(connection)
     return rows[-1].row_id or 0 if rows else 0
+
+
+def verify_group_rows(connection: sqlite3.Connection, group_id: str, after_key: str) -> str:
+    """Check the next page of the group's rows, and return its last key, or an empty string after the last page."""
+    source = f"{_BY_KEY} WHERE group_id = ? AND key > ? ORDER BY key LIMIT {PAGE_ROW_COUNT}"
+    rows = _read_rows(connection, source, (group_id, after_key), PAGE_BYTES)
+    return rows[-1].key if rows else ""
 
 
 def replace_rows(connection: sqlite3.Connection, old_keys: Sequence[tuple[str, str]], rows: Sequence[Row]) -> None:
