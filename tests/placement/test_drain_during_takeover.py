@@ -3,7 +3,6 @@
 import pytest
 
 from stagewire.testing.simulation.links import LinkConditions
-from stagewire.testing.simulation.storage_checks import count_durable_copies
 from tests.placement.clusters import open_cluster
 from tests.support.entry import create_record
 
@@ -25,6 +24,14 @@ def cluster(request):
 def start_stage_drain(cluster):
     stage = cluster.find_holder(0, 1)
     return stage.process.spawn(stage.node.prepare_drain(lambda reason: None))
+
+
+def list_members(cluster):
+    return [entry for entry in cluster.entries if entry.node.service.log.unfinished_ids]
+
+
+def forget_missing_stores(entry):
+    entry.process.run_until_complete(entry.node.forget_stores(entry.node.service.list_missing_addresses()))
 
 
 def verify_drain(cluster, drain):
@@ -62,26 +69,34 @@ def test_drain_waits_for_the_stopped_holders_although_a_new_entry_node_replies(c
 
 @pytest.mark.parametrize("has_disks", [False, True])
 def test_drain_that_starts_after_the_holders_stopped_waits_until_their_addresses_answer(cluster, has_disks):
-    holders = [entry for entry in cluster.entries if count_durable_copies([entry.disk])]
-    other = cluster.start_entry()
-    cluster.world.run_for(1)
+    cluster.start_entry()
+    cluster.world.run_for(3)  # It may join the request's group, which another store then leaves.
+    holders = list_members(cluster)
+    (other,) = (entry for entry in cluster.entries if entry not in holders)
     for entry in holders:
         entry.process.kill()
     cluster.world.run_for(15)
-    assert not count_durable_copies([other.disk])
     drain = start_stage_drain(cluster)
     assert not cluster.world.run_until(drain.done, 25)
     for entry in holders:
         cluster.start_entry(entry.disk if has_disks else None, host=entry.host)
+    if not has_disks:
+        assert not cluster.world.run_until(drain.done, 15)
+        forget_missing_stores(other)
     cluster.wait_until(drain.done, 40)
-    assert [event["status"] for event in cluster.world.get_events("request_finished")] == ["completed"] * has_disks
+    statuses = [event["status"] for event in cluster.world.get_events("request_finished")]
+    assert statuses == ["completed"] or not (has_disks or statuses)  # A former member may still have a copy.
 
 
-def test_drain_does_not_wait_for_two_dead_holders_beside_the_third(cluster):
-    for entry in [entry for entry in cluster.entries if count_durable_copies([entry.disk])][:2]:
+def test_drain_waits_for_two_dead_holders_only_if_they_are_a_majority(cluster):
+    for entry in (members := list_members(cluster))[:2]:
         entry.process.kill()
     cluster.start_entry()
-    verify_drain(cluster, start_stage_drain(cluster))
+    drain = start_stage_drain(cluster)
+    if len(members) == 3:  # The request has no majority.
+        assert not cluster.world.run_until(drain.done, 25)
+        forget_missing_stores(members[2])
+    verify_drain(cluster, drain)
 
 
 def test_drain_ends_if_the_entry_nodes_stop_after_they_completed_a_released_request(cluster):

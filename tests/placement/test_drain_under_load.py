@@ -27,6 +27,7 @@ def run_load(cluster, is_done, timeout_s):
 def test_drain_ends_under_steady_load_and_fails_no_accepted_request():
     with open_cluster() as cluster:
         stage = cluster.start(1).find_holder(0, 1)
+        start_streams(cluster, 1, max_tokens=100)  # A drain that finds no request ends at once.
         drain = stage.process.spawn(stage.node.prepare_drain(lambda reason: None))
         assert run_load(cluster, drain.done, timeout_s=30) > 22
         stage.drain()
@@ -69,6 +70,7 @@ def test_drain_ends_under_steady_load_beside_a_whole_pipeline_that_is_not_ready(
         cluster.network.cut_links(cluster.find_holder(1, 1).host, udp=False)
         wait_for_pipelines(cluster, 1, 10)
         stage = cluster.find_holder(0, 1)
+        start_streams(cluster, 1, max_tokens=100)  # A drain that finds no request ends at once.
         drain = stage.process.spawn(stage.node.prepare_drain(lambda reason: None))
         assert run_load(cluster, drain.done, timeout_s=30) > 22
         cluster.verify_completion(timeout_s=1)

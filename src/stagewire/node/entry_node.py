@@ -44,7 +44,7 @@ class EntryNode(Node):
             self.models,
             self.dispatcher,
             self.service.actor.follower_table.count_undriven_requests,
-            self.service.list_missing_addresses,
+            self.service.list_silent_holder_addresses,
         )
         self._drain = EntryDrain(self.service.actor)
         self.control.forget_stores = self.forget_stores

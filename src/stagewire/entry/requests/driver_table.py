@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.records import Outcome, RequestRecord, encode_record
-from stagewire.entry.request_log.interface import Content, StoredRequest, get_lifetime_s
+from stagewire.entry.request_log.interface import Content, KeyLookup, StoredRequest, get_lifetime_s
 from stagewire.entry.requests.context import RequestContext
 from stagewire.entry.requests.driver import Driver, Phase
 from stagewire.entry.requests.finish_reporter import FinishReporter
@@ -61,6 +61,12 @@ class DriverTable:
 
     async def read_request(self, request_id: str) -> StoredRequest | None:
         return self.observe_request(await self.context.log.read_request(request_id))
+
+    async def look_up_key(self, key: str) -> KeyLookup:
+        lookup = await self.context.log.look_up_key(key)
+        for stored in lookup.requests:
+            self.observe_request(stored)
+        return lookup
 
     async def decide_request(
         self, stored: StoredRequest, record: RequestRecord, outcome: Outcome, tokens: TokenRange

@@ -124,6 +124,10 @@ class RequestActor(Actor):
         self.follower_table.handle_driver_loss(address.node_id)
         self.queries.handle_loss(address.node_id)
 
+    def check_serving(self) -> None:
+        if self.is_draining:
+            raise UnavailableError("draining", "this entry node is shutting down; use another entry node")
+
     def take_over_request(
         self, record: RequestRecord, stored: StoredRequest | None, known: KnownProgress, reason: str
     ) -> Driver:

@@ -1,0 +1,184 @@
+"""Attaches a client to a request that another node may have run, with or without a majority of its group."""
+
+import asyncio
+from dataclasses import dataclass
+
+from stagewire import VERSION_TAG
+from stagewire.entry.errors import (
+    UnavailableError,
+)
+from stagewire.entry.records import RequestRecord, load_record
+from stagewire.entry.request_log.ids import parse_request_id
+from stagewire.entry.request_log.interface import MIN_STORE_COUNT, StoredRequest
+from stagewire.entry.requests.access import check_record, check_stored, create_not_found_error, open_request
+from stagewire.entry.requests.driver import Driver, Phase
+from stagewire.entry.requests.progress_query import ProgressQuery
+from stagewire.entry.requests.request_actor import RequestActor
+from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.requests.state_factory import StateFactory
+from stagewire.entry.requests.time_slice import TimeSlice
+from stagewire.entry.scheduler import is_model_changing
+from stagewire.entry.tenancy.attached_clients import AttachedClients
+from stagewire.entry.tenancy.request_service import RecordBuilder
+from stagewire.membership import MemberRecord, MemberStatus
+from stagewire.pipeline.names import ENTRY_ROLE
+
+# A client that has its prompt waits this long for a sign of a majority, plus `RequestContext.estimate_delay_s`.
+MAJORITY_TIMEOUT_S = 0.15
+MAJORITY_POLL_COUNT = 8  # A busy event loop reads its sockets at least this often before the timeout.
+
+
+@dataclass(frozen=True, slots=True)
+class Resume:
+    owner: str
+    last_event_id: int | None = None
+    digest: str | None = None  # Of the record that the client's tokens belong to.
+    requires_client: bool = False  # A takeover needs a call in `AttachedClients`: a call outlives its connection.
+
+
+class Resumer:
+    def __init__(self, actor: RequestActor, state_factory: StateFactory, attached_clients: AttachedClients) -> None:
+        self._actor = actor
+        self._log, self._table, self._drivers = actor.log, actor.driver_table, actor.driver_table.drivers
+        self._state_factory = state_factory
+        self._attached_clients = attached_clients
+        self._membership = actor.system.membership
+        self._takeover_slice = TimeSlice(actor.context.clock)
+
+    async def resume_request(
+        self, request_id: str, resume: Resume, rebuild_record: RecordBuilder | None
+    ) -> RequestState:
+        self._actor.check_serving()
+        stored = None
+        if parse_request_id(request_id)[1] is None:
+            if resume.last_event_id is not None or resume.digest is not None:
+                stored = await self._find_streamed_request(request_id, resume.digest)
+            elif (stored := await self._table.read_request(request_id)) is None:
+                raise create_not_found_error(request_id)
+            request_id = stored.request_id
+        with self._actor.queries.start_query(request_id, resume.owner) as query:
+            if stored is None and rebuild_record is not None:
+                return await self._resume_with_prompt(request_id, query, resume, rebuild_record)
+            return await self.resume_stored(
+                request_id, stored or await self._table.read_request(request_id), query, resume
+            )
+
+    async def resume_stored(
+        self, request_id: str, stored: StoredRequest | None, query: ProgressQuery, resume: Resume
+    ) -> RequestState:
+        """`stored` is the result of a majority read."""
+        stored, record = open_request(request_id, stored, resume.owner, resume.digest)
+        stored = check_stored(request_id, await self._actor.fail_if_invalid(stored, record))
+        if stored.status != "running":
+            return self._state_factory.create_final_state(stored, record)
+        if request_id not in self._drivers:
+            await query.wait_for_replies()
+        return await self._take_over(record, stored, query, resume)
+
+    def attach_client(self, driver: Driver, resume: Resume) -> RequestState:
+        state = driver.state
+        check_record(state.record, resume.owner, None)
+        self._state_factory.check_model(state.record)
+        if resume.last_event_id is not None:
+            state.client_token_count = max(state.client_token_count, resume.last_event_id + 1)
+        with driver.expect_client():
+            return state
+
+    async def _resume_with_prompt(
+        self, request_id: str, query: ProgressQuery, resume: Resume, rebuild_record: RecordBuilder
+    ) -> RequestState:
+        """Use a majority read, unless the group shows no majority in time."""
+
+        async def read_request() -> StoredRequest | UnavailableError | None:
+            try:
+                return await self._table.read_request(request_id)
+            except UnavailableError as error:
+                return error
+
+        def has_result() -> bool:
+            return read.done() and not isinstance(read.result(), UnavailableError)
+
+        read, context = self._actor.spawn_task(read_request()), self._actor.context
+        timeout_s = MAJORITY_TIMEOUT_S + context.estimate_delay_s(context.list_followers(request_id))
+        deadline = context.clock.now() + timeout_s
+        for _ in range(MAJORITY_POLL_COUNT):
+            if not read.done() and not self._lacks_majority(request_id):
+                await asyncio.wait([read], timeout=None if query.has_majority else timeout_s / MAJORITY_POLL_COUNT)
+        if not has_result():
+            try:
+                record = await self._find_local_record(request_id) or await rebuild_record()
+            except UnavailableError:
+                await asyncio.wait([read])
+                if not has_result():
+                    raise
+            await query.wait_for_replies(deadline)
+        if read.done() and not isinstance(stored := read.result(), UnavailableError):
+            return await self.resume_stored(request_id, stored, query, resume)
+        check_record(record, resume.owner, resume.digest)
+        return await self._take_over(record, None, query, resume)
+
+    async def _take_over(
+        self, record: RequestRecord, stored: StoredRequest | None, query: ProgressQuery, resume: Resume
+    ) -> RequestState:
+        await self._takeover_slice.wait_for_turn()  # One reply can wake many resumes.
+        actor, request_id = self._actor, record.request_id
+        actor.check_serving()
+        self._state_factory.check_model(record)
+        if (driver := self._drivers.get(request_id)) and driver.phase is Phase.ACCEPTING:
+            driver.release_request()  # Its record may not be the one that was chosen.
+        if (driver := self._drivers.get(request_id)) is None:
+            if resume.requires_client and not self._attached_clients.has_client(record):  # It stays an orphan (S8).
+                raise UnavailableError("client_disconnected", f"the client of request {request_id!r} has disconnected")
+            known = query.merge_replies(record.compute_digest())
+            if stored is not None and actor.canceller.is_cancelling(request_id, known):
+                decided = await actor.canceller.cancel_request(stored, record)
+                return self._state_factory.create_final_state(*open_request(request_id, decided, resume.owner))
+            driver = actor.take_over_request(record, stored, known, "resume")
+        return self.attach_client(driver, resume)
+
+    async def _find_streamed_request(self, key: str, digest: str | None) -> StoredRequest:
+        """A shard with two groups may have accepted `key` twice, with another model or prompt."""
+        lookup = await self._table.look_up_key(key)
+        records = [(stored, load_record(stored.content.record)) for stored in lookup.requests if stored.content.record]
+        if len(records) < len(lookup.requests):
+            return next(stored for stored in lookup.requests if stored.status == "erased")
+        remedy = "send the stream's X-Request-Digest header"
+        if not records:
+            message = lookup.error_message or f"no known group has request {key!r}; {remedy}"
+            raise UnavailableError("insufficient_entry_nodes", message)
+        if digest is not None:
+            return next((stored for stored, record in records if record.compute_digest() == digest), records[0][0])
+        message = f"cannot tell which model and prompt the client's tokens came from; {remedy}"
+        if len({record.compute_digest() for _, record in records}) > 1:
+            raise UnavailableError("request_conflict", message)
+        if self._may_content_differ(records[0][1]) and (lookup.error_message or self.list_silent_addresses()):
+            raise UnavailableError("insufficient_entry_nodes", f"too few entry nodes answer, so this one {message}")
+        return records[0][0]
+
+    def _may_content_differ(self, record: RequestRecord) -> bool:
+        """Return whether one body may give another record. Releases differ in their grammars and prompts."""
+        entries = self._list_entry_records()
+        versions = {entry.tags.get(VERSION_TAG) for entry in entries} - {None}
+        return not record.has_random_id and (record.has_date or len(versions) > 1 or is_model_changing(entries))
+
+    def list_silent_addresses(self) -> list[str]:
+        """Return the addresses of the silent entry nodes, if they are enough to have created an unknown group."""
+        stores = self._log.stores
+        addresses = {entry.address for entry in self._list_entry_records() if entry.status is not MemberStatus.LEFT}
+        addresses -= {peer.address for peer in (stores.local_peer, *stores.responsive_peers.values())}
+        return sorted(addresses) if len(addresses) >= MIN_STORE_COUNT else []
+
+    def _list_entry_records(self) -> list[MemberRecord]:
+        return [member for member in self._membership.get_members() if member.role == ENTRY_ROLE]
+
+    def _lacks_majority(self, request_id: str) -> bool:
+        """Return whether most members are known to be unreachable, so that no wait is useful."""
+        member_count, responsive_count = self._log.count_members(request_id), len(self._log.list_members(request_id))
+        return member_count > 0 and 2 * responsive_count <= member_count and not self._log.stores.is_discovering
+
+    async def _find_local_record(self, request_id: str) -> RequestRecord | None:
+        if driver := self._drivers.get(request_id):
+            return driver.record
+        stored = await self._log.read_local_request(request_id)
+        record = load_record(stored.content.record) if stored and stored.content.record else None
+        return record if record and record.prompt_ids else None  # A proposed outcome has replaced the prompt.
