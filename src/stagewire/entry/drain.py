@@ -27,7 +27,7 @@ class EntryDrain:
         while True:
             has_successor = any(peer is not stores.local_peer for peer in stores.list_writable_stores())
             reason = await self._log.describe_handover() or self._describe_pending_work()
-            if has_successor or not reason or self._actor.is_draining:
+            if has_successor or self._log.can_hand_over() or not reason or self._actor.is_draining:
                 self._advance_drain()
             if not reason:
                 return

@@ -2,10 +2,10 @@
 
 from collections.abc import Collection
 
-from stagewire.entry.request_log.directory import Peer, StoreDirectory
+from stagewire.entry.request_log.directory import StoreDirectory
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT, BlockedGroup, StoreId
 from stagewire.entry.request_log.view_table import ViewTable
-from stagewire.entry.request_log.views import Member, View, choose_members
+from stagewire.entry.request_log.views import Member, View
 
 RECONNECT_TIME_S = 0.5  # A store that failed a call this recently may only have been late.
 
@@ -73,11 +73,11 @@ class GroupMonitor:
         return has_quorum and not self._views.list_rival_views(view.group_id)
 
     def awaits_space(self, view: View) -> bool:
-        """Return whether the group lacks a copy or a second site that the remaining stores have once they can write."""
-        peers = [peer for peer in self._stores.responsive_peers.values() if not peer.is_draining]
-        members = choose_members(view.shard, map(Peer.create_member, peers))[:3]
-        site_count, possible_site_count = (len({each.site for each in group}) for group in (view.members, members))
-        return len(view.members) < len(members) or site_count < min(possible_site_count, 2)
+        """Return whether the group lacks a third copy or a second site, which a store that is full could give it."""
+        stores, sites = self._stores, {member.site for member in view.members}
+        peers = [peer for peer in stores.responsive_peers.values() if not peer.is_draining]
+        is_second_site = len(sites) == 1 and stores.local_peer.site not in sites
+        return len(view.members) < min(len(peers), 3) or (is_second_site and any(p.site not in sites for p in peers))
 
     def describe_group(self, view: View) -> BlockedGroup:
         """Describe why the group does not answer."""

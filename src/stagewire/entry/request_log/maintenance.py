@@ -28,6 +28,7 @@ class Maintenance:
         self._context = context
         self._store, self._views, self._rows, self._stores = context.store, context.views, context.rows, context.stores
         self._transfer = transfer
+        self._is_readable = True
         self._groups_with_rows: set[str] = set()
         self._offered_views: dict[str, int] = {}  # The members of each of these views have this store's rows.
         self._handover_requested = asyncio.Event()
@@ -50,10 +51,21 @@ class Maintenance:
             self._context.actor.spawn_task(coroutine)
 
     async def list_groups_with_rows(self, states: Iterable[RowState] = RowState) -> set[str]:
-        return await self._store.run_transaction(partial(tables.list_groups_with_rows, states=states))
+        try:
+            group_ids = await self._store.run_transaction(partial(tables.list_groups_with_rows, states=states))
+        except DiskError:
+            self._is_readable = False
+            raise
+        self._is_readable = True
+        return group_ids
 
     def has_rows_to_offer(self, view: View) -> bool:
-        """Return whether the members of `view` may lack a decided row of this store, or `view` itself."""
+        """Return whether the members of `view` may lack a decided row of this store, or `view` itself.
+
+        They have every acknowledged row unless a majority was lost, so only then does an unreadable disk count.
+        """
+        if not self._is_readable and view.doubt_until_s <= self._views.get_time_s(view.group_id):
+            return False
         return self._has_rows(view.group_id) and self._offered_views.get(view.group_id) != view.view_id
 
     def _has_rows(self, group_id: str) -> bool:
@@ -79,7 +91,7 @@ class Maintenance:
         store, clock = self._store, self._context.clock
         truncated_at = clock.now()
         while True:
-            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+            await wait_for_event(clock, store.damage_detected, MAINTENANCE_INTERVAL_S)
             with suppress(DiskError):
                 await self._erase_expired_rows()
             with suppress(DiskError):

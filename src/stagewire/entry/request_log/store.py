@@ -1,5 +1,6 @@
 """One data directory: its identity, its incarnation, its clock, and the state of its disk."""
 
+import asyncio
 import sqlite3
 from collections.abc import Callable
 from contextlib import suppress
@@ -43,6 +44,7 @@ class Store:
         self.has_erased_content = False  # The write-ahead log may still contain it.
         self.damaged_row_count = 0
         self.handle_status_change: Callable[[], None] = lambda: None
+        self.damage_detected = asyncio.Event()
         self.watchdog = DiskWatchdog(disk)
         self._disk = disk
         self._environment = environment
@@ -225,6 +227,7 @@ class Store:
                 self._environment.log.write_event("request_log_damaged", error=str(error))
                 self._damaged_row_ids = set()
                 self._renew_incarnation()
+                self.damage_detected.set()
             self._damaged_row_ids.update(error.row_ids if isinstance(error, tables.DamagedRowError) else ())
         self.handle_status_change()
 

@@ -36,6 +36,7 @@ class _Change:
     """This node's attempts to change one view."""
 
     due_at: float
+    retry_at: float = 0.0  # Unless the status of a store changes earlier.
     is_running: bool = False
     ballot_counter: int = 1
     failure_count: int = 0
@@ -51,7 +52,7 @@ class ViewChanger:
         self._views, self._stores, self._groups = context.views, context.stores, context.groups
         self._changes: dict[str, _Change] = {}
         self._seal_semaphore = asyncio.Semaphore(MAX_SEALED_COUNT)
-        self._stores.subscribers.append(self.check_requested.set)
+        self._stores.subscribers.append(self._handle_store_change)
         self._views.subscribers.append(self._handle_view)
 
     async def monitor_groups(self) -> None:
@@ -73,6 +74,11 @@ class ViewChanger:
         if len(peers) < MIN_STORE_COUNT:
             peers += [peer for peer in self._list_peers(view.members) if not (peer.is_writable or peer.is_draining)]
         return choose_members(view.shard, (peer.create_member() for peer in peers if peer.store_id not in excluded))
+
+    def _handle_store_change(self) -> None:
+        for change in self._changes.values():
+            change.retry_at = min(change.retry_at, self._context.clock.now() + CHECK_INTERVAL_S)
+        self.check_requested.set()
 
     def _handle_view(self, view: View) -> None:
         self._changes.pop(view.group_id, None)
@@ -130,7 +136,7 @@ class ViewChanger:
         if change is None:
             rank = sorted(proposers, key=lambda peer: not peer.is_writable).index(self._stores.local_peer)
             change = self._changes[view.group_id] = _Change(now + rank * RANK_DELAY_S)
-        if not self._defer_to_other_proposer(view, change) and now >= change.due_at:
+        if not self._defer_to_other_proposer(view, change) and now >= max(change.due_at, change.retry_at):
             change.is_running = True
             self._context.actor.spawn_task(self._run_change(view, change))
 
@@ -162,7 +168,7 @@ class ViewChanger:
         change.failure_count += 1
         max_backoff_s = MAX_BACKOFF_S if self._is_broken(view) else MAX_OPTIONAL_BACKOFF_S
         backoff_s = min(MIN_BACKOFF_S * 2 ** min(change.failure_count, 16), max_backoff_s)
-        change.due_at = self._context.clock.now() + backoff_s * self._context.environment.random.uniform(0.5, 1.0)
+        change.retry_at = self._context.clock.now() + backoff_s * self._context.environment.random.uniform(0.5, 1.0)
 
     async def _copy_rows_in_advance(self, view: View) -> tuple[Member, ...]:
         """Return the planned members, without the stores that cannot copy the rows. The seal is then short."""
