@@ -409,3 +409,26 @@ def test_token_mismatch_between_two_drivers_fails_the_request():
         cluster.wait_until(lambda: all(state.outcome for state in states))
         states.append(cluster.find_request(cluster.entries[2], "request"))
         assert [state.outcome.error_code for state in states] == ["token_mismatch"] * 3
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+@pytest.mark.parametrize("sampling", [SamplingParams(max_tokens=60, ignore_eos=True), SamplingParams(max_tokens=4000)])
+def test_completion_that_no_disk_could_record_needs_neither_its_driver_nor_a_pipeline(sampling, is_cancelled):
+    with EntryCluster(stall_timeout_s=5).start() as cluster:
+        entry, *others = cluster.entries
+        client = cluster.submit_request(sampling=sampling, entry=entry)
+        cluster.wait_until(lambda: client.is_accepted)
+        for each in cluster.entries:
+            each.disk.failing_fsync_count = 10**6
+        cluster.verify_completion()
+        assert client.is_provisional
+        cluster.world.run_for(0.01)
+        for machine in (entry, *cluster.stages):
+            machine.process.kill()
+        for other in others:
+            other.disk.failing_fsync_count = 0
+        if is_cancelled:
+            cluster.wait_until(lambda: len(others[0].node.service.log.stores.list_writable_stores()) == 2)
+            cluster.cancel_request(others[0], client.request_id)
+        cluster.world.run_for(15)
+        cluster.verify_request(others[0], client.request_id)

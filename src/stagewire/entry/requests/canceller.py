@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 
 from stagewire.actor import ActorAddress, CallError
-from stagewire.entry.records import RequestRecord, create_cancel_outcome
+from stagewire.entry.records import Outcome, RequestRecord, create_cancel_outcome
 from stagewire.entry.request_log.interface import StoredRequest
 from stagewire.entry.requests.driver_table import DriverTable
 from stagewire.entry.requests.follower_table import ANNOUNCEMENT_LIFETIME_S
@@ -45,7 +45,10 @@ class Canceller:
             for _ in range(MAX_QUERY_COUNT):
                 if (known := await table.queries.query_progress(request_id, digest)).tokens.end_index >= max(counts):
                     break
-        outcome = create_cancel_outcome(self._context.clock.get_unix_time(), known.checkpoint.cached_token_count or 0)
+        cached_count = known.checkpoint.cached_token_count or 0
+        outcome = create_cancel_outcome(self._context.clock.get_unix_time(), cached_count)
+        if known.tokens.finish_reason is not None:  # A client may have received that end.
+            outcome = Outcome("completed", known.tokens.finish_reason, None, None, outcome.finished_at, cached_count)
         return await table.decide_request(stored, record, outcome, known.tokens)
 
     async def stop_request(self, message: CancelRequest) -> CancelReply:

@@ -132,6 +132,14 @@ class Driver:
         outcome = Outcome("completed", finish_reason, finished_at=self._context.clock.get_unix_time())
         self.end_request(self.state.check_completion(outcome))
 
+    def finish_if_complete(self, tokens: TokenRange) -> bool:
+        """Propose the completion, which needs no pipeline, if the tokens adopted from `tokens` end the request."""
+        if self.state.output_text.is_stopped:
+            self.handle_finish("stop")
+        elif tokens.finish_reason and tokens.end_index == len(self.state.token_ids):
+            self.handle_finish(tokens.finish_reason)
+        return self.proposal is not None
+
     def handle_error(self, code: str, message: str) -> None:
         self.end_request(Outcome("failed", None, code, message, self._context.clock.get_unix_time()))
 
@@ -140,6 +148,7 @@ class Driver:
         if self.proposal is None and self.phase is not Phase.REMOVED:
             cached_count = self.state.cached_token_count
             self.proposal = replace(outcome, cached_token_count=cached_count, first_token_at=self._first_token_at)
+            self._tokens.finish_reason = outcome.finish_reason
             self._stream.stop()
             if outcome.status == "cancelled":  # Whoever completes the cancel then has every delivered token.
                 self._table.announce_driver(self)
@@ -221,17 +230,14 @@ class Driver:
         self._stalled_s_at_heartbeat = stalled_s
 
     def pop_progress(self, *, is_heartbeat: bool = False) -> Progress:
-        """Return what the members have not been sent.
-
-        That omits the last token of a completion, after which another driver would not know to stop.
-        """
+        """Return what the members have not been sent."""
         start_index, end_index = self._sent_token_count, len(self.state.token_ids)
-        if self.phase is Phase.ACCEPTING:
-            end_index = 0
-        elif self.proposal is not None and self.proposal.status != "cancelled":
-            end_index -= 1
-        self._sent_token_count = max(start_index, end_index)
-        tokens = self._tokens.copy_range(start_index, self._sent_token_count)
+        if self.proposal is not None and self.proposal.error_code == "generation_failed":
+            end_index -= 1  # It may have been a completion, after which another driver would not know to stop.
+        tokens = TokenRange(self.state.digest)
+        if self.phase is not Phase.ACCEPTING:
+            self._sent_token_count = max(start_index, end_index)
+            tokens = self._tokens.copy_range(start_index, self._sent_token_count)
         progress = Progress(self.request_id, tokens, self.update_state())
         if is_heartbeat or self._is_heartbeat_due:
             progress.driver, self._is_heartbeat_due = self.get_status(), False
@@ -252,7 +258,7 @@ class Driver:
         """Ask again after a takeover that could not wait for the members."""
         known = await self._table.queries.query_progress(self.request_id, self.state.digest)
         is_running = self.proposal is None and self.phase is not Phase.REMOVED
-        if is_running and known.tokens.end_index > len(self.state.token_ids):
+        if is_running and (known.tokens.end_index > len(self.state.token_ids) or known.tokens.finish_reason):
             self._restart_stream(known.tokens, known.checkpoint)
 
     def handle_stored_request(self, stored: StoredRequest) -> None:
@@ -290,7 +296,7 @@ class Driver:
             self._delivered_count = max(self._delivered_count, checkpoint.delivered_count)
             if self._should_yield(other, checkpoint) and token_lag >= -MAX_TOKEN_LAG:
                 self.release_request()
-            elif token_lag > (0 if self._is_stalled() else MAX_TOKEN_LAG):
+            elif token_lag > MAX_TOKEN_LAG or (self._is_stalled() and (token_lag > 0 or tokens.finish_reason)):
                 self._restart_stream(tokens, checkpoint)
 
     def _should_yield(self, other: DriverStatus, checkpoint: Checkpoint) -> bool:
@@ -303,8 +309,7 @@ class Driver:
         """Continue after another driver's tokens, which serve this node's clients while it reaches no pipeline."""
         self._stream.stop(is_finished=False)
         self._append_tokens(tokens)
-        if self.state.output_text.is_stopped:
-            self.handle_finish("stop")
+        if self.finish_if_complete(tokens):
             return
         self._stall_timer.restore(checkpoint)
         self._record_delivery()
@@ -389,6 +394,8 @@ class Driver:
         if not self._is_refusing():
             is_resuming = any(self.record.belongs_to(owner) for _, owner in known.clients)
             return is_resuming or self.has_client or any(report.driver.has_client for report in others)
+        if known.tokens.finish_reason is not None and known.tokens.end_index >= len(self.state.token_ids):
+            return True
         known_count = max(len(self.state.token_ids), self._delivered_count)
         has_time_left = known.checkpoint.stalled_s < self._table.dispatcher.stall_timeout_s
         return has_time_left and (
@@ -398,6 +405,7 @@ class Driver:
 
     def _end_provisionally(self, proposal: Outcome) -> None:
         """Answer the clients without a majority. The request may advance elsewhere, so a refusal is not kept."""
+        self._table.announce_driver(self)  # The members can then record a completion that the client has received.
         if proposal.error_code != ABANDONED:
             self._publish_provisional(proposal)
         self.has_ended.set()

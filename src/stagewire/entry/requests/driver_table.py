@@ -52,8 +52,6 @@ class DriverTable:
         if record.dropped_prompt_count:
             raise ValueError(f"the record of request {record.request_id!r} has no prompt to run")
         driver = self.drivers[record.request_id] = Driver(self, record, state, checkpoint, phase)
-        if state.output_text.is_stopped:
-            self.context.actor.call_later(0, driver.handle_finish, "stop")
         return driver
 
     def remove_driver(self, driver: Driver) -> None:

@@ -179,7 +179,7 @@ class FollowerTable:
 
 def _merge_tokens(follower: Follower, tokens: TokenRange) -> bool:
     """Return False if earlier tokens are missing. Only the drivers of the recorded request send tokens."""
-    if not tokens.end_index:
+    if not (tokens.end_index or tokens.finish_reason):
         return True
     if follower.tokens.digest != tokens.digest:
         follower.tokens = TokenRange(tokens.digest)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from stagewire.actor import Message
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.records import Outcome
+from stagewire.model.interface import FinishReason
 from stagewire.transport.interface import NodeId
 
 REQUEST_ACTOR_ID = "requests"
@@ -23,6 +24,7 @@ class TokenRange(msgspec.Struct, array_like=True, gc=False):
     start_index: int = 0
     token_ids: list[int] = []
     logprobs: list[bytes] = []  # One element for each token, or none if the request did not ask for them.
+    finish_reason: FinishReason | None = None  # Set if the range ends with the request's last token.
 
     @property
     def end_index(self) -> int:
@@ -35,7 +37,10 @@ class TokenRange(msgspec.Struct, array_like=True, gc=False):
         """`start_index` must be within this range, or at its end."""
         indexes = slice(start_index - self.start_index, None if end_index is None else end_index - self.start_index)
         logprobs = self.logprobs[indexes]
-        return TokenRange(self.digest, start_index, self.token_ids[indexes], logprobs if any(logprobs) else [])
+        token_ids, finish_reason = self.token_ids[indexes], None
+        if start_index + len(token_ids) == self.end_index:
+            finish_reason = self.finish_reason
+        return TokenRange(self.digest, start_index, token_ids, logprobs if any(logprobs) else [], finish_reason)
 
     def split_range(self) -> list["TokenRange"]:
         """Return consecutive parts of at most `MAX_MESSAGE_BYTES`."""
@@ -54,6 +59,8 @@ class TokenRange(msgspec.Struct, array_like=True, gc=False):
         if (overlap_count := self.end_index - other.start_index) >= 0:
             self.token_ids += other.token_ids[overlap_count:]
             self.logprobs += other.logprobs[overlap_count:]
+        if other.end_index == self.end_index:
+            self.finish_reason = self.finish_reason or other.finish_reason
         return overlap_count >= 0
 
 

@@ -68,7 +68,9 @@ class ProgressQuery:
         """Use the replies so far, and only the tokens of the record with `digest`."""
         now = self._context.clock.now()
         lists = [tokens for tokens in self._tokens.values() if tokens.digest == digest]
-        tokens = max(lists, key=lambda tokens: tokens.end_index, default=TokenRange(digest)).copy_range(0)
+        tokens = max(
+            lists, key=lambda each: (each.end_index, bool(each.finish_reason)), default=TokenRange(digest)
+        ).copy_range(0)
         reports = [age_report(report, now - time) for time, reply in self._replies for report in reply.reports or ()]
         reports.sort(key=lambda report: (report.is_live, -report.age_s))
         latest = list({report.driver.node_id: report for report in reports}.values())

@@ -140,7 +140,7 @@ class RequestActor(Actor):
             self.spawn_task(driver.poll_log())
         else:
             driver.confirm_request(stored)
-        if not known.has_majority:
+        if not driver.finish_if_complete(known.tokens) and not known.has_majority:
             self.spawn_task(driver.adopt_known_tokens())
         self.takeover_count += 1
         self.system.environment.log.write_event(
