@@ -272,3 +272,18 @@ def test_full_stores_accept_nothing_but_still_decide_and_erase(cluster):
         each.disk.is_full = False
     cluster.wait_until_stable(3)
     node.create_request(next(keys))
+
+
+def test_row_that_no_majority_recorded_does_not_enter_the_next_view(cluster):
+    first, second = cluster.start(2).nodes
+    keys = generate_keys(0)
+    first.create_request(next(keys))
+    location = first.run(first.log.locate_request(next(keys), is_idempotent=False))
+    rule = cluster.network.reject_connections(first.host, second.host)
+    with pytest.raises(UnavailableError):
+        first.run(first.log.create_request(location, b"prompt"))
+    assert first.list_row_states(location) == [RowState.RUNNING]
+    cluster.network.remove_rule(rule)
+    cluster.wait_until_stable()
+    cluster.drain_node(second)
+    assert first.read_request(location) is None

@@ -194,7 +194,7 @@ class ViewChanger:
         if (successor := accepted.successor if accepted else None) is None:
             if _has_lost_majority(view, votes):
                 votes |= await self._ask_former_members(Vote(view.group_id, view.view_id, ballot), votes)
-            registers = _merge_undecided_rows(votes.values())
+            registers = _merge_undecided_rows(view, votes.values())
             successor = self._create_successor(view, members, votes, bool(registers))
             await self._stage_successor(
                 view, StageRows(view.group_id, view.view_id, successor, registers), votes, incarnation
@@ -282,9 +282,17 @@ def _has_lost_majority(view: View, votes: dict[StoreId, VoteReply]) -> bool:
     return len(view.members) - sum(vote.is_intact for vote in votes.values()) >= view.majority
 
 
-def _merge_undecided_rows(votes: Collection[VoteReply]) -> list[Register]:
-    """Return the value with the highest ballot of each key, among the stores with the newest rows."""
+def _merge_undecided_rows(view: View, votes: Collection[VoteReply]) -> list[Register]:
+    """Return the value with the highest ballot of each key, among the stores with the newest rows.
+
+    Omit a key that a majority provably never had, because a successor of one member would have its only copy.
+    """
     epoch = max((vote.installed_epoch for vote in votes), default=0)
     registers = [register for vote in votes if vote.installed_epoch == epoch for register in vote.registers]
     values = {register.key: register.value for register in sorted(registers, key=lambda each: each.ballot)}
-    return [Register(key, value) for key, value in values.items() if value is not None]
+    key_sets = [{each.key for each in vote.registers} for vote in votes if vote.is_proven and vote.is_intact]
+    return [
+        Register(key, value)
+        for key, value in values.items()
+        if value is not None and len(view.members) - sum(key not in keys for keys in key_sets) >= view.majority
+    ]
