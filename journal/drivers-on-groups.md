@@ -24,6 +24,10 @@ which they do not after a partition. A member forwards instead, from the token c
   completion that no disk could record then became `stage_unavailable` when its driver and the stages died. The token
   range now carries the finish reason.
 
+**A refusal does not end a stream that advances.** At first a decided outcome ended every stream. When a partition healed,
+the majority's `stage_unavailable` then killed a stream that had never paused. Such a stream now continues, as it would
+have in a longer partition. A resume revives only a refused request, and no abandoned one, which would evade a key's limits.
+
 **Without a majority and without a client, nothing is taken over.** Its outcome could not be recorded anyway.
 
 **A resume by POST waits 150 ms plus two round trips for a sign of a majority,** and not at all if most members are known

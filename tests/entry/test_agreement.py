@@ -190,11 +190,31 @@ def test_end_of_a_stream_on_a_cut_off_entry_node_equals_the_status_or_is_provisi
         assert client.is_finished == client.is_provisional == (max_tokens == 100)
         assert client.stream.error_code is None
         cluster.network.heal()
-        cluster.wait_until(lambda: client.is_finished)
+        cluster.verify_completion()
         cluster.world.run_for(20)
         assert not cluster.find_stream_violations()
         (status,) = set(list_statuses(cluster, client.request_id))
         assert client.is_provisional or status == client.stream.outcome
+        assert not any(entry.node.service.list_active_states() for entry in cluster.entries)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_client_that_is_ahead_of_a_refusal_resumes_with_its_prompt_until_a_delete(is_deleted):
+    with EntryCluster(stall_timeout_s=3).start() as cluster:
+        entry, *others = cluster.entries
+        (state := cluster.accept_request(entry, "request", max_tokens=1500)).subscribe(lambda: None)
+        cluster.isolate_machines(*others)
+        cluster.world.run_for(10)
+        entry.process.kill()
+        cluster.network.heal()
+        assert cluster.resume_request(others[0], "request").outcome.error_code == "stage_unavailable"
+        (resumed := cluster.resume_with_prompt(others[0], state, len(state.texts) - 1)).subscribe(lambda: None)
+        cluster.world.run_for(8)
+        if is_deleted:
+            cluster.delete_request(others[1], "request")
+        cluster.wait_until(lambda: resumed.outcome)
+        assert (resumed.status, resumed.is_provisional) == (("cancelled", False) if is_deleted else ("completed", True))
+        assert is_deleted or resumed.texts == cluster.generate_reference("request").texts
 
 
 @pytest.mark.parametrize("entry_count", [4, 5])

@@ -417,17 +417,20 @@ class Driver:
             self.state.set_outcome(proposal, is_provisional=True)
 
     def _handle_outcome(self, outcome: Outcome, tokens: TokenRange) -> None:
-        if outcome.erasure_reason is None:
-            is_longer = outcome.status == "completed" and len(self.state.token_ids) > tokens.end_index
-            if is_longer or self._tokens.conflicts_with(tokens):
-                outcome = create_mismatch_outcome(outcome.finished_at)
-            self._append_tokens(tokens)
-            self._finish_request(outcome)
-        elif outcome.erasure_reason == "deleted" or not self._has_local_client:
-            self._finish_request(create_cancel_outcome(self._context.clock.get_unix_time()))
-        elif self.proposal is not None:  # Until then it runs, because its client has not received the expired answer.
+        """A client's stream outlasts an expiry, and a refusal that does not hold here. Its end is then provisional."""
+        is_outlasted = outcome.erasure_reason == "expired" or _is_refutable(outcome)
+        if is_outlasted and self._has_local_client and self.proposal is None:
+            return
+        if is_outlasted and self.proposal and (outcome.erasure_reason or self.proposal.status == "completed"):
             self._publish_provisional(self.proposal)
-            self._finish_request(self.proposal)
+        if outcome.erasure_reason is not None:
+            outcome = create_cancel_outcome(self._context.clock.get_unix_time())
+        elif self._tokens.conflicts_with(tokens) or (
+            outcome.status == "completed" and len(self.state.token_ids) > tokens.end_index
+        ):
+            outcome = create_mismatch_outcome(outcome.finished_at)
+        self._append_tokens(tokens)
+        self._finish_request(outcome)
 
     def _handle_absence(self) -> None:
         message, unix_time = f"no request has the id {self.request_id!r}", self._context.clock.get_unix_time()

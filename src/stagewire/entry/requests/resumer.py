@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from stagewire import VERSION_TAG
 from stagewire.entry.errors import (
+    STAGE_UNAVAILABLE,
     UnavailableError,
 )
 from stagewire.entry.records import RequestRecord, load_record
@@ -64,13 +65,22 @@ class Resumer:
             )
 
     async def resume_stored(
-        self, request_id: str, stored: StoredRequest | None, query: ProgressQuery, resume: Resume
+        self,
+        request_id: str,
+        stored: StoredRequest | None,
+        query: ProgressQuery,
+        resume: Resume,
+        rebuild_record: RecordBuilder | None = None,
     ) -> RequestState:
         """`stored` is the result of a majority read."""
         stored, record = open_request(request_id, stored, resume.owner, resume.digest)
         stored = check_stored(request_id, await self._actor.fail_if_invalid(stored, record))
-        if stored.status != "running":
-            return self._state_factory.create_final_state(stored, record)
+        if (outcome := stored.content.outcome) is not None:
+            is_ahead = resume.last_event_id is not None and resume.last_event_id >= len(stored.content.token_ids)
+            if not (is_ahead and outcome.error_code == STAGE_UNAVAILABLE and rebuild_record):
+                return self._state_factory.create_final_state(stored, record)
+            # The request has advanced where the group did not see it, so this client's stream continues.
+            record = await self._find_local_record(request_id) or await rebuild_record()
         if request_id not in self._drivers:
             await query.wait_for_replies()
         return await self._take_over(record, stored, query, resume)
@@ -113,7 +123,7 @@ class Resumer:
                     raise
             await query.wait_for_replies(deadline)
         if read.done() and not isinstance(stored := read.result(), UnavailableError):
-            return await self.resume_stored(request_id, stored, query, resume)
+            return await self.resume_stored(request_id, stored, query, resume, rebuild_record)
         check_record(record, resume.owner, resume.digest)
         return await self._take_over(record, None, query, resume)
 
@@ -130,7 +140,7 @@ class Resumer:
             if resume.requires_client and not self._attached_clients.has_client(record):  # It stays an orphan (S8).
                 raise UnavailableError("client_disconnected", f"the client of request {request_id!r} has disconnected")
             known = query.merge_replies(record.compute_digest())
-            if stored is not None and actor.canceller.is_cancelling(request_id, known):
+            if stored is not None and stored.status == "running" and actor.canceller.is_cancelling(request_id, known):
                 decided = await actor.canceller.cancel_request(stored, record)
                 return self._state_factory.create_final_state(*open_request(request_id, decided, resume.owner))
             driver = actor.take_over_request(record, stored, known, "resume")
