@@ -6,51 +6,42 @@ import pytest
 import typer
 
 from stagewire.cli.simulate import parse_seed_range, run_simulate
+from stagewire.entry.request_log import view_change
 from stagewire.errors import UsageError
 from stagewire.testing.simulation.run import run_seed
 from stagewire.testing.simulation.shape import FIRST_DEGRADATION_SEED, FIRST_REQUEST_LOG_SEED, FIRST_STORE_SEED
 from tests.support import mutations
-from tests.support.known_bugs import KnownBugError, expect_symptom
 
 DEGRADATION_SEEDS = range(FIRST_DEGRADATION_SEED, FIRST_DEGRADATION_SEED + 100)
 REQUEST_LOG_SEEDS = range(FIRST_REQUEST_LOG_SEED, FIRST_REQUEST_LOG_SEED + 100)
-QUICK_SEEDS = (*range(30), *DEGRADATION_SEEDS[:5], *REQUEST_LOG_SEEDS[:3])
-EXTENDED_SEEDS = (*range(500), *DEGRADATION_SEEDS, *REQUEST_LOG_SEEDS, 100116, 100167, 100177, 100443, 820185)
-KNOWN_BUG_SEED = 495
+STORE_SEEDS = range(FIRST_STORE_SEED, FIRST_STORE_SEED + 30)
+QUICK_SEEDS = (*range(30), *DEGRADATION_SEEDS[:5], *REQUEST_LOG_SEEDS[:3], STORE_SEEDS[0])
+EXTENDED_SEEDS = (
+    *range(500),
+    *DEGRADATION_SEEDS,
+    *REQUEST_LOG_SEEDS,
+    *STORE_SEEDS,
+    100116,
+    100167,
+    100177,
+    100443,
+    820185,
+)
 
 
 @pytest.mark.parametrize(
     "seed",
-    [
-        pytest.param(seed, marks=[pytest.mark.extended] * (seed not in QUICK_SEEDS))
-        for seed in EXTENDED_SEEDS
-        if seed != KNOWN_BUG_SEED
-    ],
+    [pytest.param(seed, marks=[pytest.mark.extended] * (seed not in QUICK_SEEDS)) for seed in EXTENDED_SEEDS],
 )
 def test_seed_keeps_every_invariant(seed):
     assert run_seed(seed).violations == []
 
 
 @pytest.mark.extended
-@pytest.mark.xfail(
-    strict=True,
-    raises=KnownBugError,
-    reason="requests are 503 if all stores restart before each has recorded the loss of two others",
-)
-def test_seed_with_a_full_restart_just_after_two_losses_keeps_every_invariant():
-    violations = run_seed(KNOWN_BUG_SEED).violations
-    assert set(violations) <= {"I9: request-1 has no client, no outcome and no progress"}
-    with expect_symptom():
-        assert violations == []
-
-
-@pytest.mark.extended
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a reported status or token count changes later")
-def test_store_seeds_keep_every_invariant():
-    for seed in range(FIRST_STORE_SEED, FIRST_STORE_SEED + 20):
-        violations = run_seed(seed).violations
-        with expect_symptom(match="and later|at only one site"):
-            assert not violations, "\n".join(violations)
+@pytest.mark.parametrize("seed", STORE_SEEDS[:8])
+def test_seed_keeps_every_invariant_while_views_age_and_groups_retire(monkeypatch, seed):
+    monkeypatch.setattr(view_change, "MAX_VIEW_AGE_S", 5.0)
+    assert run_seed(seed).violations == []
 
 
 @pytest.mark.extended

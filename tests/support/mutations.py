@@ -1,5 +1,6 @@
 """Each function removes one safety mechanism from the product, for the duration of one test."""
 
+from stagewire.entry.request_log import proposer
 from stagewire.entry.request_log.log_messages import Accept, Done, Replies
 from stagewire.entry.request_log.store import Store
 from stagewire.entry.request_log.store_calls import StoreCalls
@@ -27,6 +28,16 @@ def remove_position_check(monkeypatch):
 
 def remove_second_copy(monkeypatch):
     monkeypatch.setattr(View, "majority", 1)
+    remove_second_site(monkeypatch)
+
+
+def remove_second_site(monkeypatch):
+    monkeypatch.setattr(proposer, "SITE_TIMEOUT_S", 0.0)
+
+
+def remove_intersection(monkeypatch):
+    """Any two members are a quorum."""
+    monkeypatch.setattr(View, "majority", property(lambda view: min(2, len(view.members))))
 
 
 def remove_second_fsync(monkeypatch):

@@ -109,7 +109,9 @@ class SimulatedCluster:
         self, disk: SimulatedDisk | None = None, *, host: str | None = None, site: str = ""
     ) -> EntryMachine:
         """Start an entry node on `disk`, by default on an empty one."""
-        process = self.world.start_process(host or self.allocate_host("entry"), predecessor=disk and disk.last_process)
+        process = self.world.start_process(
+            host or self.allocate_host("entry"), predecessor=disk.last_process if disk else None
+        )
         disk = disk or SimulatedDisk(self.world)
         backend = self.create_backend(process)
         node = process.run(

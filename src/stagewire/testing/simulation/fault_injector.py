@@ -106,8 +106,10 @@ class FaultInjector:
 
     def _inject_triggered_fault(self, node_id: NodeId | None) -> None:
         if self._remaining_trigger_count:
-            self._remaining_trigger_count -= 1
+            fault_count = self.fault_count
             self._inject_fault(node_id)
+            if self.fault_count > fault_count or not self._shape.targets_stores:
+                self._remaining_trigger_count -= 1
 
     def _handle_timer(self) -> None:
         random, shape = self._random, self._shape
@@ -308,7 +310,8 @@ class FaultInjector:
 
     def _inject_site_loss(self, target: EntryMachine) -> Undo | None:
         """Only in a cluster with no recent fault, because an acknowledgement does not wait for silent sites."""
-        if len(self._sites.hosts) < 3 or self.has_recent_fault():
+        entries = [entry for entry in self._cluster.entries if entry.site == target.site]
+        if len(self._sites.hosts) < 3 or self.has_recent_fault() or not self._can_lose_copies(*entries):
             return None
         return self._destroy_machines([each for each in self._cluster.live_machines if each.site == target.site])
 

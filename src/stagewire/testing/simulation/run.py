@@ -19,7 +19,13 @@ from stagewire.testing.simulation.lane_probe import LaneProbe
 from stagewire.testing.simulation.leak_checks import find_leaks
 from stagewire.testing.simulation.livelock_checks import find_livelocks
 from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMachine
-from stagewire.testing.simulation.shape import SHORT_SUSPICION_SETTINGS, RunShape, choose_shape, scale_delays
+from stagewire.testing.simulation.shape import (
+    LOSS_KINDS,
+    SHORT_SUSPICION_SETTINGS,
+    RunShape,
+    choose_shape,
+    scale_delays,
+)
 from stagewire.testing.simulation.sites import SiteTable
 from stagewire.testing.simulation.storage_checks import (
     count_durable_copies,
@@ -139,7 +145,8 @@ class SeededRun:
         healed_at = self._world.now
         self._world.write_event("faults_healed")
         self._workload.submit_request()
-        self._world.call_later(_OPERATOR_INTERVAL_S, self._forget_lost_stores)
+        if self.shape.fault_weights.keys() != set(LOSS_KINDS):
+            self._world.call_later(_OPERATOR_INTERVAL_S, self._forget_lost_stores)
         self._wait_for_no_violation(self._find_missing_pipelines, checks.RESUME_DEADLINE_S)
         self._world.run_until(lambda: self._have_streams_stopped(healed_at), _COMPLETION_TIMEOUT_S, _CHECK_INTERVAL_S)
         for client in self._workload.detached_clients:

@@ -74,6 +74,7 @@ STORE_KINDS = (
     "clock_step",
     "load_hang",
 )
+LOSS_KINDS = ("site_loss", "double_loss", "returning_disk")  # Without other faults, these must need no operator.
 
 # Declares a member dead well within its lease. Safety must not depend on the accuracy of failure detection.
 SHORT_SUSPICION_SETTINGS = replace(
@@ -149,7 +150,7 @@ def _choose_store_shape(seed: int) -> RunShape:
         entry=EntryConfig(max_streams_per_pipeline=50, stall_timeout_s=random.choice((15.0, 60.0))),
         stage=StageConfig(),
     )
-    return dataclasses.replace(
+    shape = dataclasses.replace(
         shape,
         config=config,
         pipeline_count=random.choice((1, 2)),
@@ -169,6 +170,18 @@ def _choose_store_shape(seed: int) -> RunShape:
         delete_probability=0.4,
         targets_stores=True,
     )
+    if random.random() < 0.2:  # A loss needs a repaired cluster, which is rare beside other faults.
+        has_sites = random.random() < 0.6
+        return dataclasses.replace(
+            shape,
+            entry_count=random.choice((3, 5, 6, 9) if has_sites else (5, 9)),
+            site_delay_s=random.choice((0.005, 0.15)) if has_sites else None,
+            site_count=3,
+            fault_weights=dict(zip(LOSS_KINDS, (4 * has_sites, 1 if has_sites else 4, 1), strict=True)),
+            mean_fault_interval_s=10.0,
+            trigger_probability=0.2,
+        )
+    return shape
 
 
 def _choose_general_shape(seed: int) -> RunShape:
