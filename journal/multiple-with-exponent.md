@@ -11,8 +11,11 @@
 - **Cost, an open bug:** A tester (a model) showed that a valid `1.234e5` now becomes 1.23 under `multipleOf: 0.01`. The prefix `1.234` is
   either allowed or masked, so one of the two values must change, and excess decimals are far more common
   (`test_long_mantissa_of_a_multiple_is_kept`).
-- **Open:** 4.25 becomes 42.5 under `multipleOf: 0.1`, because it begins the valid `4.25e1`. Masking it would change such
-  valid values, which `test_numbers_are_compared_exactly` forbids. The first test has an `xfail` case.
+- **Later:** 4.25 became 42.5 under `multipleOf: 0.1`, because it begins the valid `4.25e1`. Now the request fails: if the mask
+  excludes the likeliest token inside a number and forces digits or an exponent, the sampler returns a reserved token id.
+  An exception would have been retried on other pipelines, and could not name the cause. A trap in the grammar would
+  have allowed every prefix, and so failed 3.14159 under 0.01 too. The rule applies to all numbers of a request with a `multipleOf`
+  (`test_number_that_only_scaling_would_make_a_multiple_is_an_error`).
 - **Why no mask fixes both:** They are one choice. Take a mantissa from 1 to below 10 that is no multiple, such as `1.234`
   under 0.01 or `4.25` under 0.1. If its last digit is masked, the valid numbers that it begins change. If the digit is
   allowed, further digits cannot remove the excess decimal, so every valid continuation has a positive exponent, and is at

@@ -10,9 +10,8 @@
 - **Test:** `test_value_is_copied_if_and_only_if_the_schema_allows_it`,
   `test_smollm2_answers_an_open_schema_in_its_declared_keys`
 - **Cost:** Larger grammars.
-- **Open:** No undeclared key precedes a required one, or four if the schema has `additionalProperties` or
-  `patternProperties`. For such a text, the first test requires that the value is copied in another order. See
-  `test_undeclared_keys_may_precede_a_required_one`.
+- **First rule:** No undeclared key preceded a required one, or four if the schema had `additionalProperties` or
+  `patternProperties`. A model could then give such a key's value to a declared key.
 - **Second attempt:** A mask cannot tell a further key from a misspelled required one, but the prompt might. SmolLM2-135M
   answered 10 prompts, each as a format and as a call. Four asked it to copy an object that begins with an undeclared key.
   The required values were right in 20 answers with today's rule, in 12 with any four early keys, and in 19 with only the
@@ -32,3 +31,22 @@
 - **Why no mask fixes it:** `{"x": 3` begins both a valid object that the model means, and one in which it will never
   write `a`, so that the grammar must invent a value. Only later tokens differ. The last row uses those, but it discards
   tokens, and each token is streamed, stored and final once it is sampled. It would have to withhold every open object.
+- **Fix:** The mask had been the only thing that told the model the required keys. Now any key may come first, and the prompt
+  names the required keys of an open object unless the messages quote them. The generic format shows each tool's own keys,
+  because models copied its placeholder `"PARAMETER"`. The table counts answers with the right required values, of 12 tasks
+  and 6 copies of an object that begins with an undeclared key (int8, greedy, 60 tokens). The same tasks selected the wording.
+
+  | | SmolLM2-135M | 360M | 1.7B |
+  |---|---|---|---|
+  | Format, first rule | 7 + 5 | 7 + 5 | 9 + 6 |
+  | Any keys | 1 + 6 | 1 + 6 | 4 + 6 |
+  | Any keys, the schema in the system message | 1 + 6 | 3 + 6 | 2 + 6 |
+  | Any keys, the required ones in the user's message | 7 + 6 | 11 + 6 | 11 + 6 |
+  | **Any keys, the required ones in the system message**, which keeps a conversation's prefix | 8 + 6 | 9 + 6 | 11 + 6 |
+  | Call, first rule | 8 + 5 | 9 + 5 | 10 + 6 |
+  | Any keys | 1 + 0 | 7 + 5 | 10 + 5 |
+  | Any keys, another placeholder | 3 + 5 | 6 + 5 | 10 + 5 |
+  | **Any keys, the tool's own keys in the example** | 6 + 5 | 9 + 5 | Not run |
+
+- **Cost:** SmolLM2-135M gets fewer calls with an open schema right. `/v1/completions` has no
+  message for the hint. `additionalProperties: false` avoids both.

@@ -46,3 +46,33 @@ the whole grammar failed, and each tool gets a share of the fuel.
 
 A token that precedes the first item still needs an event with an `id`. A `keepalive` event would be smallest, but
 pydantic-ai warns about each unknown type, so it is `response.in_progress`.
+
+## The grammar forced and forbade what surrounds a call
+
+- **Symptoms:** After a call and a newline, only a further call was allowed. A call without `</think>` was masked. Without a
+  marker, a call after a line of text was content. A `stop` string in the reasoning left the answer empty.
+- **Cause:** The grammar described one usual answer, and not everything that a model may write around valid calls.
+- **Fix:** Free text, control tokens included, may surround calls. A header is a lazy lexeme that includes the text before it,
+  because the lexer cannot backtrack to the start of a line. New fields of `OutputSyntax` and `SamplingParams` select this, so
+  stored requests keep their items: 2,500 random outputs of 0.4.3's grammars gave the same deltas with both parsers.
+- **A call in the reasoning:** Taking its marker for a call would force one on a model that quotes the format, and would
+  repeat a drafted call. It is withheld instead, and counts only if no answer follows.
+- **Wrong guess:** That `required` could allow free text after a call too. SmolLM2-135M then reached 150 tokens in one of three
+  answers, and repeated its call three times in another. Such an answer now ends 32 characters into the text.
+- **Test:** `tests/model/llama/test_answers.py` compares each output with that of the same logits without a grammar.
+- **Cost:** The mean mask in free text without a marker rose from 7-16 µs to 58-116 µs, and the slowest from 0.1 ms to 1.2 ms
+  with 5 tools and 7 ms with 128 (SmolLM2's vocabulary, two runs).
+
+## Histories became wrong prompts
+
+- **Symptoms:** Results out of order reached the model under the wrong call. A message after a `function_call` item began a
+  new turn. Blank or multi-line `arguments` were copied into the generic format.
+- **Fix:** `api/history.py` builds one normal form, and refuses what it cannot pair.
+- **Test:** `tests/model/llama/test_histories.py`, with transformers' rendering as the oracle.
+
+## The model invented user turns
+
+- **Cause:** Only the first file with an `eos_token_id` counted, and a fine-tune often changes only the tokenizer's.
+- **Fix:** The other files' special tokens and the template's end of turn are stored with each request, if they differ.
+  Adding them to the model instead would have changed its fingerprint, and the output of stored requests.
+- **Test:** `test_answer_ends_at_the_end_token_of_any_file`

@@ -31,11 +31,11 @@ COMPLETED = Outcome("completed", "stop")
 EVENT_ADAPTER = pydantic.TypeAdapter(ResponseStreamEvent)
 
 
-def create_state(endpoint, token_count=None, outcome=COMPLETED, syntax=SYNTAX):
+def create_state(endpoint, token_count=None, outcome=COMPLETED, syntax=SYNTAX, pieces=PIECES):
     presentation = msgspec.json.encode(Presentation(endpoint, "model", syntax=syntax))
     record = RequestRecord("resp_1", "", "", 0, "", [1], SamplingParams(99, top_logprobs=1), presentation)
-    state = RequestState(record, SimpleNamespace(decode_token=PIECES.__getitem__))
-    for token_id, piece in enumerate(PIECES[:token_count]):
+    state = RequestState(record, SimpleNamespace(decode_token=pieces.__getitem__))
+    for token_id, piece in enumerate(pieces[:token_count]):
         state.append_token(token_id, encode_logprobs([TokenLogprob(piece.encode(), -1.0), TokenLogprob(b"\xe6", -0.5)]))
     if outcome:
         state.set_outcome(outcome)
@@ -81,6 +81,25 @@ def test_response_stream_accumulates_to_the_result():
     assert [entry.token for entry in message.content[0].logprobs][:2] == ["Su", "re."]
     for item, text in zip(result.output, ["Hmm", "Sure.", *(call.arguments for call in calls)], strict=True):
         assert "".join(e.delta for e in events if e.type.endswith(".delta") and e.item_id == item.id) == text
+
+
+def test_content_after_a_call_is_joined_in_a_chat_and_an_item_in_a_response():
+    pieces = ["Sure.", "\n", '{"name": "f", "arguments": ', "{}}", "\nDo", 'ne.\n{"name": "f", "arguments": {}}\nBye']
+    syntax = OutputSyntax(call_headers=(pieces[2],), call_names=("f",), is_interleaved=True)
+    chat, response = (create_state(endpoint, syntax=syntax, pieces=pieces) for endpoint in ("chat", "responses"))
+    accumulator = ChatCompletionStreamState()
+    for event in render_events(chat)[:-1]:
+        accumulator.handle_chunk(ChatCompletionChunk.model_validate_json(event.data))
+    for completion in (ChatCompletion(**create_format(chat).build_result()), accumulator.get_final_completion()):
+        [choice] = completion.choices
+        assert (choice.message.content, choice.finish_reason) == ("Sure.\n\nDone.\n\nBye", "tool_calls")
+        assert [call.function.arguments for call in choice.message.tool_calls] == ["{}", "{}"]
+    events = [EVENT_ADAPTER.validate_json(event.data) for event in render_events(response)[:-1]]
+    output = Response.model_validate(create_format(response).build_result()).output
+    assert [event.item for event in events if event.type == "response.output_item.done"] == output
+    assert [item.type for item in output] == ["message", "function_call"] * 2 + ["message"]
+    parts = [(item.content[0].text, [entry.token for entry in item.content[0].logprobs]) for item in output[::2]]
+    assert parts == [("Sure.\n", pieces[:2]), ("\nDone.\n", pieces[4:]), ("\nBye", [])]
 
 
 def test_text_completion_has_the_legacy_logprobs():

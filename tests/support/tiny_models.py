@@ -67,6 +67,7 @@ FAMILIES = {
         [],
     ),
 }
+CALL_MARKERS = {"qwen": "<tool_call>", "llama": "<|python_tag|>", "mistral": "[TOOL_CALLS]"}
 
 
 def train_byte_level():
@@ -96,8 +97,9 @@ def train_sentence_piece(special_tokens):
 class TinyModel:
     """A tokenizer and a sampler, whose logits come from the test."""
 
-    def __init__(self, directory, family, **config):
+    def __init__(self, directory, family, further_tokens=(), **config):
         template, special_tokens, added_tokens = FAMILIES[family]
+        added_tokens = [*added_tokens, *further_tokens]
         self.encoder = encoder = train_sentence_piece(special_tokens) if family == "mistral" else train_byte_level()
         encoder.add_special_tokens(special_tokens)
         encoder.add_tokens([AddedToken(text, normalized=False) for text in added_tokens])
@@ -111,8 +113,12 @@ class TinyModel:
         config = {"chat_template": template, "bos_token": bos_token, "eos_token": eos_token, **config}
         (directory / "tokenizer_config.json").write_text(json.dumps(config))
         (directory / "generation_config.json").write_text(json.dumps({"eos_token_id": self.eos_id}))
-        files = open_model_files(str(directory), None)
-        self.directory, self.tokenizer, self.sampler = directory, TransformersTokenizer(files), load_sampler(files)
+        self.directory = directory
+        self.load_files()
+
+    def load_files(self):
+        files = open_model_files(str(self.directory), None)
+        self.tokenizer, self.sampler = TransformersTokenizer(files), load_sampler(files)
 
     def parse_request(self, created_at=None, **body):
         backend = SimpleNamespace(model_id="tiny", max_context_tokens=4096)
@@ -144,4 +150,8 @@ class TinyModel:
             output.append_token(sample.token_id)
         text = "".join(output.texts) + output.get_held_text()
         token_ids = state.token_ids[state.prompt_count :]
-        return ReferenceOutput(token_ids, output.texts, text, finish_reason, logprobs, output.withheld_counts)
+        finish_reason = "stop" if output.is_stopped else finish_reason
+        if output.error_message:
+            raise RuntimeError(output.error_message)
+        positions = output.withheld_counts, output.omitted_indexes
+        return ReferenceOutput(token_ids, output.texts, text, finish_reason, logprobs, *positions)

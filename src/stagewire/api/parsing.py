@@ -198,7 +198,16 @@ def _read_sampling(
         top_logprobs=_read_top_logprobs(fields),
         grammar=prompt.grammar,
         stop_tokens=find_special_tokens(tokenizer, stop_strings),
+        reasoning_token_ids=_get_reasoning_token_ids(prompt.syntax) if stop_strings else None,
+        end_token_ids=prompt.end_token_ids,
+        scaling_token_id=prompt.scaling_token_id,
     )
+
+
+def _get_reasoning_token_ids(syntax: OutputSyntax | None) -> tuple[int | None, int] | None:
+    if syntax is None or syntax.reasoning_end is None:
+        return None
+    return syntax.reasoning_start.token_id if syntax.reasoning_start else None, syntax.reasoning_end.token_id
 
 
 def _derive_seed(request_id: str) -> int:

@@ -94,11 +94,12 @@ def _encode_text(fields: RequestFields, tokenizer: Tokenizer, context_tokens: in
     value = fields.read_value("prompt")
     text = value if isinstance(value, str) else value[0]
     _check_prompt_text("prompt", text, tokenizer, context_tokens)
-    if (schema := read_response_schema(fields)) is None:
-        return Prompt(tokenizer.encode_text(text))
-    if not is_chat_tokenizer(tokenizer):
+    schema = read_response_schema(fields)
+    if is_chat_tokenizer(tokenizer):
+        return tokenizer.encode_completion(text, schema)
+    if schema is not None:
         raise InputError("response_format", "it writes only plain text")
-    return Prompt(tokenizer.encode_text(text)).attach_grammar(tokenizer.build_json_grammar(schema))
+    return Prompt(tokenizer.encode_text(text))
 
 
 def _encode_conversation(conversation: Conversation, tokenizer: Tokenizer) -> Prompt:

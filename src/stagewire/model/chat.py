@@ -94,14 +94,28 @@ class Marker(msgspec.Struct, frozen=True, array_like=True):
 
 
 class OutputSyntax(msgspec.Struct, frozen=True, omit_defaults=True):
-    """How to split one request's output into reasoning, content and tool calls. It is stored with the request."""
+    """How to split one request's output into reasoning, content and tool calls.
+
+    It is stored with the request, so a field's default must give the items that it gave before that field existed.
+    """
 
     reasoning_start: Marker | None = None  # None with a `reasoning_end` means that the prompt began the reasoning.
     reasoning_end: Marker | None = None
     call_start: Marker | None = None
-    call_headers: tuple[str, ...] = ()  # An answer that begins with one of these is a call, with no marker.
-    call_names: tuple[str, ...] = ()  # So is one that begins with any spelling of the header of one of these tools.
-    is_header_required: bool = False  # The answer begins with a marker or one of `call_headers`, so it has no content.
+    call_headers: tuple[str, ...] = ()  # The usual header of each tool, if a call needs no marker.
+    call_names: tuple[str, ...] = ()  # Any spelling of the header of one of these tools counts as well.
+    is_header_required: bool = False  # The answer begins with a marker or one of `call_headers`.
+    # Content may follow a call, a header may begin any line, and a call may begin in the reasoning.
+    is_interleaved: bool = False
+    call_end: Marker | None = None
+    is_call_list: bool = False  # `call_start` begins a JSON array of calls.
+    is_single_call: bool = False  # The output ends where a second call begins.
+    has_json_content: bool = False  # An answer that begins with no marker and none of `call_headers` is JSON.
+
+    @property
+    def has_free_text(self) -> bool:
+        """Otherwise the answer ends where the model begins text after a call."""
+        return not (self.is_header_required or self.has_json_content)
 
 
 class Prompt(msgspec.Struct, frozen=True):
@@ -110,6 +124,8 @@ class Prompt(msgspec.Struct, frozen=True):
     syntax: OutputSyntax | None = None  # None means that all of the output is content.
     has_date: bool = False  # The chat template reads `Conversation.created_at`.
     compile_grammar: GrammarCompilation | None = None  # If set, its result replaces `grammar`.
+    end_token_ids: tuple[int, ...] = ()  # This field and the next are for `SamplingParams`.
+    scaling_token_id: int | None = None
 
     def attach_grammar(self, grammar: str | GrammarCompilation) -> "Prompt":
         if isinstance(grammar, str):
@@ -129,7 +145,7 @@ class ChatTokenizer(Tokenizer, Protocol):
 
     def encode_conversation(self, conversation: Conversation) -> Prompt: ...
 
-    def build_json_grammar(self, schema: ResponseSchema) -> str | GrammarCompilation: ...
+    def encode_completion(self, text: str, schema: ResponseSchema | None) -> Prompt: ...
 
 
 def find_special_tokens(tokenizer: Tokenizer, texts: Iterable[str]) -> tuple[tuple[int, str], ...]:

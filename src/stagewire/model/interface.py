@@ -32,6 +32,11 @@ class SamplingParams(msgspec.Struct, frozen=True, omit_defaults=True):
     grammar: str = ""  # In llguidance's Lark syntax. The output is one of its sentences, or a prefix at `max_tokens`.
     # The id and the text of each special token that `stop` spells. The detokenizer returns no text for these.
     stop_tokens: tuple[tuple[int, str], ...] = ()
+    # Stop strings skip the text between these two tokens. The first is None if the prompt has begun the reasoning.
+    reasoning_token_ids: tuple[int | None, int] | None = None
+    end_token_ids: tuple[int, ...] = ()  # They end the sequence too, like the model's own end of sequence.
+    # The sampler returns it instead of a token with which `grammar` would scale a number, and the request fails.
+    scaling_token_id: int | None = None
 
 
 class KvBlock(Protocol):

@@ -1,8 +1,14 @@
 """Converts a request's output tokens to the text that its client receives."""
 
+from typing import Literal
+
 from stagewire.model.interface import BufferingDetokenizer, Detokenizer, SamplingParams
 
 _FIRST_PLACEHOLDER = 0xD800  # Decoded text has no surrogates.
+_SCALING_MESSAGE = (
+    "The model wrote a number that the schema excludes, and only further digits or an exponent could make it valid. "
+    "State the schema's `multipleOf` and bounds in the prompt."
+)
 
 
 class OutputText:
@@ -14,7 +20,7 @@ class OutputText:
         self.withheld_counts: dict[int, int] = {}
         self.omitted_indexes: set[int] = set()  # Of the special tokens, which add no text to any later token either.
         self.is_stopped = False  # A stop string matched, or `error_message` is set.
-        self.error_message: str | None = None  # The detokenizer failed, so the request must not complete.
+        self.error_message: str | None = None  # The text is unusable, so the request must not complete.
         self._detokenizer = detokenizer
         self._stop_strings = [stop for stop in sampling.stop if stop]
         # While stop strings are matched, one character stands for each special token that they spell.
@@ -27,9 +33,19 @@ class OutputText:
         self._stop_start_index = sampling.stop_start_index
         self._last_index = sampling.max_tokens - 1
         self._held_text = ""
+        self._scaling_token_id = sampling.scaling_token_id
+        reasoning_ids: tuple[int | None, int | None] = sampling.reasoning_token_ids or (None, None)
+        self._reasoning_start_id, self._reasoning_end_id = reasoning_ids
+        # Blank text may precede the reasoning, and newlines separate it from the answer.
+        self._section: Literal["blank", "reasoning", "newlines", "answer"] = "answer"
+        if sampling.reasoning_token_ids:
+            self._section = "reasoning" if self._reasoning_start_id is None else "blank"
+        self._blank_text = ""  # It is withheld until a token shows whether it belongs to the answer.
 
     def append_token(self, token_id: int) -> None:
         text = ""
+        if token_id == self._scaling_token_id and not self.is_stopped:
+            self.error_message, self.is_stopped = _SCALING_MESSAGE, True
         if not self.is_stopped:
             try:
                 text = self._decode_token(token_id) or self._placeholders.get(token_id, "")
@@ -38,13 +54,13 @@ class OutputText:
             except Exception as error:
                 self.error_message = f"The detokenizer raised {type(error).__name__} at token {len(self.texts)}."
                 self.is_stopped = True
-        self.texts.append(self._apply_stop_strings(text) if self._stop_strings and not self.is_stopped else text)
+        self.texts.append(self._release_text(token_id, text) if self._stop_strings and not self.is_stopped else text)
 
     def get_held_text(self) -> str:
         """Return the text that remains to be sent after an end of sequence."""
         if self.is_stopped or len(self.texts) > self._last_index:
             return ""
-        text = self._held_text + self._get_pending_text()
+        text = self._blank_text + self._held_text + self._get_pending_text()
         return self._remove_placeholders(text[: self._find_stop_string(text)])
 
     def _decode_token(self, token_id: int) -> str:
@@ -56,6 +72,26 @@ class OutputText:
     def _get_pending_text(self) -> str:
         detokenizer = self._detokenizer
         return detokenizer.get_pending_text() if isinstance(detokenizer, BufferingDetokenizer) else ""
+
+    def _release_text(self, token_id: int, text: str) -> str:
+        """Stop strings apply to the answer. Only one that equals the reasoning's closing token ends the reasoning."""
+        if self._section == "blank":
+            if not text.strip(" \n") and token_id != self._reasoning_start_id and len(self.texts) < self._last_index:
+                self._blank_text += text
+                self.withheld_counts[len(self.texts)] = len(self._blank_text)
+                return ""
+            text, self._blank_text = self._blank_text + text, ""
+            self._section = "reasoning" if token_id == self._reasoning_start_id else "answer"
+        if self._section == "reasoning":
+            if token_id == self._reasoning_end_id:
+                self._section = "newlines"
+            if self._section == "reasoning" or text not in self._stop_strings:
+                return self._remove_placeholders(text)
+        elif self._section == "newlines":
+            answer = text.lstrip("\n")
+            self._section = "answer" if answer else "newlines"
+            return text.removesuffix(answer) + self._apply_stop_strings(answer)
+        return self._apply_stop_strings(text)
 
     def _apply_stop_strings(self, token_text: str) -> str:
         text = self._held_text + token_text

@@ -1,8 +1,8 @@
 """The grammar of a schema accepts the values that the schema allows, in any spelling, and no others."""
 
-import itertools
 import json
 import random
+import re
 from decimal import Decimal
 from fractions import Fraction
 from types import SimpleNamespace
@@ -37,10 +37,19 @@ def parse_schema(model, schema, **fields):
     return model.parse_request(prompt="Hi", response_format=response_format, **fields)
 
 
+def generate_unless_scaled(model, request, text="", **options):
+    """Return None if the request fails because a number is no multiple."""
+    try:
+        return model.generate(request, text, **options)
+    except RuntimeError as error:
+        assert "`multipleOf`" in str(error) and request.sampling.scaling_token_id is not None
+        return None
+
+
 def is_copied(model, request, text):
     """Return whether a model that prefers `text` writes it."""
-    output = model.generate(request, text, max_tokens=len(text.encode()) + 1)
-    return (output.text, output.finish_reason) == (text, "stop")
+    output = generate_unless_scaled(model, request, text, max_tokens=len(text.encode()) + 1)
+    return output is not None and (output.text, output.finish_reason) == (text, "stop")
 
 
 def create_wide_schema(count, is_required):
@@ -126,15 +135,16 @@ def create_wide_schema(count, is_required):
             ['{"city": "Rome", "unit": "C"}', '{ "note":1, "city":"" }'],
             ['{\n"city":""}', '{"unit": "C"}', '{"city": "a", "city": "b"}', '{"city": "a", "\\u0075nit": 1}'],
         ),
-        (OPEN_WEATHER, ['{"a":1,"b":1,"c":1,"d":1,"city":"","e":1}'], ['{"a":1,"b":1,"c":1,"d":1,"e":1,"city":""}']),
+        (OPEN_WEATHER, ['{"a":1,"b":1,"c":1,"d":1,"e":1,"city":"","f":1}'], ['{"a":1,"b":1,"c":1,"d":1,"e":1}']),
         (
             WEATHER,
             [
                 '{"city": "Rome", "unit": "C"}',
                 '{"unit":"","city":""}',
                 '{"city":"","note":1,"unit":""}',
+                '{"City": "Rome", "city": ""}',
             ],
-            ['{"City": "Rome", "city": ""}', '{"unit": "C"}', '{"city": "a", "\\u0075nit": 1}'],
+            ['{"City": "Rome"}', '{"unit": "C"}', '{"city": "a", "\\u0075nit": 1}'],
         ),
         ({**WEATHER, "patternProperties": {"^x": INTEGER}}, ['{"x1": 1, "city": ""}'], ['{"x1": "", "city": ""}']),
         ({"type": "array", "items": {"$ref": "#"}}, ["[[], [[]]]"], ["[[1]]"]),
@@ -265,24 +275,39 @@ def test_long_mantissa_of_a_multiple_is_kept(model):
         assert matcher.try_consume_tokens(token_ids) == len(token_ids)
 
 
-SHORT_MANTISSA = pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="three digits that are no multiple get a positive exponent"
-)
+@pytest.mark.parametrize(("factor", "text", "expected"), [(0.01, "3.14159", "3.14"), (0.0001, "-2.49999", "-2.4999")])
+def test_decimal_beyond_those_of_the_factor_is_masked(model, factor, text, expected):
+    matcher = create_matcher(model.sampler._tokenizer, parse_schema(model, {"multipleOf": factor}).sampling.grammar)
+    assert matcher.try_consume_tokens(model.encoder.encode(text, add_special_tokens=False).ids) == len(expected)
+    assert matcher.is_accepting()
 
 
 @pytest.mark.parametrize(
-    ("factor", "text", "expected"),
+    ("keywords", "number"),
     [
-        (0.01, "3.14159", "3.14"),
-        (0.0001, "-2.49999", "-2.4999"),
-        pytest.param(0.1, "4.25", "4.2", marks=SHORT_MANTISSA),
+        *(({"multipleOf": 0.1}, number) for number in ("4.25", "-4.25", "3.14159", "4.25e0", "4.25e-1")),
+        ({"multipleOf": 0.5}, "4.3"),
+        ({"multipleOf": 1}, "9.5"),
+        ({"multipleOf": 5, "type": "integer"}, "7"),
+        ({"multipleOf": 0.1, "maximum": 1}, "8"),
     ],
 )
-def test_decimal_beyond_those_of_the_factor_is_masked(model, factor, text, expected):
-    matcher = create_matcher(model.sampler._tokenizer, parse_schema(model, {"multipleOf": factor}).sampling.grammar)
-    with expect_symptom():
-        assert matcher.try_consume_tokens(model.encoder.encode(text, add_special_tokens=False).ids) == len(expected)
-    assert matcher.is_accepting()
+def test_number_that_only_scaling_would_make_a_multiple_is_an_error(model, keywords, number):
+    schema = {"properties": {"a": {"type": "number", **keywords}}}
+    tools, value = [{"type": "function", "name": "f", "parameters": schema}], f'{{"b": "\\"", "a": {number}}}'
+    for request, text in (
+        (parse_schema(model, schema["properties"]["a"]), number),
+        (parse_schema(model, schema), value),
+        (model.parse_request(input="Hi", tools=tools), f'A 5" nail\n{{"name": "f", "arguments": {value}}}'),
+    ):
+        with pytest.raises(RuntimeError, match="`multipleOf`"):
+            model.generate(request, text)
+
+
+def test_digits_that_a_pattern_forces_beside_a_multiple_are_no_error(model):
+    schema = {"properties": {"a": {"multipleOf": 0.1}, "b": {"pattern": r"^\d{3}$"}}, "additionalProperties": False}
+    output = model.generate(parse_schema(model, schema), '{"a": 4.25e1, "b": "1a2"}')
+    assert re.fullmatch(r'\{"a": 4.25e1, "b": "1\d2"\}', output.text)
 
 
 @pytest.mark.extended
@@ -423,31 +448,10 @@ def list_number_spellings(number):
     return [plain, plain + ("0" if "." in plain else ".0"), f"{mantissa}e{int(exponent):+03}", f"{mantissa}E{exponent}"]
 
 
-def list_key_orders(value):
-    """Return `value` with each order of the keys of its objects."""
-    if isinstance(value, list):
-        return list(map(list, itertools.product(*map(list_key_orders, value))))
-    if isinstance(value, dict):
-        members = (zip(value, items, strict=True) for items in list_key_orders([*value.values()]))
-        return [dict(order) for pairs in members for order in itertools.permutations(pairs)]
-    return [value]
-
-
 def list_objects(text):
     objects = []
     json.loads(text, object_hook=lambda item: objects.append(item) or item)
     return objects
-
-
-def has_early_undeclared_key(schema, text):
-    """`test_undeclared_keys_may_precede_a_required_one` shows that such a text may not be copied."""
-    return any(
-        later in item.get("required", ()) and earlier not in [*item["required"], *item.get("properties", ())]
-        for item in list_objects(json.dumps(schema))
-        if "additionalProperties" not in item
-        for keys in list_objects(text)
-        for earlier, later in itertools.combinations(keys, 2)
-    )
 
 
 def load_exactly(text):
@@ -487,11 +491,7 @@ def test_value_is_copied_if_and_only_if_the_schema_allows_it(model, schema, valu
     request, validator = parse_satisfiable_schema(model, schema), create_validator(schema)
     for value in values + schema.get("enum", []):
         text = spell_value(value, random.Random(seed))
-        texts = [text]
-        if has_early_undeclared_key(schema, text):  # Then the same value must be copied in another order.
-            texts += [json.dumps(item, default=float) for item in list_key_orders(load_exactly(text))]
-        is_any_copied = request is not None and any(is_copied(model, request, item) for item in texts)
-        assert is_any_copied == validator.is_valid(load_exactly(text)), text
+        assert (request is not None and is_copied(model, request, text)) == validator.is_valid(load_exactly(text)), text
 
 
 DECIMALS = st.builds(lambda digits, power: Decimal(digits).scaleb(power), st.integers(-130, 130), st.integers(-4, 3))
@@ -518,8 +518,8 @@ def test_numbers_are_compared_exactly(model, first, second, is_exclusive, factor
 def test_any_logits_reach_no_dead_end_and_give_a_valid_value(model, schema, type_name, seed):
     request = parse_satisfiable_schema(model, schema | {"type": type_name}, seed=seed, max_tokens=150)
     assume(request is not None)
-    output = model.generate(request)
-    if output.finish_reason == "stop":
+    output = generate_unless_scaled(model, request)
+    if output is not None and output.finish_reason == "stop":
         create_validator(schema | {"type": type_name}).validate(load_exactly(output.text))
 
 
@@ -531,8 +531,10 @@ def test_answer_is_valid_whichever_value_the_model_prefers(model, schema, values
     request = parse_satisfiable_schema(model, schema, seed=seed, max_tokens=100)
     assume(request is not None)
     for value in values:
-        output = model.generate(request, spell_value(value, random.Random(seed)).replace('"ab":', '"a":'))
-        if output.finish_reason == "stop":
+        output = generate_unless_scaled(
+            model, request, spell_value(value, random.Random(seed)).replace('"ab":', '"a":')
+        )
+        if output is not None and output.finish_reason == "stop":
             create_validator(schema).validate(load_exactly(output.text))
 
 
@@ -546,10 +548,25 @@ def test_literal_that_the_tokenizer_would_change_is_exact(tmp_path, family):
         assert model.generate(SimpleNamespace(sampling=sampling, prompt_ids=[5])).text == f"a {text} b"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="an undeclared key before a required one is replaced by a declared key"
-)
 @pytest.mark.parametrize(("schema", "keys"), [(WEATHER, "a"), (OPEN_WEATHER, "abcde")])
 def test_undeclared_keys_may_precede_a_required_one(model, schema, keys):
-    with expect_symptom():
-        assert is_copied(model, parse_schema(model, schema), json.dumps(dict.fromkeys([*keys, "city"], "")))
+    assert is_copied(model, parse_schema(model, schema), json.dumps(dict.fromkeys([*keys, "city"], "")))
+
+
+@pytest.mark.parametrize(
+    ("schema", "question", "expected_hint"),
+    [
+        (WEATHER, "Hi", 'Answer in JSON, with the keys "city".'),
+        (
+            {"items": {"$ref": "#/$defs/a"}, "$defs": {"a": WEATHER}},
+            "Hi",
+            'Answer in JSON. Its inner objects have the keys "city".',
+        ),
+        (WEATHER, 'Fill in "city".', None),
+        ({**WEATHER, "additionalProperties": False}, "Hi", None),
+        ({"const": WEATHER}, "Hi", None),
+    ],
+)
+def test_prompt_names_the_required_keys_only_if_the_grammar_allows_others(model, schema, question, expected_hint):
+    prompt = model.decode_prompt(input=question, response_format={"type": "json_schema", "schema": schema})
+    assert prompt == model.decode_prompt(input=question, instructions=expected_hint)

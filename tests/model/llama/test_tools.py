@@ -330,8 +330,8 @@ def test_smollm2_answers_an_open_schema_in_its_declared_keys():
 @pytest.mark.parametrize(
     ("text", "stop", "expected_items"),
     [
-        ("<think>Hm</think>Hi", "ink", []),
-        ("<think>Hm</think>Hi", "/think", [("reasoning", "Hm")]),
+        ("<think>Hm</think>Hi", "ink", [("reasoning", "Hm"), ("content", "Hi")]),  # It is not in the answer.
+        ("<think>Hm</think>Hi", "</think>", [("reasoning", "Hm")]),
         (QWEN_CALLS, "ol_", []),
         ("Hi" + QWEN_CALLS, "call>\n{", [("content", "Hi")]),
         ("Hi<think>", "ink", [("content", "Hi<th")]),  # Here the token is no marker.

@@ -63,7 +63,7 @@ class StructuredCompletionFormat(CompletionFormat):
             if item.kind == "call":
                 message.setdefault("tool_calls", []).append(self._build_call(item_index, item.get_text()))
             else:
-                message[_TEXT_FIELDS[item.kind]] = item.get_text()
+                message[_TEXT_FIELDS[item.kind]] = (message.get(_TEXT_FIELDS[item.kind]) or "") + item.get_text()
         return message
 
     def _get_finish_reason(self) -> str | None:
@@ -81,7 +81,7 @@ class StructuredCompletionFormat(CompletionFormat):
         delta: dict[str, Any] = {}
         for item_index, text in deltas:
             if (kind := self._answer.items[item_index].kind) != "call":
-                delta[_TEXT_FIELDS[kind]] = text
+                delta[_TEXT_FIELDS[kind]] = delta.get(_TEXT_FIELDS[kind], "") + text
                 continue
             is_new = item_index not in self._call_indexes
             call_index = self._call_indexes.setdefault(item_index, len(self._call_indexes))

@@ -3,6 +3,8 @@
 A token's event follows the events that open and close items, so a sequence number is found by counting from token 0.
 """
 
+from collections import defaultdict
+
 from stagewire.api.formats.answer import Answer
 from stagewire.api.formats.responses import Event, ResponseFormat, build_message, format_item_id, list_message_events
 from stagewire.api.parsing import Presentation
@@ -36,7 +38,7 @@ class StructuredResponseFormat(ResponseFormat):
         self._answer = Answer(state, syntax)
         self._sequence_number = self._opening_event_count  # Of the next event.
         self._open_count = 0  # Items that have been added.
-        self._logprobs: list[dict[str, object]] = []  # Of the content's tokens.
+        self._logprobs: dict[int, list[dict[str, object]]] = defaultdict(list)  # By the index of a content item.
 
     def prepare_tokens(self, token_count: int) -> None:
         self._parse_tokens(token_count)
@@ -97,23 +99,23 @@ class StructuredResponseFormat(ResponseFormat):
             kind = self._answer.items[item_index].kind
             fields = {**self._locate_item(item_index), "delta": text}
             if kind == "content":
-                fields["logprobs"] = self._take_unsent_logprobs()
+                fields["logprobs"] = self._take_unsent_logprobs(item_index)
             events.append((f"{_EVENT_PREFIXES[kind]}.delta", fields))
         return events
 
-    def _take_unsent_logprobs(self) -> list[dict[str, object]]:
+    def _take_unsent_logprobs(self, item_index: int) -> list[dict[str, object]]:
         if self._state.record.sampling.top_logprobs is None:
             return []
-        indexes = self._answer.parser.content_token_indexes[len(self._logprobs) :]
+        indexes = self._answer.items[item_index].token_indexes[len(self._logprobs[item_index]) :]
         logprobs = [describe_logprobs(self._state.logprobs[index]) for index in indexes]
-        self._logprobs += logprobs
+        self._logprobs[item_index] += logprobs
         return logprobs
 
     def _list_item_events(self, index: int, status: str) -> tuple[list[Event], list[Event]]:
         """Return the events that open an item, and those that close it with `status`."""
         item, location = self._answer.items[index], self._locate_item(index)
         if item.kind == "content":
-            return list_message_events(location, status, item.get_text(), self._logprobs)
+            return list_message_events(location, status, item.get_text(), self._logprobs[index])
         fields = {"name": item.name, "arguments": item.get_text()} if item.kind == "call" else {"text": item.get_text()}
         return [("response.output_item.added", {"output_index": index, "item": self._build_item(index, None)})], [
             (f"{_EVENT_PREFIXES[item.kind]}.done", {**location, **fields}),
@@ -133,7 +135,7 @@ class StructuredResponseFormat(ResponseFormat):
         text = item.get_text() if status else ""
         common_fields = {"id": item_id, "status": status or "in_progress"}
         if item.kind == "content":
-            return build_message(item_id, status or "in_progress", text, self._logprobs)
+            return build_message(item_id, status or "in_progress", text, self._logprobs[index])
         if item.kind == "reasoning":
             content = [{"type": "reasoning_text", "text": text}]
             return {**common_fields, "type": "reasoning", "summary": [], "content": content}

@@ -6,20 +6,22 @@ import hashlib
 import msgspec
 from tokenizers import Tokenizer
 
+from stagewire.model.call_text import format_call_header
 from stagewire.model.chat import ChatMessage, Conversation, InputError, JsonObject, Marker, OutputSyntax, Prompt
 from stagewire.model.llama.chat_template import ChatTemplate
 from stagewire.model.llama.control_tokens import ChatEncoder
 from stagewire.model.llama.grammar import GrammarSource
 from stagewire.model.llama.grammar_process import GrammarCompiler
+from stagewire.model.llama.key_hints import format_key_hint
 from stagewire.model.llama.tool_syntax import (
     GENERIC,
+    add_instructions,
     describe_tool,
     detect_tool_syntax,
     inline_tools,
     list_probe_messages,
     split_parallel_calls,
 )
-from stagewire.model.output_parser import format_call_header
 
 _REASONING_START, _REASONING_END = "<think>", "</think>"
 
@@ -32,13 +34,12 @@ class ChatFormat:
         self._chat_encoder = chat_encoder
         token_ids = chat_encoder.token_ids
         self._tool_syntax = detect_tool_syntax(template, token_ids)
-        self._call_token_ids = call_token_ids = tuple(token_ids[text] for text in self._tool_syntax.control_tokens)
         self._grammar_compiler = grammar_compiler
 
         def create_marker(token_id: int) -> Marker:
             return Marker(token_id, encoder.decode([token_id]))
 
-        self._call_start = create_marker(call_token_ids[0]) if call_token_ids else None
+        self._call_markers = [create_marker(token_ids[text]) for text in self._tool_syntax.control_tokens]
         self._reasoning_markers = None
         if "think>" in template.source and {_REASONING_START, _REASONING_END} <= token_ids.keys():
             self._reasoning_markers = [create_marker(token_ids[text]) for text in (_REASONING_START, _REASONING_END)]
@@ -61,9 +62,17 @@ class ChatFormat:
         content = f"{_REASONING_START}probe-thought{_REASONING_END}probe-answer"
         text = template.probe_chat([question, answer | {"content": content}, question])
         self._extracts_reasoning = "probe-answer" in text and "probe-thought" not in text
+        text = template.probe_chat([question, answer | {"content": "probe-answer"}, question])
+        ending = text.partition("probe-answer")[2].lstrip()
+        special_tokens = (item for item in encoder.get_added_tokens_decoder().items() if item[1].special)
+        # The token with which the template ends an assistant's turn, which the model's files may not list.
+        self._end_token_ids = tuple(token_id for token_id, token in special_tokens if ending.startswith(token.content))
 
     def encode_conversation(self, conversation: Conversation) -> Prompt:
         messages, tools, choice = conversation.messages, conversation.tools, conversation.tool_choice
+        schema = None if choice.is_required else conversation.response_schema
+        if schema is not None and (hint := format_key_hint(schema.document, messages)):
+            messages = add_instructions(messages, hint, self._has_system_role)
         if self._extracts_reasoning:
             messages = list(map(_extract_reasoning, messages))
         if self._tool_syntax is GENERIC:
@@ -84,12 +93,12 @@ class ChatFormat:
         token_ids = self._chat_encoder.encode_text(text)
         syntax = self._select_syntax(conversation, text.rstrip())
         has_date = "strftime_now" in self._template.variable_names
-        prompt = Prompt(token_ids, "", None if syntax == OutputSyntax() else syntax, has_date)
+        prompt = Prompt(
+            token_ids, "", None if syntax == OutputSyntax() else syntax, has_date, None, self._end_token_ids
+        )
         if not choice.tools and conversation.response_schema is None:
             return prompt
-        schema = None if choice.is_required else conversation.response_schema
-        source = GrammarSource(schema, choice, syntax, self._tool_syntax, self._call_token_ids)
-        return prompt.attach_grammar(self._grammar_compiler.prepare_grammar(source))
+        return self._grammar_compiler.constrain_prompt(prompt, GrammarSource(schema, choice, syntax, self._tool_syntax))
 
     def _would_drop_system_message(self, messages: list[ChatMessage]) -> bool:
         roles = [message.role for message in messages]
@@ -139,13 +148,24 @@ class ChatFormat:
             start = end = None
         elif prompt_text.endswith(_REASONING_START):
             start = None
-        tools, syntax = conversation.tool_choice.tools, self._tool_syntax
-        headers = [format_call_header(tool.name, syntax.arguments_key) for tool in tools if syntax.is_marker_optional]
-        # Beside a schema, or for a required call, the grammar admits only one spelling.
-        is_free_text = conversation.response_schema is None and not conversation.tool_choice.is_required
-        names = [tool.name for tool in tools if headers and is_free_text]
-        is_required = bool(headers) and conversation.tool_choice.is_required
-        return OutputSyntax(start, end, self._call_start if tools else None, tuple(headers), tuple(names), is_required)
+        choice, syntax = conversation.tool_choice, self._tool_syntax
+        if not (names := tuple(tool.name for tool in choice.tools)):
+            return OutputSyntax(start, end)
+        call_start, call_end, *_ = *self._call_markers, None, None
+        headers = tuple(format_call_header(name, syntax.arguments_key) for name in names if syntax.is_marker_optional)
+        return OutputSyntax(
+            start,
+            end,
+            call_start,
+            headers,
+            names,
+            is_header_required=choice.is_required,
+            is_interleaved=True,
+            call_end=call_end,
+            is_call_list=syntax.is_list,
+            is_single_call=not choice.is_parallel,
+            has_json_content=conversation.response_schema is not None,
+        )
 
 
 def _extract_system_texts(messages: list[ChatMessage]) -> tuple[list[str], list[ChatMessage]]:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 import msgspec
 from tokenizers import Tokenizer
 
-from stagewire.model.chat import GrammarCompilation, InputError, InputName, TrialAbortedError
+from stagewire.model.chat import InputError, InputName, Prompt, TrialAbortedError
 from stagewire.model.fork_server import MAX_CPU_TIME_S, MAX_MEMORY_MIB, ForkServer, JobAbortedError, serve_jobs
 from stagewire.model.llama.grammar import GrammarBuilder, GrammarSource, check_schema_sizes
 from stagewire.model.llama.grammar_vocabulary import create_grammar_tokenizer
@@ -24,22 +24,27 @@ class GrammarCompiler:
     """Thread-safe."""
 
     def __init__(self, encoder: Tokenizer, eos_token_ids: list[int]) -> None:
-        self.has_token_bytes = create_grammar_tokenizer(encoder, eos_token_ids) is not None
+        tokenizer = create_grammar_tokenizer(encoder, eos_token_ids)
+        self.has_token_bytes = tokenizer is not None
+        # The sampler returns no end of sequence as a token under a grammar, so that id is free to signal an error.
+        self._scaling_token_id = None if tokenizer is None else tokenizer.eos_token
         self._server = ForkServer(__name__, lambda: msgspec.msgpack.encode((encoder.to_str(), eos_token_ids)))
         self._grammars: OrderedDict[bytes, str] = OrderedDict()
         self._lock = threading.Lock()
 
-    def prepare_grammar(self, source: GrammarSource) -> str | GrammarCompilation:
-        """Return the grammar if it is cached. Does not block. Raises `InputError`."""
+    def constrain_prompt(self, prompt: Prompt, source: GrammarSource) -> Prompt:
+        """Return `prompt` with the grammar if it is cached, or else with its compilation. Raises `InputError`."""
         if not self.has_token_bytes:
             raise InputError(source.input_name, "the model's tokenizer is neither byte-level nor has a byte fallback")
         check_schema_sizes(source)
         job = msgspec.json.encode(source)
+        if b'"multipleOf":' in job:
+            prompt = msgspec.structs.replace(prompt, scaling_token_id=self._scaling_token_id)
         with self._lock:
             if job not in self._grammars:
-                return functools.partial(self._compile_grammar, job, source.input_name)
+                return prompt.attach_grammar(functools.partial(self._compile_grammar, job, source.input_name))
             self._grammars.move_to_end(job)
-            return self._grammars[job]
+            return prompt.attach_grammar(self._grammars[job])
 
     def _compile_grammar(self, job: bytes, input_name: InputName, trial_cpu_time_s: float | None = None) -> str:
         if grammar := self._grammars.get(job):

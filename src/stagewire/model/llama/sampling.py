@@ -12,6 +12,7 @@ from stagewire.model.llama.files import TOKENIZER_FILE, ModelFiles
 from stagewire.model.llama.grammar_vocabulary import create_grammar_tokenizer, get_token_bytes
 from stagewire.model.llama.masks import MaskScheduler, SequenceMasks
 from stagewire.model.llama.matcher import unpack_mask
+from stagewire.model.llama.number_scaling import would_scale_number
 from stagewire.model.llama.token_weights import (
     MAX_WEIGHT,
     Logits,
@@ -75,6 +76,8 @@ class TokenSampler:
             raise FloatingPointError(f"the logits of token {state.token_index} are not finite")
         if not state.sampling.grammar:
             return self._select_sample(state, logits, None)
+        if state.token_index and state.token_ids[-1] == state.sampling.scaling_token_id:
+            return Sample(None)
         if (scheduler := self._mask_scheduler) is None:
             raise ValueError("a grammar needs a tokenizer whose tokens are byte strings")
         history = _get_history(state, len(logits))
@@ -88,7 +91,7 @@ class TokenSampler:
                 return
             try:
                 sample = self._select_sample(state, own_logits, mask.result())
-                if sample.token_id is not None:
+                if sample.token_id is not None and sample.token_id != state.sampling.scaling_token_id:
                     scheduler.append_token(masks, sample.token_id)
             except Exception as error:
                 result.set_exception(error)
@@ -104,15 +107,29 @@ class TokenSampler:
         sampling, token_index = state.sampling, state.token_index
         model_logits = logits if sampling.top_logprobs is None else logits.copy()
         self._adjust_logits(state, logits)
-        if mask is not None:
-            np.putmask(logits, unpack_mask(mask, len(logits)) == 0, -np.inf)
-        token_id = select_token(logits, sampling, token_index)
-        end_ids = self._tokenizer.eos_tokens if self._tokenizer and sampling.grammar else self._eos_token_ids
-        if token_id in end_ids and not sampling.ignore_eos:
-            return Sample(None)
+        if mask is not None and not self._apply_mask(state, logits, mask):
+            token_id = sampling.scaling_token_id
+            assert token_id is not None
+        else:
+            token_id = select_token(logits, sampling, token_index)
+            end_ids = self._tokenizer.eos_tokens if self._tokenizer and sampling.grammar else self._eos_token_ids
+            if (token_id in end_ids or token_id in sampling.end_token_ids) and not sampling.ignore_eos:
+                return Sample(None)
         if sampling.top_logprobs is None:
             return Sample(token_id)
         return Sample(token_id, self._compute_logprobs(model_logits, token_id, sampling.top_logprobs))
+
+    def _apply_mask(self, state: SamplingState, logits: Logits, mask: bytes) -> bool:
+        """Return False, with `logits` unchanged, if the request must fail because the mask would scale a number."""
+        tokenizer, sampling = self._tokenizer, state.sampling
+        assert tokenizer is not None
+        is_allowed = unpack_mask(mask, len(logits))
+        if sampling.end_token_ids:
+            is_allowed[list(sampling.end_token_ids)] = is_allowed[tokenizer.eos_token]
+        if sampling.scaling_token_id is not None and would_scale_number(tokenizer, state, logits, is_allowed):
+            return False
+        np.putmask(logits, is_allowed == 0, -np.inf)
+        return True
 
     def _adjust_logits(self, state: SamplingState, logits: Logits) -> None:
         sampling = state.sampling
@@ -124,7 +141,7 @@ class TokenSampler:
             history.read_tokens(state.token_ids)
             history.apply_penalties(logits)
         if state.token_index < sampling.min_tokens:
-            logits[self._eos_token_ids] = -np.inf
+            logits[[*self._eos_token_ids, *sampling.end_token_ids]] = -np.inf
 
     def _compute_logprobs(self, logits: Logits, token_id: int, top_count: int) -> bytes:
         tokenizer, max_logit = self._tokenizer, float(logits.max())

@@ -9,7 +9,6 @@ import msgspec
 from stagewire.model.chat import (
     ChatMessage,
     Conversation,
-    GrammarCompilation,
     InputError,
     Prompt,
     ResponseSchema,
@@ -20,7 +19,7 @@ from stagewire.model.llama.control_tokens import ChatEncoder
 from stagewire.model.llama.files import ModelFiles
 from stagewire.model.llama.grammar import GrammarSource
 from stagewire.model.llama.grammar_process import GrammarCompiler
-from stagewire.model.llama.vocabulary import load_encoder, read_eos_token_ids
+from stagewire.model.llama.vocabulary import find_further_end_tokens, load_encoder, read_eos_token_ids
 
 _REPLACEMENT_CHARACTER = "\ufffd"
 _MAX_CHARACTER_TOKENS = 4  # One for each byte.
@@ -72,7 +71,9 @@ class TransformersTokenizer:
         added_tokens = encoder.get_added_tokens_decoder()
         self.special_tokens = {token_id: token.content for token_id, token in added_tokens.items() if token.special}
         self._context_ids = encoder.encode("a", add_special_tokens=False).ids
-        self._grammar_compiler = GrammarCompiler(encoder, read_eos_token_ids(files))
+        self._eos_token_ids = read_eos_token_ids(files)
+        self._further_end_ids = find_further_end_tokens(files, encoder)
+        self._grammar_compiler = GrammarCompiler(encoder, self._eos_token_ids)
         self.has_token_bytes = self._grammar_compiler.has_token_bytes
         chat_encoder = ChatEncoder(encoder)
         self._chat_formats = {
@@ -93,10 +94,17 @@ class TransformersTokenizer:
         chat_format = formats.get("tool_use" if conversation.tools and "tool_use" in formats else "default")
         if chat_format is None:
             raise InputError("messages", "the model has no chat template: use /v1/completions")
-        return chat_format.encode_conversation(conversation)
+        return self._attach_end_tokens(chat_format.encode_conversation(conversation))
 
-    def build_json_grammar(self, schema: ResponseSchema) -> str | GrammarCompilation:
-        return self._grammar_compiler.prepare_grammar(GrammarSource(schema))
+    def encode_completion(self, text: str, schema: ResponseSchema | None) -> Prompt:
+        prompt = self._attach_end_tokens(Prompt(self.encode_text(text)))
+        return prompt if schema is None else self._grammar_compiler.constrain_prompt(prompt, GrammarSource(schema))
+
+    def _attach_end_tokens(self, prompt: Prompt) -> Prompt:
+        """They are part of the request and not of the model, so that a stored request keeps its output."""
+        token_ids = self._further_end_ids.union(prompt.end_token_ids).difference(self._eos_token_ids)
+        known_ids = sorted(token_id for token_id in token_ids if token_id < self.vocabulary_size)
+        return msgspec.structs.replace(prompt, end_token_ids=tuple(known_ids))
 
     def create_detokenizer(self) -> IncrementalDetokenizer:
         return IncrementalDetokenizer(self._encoder.decode, self._context_ids)

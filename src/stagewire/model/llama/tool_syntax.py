@@ -2,54 +2,35 @@
 
 import itertools
 import json
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
+from stagewire.model.call_text import format_call_header
 from stagewire.model.chat import ChatMessage, JsonObject, Tool
 from stagewire.model.llama.chat_template import ChatTemplate
-from stagewire.model.output_parser import ARGUMENTS_KEYS, HEADER_OPENINGS, format_call_header
+from stagewire.model.llama.key_hints import list_open_objects, list_required_keys
 
 
 class ToolSyntax(msgspec.Struct, frozen=True):
-    """The rules are in Lark syntax. `call` is one JSON object, and `{0}` and `{1}` stand for `control_tokens`."""
-
     signature: str  # What a template in this syntax writes directly before a call, ignoring spaces.
-    control_tokens: tuple[str, ...]  # The first begins the calls.
-    arguments_key: str
-    first_rule: str = "call"
-    next_rule: str | None = None  # None if an answer has at most one call.
-    last_rule: str = ""
-    call_ending: str = '"}"'
-    is_marker_optional: bool = False  # An answer may begin directly with a call.
+    control_tokens: tuple[str, ...]  # The first begins a call. A second one ends it.
+    arguments_key: str = "arguments"
+    is_list: bool = False  # The first control token begins a JSON array of calls.
+    is_marker_optional: bool = False  # A line may begin directly with a call.
     call_id_length: int | None = None
 
 
-QWEN = ToolSyntax(
-    "<tool_call>\n",
-    ("<tool_call>", "</tool_call>"),
-    "arguments",
-    first_rule=r'"\n" call "\n" {1}',
-    next_rule=r'"\n" {0} "\n" call "\n" {1}',
-)
-MISTRAL = ToolSyntax(
-    "[TOOL_CALLS][",
-    ("[TOOL_CALLS]",),
-    "arguments",
-    first_rule='" "? "[" call',
-    next_rule='", " call',
-    last_rule='"]"',
-    call_ending=r'/(, "id": "[a-zA-Z0-9]{9}")?\}/',
-    call_id_length=9,
-)
+QWEN = ToolSyntax("<tool_call>\n", ("<tool_call>", "</tool_call>"))
+MISTRAL = ToolSyntax("[TOOL_CALLS][", ("[TOOL_CALLS]",), is_list=True, call_id_length=9)
 LLAMA = ToolSyntax("<|end_header_id|>\n\n", ("<|python_tag|>",), "parameters", is_marker_optional=True)
-GENERIC = ToolSyntax("", (), "arguments", next_rule=r'"\n" call', is_marker_optional=True)
+GENERIC = ToolSyntax("", (), is_marker_optional=True)
 
 _GENERIC_INSTRUCTIONS = """You can call these functions:
 {tools}
 
 To call a function, answer with only this JSON object, one line for each call:
-{{"name": "FUNCTION_NAME", "arguments": {{"PARAMETER": VALUE}}}}
+{examples}
 If you need no function, or have its result, answer the user directly."""
 # Without it, a model that was not trained for this syntax repeats its call. See journal/tool-call-formats.md.
 _GENERIC_REMINDER = "Answer the user in plain text, unless you still lack information."
@@ -69,18 +50,6 @@ def list_probe_messages(*names: str) -> list[JsonObject]:
 def describe_tool(tool: Tool) -> JsonObject:
     function = {"name": tool.name, "description": tool.description, "parameters": tool.parameters}
     return {"type": "function", "function": function}
-
-
-def format_header_expression(names: Sequence[str]) -> str:
-    """Return a Lark terminal for each spelling of a call's header that `OutputParser` recognizes, up to its colon."""
-
-    def join_tokens(tokens: Iterable[str]) -> str:
-        return r" /[ \t\n]*/ ".join(tokens)
-
-    openings = " | ".join(join_tokens(map(json.dumps, opening)) for opening in HEADER_OPENINGS)
-    quoted_names = " | ".join(json.dumps(f'"{name}"') for name in names)
-    keys = " | ".join(map(json.dumps, ARGUMENTS_KEYS))
-    return join_tokens([f"({openings})", json.dumps('"name"'), '":"', f"({quoted_names})", '","', f"({keys})", '":"'])
 
 
 def detect_tool_syntax(template: ChatTemplate, control_token_ids: Mapping[str, int]) -> ToolSyntax:
@@ -108,10 +77,22 @@ def inline_tools(messages: Sequence[ChatMessage], tools: Sequence[Tool], has_sys
     if not tools:
         return inlined
     descriptions = (json.dumps(describe_tool(tool)["function"], ensure_ascii=False) for tool in tools)
-    instructions = _GENERIC_INSTRUCTIONS.format(tools="\n".join(descriptions))
-    if has_system_role and inlined[0].role != "system":
-        return [ChatMessage("system", instructions), *inlined]
-    return [msgspec.structs.replace(inlined[0], content=f"{inlined[0].content}\n\n{instructions}"), *inlined[1:]]
+    examples = [_format_example("FUNCTION_NAME", ["PARAMETER"])]
+    if any(any(list_open_objects(tool.parameters)) for tool in tools):  # A model would copy that key into its call.
+        examples = [_format_example(tool.name, list_required_keys(tool.parameters)) for tool in tools]
+    instructions = _GENERIC_INSTRUCTIONS.format(tools="\n".join(descriptions), examples="\n".join(examples))
+    return add_instructions(inlined, instructions, has_system_role)
+
+
+def _format_example(name: str, keys: Sequence[str]) -> str:
+    members = ", ".join(f"{json.dumps(key, ensure_ascii=False)}: VALUE" for key in keys)
+    return f"{format_call_header(name, GENERIC.arguments_key)}{{{members}}}}}"
+
+
+def add_instructions(messages: Sequence[ChatMessage], instructions: str, has_system_role: bool) -> list[ChatMessage]:
+    if has_system_role and messages[0].role != "system":
+        return [ChatMessage("system", instructions), *messages]
+    return [msgspec.structs.replace(messages[0], content=f"{messages[0].content}\n\n{instructions}"), *messages[1:]]
 
 
 def split_parallel_calls(messages: Sequence[ChatMessage]) -> list[ChatMessage]:

@@ -1,6 +1,7 @@
 """Loads `tokenizer.json` as it is. The transformers library may rebuild it from `tokenizer_class` instead."""
 
 import re
+from collections.abc import Iterator
 
 import msgspec
 from tokenizers import AddedToken, Tokenizer
@@ -15,7 +16,7 @@ from stagewire.model.llama.files import (
     read_json_file,
     require_file,
 )
-from stagewire.model.llama.tokenizer_config import list_declared_tokens
+from stagewire.model.llama.tokenizer_config import get_special_tokens, list_declared_tokens, read_tokenizer_config
 
 _MARKUP_PATTERN = re.compile(r"<.+>|\[.+\]")
 _TOKEN_OPTIONS = ("single_word", "lstrip", "rstrip", "normalized", "special")
@@ -26,12 +27,30 @@ class _GenerationConfig(msgspec.Struct):
 
 
 def read_eos_token_ids(files: ModelFiles) -> list[int]:
+    """Return the ids at which the transformers library ends a sequence."""
+    return next(_list_eos_declarations(files), [])
+
+
+def find_further_end_tokens(files: ModelFiles, encoder: Tokenizer) -> set[int]:
+    """Return the special tokens that any file names as the end of sequence, and that `read_eos_token_ids` lacks.
+
+    A fine-tune often changes only one file. An ordinary token is a stale default, which must not end an answer.
+    """
+    eos_text = get_special_tokens(read_tokenizer_config(files)).get("eos_token")
+    declared_ids = {token_id for token_ids in _list_eos_declarations(files) for token_id in token_ids}
+    return {
+        token_id
+        for token_id, token in encoder.get_added_tokens_decoder().items()
+        if token.content == eos_text or (token.special and token_id in declared_ids)
+    }.difference(read_eos_token_ids(files))
+
+
+def _list_eos_declarations(files: ModelFiles) -> Iterator[list[int]]:
     for file_name in (GENERATION_CONFIG_FILE, CONFIG_FILE):
         path = files.find_file(file_name)
         token_ids = read_json_file(path, _GenerationConfig).eos_token_id if path else None
         if token_ids is not None:
-            return [token_ids] if isinstance(token_ids, int) else token_ids
-    return []
+            yield [token_ids] if isinstance(token_ids, int) else token_ids
 
 
 def load_encoder(files: ModelFiles) -> Tokenizer:

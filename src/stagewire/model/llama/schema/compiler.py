@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 from msgspec import UNSET
 
 from stagewire.model.chat import JsonObject
-from stagewire.model.llama.schema.containers import MAX_EARLY_KEYS, MAX_TRACKED_KEYS, ContainerRules, ObjectMembers
+from stagewire.model.llama.schema.containers import MAX_TRACKED_KEYS, ContainerRules, ObjectMembers
 from stagewire.model.llama.schema.document import MAX_REPETITIONS, Node, Schema, SchemaDocument
 from stagewire.model.llama.schema.formats import FORMAT_PATTERNS, MAX_HOSTNAME_LENGTH
 from stagewire.model.llama.schema.numbers import NumberTerminals, is_long_integer
@@ -257,8 +257,7 @@ class SchemaCompiler:
         return self._containers.format_array(items, min_count, _find_minimum(node.max_items for node in branch))
 
     def _compile_object(self, branch: Branch) -> str | None:
-        expects_other_keys = any(node.additional_properties is not UNSET or node.pattern_properties for node in branch)
-        strings, members = self._strings, ObjectMembers(max_early_count=MAX_EARLY_KEYS if expects_other_keys else 0)
+        strings, members = self._strings, ObjectMembers()
         required = dict.fromkeys(name for node in branch for name in node.required)
         names = dict.fromkeys([*(name for node in branch for name in node.properties), *required])
         patterns = {

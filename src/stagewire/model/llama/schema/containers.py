@@ -6,13 +6,11 @@ from stagewire.model.llama.schema.rules import RuleSet, format_repetition
 
 # With unlimited whitespace, a model can fill `max_tokens` with it. After a line break, it seldom closes an object.
 _SPACE = " ?"
-# An object's rules have a parameter of 64 bits: one for each key that has been written, then two counters.
+# An object's rules have a parameter of 64 bits: one for each key that has been written, then a counter.
 MAX_TRACKED_KEYS = 50
-_EARLY_COUNT = "[50:53]"  # Of the undeclared keys before the last required key.
 _OPTIONAL_COUNT = "[53:64]"  # Of the keys that are not required.
 _COUNTER_BITS = 2**64 - 2**MAX_TRACKED_KEYS
 MAX_COUNTED_KEYS = 2**11 - 1
-MAX_EARLY_KEYS = 4  # Without a limit, a model that does not know a required key never ends the object.
 
 Member = tuple[str, str]  # The symbols of a key and of its value.
 
@@ -21,8 +19,6 @@ class ObjectMembers(msgspec.Struct):
     required: list[Member] = []
     optional: list[Member] = []
     undeclared: list[Member] = []  # Each key stands for many names.
-    # Of the undeclared keys before the last required key. A model that may begin with its own keys answers in those.
-    max_early_count: int = 0
 
     @property
     def can_repeat_keys(self) -> bool:
@@ -95,9 +91,7 @@ class ContainerRules:
             choices.append(
                 ([member], f"{rest_rule if index < len(required) else count_rule}::set_bit({index})", condition)
             )
-        choices.append((untracked, f"{count_rule}::_", has_room))
-        is_allowed = f"and({has_room}, or({is_complete}, lt({_EARLY_COUNT}, {members.max_early_count})))"
-        choices.append((members.undeclared, f"{count_rule}::incr({_EARLY_COUNT})", is_allowed))
+        choices.append((untracked + members.undeclared, f"{count_rule}::_", has_room))
         alternatives = [
             f"{key} {self._colon} {value} {rest} %if {condition}"
             for items, rest, condition in choices

@@ -127,13 +127,18 @@ class SchemaDocument:
                     base_uri = uri.partition("#")[0]
             if isinstance(reference := value.get("$ref"), str):
                 value["$ref"] = _join_uris(base_uri, reference)
-            value = [
-                list(item.values()) if keyword in _SCHEMA_MAP_KEYWORDS and isinstance(item, dict) else item
-                for keyword, item in value.items()
-                if keyword not in _VALUE_KEYWORDS
-            ]
+            value = list_subschemas(value)
         for item in value if isinstance(value, list) else ():
             self._index_targets(item, base_uri)
+
+
+def list_subschemas(schema: JsonObject) -> list[object]:
+    """An item may also be a list of subschemas, or the value of another keyword."""
+    return [
+        list(item.values()) if keyword in _SCHEMA_MAP_KEYWORDS and isinstance(item, dict) else item
+        for keyword, item in schema.items()
+        if keyword not in _VALUE_KEYWORDS
+    ]
 
 
 def _join_uris(base_uri: str, reference: str) -> str:

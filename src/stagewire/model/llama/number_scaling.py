@@ -1,0 +1,46 @@
+"""Detects that a grammar would turn the model's number into one of another magnitude.
+
+Under `multipleOf: 0.1`, a mask must allow 4.25, because it begins 4.25e1. A model that means 4.25 then cannot end it.
+"""
+
+import itertools
+import re
+from typing import SupportsInt
+
+import numpy as np
+from llguidance import LLTokenizer
+
+from stagewire.model.interface import SamplingState
+from stagewire.model.llama.grammar_vocabulary import get_token_bytes
+from stagewire.model.llama.token_weights import Logits
+
+_NUMBER_BYTES = {character.encode() for character in "0123456789.eE+-"}
+_NUMBER_ENDING = re.compile(rb"\d([eE][+-]?)?\Z")
+_STRING = re.compile(rb'"(?:[^"\\]|\\.)*"')
+
+
+def would_scale_number(tokenizer: LLTokenizer, state: SamplingState, logits: Logits, is_allowed: np.ndarray) -> bool:
+    """Return whether the mask excludes the likeliest token in a number, and forces an exponent or further digits."""
+    if is_allowed[preferred_id := int(logits.argmax())]:
+        return False
+
+    def get_first_byte(token_id: SupportsInt) -> bytes:
+        return get_token_bytes(tokenizer, int(token_id))[:1]
+
+    allowed_ids = np.flatnonzero(is_allowed)
+    replacement = get_first_byte(allowed_ids[logits[allowed_ids].argmax()])
+    if replacement == get_first_byte(preferred_id):  # Only the tokenization differs.
+        return False
+    if replacement not in (b"e", b"E") and any(
+        get_first_byte(token_id) not in _NUMBER_BYTES for token_id in allowed_ids
+    ):
+        return False
+    line = _read_last_line(tokenizer, state)
+    return bool(_NUMBER_ENDING.search(line)) and b'"' not in _STRING.sub(b"", line)
+
+
+def _read_last_line(tokenizer: LLTokenizer, state: SamplingState) -> bytes:
+    """JSON under a grammar has no line break and no control token, and begins after one."""
+    token_ids = reversed(state.token_ids[state.prompt_count :])
+    text_ids = list(itertools.takewhile(lambda token_id: not tokenizer.is_special_token(token_id), token_ids))
+    return bytes(tokenizer.decode_bytes(text_ids[::-1])).rpartition(b"\n")[2]
