@@ -1,13 +1,11 @@
 """Entry nodes send each other small periodic reports, from which each derives figures for the whole cluster."""
 
-import asyncio
-import contextlib
 from collections.abc import Callable
 from typing import Any, Generic, NamedTuple, TypeVar
 
 import msgspec
 
-from stagewire.actor import Actor, ActorAddress, ActorSystem, CallError, Message
+from stagewire.actor import Actor, ActorAddress, ActorSystem, Message
 from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.transport.interface import NodeId
 
@@ -21,10 +19,6 @@ T = TypeVar("T")
 class PeerReport(Message, tag="peer_report"):
     topic: str
     body: msgspec.Raw
-
-
-class ReportReceipt(Message, tag="report_receipt"):
-    pass
 
 
 class _ReceivedReport(NamedTuple):
@@ -53,16 +47,6 @@ class Topic(Generic[T]):
         message = self._encode_report(self._build_report())
         for address in self._list_peer_addresses():
             self._actor.send(address, message)
-
-    async def deliver_report(self, report: T) -> None:
-        """Return once each other entry node has `report` or is unreachable, or after `EXCHANGE_INTERVAL_S`."""
-        message = self._encode_report(report)
-
-        async def call_peer(address: ActorAddress) -> None:
-            with contextlib.suppress(CallError):
-                await self._actor.call(address, message, ReportReceipt, EXCHANGE_INTERVAL_S)
-
-        await asyncio.gather(*map(call_peer, self._list_peer_addresses()))
 
     def store_report(self, node_id: NodeId, body: msgspec.Raw) -> None:
         report = self._decoder.decode(body)
@@ -110,10 +94,6 @@ class PeerExchange(Actor):
                 topic.store_report(sender.node_id, message.body)
             except msgspec.ValidationError as error:  # The sender runs another release.
                 self.system.record_undecodable_message(sender.node_id, EXCHANGE_ACTOR_ID, error)
-
-    async def handle_call(self, sender: ActorAddress, message: PeerReport) -> Message:
-        self.receive(sender, message, None)
-        return ReportReceipt()
 
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         self.demonitor(address)
