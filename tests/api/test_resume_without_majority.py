@@ -67,7 +67,7 @@ async def test_digest_that_was_not_issued_for_the_request_needs_a_majority(api, 
     api.service.has_majority = False
     response = await send_prompt(api, headers=headers, **({"prompt": "Ho"} if change == "body" else {}))
     assert (response.status, (await response.json())["error"]["code"]) == (503, "insufficient_entry_nodes")
-    assert api.service.submissions.qsize() == 1
+    assert api.service.submissions.qsize() == 1 and response.headers["X-Request-May-Exist"] == "true"
 
 
 async def test_digest_outlasts_a_step_of_the_key_rotation(api):

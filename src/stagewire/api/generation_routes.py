@@ -284,7 +284,13 @@ class GenerationRoutes:
         rebuild_record: RecordBuilder | None = None,
     ) -> RequestState:
         digest, _ = self._digest_codec.decode_header(request.headers.get(DIGEST_HEADER))
-        return await _shield_call(self._quotas.resume_request(request_id, owner, last_event_id, digest, rebuild_record))
+        try:
+            return await _shield_call(
+                self._quotas.resume_request(request_id, owner, last_event_id, digest, rebuild_record)
+            )
+        except UnavailableError as error:
+            error.may_exist = True
+            raise
 
     async def _send_stream(
         self,
