@@ -177,11 +177,12 @@ class SimulatedCluster:
         entry: EntryMachine | None = None,
         principal: str = "principal",
         user: str = "",
+        key: str | None = None,
     ) -> SimulatedClient:
         """Start a client. By default it sends a unique prompt of 40 tokens and asks for 100 tokens."""
         number = len(self.clients)
         record = RequestRecord(
-            request_id=f"request-{number}",
+            request_id=key or f"request-{number}",
             principal=principal,
             user=user,
             created_at=0.0,

@@ -59,7 +59,8 @@ class FaultInjector:
         self._undo_functions: dict[int, Undo] = {}
         self._entry_fault_numbers: list[int] = []
         self._snapshots: dict[SimulatedDisk, list[SimulatedDisk]] = {}
-        self._disk_lost_at = self._fault_undone_at = float("-inf")
+        self._disk_lost_at = float("-inf")
+        self._changed_at = 0.0  # When a fault last ended, or a node last started.
         self._abandoned_entries: list[EntryMachine] = []  # An empty disk has replaced each one's.
         self._discarded_disks: list[SimulatedDisk] = []
         self._damaged_values: set[bytes] = set()
@@ -77,8 +78,8 @@ class FaultInjector:
 
     def has_recent_fault(self) -> bool:
         """Return whether the cluster may still be recovering from a fault, or from the start of its nodes."""
-        ended_at = max(self._fault_undone_at, self._shape.start_spread_s)
-        return bool(self._undo_functions) or self._world.now < ended_at + MIN_DISK_LOSS_INTERVAL_S
+        is_active = self._undo_functions or any(machine.is_draining for machine in self._cluster.live_machines)
+        return bool(is_active) or self._world.now < self._changed_at + MIN_DISK_LOSS_INTERVAL_S
 
     def find_damaged_copies(self) -> list[str]:
         return [
@@ -98,6 +99,8 @@ class FaultInjector:
         )
 
     def _handle_event(self, event: Event) -> None:
+        if event["event"] == "node_started":
+            self._changed_at = self._world.now
         if event["event"] == "epoch_started" and (stage := self._displaced_stages.pop(event["pipeline"], None)):
             self._world.call_later(0, stage.process.resume)
         if event["event"] in _TRIGGER_EVENTS and self._random.random() < self._shape.trigger_probability:
@@ -146,7 +149,7 @@ class FaultInjector:
     def _undo_fault(self, number: int) -> None:
         if undo := self._undo_functions.pop(number, None):
             self._world.write_event("fault_undone", number=number)
-            self._fault_undone_at = self._world.now
+            self._changed_at = self._world.now
             undo()
 
     def _inject_kill(self, target: Machine) -> Undo:

@@ -7,6 +7,7 @@ from random import Random
 from msgspec.structs import replace
 
 from stagewire.config import ClusterConfig, ComputeConfig, Config, EntryConfig, ModelConfig, StageConfig
+from stagewire.entry.request_log.ids import SHARD_COUNT
 from stagewire.membership.settings import PLAIN_SWIM_SETTINGS
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.kv_cache.budget import BLOCK_OVERHEAD_BYTES
@@ -112,6 +113,7 @@ class RunShape:
     failing_request_probability: float
     delete_probability: float = 0.0
     site_count: int = 2
+    shard_count: int = SHARD_COUNT  # Of the clients' keys. With few, a request finds a group from before the fault.
     targets_stores: bool = False  # Faults hit entry nodes, and clients cancel, read, retry and delete more often.
 
 
@@ -168,6 +170,7 @@ def _choose_store_shape(seed: int) -> RunShape:
         stage_speed_range=1.0,
         min_activations_per_s=None,
         delete_probability=0.4,
+        shard_count=random.choice((1, 4, SHARD_COUNT)),
         targets_stores=True,
     )
     if random.random() < 0.2:  # A loss needs a repaired cluster, which is rare beside other faults.

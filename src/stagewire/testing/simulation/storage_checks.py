@@ -54,6 +54,8 @@ def can_lose_stores(cluster: SimulatedCluster, lost_entries: Collection[EntryMac
     members = {(context.store.store_id, context.store.incarnation): context for context in contexts}
     lost_ids = {entry.node.service.store_id for entry in lost_entries}
     for view in {view for context in contexts for view in context.views.active_views.values()}:
+        if len(view.members) < min(len(contexts), 3):  # It was created before the nodes knew each other.
+            return False
         if sum(member.store_id in lost_ids for member in view.members) >= view.majority:
             return False
         for context in contexts:

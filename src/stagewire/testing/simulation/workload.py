@@ -1,7 +1,9 @@
 """A run's clients. Some cancel, reconnect, look their request up, or leave directly after acceptance."""
 
+import itertools
 from collections.abc import Callable
 
+from stagewire.entry.request_log.ids import get_shard
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.backend import FIRST_FAILING_TOKEN_ID
 from stagewire.testing.simulation.client import SimulatedClient
@@ -22,6 +24,10 @@ class Workload:
         self._shape = shape
         self._random = random = cluster.world.create_random()
         self._shared_prefix = self._choose_tokens(shape.shared_prefix_tokens)
+        keys = (f"request-{number}" for number in itertools.count())
+        self._keys = (key for key in keys if get_shard(key) < shape.shard_count)
+        if shape.targets_stores:
+            self._world.call_later(0, self._revisit_request)
         time_s = 0.0
         for _ in range(shape.request_count):
             if random.random() < 0.7:  # The others arrive together with the previous request.
@@ -45,6 +51,7 @@ class Workload:
             sampling,
             principal=random.choice(("first", "first", "second")),
             user=f"user-{random.randrange(3)}",
+            key=next(self._keys),
         )
         client.resume_by_id_probability = 0.5
         client.handle_acceptance = self._handle_acceptance
@@ -99,6 +106,19 @@ class Workload:
                     self._world.call_later(3 * random.random() ** 2, self._call_random_entry, client.look_up)
 
         client.handle_tokens = start_race
+
+    def _revisit_request(self) -> None:
+        """Delete or cancel an earlier request at any time of a fault, and then read it on several entry nodes."""
+        random = self._random
+        if clients := [
+            client for client in self._cluster.clients if client.is_accepted and not client.reports.deletion
+        ]:
+            client = random.choice(clients)
+            self._call_random_entry(random.choice((client.delete, client.cancel, client.look_up, client.look_up)))
+            for _ in range(4):
+                self._world.call_later(2 * random.random(), self._call_random_entry, client.look_up)
+        if self._world.now < self._shape.fault_phase_s:
+            self._world.call_later(random.expovariate(2), self._revisit_request)
 
     def _call_random_entry(self, action: Callable[[EntryMachine], object]) -> None:
         if entries := [entry for entry in self._cluster.entries if entry.is_started]:
