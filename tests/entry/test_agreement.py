@@ -47,7 +47,7 @@ def test_cut_off_holder_neither_reports_a_failure_nor_erases_a_running_request(e
         assert list_statuses(cluster) == ["running"] * entry_count
 
 
-def test_completion_that_a_client_received_beside_failing_disks_is_provisional():
+def test_completion_that_a_client_received_survives_full_disks_and_the_loss_of_its_driver():
     with EntryCluster(stall_timeout_s=5).start() as cluster:
         client = cluster.submit_request(sampling=SamplingParams(max_tokens=50, ignore_eos=True))
         cluster.wait_until(lambda: client.stream.texts)
@@ -59,8 +59,6 @@ def test_completion_that_a_client_received_beside_failing_disks_is_provisional()
             machine.process.kill()
         for entry in cluster.entries:
             entry.disk.failing_fsync_count = 0
-        for stage_index in range(cluster.config.model.stage_count):
-            cluster.start_stage(stage_index, 1)
         cluster.world.run_for(15)
         cluster.verify_request(cluster.entries[0], client.record.request_id)
 

@@ -1,14 +1,19 @@
 """Each scenario passes on the product, and fails the expected check once one safety mechanism is removed."""
 
 import copy
+from contextlib import suppress
 
 import pytest
 
+from stagewire.entry.errors import UnavailableError
 from stagewire.pipeline.execution.worker import Worker
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.compute_checks import ComputeChecker
+from stagewire.testing.simulation.links import LinkConditions
 from stagewire.testing.simulation.run import run_seed
+from stagewire.testing.simulation.shape import FIRST_STORE_SEED, choose_shape
 from tests.support import mutations
+from tests.support.entry import EntryCluster
 
 
 def wait_for_rewiring(cluster, timeout_s):
@@ -91,3 +96,51 @@ def test_scenario_detects_the_removal(monkeypatch, mutate, inject_fault, invaria
 def test_random_seeds_detect_the_removal(monkeypatch, mutate, expected_text):
     mutate(monkeypatch)
     assert any(expected_text in violation for seed in range(300) for violation in run_seed(seed).violations)
+
+
+@pytest.mark.extended
+def test_store_seeds_detect_quorums_that_do_not_intersect(monkeypatch):
+    mutations.remove_intersection(monkeypatch)
+    seeds = [seed for seed in range(FIRST_STORE_SEED, FIRST_STORE_SEED + 1000) if is_split_shape(choose_shape(seed))]
+    assert any("and later" in violation for seed in seeds for violation in run_seed(seed).violations)
+
+
+def is_split_shape(shape):
+    return shape.entry_count == 5 and "entry_partition" in shape.fault_weights
+
+
+def is_deleted_request_served_from_a_backup():
+    """The restored store and the one that missed the delete would be a majority."""
+    with EntryCluster().start() as cluster:
+        (request_id,), (restored, informed, absent) = cluster.complete_requests(1), cluster.entries
+        cluster.world.run_for(1)
+        backup = restored.disk.create_snapshot()
+        absent.process.kill()
+        cluster.delete_request(restored, request_id)
+        informed.process.kill()
+        entries = cluster.restart_entry(restored, backup), cluster.restart_entry(absent)
+        cluster.world.run_for(5)
+        with suppress(UnavailableError):
+            return cluster.find_request(entries[0], request_id).status == "completed"
+        return False
+
+
+def is_request_accepted_at_one_of_two_sites():
+    with EntryCluster() as cluster:
+        entry, _, remote = (cluster.start_entry(site=site) for site in ("east", "east", "west"))
+        cluster.network.add_conditions(LinkConditions(delay_s=0.1), remote.host)
+        cluster.start(entry_count=0).accept_request(entry, "request")
+        return not cluster.count_copies([remote])
+
+
+@pytest.mark.parametrize(
+    ("mutate", "is_violated"),
+    [
+        (mutations.remove_marker, is_deleted_request_served_from_a_backup),
+        (mutations.remove_second_site, is_request_accepted_at_one_of_two_sites),
+    ],
+)
+def test_request_log_needs_the_rule(monkeypatch, mutate, is_violated):
+    assert not is_violated()
+    mutate(monkeypatch)
+    assert is_violated()
