@@ -30,7 +30,6 @@ def decide_move(attempt: Attempt, median: PipelineView, neighbors: list[Attempt]
     evidence_s = 0.0 if is_draining else MIN_EVIDENCE_S + EVIDENCE_RING_TIMES * median.status.ring_time_s
     if now - attempt.slow_since < evidence_s * 2**stream.move_count:
         return None
-    stream.update_stored_count()
     if not attempt.has_token:
         return _decide_input_move(attempt, -math.inf if is_draining else evidence_s, now)
     views = [other for other in stream.list_alternatives() if is_draining or _has_much_slower_tokens(view, other)]
@@ -58,7 +57,6 @@ def _is_too_slow(attempt: Attempt, median: PipelineView, now: float) -> bool:
         return _has_much_slower_tokens(view, median)
     if now - attempt.opened_at < MIN_EVIDENCE_S / 2:
         return False
-    stream.update_stored_count()
     own = estimate_next_token(view, stream, now, attempt)
     wait_s = now - stream.waiting_since + own.total_s
     if stream.pool.node.is_starved and not stream.token_ids and wait_s < MAX_STALL_FACTOR * MAX_TOKEN_WAIT_S:

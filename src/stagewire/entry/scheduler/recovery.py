@@ -44,7 +44,6 @@ def decide_hedge(attempt: Attempt, min_progress_at: float, now: float) -> Decisi
     may_fail = stream.failed_views or stream.history.may_crash_stage
     if not is_overdue or hedge_credit < 1 or stream.hedge or may_fail or stream.is_reserving:
         return None
-    stream.update_stored_count()
     views = [other for other in stream.list_alternatives() if other.progress_at > min_progress_at]
     target = select_pipeline(stream, views, now)
     return Decision(Action.HEDGE, target) if target and stream.is_encodable else None

@@ -215,9 +215,9 @@ class Stream:
         self._listener: StreamListener | None = None
         # Where its KV state may be, most recent last. True means that each of those nodes had all of it.
         self.locations: dict[Location, bool] = {}
-        self.stored_count = max(0, self.position_count - BLOCK_POSITIONS) if token_ids else 0  # Believed to be there.
+        self._stored_count = max(0, self.position_count - BLOCK_POSITIONS) if token_ids else 0
         if not token_ids and (prefix := pool.locations.find_prefix(self.cache_namespace, self.packed_prompt)):
-            self.locations[prefix[0]], self.stored_count = True, prefix[1]
+            self.locations[prefix[0]], self._stored_count = True, prefix[1]
         for location, is_complete in pool.locations.iterate_locations(checkpoint):
             self._add_location(location, is_complete)
 
@@ -266,6 +266,14 @@ class Stream:
     def missing_token_count(self) -> int:
         """The tokens that its client has received from another entry node, and that this one lacks."""
         return 0 if self._listener is None else max(0, self._listener.client_token_count - len(self.token_ids))
+
+    @property
+    def stored_count(self) -> int:
+        """The positions whose KV state some node is believed to store."""
+        if (attempt := self.attempt) and attempt.has_token:
+            return max(0, self.position_count - BLOCK_POSITIONS // 2)
+        prefill = attempt and attempt.prefill
+        return self.position_count - prefill.position_count if prefill and prefill.is_opened else self._stored_count
 
     @property
     def uncached_count(self) -> int:
@@ -325,7 +333,7 @@ class Stream:
         if attempt is self.hedge:
             self.hedge = None
             return
-        self.update_stored_count()
+        self._stored_count = self.stored_count
         self.state, self.attempt = StreamState.WAITING if self.state is StreamState.RUNNING else self.state, None
 
     def preempt(self, *, is_last_time: bool) -> None:
@@ -366,18 +374,12 @@ class Stream:
             self.reason, self.move_count = reason, self.move_count + (reason is AttemptReason.REBALANCE)
 
     def set_stored_count(self, stored_count: int) -> None:
-        self.stored_count = stored_count
+        self._stored_count = stored_count
 
     def reset_placement(self, locations: dict[Location, bool]) -> None:
         """Forget a reservation that was not confirmed."""
         self.pipeline, self.locations = None, locations.copy()
         self._checkpoint = msgspec.structs.replace(self._checkpoint, standby=None, former_pipelines=())
-
-    def update_stored_count(self) -> None:
-        if (attempt := self.attempt) and attempt.has_token:
-            self.stored_count = max(0, self.position_count - BLOCK_POSITIONS // 2)
-        elif attempt and (prefill := attempt.prefill) and prefill.is_opened:
-            self.stored_count = self.position_count - prefill.position_count
 
     def record_standbys(self, attempt: Attempt, standbys: list[PipelineView], now: float) -> None:
         """With no standby, each stage copies to its successor."""
