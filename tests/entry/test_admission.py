@@ -33,9 +33,7 @@ class Entry:
     def admit_request(self, record, cluster_stream_count=0):
         """Return the owner of the request's usage."""
         self.view.status.other_sequence_count = max(0, cluster_stream_count - self.usage.total.stream_count)
-        arrival = SimpleNamespace(
-            stream=SimpleNamespace(record=record, pool=self.pool), views=[self.view], is_first=True
-        )
+        arrival = SimpleNamespace(stream=SimpleNamespace(record=record, pool=self.pool), views=[self.view])
         if refusal := check_memory(arrival) or check_streams(arrival):
             raise create_refusal(*refusal)
         self.usage.set_usage(owner := object(), record, Usage(1, 0, 0, len(record.prompt_ids)))

@@ -44,7 +44,6 @@ class Arrival:
     entry_count: int
     remote_count: int  # Waiting positions on the other entry nodes, as far as they are known.
     now: float
-    is_first: bool = True
 
     @property
     def waited_s(self) -> float:
@@ -110,7 +109,7 @@ def check_outage(arrival: Arrival) -> Admit | Refuse | None:
 def check_streams(arrival: Arrival) -> Refuse | None:
     pool = arrival.stream.pool
     stream_count = sum(view.status.other_sequence_count for view in arrival.views) + pool.usage.total.stream_count
-    if not stream_count or not arrival.is_first:
+    if not stream_count:
         return None
     capacity = sum(view.get_stream_limit(pool.node.config) for view in arrival.views)
     if stream_count >= capacity:

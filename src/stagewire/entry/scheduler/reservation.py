@@ -8,7 +8,6 @@ from stagewire.entry.scheduler.admission import (
     Arrival,
     Refuse,
     Wait,
-    check_outage,
     compute_postponement,
     create_refusal,
     decide_admission,
@@ -29,23 +28,21 @@ async def reserve_pipeline(
     clock: Clock,
 ) -> None:
     """Return once stage 0 has taken an attempt of `stream`, or it may wait out an outage. Raise `OverloadedError`."""
-    locations, is_first = stream.locations.copy(), True
+    locations, remote_count = stream.locations.copy(), None
     while not stream.history.is_suspended:  # Otherwise stage 0 took an attempt, whose pipeline was then lost.
         views = stream.list_alternatives() if stream.is_encodable else []
         stream.update_usage(is_counted=False)
         stream.set_postponement(compute_postponement(stream, views))
-        arrival, is_first = Arrival(stream, views, accepted, entry_count, 0, clock.now(), is_first), False
-        decision = decide_admission(arrival)
-        stream.update_usage()
+        decision = decide_admission(Arrival(stream, views, accepted, entry_count, remote_count or 0, clock.now()))
         if isinstance(decision, Refuse):
             raise create_refusal(*decision)
+        stream.update_usage()
         if isinstance(decision, Wait):
             await asyncio.sleep(decision.delay_s)
         elif decision.view is None:
+            if remote_count is not None:
+                return
             remote_count = await waiting_prompts.count_remote_positions(stream)
-            if isinstance(refusal := check_outage(Arrival(stream, [], accepted, entry_count, remote_count, 0)), Refuse):
-                raise create_refusal(*refusal)
-            return
         else:
             attempt = table.start_attempt(stream, decision.view, decision.max_backlog_count)
             if await _confirm_attempt(attempt, decision, table, clock):
