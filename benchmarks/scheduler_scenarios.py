@@ -23,8 +23,8 @@ COMPUTE = ComputeConfig(delay_ms=5.0, prefill_delay_ms=1.0)
 FAULT_SEEDS = [*range(60), *range(1000, 1040), *range(100_000, 100_020)]
 
 
-def start_cluster(seed, pipeline_count, **sections):
-    return SimulatedCluster(seed, Config(model=MODEL, compute=COMPUTE, **sections)).start(pipeline_count)
+def start_cluster(seed, pipeline_count, entry_count=3, **sections):
+    return SimulatedCluster(seed, Config(model=MODEL, compute=COMPUTE, **sections)).start(pipeline_count, entry_count)
 
 
 def submit_requests(cluster, count, prompt_count=40, max_tokens=300, interval_s=0.02, entries=None):
@@ -37,6 +37,17 @@ def submit_requests(cluster, count, prompt_count=40, max_tokens=300, interval_s=
         clients.append(cluster.submit_request(prompt_ids, sampling, user=user, entry=entry))
         cluster.world.run_for(interval_s)
     return clients
+
+
+def end_outage(cluster, clients):
+    """The refused `clients` do not retry, so the results show what was accepted during the outage."""
+    for client in clients:
+        if not client.is_accepted:
+            client.disconnect()
+            cluster.clients.remove(client)
+    cluster.world.run_for(2)
+    cluster.start_stage(1, 0)
+    return cluster
 
 
 def run_paused_stage(seed):
@@ -70,17 +81,22 @@ def run_outage(seed, entry_count=3, running_count=6):
     cluster.world.run_for(2)
     cluster.find_holder(0, 1).process.kill()
     cluster.world.run_for(1)
-    for client in submit_requests(cluster, 30, 1500, 30, 0.1, cluster.entries[:entry_count]):
-        if not client.is_accepted:
-            client.disconnect()
-            cluster.clients.remove(client)
-    cluster.world.run_for(2)
-    cluster.start_stage(1, 0)
-    return cluster
+    return end_outage(cluster, submit_requests(cluster, 30, 1500, 30, 0.1, cluster.entries[:entry_count]))
 
 
 def run_outage_on_one_entry(seed):
     return run_outage(seed, 1, 0)
+
+
+def run_outage_with_long_prompts(seed):
+    cluster = start_cluster(seed, 1, entry_count=5)
+    cluster.find_holder(0, 1).process.kill()
+    cluster.world.run_for(1)
+    sampling = SamplingParams(max_tokens=10, ignore_eos=True)
+    prompts = ((entry, [index] * 9000) for index, entry in enumerate(cluster.entries))
+    clients = [cluster.submit_request(prompt_ids, sampling, entry=entry) for entry, prompt_ids in prompts]
+    cluster.world.run_for(1)
+    return end_outage(cluster, clients)
 
 
 def run_prompt_overload(seed):
