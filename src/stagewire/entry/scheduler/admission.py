@@ -42,6 +42,7 @@ class Arrival:
     views: list[PipelineView]  # Those that could run it.
     accepted: Iterable[Stream]  # On this entry node.
     entry_count: int
+    remote_count: int  # Waiting positions on the other entry nodes, as far as they are known.
     now: float
 
     @property
@@ -84,17 +85,18 @@ def check_memory(arrival: Arrival) -> Refuse | None:
 def check_outage(arrival: Arrival) -> Admit | Refuse | None:
     """The pipeline that returns may be the slowest, and may have lost every block.
 
-    Each entry node may fill an equal share of the time that it will have.
+    The other entry nodes are assumed to be at least as busy as this one.
     """
     if arrival.views:
         return None
     stream, entry_count, costs = arrival.stream, arrival.entry_count, arrival.stream.pool.outage_costs
     paused = [other for other in arrival.accepted if other.pool is stream.pool and not other.is_detached]
     local_count, cost = sum(other.position_count for other in paused), costs.get_worst_cost()
-    replay_s = entry_count * (local_count + stream.position_count) * cost.position_s
-    token_s = entry_count * (len(paused) + 1) * cost.token_s
+    waiting_count = max(entry_count * local_count, local_count + arrival.remote_count)
+    replay_s = (waiting_count + stream.position_count) * cost.position_s
+    token_s = (entry_count * len(paused) + 1) * cost.token_s
     is_full = len(paused) >= (stream.pool.node.config.max_streams_per_pipeline or MAX_RUNNING_ATTEMPTS)
-    if is_full or replay_s > MAX_TOKEN_WAIT_S or token_s > settings.MAX_PAUSED_TOKEN_TIME_S:
+    if waiting_count and (is_full or replay_s > MAX_TOKEN_WAIT_S or token_s > settings.MAX_PAUSED_TOKEN_TIME_S):
         reason = f"no pipeline is ready, and the waiting requests will need {replay_s + token_s:.0f} s"
         return Refuse(reason, MAX_QUEUE_TIME_S)
     started_count = sum(other.block_count for other in paused if other.pipeline is not None)

@@ -26,6 +26,7 @@ from stagewire.entry.scheduler.recovery import compute_min_progress_time, decide
 from stagewire.entry.scheduler.reservation import reserve_pipeline
 from stagewire.entry.scheduler.settings import CHECK_INTERVAL_S, CREDIT_INTERVAL_S, STATUS_TIMEOUT_S
 from stagewire.entry.scheduler.stream import AttemptReason, Stream, StreamListener
+from stagewire.entry.scheduler.waiting_prompts import CountWaitingPrompts, WaitingPromptCount, WaitingPrompts
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.entry.tenancy.fair_share import KeyStreams, UsageTable
 from stagewire.entry.tenancy.peer_exchange import PeerExchange, Topic
@@ -59,6 +60,7 @@ class Dispatcher(Actor):
         WiringAnnouncement,
         PrefixReused,
         AttemptEnded,
+        CountWaitingPrompts,
     )
 
     def __init__(self, system: ActorSystem, registry: Registry, models: Sequence[ServedModel], config: Config) -> None:
@@ -75,6 +77,7 @@ class Dispatcher(Actor):
         self._stream_topic: Topic[dict[str, list[KeyStreams]]] | None = None
         self._rotation_offset = self._node.random.getrandbits(16)  # Keeps entry nodes from choosing standbys in step.
         self._reserved_streams: dict[str, Stream] = {}  # By request id, until `start_stream`.
+        self._waiting_prompts = WaitingPrompts(self, self.streams)
         self._unchecked_s, self._rebalance_at = 0.0, math.inf
         self._ticked_at = self._tick_due_at = self._clock.now()
         self.call_later(0, self._handle_tick)
@@ -84,7 +87,7 @@ class Dispatcher(Actor):
         """Raise `OverloadedError` unless the new request may start. `start_stream` must follow without a wait."""
         stream = self._create_stream(record, (), Checkpoint())
         try:
-            await reserve_pipeline(stream, self.streams, entry_count, self._table, self._clock)
+            await reserve_pipeline(stream, self.streams, entry_count, self._table, self._waiting_prompts, self._clock)
             self._reserved_streams[record.request_id] = stream
         finally:
             self._clock.call_soon(self._finish_reservation, stream)
@@ -171,6 +174,9 @@ class Dispatcher(Actor):
                     attempt.stream.record_start(attempt, message.position_count)
             case AttemptEnded():
                 self._handle_attempt_end(message)
+
+    async def handle_call(self, sender: ActorAddress, message: CountWaitingPrompts) -> WaitingPromptCount:
+        return self._waiting_prompts.count_local_positions(message)
 
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         if view := self.views.get(address):

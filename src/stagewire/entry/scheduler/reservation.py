@@ -15,6 +15,7 @@ from stagewire.entry.scheduler.admission import (
 from stagewire.entry.scheduler.attempts import AttemptTable
 from stagewire.entry.scheduler.settings import MAX_ADMISSION_WAIT_S, MAX_PREFIX_WAIT_S
 from stagewire.entry.scheduler.stream import Attempt, Stream
+from stagewire.entry.scheduler.waiting_prompts import WaitingPrompts
 from stagewire.transport.interface import Clock
 
 
@@ -23,22 +24,25 @@ async def reserve_pipeline(
     accepted: Iterable[Stream],
     entry_count: int,
     table: AttemptTable,
+    waiting_prompts: WaitingPrompts,
     clock: Clock,
 ) -> None:
     """Return once stage 0 has taken an attempt of `stream`, or it may wait out an outage. Raise `OverloadedError`."""
-    locations = stream.locations.copy()
+    locations, remote_count = stream.locations.copy(), None
     while not stream.history.is_suspended:  # Otherwise stage 0 took an attempt, whose pipeline was then lost.
         views = stream.list_alternatives() if stream.is_encodable else []
         stream.update_usage(is_counted=False)
         stream.set_postponement(compute_postponement(stream, views))
-        decision = decide_admission(Arrival(stream, views, accepted, entry_count, clock.now()))
+        decision = decide_admission(Arrival(stream, views, accepted, entry_count, remote_count or 0, clock.now()))
         if isinstance(decision, Refuse):
             raise create_refusal(*decision)
         stream.update_usage()
         if isinstance(decision, Wait):
             await asyncio.sleep(decision.delay_s)
         elif decision.view is None:
-            return
+            if remote_count is not None:
+                return
+            remote_count = await waiting_prompts.count_remote_positions(stream)
         else:
             attempt = table.start_attempt(stream, decision.view, decision.max_backlog_count)
             if await _confirm_attempt(attempt, decision, table, clock):
