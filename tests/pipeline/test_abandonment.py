@@ -34,6 +34,19 @@ def test_request_that_resumed_on_another_entry_node_is_not_abandoned(cluster, li
     assert client.stream.outcome == "completed"
 
 
+def test_request_whose_client_left_first_is_abandoned_before_an_older_one(cluster, monkeypatch):
+    monkeypatch.setattr(settings, "MAX_DETACHED_PER_USER", 2)
+    entry = cluster.entries[0]
+    clients = [cluster.submit_request(entry=entry)]
+    cluster.wait_until(lambda: clients[0].is_accepted)
+    clients += submit_and_leave(cluster, 1, entry=entry)
+    cluster.world.run_for(2)
+    clients[0].disconnect()
+    cluster.world.run_for(2)
+    clients += submit_and_leave(cluster, 1, entry=entry)
+    assert list_abandoned(cluster, clients) == [1]
+
+
 def test_request_is_abandoned_although_its_holders_remember_the_client_that_left(cluster):
     entry = cluster.entries[0]
     clients = submit_and_leave(cluster, 1, entry=entry)

@@ -6,6 +6,7 @@ from stagewire.entry.records import RequestRecord
 from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.decisions import Action
 from stagewire.entry.scheduler.stream import Stream, StreamState
+from stagewire.entry.tenancy.abandonment import DetachedRequest, select_abandoned_ids
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S
 
 
@@ -28,10 +29,15 @@ def select_abandoned(streams: Iterable[Stream], record: RequestRecord, detached_
     """Make room for the new request `record`, whose user has `detached_count` requests without a client."""
     if (excess_count := detached_count + 1 - settings.MAX_DETACHED_PER_USER) <= 0:
         return []
-    return [
-        stream
+    detached = {
+        stream.record.request_id: stream
         for stream in streams
         if (stream.record.principal, stream.record.user) == (record.principal, record.user)
         and stream.is_detached
-        and not (stream.needs_priority or stream.is_recently_orphaned(now))
-    ][:excess_count]
+        and not stream.needs_priority
+    }
+    requests = (
+        DetachedRequest(stream.detached_since, request_id, 0, stream.is_recently_orphaned(now))
+        for request_id, stream in detached.items()
+    )
+    return [detached[request_id] for request_id in select_abandoned_ids(requests, excess_count, 0)]

@@ -105,7 +105,7 @@ class Dispatcher(Actor):
             detached_count = self._node.usage.get_user_usage(record).detached_count
             for other in select_abandoned(self.streams, record, detached_count, self._clock.now()):
                 limit = settings.MAX_DETACHED_PER_USER
-                other.fail(ABANDONED, f"its user had {limit} newer unfinished requests without a client")
+                other.fail(ABANDONED, f"its user had {limit} unfinished requests without a client")
             if stream.attempt is not None:
                 self._table.record_start(stream.attempt)
         else:

@@ -5,6 +5,7 @@ is charged its prompt and its tokens so far. While it has a client, or runs in t
 and a bounded reserve of output. Each node refunds only its own charges, and those of a peer that has gone.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
@@ -227,7 +228,10 @@ class Quotas(Generic[RequestT]):
             prompt_count, reserved_count = len(record.prompt_ids), count_reserved_tokens(0, record.sampling.max_tokens)
             token_count = min(prompt_count + reserved_count, policy.max_tokens_per_minute or 0)
             used_tokens += token_count - prompt_count - charge.output_count
-        if request_ids := select_abandoned_ids(detached, stream_count + 1, used_tokens, policy):
+        used_tokens += sum(item.remaining_count for item in detached)
+        excess_count = stream_count + 1 + len(detached) - UNFINISHED_LIMIT_FACTOR * (policy.max_streams or math.inf)
+        excess_tokens = used_tokens - UNFINISHED_LIMIT_FACTOR * (policy.max_tokens_per_minute or math.inf)
+        if request_ids := select_abandoned_ids(detached, excess_count, excess_tokens):
             self._abandoned_ids = request_ids
             self._topic.send_report()
             self._abandon_requests(request_ids)
