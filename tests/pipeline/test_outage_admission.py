@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.config import ComputeConfig
-from stagewire.entry.scheduler.outage_cost import OutageCostTable
+from stagewire.entry.scheduler.model_pool import OutageCostTable
 from stagewire.model.interface import SamplingParams
 from stagewire.model.reference import ReferenceModel
 from stagewire.pipeline.cost import PassCost, PipelineCost

@@ -70,7 +70,7 @@ def test_corrupted_copies_cost_a_replay_only(cluster, monkeypatch):
 @pytest.mark.parametrize("has_hedges", [False, pytest.param(True, marks=pytest.mark.extended)])
 def test_streams_leave_a_pipeline_that_turned_slow(cluster, monkeypatch, has_hedges):
     if not has_hedges:  # A hedge may win during the first slow lap.
-        monkeypatch.setattr("stagewire.entry.scheduler.dispatcher.decide_hedge", lambda *_: None)
+        monkeypatch.setattr("stagewire.entry.scheduler.recovery.decide_hedge", lambda *_: None)
     clients = start_streams(cluster.start(pipeline_count=2), 6)
     stage, deadline = cluster.find_holder(0, 1), cluster.world.now + 20
     assert stage.node.stage.worker.sequences

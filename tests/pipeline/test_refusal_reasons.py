@@ -2,7 +2,7 @@
 
 import pytest
 
-from stagewire.entry.scheduler import reservation
+from stagewire.entry.scheduler import reservation, settings
 
 
 @pytest.mark.extended
@@ -16,5 +16,5 @@ def test_refusal_names_the_first_stage_that_did_not_receive_the_prompt(cluster, 
     entry = cluster.start().entries[0]
     monkeypatch.setattr(entry.node.dispatcher, "send", lambda *_: None)  # A lost packet blocks the whole connection.
     cluster.submit_request(entry=entry)
-    cluster.wait_until(lambda: reasons, reservation.MAX_ADMISSION_WAIT_S + 0.1)
+    cluster.wait_until(lambda: reasons, settings.MAX_ADMISSION_WAIT_S + 0.1)
     assert reasons[0].startswith("stage 0 of pipeline 0 did not acknowledge the prompt")

@@ -8,7 +8,7 @@ import pytest
 from stagewire.entry import scheduler
 
 DIRECTORY = Path(scheduler.__file__).parent
-POLICY_NAMES = ("admission", "detached", "estimate", "migration", "recovery", "routing", "standbys")
+POLICY_NAMES = ("admission", "detached", "recovery", "routing", "standbys")
 OWNER_NAMES = {
     "stream": "stream",
     "attempt": "stream",

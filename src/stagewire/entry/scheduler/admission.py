@@ -8,9 +8,8 @@ from typing import NamedTuple
 
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.scheduler import settings
-from stagewire.entry.scheduler.estimate import Estimate, estimate_next_token, measure_shared_load
 from stagewire.entry.scheduler.pipeline_view import PipelineView
-from stagewire.entry.scheduler.routing import Route, rank_pipelines
+from stagewire.entry.scheduler.routing import Estimate, Route, estimate_next_token, measure_shared_load, rank_pipelines
 from stagewire.entry.scheduler.stream import Stream
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S, can_admit_blocks
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Self
 
 from stagewire.entry.checkpoint import AttemptSummary
+from stagewire.entry.scheduler.pipeline_view import PipelineView
 from stagewire.entry.scheduler.settings import CRASH_DETECTION_TIME_S, ISOLATION_CRASH_COUNT, MAX_CRASH_COUNT
 from stagewire.membership import Membership
 from stagewire.membership.records import MemberStatus
@@ -37,6 +38,8 @@ class AttemptHistory:
     start_position: int = -1  # Of the latest attempt.
     attempt_s: float = 0.0  # For which attempts have queued or run since then. The next start shows what remains of it.
     failures: RecurringFault = field(default_factory=RecurringFault)  # Of forward passes.
+    failed_views: list[PipelineView] = field(default_factory=list)  # One for each failure since the latest progress.
+    is_isolated: bool = False  # An attempt has failed, so the next one shares no forward pass.
     crashes: RecurringFault = field(default_factory=RecurringFault)
     losses: list[PipelineLoss] = field(default_factory=list)  # These may yet prove to be crashes.
     crashed_pipelines: set[int] = field(default_factory=set)
@@ -71,9 +74,10 @@ class AttemptHistory:
         """Whether the next attempt must wait for `confirm_crashes`, because a retry is faster than a detection."""
         return bool(self.losses) and self.may_crash_stage
 
-    def should_avoid_pipeline(self, pipeline: int) -> bool:
-        """The attempt that can end the request must rule out machines that crash again after each restart."""
-        return self.stage_crash_count >= MAX_CRASH_COUNT - 1 and pipeline in self.crashed_pipelines
+    def count_failures(self, view: PipelineView) -> int:
+        """Pipelines with a low count are preferred. The last attempt must rule out machines that always crash."""
+        is_last = self.stage_crash_count >= MAX_CRASH_COUNT - 1
+        return self.failed_views.count(view) + (is_last and view.status.pipeline in self.crashed_pipelines)
 
     def confirm_crashes(self, membership: Membership, now: float) -> None:
         """A request ends one process. If no member or several have gone, the cause was a link, a site or a host."""

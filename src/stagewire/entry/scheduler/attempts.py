@@ -6,10 +6,9 @@ from collections.abc import Iterable
 
 from stagewire.actor import Actor
 from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
-from stagewire.entry.scheduler.decisions import Action, Decision
 from stagewire.entry.scheduler.locations import hash_prefixes, list_successors, select_announced_hashes
 from stagewire.entry.scheduler.pipeline_view import PipelineView, UnreportedAttempt
-from stagewire.entry.scheduler.recovery import decide_start
+from stagewire.entry.scheduler.recovery import Action, Decision, decide_start
 from stagewire.entry.scheduler.settings import MAX_RECENT_FAILOVERS, MAX_REGENERATION_TIME_S
 from stagewire.entry.scheduler.standbys import is_copy_at_wrong_site, list_valid_standbys, select_standbys
 from stagewire.entry.scheduler.stream import Attempt, AttemptReason, Stream, StreamState
@@ -192,7 +191,7 @@ class AttemptTable:
             stream.cache_namespace,
             attempt.copy_targets,
             block_sources,
-            is_isolated=stream.is_isolated,
+            is_isolated=stream.history.is_isolated,
             cache_lifetime_s=retention.get_lifetime_s(RowKind.STORED if record.is_stored else RowKind.NOT_STORED),
         )
         deadline = Deadline(stream.due_at - now, stream.due_at - stream.waiting_since, config.token_interval_target_s)

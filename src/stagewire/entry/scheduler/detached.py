@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.scheduler import settings
-from stagewire.entry.scheduler.decisions import Action
+from stagewire.entry.scheduler.recovery import Action
 from stagewire.entry.scheduler.stream import Stream, StreamState
 from stagewire.entry.tenancy.abandonment import DetachedRequest, select_abandoned_ids
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S

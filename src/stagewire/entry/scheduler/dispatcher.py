@@ -11,22 +11,18 @@ from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.copies import ABANDONED
-from stagewire.entry.scheduler import settings
+from stagewire.entry.scheduler import recovery, settings
 from stagewire.entry.scheduler.attempts import AttemptTable
-from stagewire.entry.scheduler.decisions import Action, Decision
 from stagewire.entry.scheduler.detached import decide_preemptions, select_abandoned
 from stagewire.entry.scheduler.locations import LocationIndex
-from stagewire.entry.scheduler.migration import decide_move, decide_prepared_move, iterate_medians
-from stagewire.entry.scheduler.model_pool import ModelPool, NodeState
+from stagewire.entry.scheduler.model_pool import ModelPool, NodeState, OutageCostTable
 from stagewire.entry.scheduler.models import ServedModel
-from stagewire.entry.scheduler.outage_cost import OutageCostTable
 from stagewire.entry.scheduler.pipeline_report import summarize_pipelines
 from stagewire.entry.scheduler.pipeline_view import PipelineView
-from stagewire.entry.scheduler.recovery import compute_min_progress_time, decide_hedge, decide_hedge_result
-from stagewire.entry.scheduler.reservation import reserve_pipeline
+from stagewire.entry.scheduler.recovery import Action, Decision
+from stagewire.entry.scheduler.reservation import CountWaitingPrompts, Reservations, WaitingPromptCount
 from stagewire.entry.scheduler.settings import CHECK_INTERVAL_S, CREDIT_INTERVAL_S, STATUS_TIMEOUT_S
 from stagewire.entry.scheduler.stream import AttemptReason, Stream, StreamListener
-from stagewire.entry.scheduler.waiting_prompts import CountWaitingPrompts, WaitingPromptCount, WaitingPrompts
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.entry.tenancy.fair_share import KeyStreams, UsageTable
 from stagewire.entry.tenancy.peer_exchange import PeerExchange, Topic
@@ -77,7 +73,7 @@ class Dispatcher(Actor):
         self._stream_topic: Topic[dict[str, list[KeyStreams]]] | None = None
         self._rotation_offset = self._node.random.getrandbits(16)  # Keeps entry nodes from choosing standbys in step.
         self._reserved_streams: dict[str, Stream] = {}  # By request id, until `start_stream`.
-        self._waiting_prompts = WaitingPrompts(self, self.streams)
+        self._reservations = Reservations(self, self._table, self.streams)
         self._unchecked_s, self._rebalance_at = 0.0, math.inf
         self._ticked_at = self._tick_due_at = self._clock.now()
         self.call_later(0, self._handle_tick)
@@ -87,7 +83,7 @@ class Dispatcher(Actor):
         """Raise `OverloadedError` unless the new request may start. `start_stream` must follow without a wait."""
         stream = self._create_stream(record, (), Checkpoint())
         try:
-            await reserve_pipeline(stream, self.streams, entry_count, self._table, self._waiting_prompts, self._clock)
+            await self._reservations.reserve_pipeline(stream, entry_count)
             self._reserved_streams[record.request_id] = stream
         finally:
             self._clock.call_soon(self._finish_reservation, stream)
@@ -176,7 +172,7 @@ class Dispatcher(Actor):
                 self._handle_attempt_end(message)
 
     async def handle_call(self, sender: ActorAddress, message: CountWaitingPrompts) -> WaitingPromptCount:
-        return self._waiting_prompts.count_local_positions(message)
+        return WaitingPromptCount(self._reservations.count_local_positions(message))
 
     def handle_loss(self, address: ActorAddress, reason: str) -> None:
         if view := self.views.get(address):
@@ -227,7 +223,7 @@ class Dispatcher(Actor):
                 self.system.environment.log.write_event("request_raised", request_id=stream.record.request_id, **fields)
                 stream.fail("generation_failed", f"processing the request raised {type(error).__name__}")
             if attempt.move_target is not None and attempt is stream.attempt:
-                table.apply_decision(stream, decide_prepared_move(attempt, attempt.move_target))
+                table.apply_decision(stream, recovery.decide_prepared_move(attempt, attempt.move_target))
 
     def _handle_found_tokens(self, stage: ActorAddress, answer: TokensFound) -> None:
         """The stream continues after them in a new attempt, preferably where their KV blocks are."""
@@ -287,13 +283,13 @@ class Dispatcher(Actor):
         """Return when to look at `view` again: soon, while streams that are not yet overdue lack a hedge."""
         if now - max(view.progress_at, view.received_at) > STATUS_TIMEOUT_S:
             self._abandon_pipeline(view, AttemptReason.SILENCE)
-        table, min_progress_at = self._table, compute_min_progress_time(self._node, view, now)
+        table, min_progress_at = self._table, recovery.compute_min_progress_time(self._node, view, now)
         for attempt in table.list_attempts(view):
             if attempt is attempt.stream.hedge:
                 attempt.stream.record_loss(attempt, now)
                 table.close_attempt(attempt)
             else:
-                table.apply_decision(attempt.stream, decide_hedge(attempt, min_progress_at, now))
+                table.apply_decision(attempt.stream, recovery.decide_hedge(attempt, min_progress_at, now))
         is_recent = now - view.progress_at < view.get_silence_timeout(now) + 2 * view.token_time_s
         is_unhedged = any(attempt.stream.hedge is None for attempt in table.list_attempts(view))
         return view.token_time_s / 10 if is_recent and is_unhedged else math.inf
@@ -311,17 +307,17 @@ class Dispatcher(Actor):
                     table.update_standbys(attempt, is_rebalancing=is_rebalancing)
                 table.query_missing_tokens(attempt)
                 if stream.hedge is not None:
-                    table.apply_decision(stream, decide_hedge_result(attempt, stream.hedge, now))
+                    table.apply_decision(stream, recovery.decide_hedge_result(attempt, stream.hedge, now))
             if stream.is_detached and not stream.is_stopped:
                 detached[stream.pool].append(stream)
         for streams in detached.values():
             for stream, action in decide_preemptions(streams, now):
                 table.apply_decision(stream, Decision(action))
         table.route_streams(self.streams)
-        for view, median in itertools.chain.from_iterable(map(iterate_medians, self._pools.values())):
+        for view, median in itertools.chain.from_iterable(map(recovery.iterate_medians, self._pools.values())):
             attempts = [attempt for attempt in table.list_attempts(view) if attempt.stream.hedge is None]
             for attempt in attempts:
-                table.apply_decision(attempt.stream, decide_move(attempt, median, attempts, now))
+                table.apply_decision(attempt.stream, recovery.decide_move(attempt, median, attempts, now))
         for stream in list(self.streams):
             stream.advance_timers(now, elapsed_s)
 

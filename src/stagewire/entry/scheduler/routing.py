@@ -1,13 +1,106 @@
-"""Chooses the pipeline for an attempt (S3)."""
+"""When a request would get its next token on each pipeline. Admission, hedges and moves all ask here (S3)."""
 
 import math
+from operator import attrgetter
 from typing import NamedTuple
 
-from stagewire.entry.scheduler.estimate import Estimate, estimate_next_token
 from stagewire.entry.scheduler.pipeline_view import PipelineView
-from stagewire.entry.scheduler.settings import HORIZON_TOKENS, LONG_WAIT_S, SAMPLE_SIZE
-from stagewire.entry.scheduler.stream import Stream
-from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
+from stagewire.entry.scheduler.settings import HORIZON_TOKENS, LONG_WAIT_S, MAX_SHARED_OWN_TIME_S, SAMPLE_SIZE
+from stagewire.entry.scheduler.stream import Attempt, Stream
+from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, SETUP_ROUND_TRIPS
+from stagewire.pipeline.messages import (
+    MAX_QUEUE_TIME_S,
+    MAX_STALL_FACTOR,
+    MAX_TOKEN_WAIT_S,
+    PROMISED_WAIT_S,
+    compute_queue_offset,
+)
+
+
+class Estimate(NamedTuple):
+    queue_s: float  # For the inputs that precede it, and for KV capacity.
+    service_s: float  # For the request's own fetch, replay and pass.
+    imposed_s: float  # The sum of its delays to the inputs that it overtakes.
+    slack_s: float  # What those inputs could wait in addition, and still be in time.
+    position_time_s: float
+
+    @property
+    def total_s(self) -> float:
+        return self.queue_s + self.service_s
+
+
+class SharedLoad(NamedTuple):
+    cluster_wait_s: float  # For the other positions that finish with the request's input.
+    pipeline_wait_s: float  # For those on the target, and for the input itself.
+    pipeline_rate: float  # In positions per second.
+
+
+def estimate_next_token(
+    view: PipelineView, stream: Stream, now: float, attempt: Attempt | None = None, stored_count: int | None = None
+) -> Estimate:
+    """`attempt` is the request's attempt on `view`, if it has one. `stored_count` replaces that of `stream`."""
+    stored_count = stream.stored_count if stored_count is None else stored_count
+    status, cost, own_count = view.status, view.status.cost, stream.position_count - stored_count
+    stream_count = max(0, view.sequence_count - len(status.prefills))
+    position_time_s = cost.estimate_position_time(stream_count, stream.position_count / 2)
+    due_in_s = stream.due_at + compute_queue_offset(own_count * position_time_s, stream.is_replay) - view.received_at
+    restore_s = _estimate_restore(view, stream, stored_count, position_time_s)
+    has_capacity = stream.block_count <= status.free_block_count or not view.sequence_count
+    if own := attempt and attempt.prefill:
+        due_in_s, has_capacity = own.due_in_s, not own.is_waiting_for_kv
+        if own.is_opened:
+            own_count, restore_s = own.position_count, 0.0
+    own_s, queue_s, finish_s, imposed_s, slack_s = own_count * position_time_s, 0.0, 0.0, 0.0, math.inf
+    for prefill in sorted(status.prefills, key=attrgetter("due_in_s")):
+        if attempt and prefill.attempt_id == attempt.attempt_id:
+            continue
+        finish_s += prefill.position_count * position_time_s
+        if prefill.due_in_s <= due_in_s:
+            queue_s = finish_s
+        else:
+            allowed_s = _compute_allowed_wait(prefill.total_count * position_time_s)
+            imposed_s, slack_s = imposed_s + own_s, min(slack_s, allowed_s - prefill.waited_s - finish_s - own_s)
+    # The last chunk of a long input, or all of a short one, passes the stages one after another.
+    last_count = min(own_count, BLOCK_POSITIONS)
+    pass_s = cost.predict_round_trip(0, last_count) - last_count * position_time_s
+    queue_s += 0.0 if has_capacity else MAX_QUEUE_TIME_S
+    return Estimate(queue_s, restore_s + own_s + pass_s, imposed_s, slack_s, position_time_s)
+
+
+def measure_shared_load(target: PipelineView, stream: Stream, now: float) -> SharedLoad:
+    """Return what the stream's input would meet on `target`, if the busy pipelines shared one resource equally.
+
+    Pipelines may share cores or links, which none of them can measure while it is idle. So together they count as no
+    faster than they have recently been, or than one link that has no measurement.
+    """
+    ready, max_count = [view for view in stream.pool.node.views.values() if view.is_ready], stream.uncached_count
+    busy = [view for view in ready if view.status.prefills or view is target]
+    rate = max(sum(view.get_prefill_rate(now) for view in ready), target.status.cost.get_assumed_rate())
+    # An input that has started counts whole, because under a steady load another like it takes its share afterwards.
+    inputs = (prefill for view in busy for prefill in view.status.prefills)
+    cluster_count = sum(min(max(item.total_count, item.position_count), max_count) for item in inputs)
+    target_count = sum(min(item.position_count, max_count) for item in target.status.prefills)
+    pipeline_rate = rate / len(busy)
+    own_s = min(max_count / pipeline_rate, MAX_SHARED_OWN_TIME_S)
+    return SharedLoad(cluster_count / rate, target_count / pipeline_rate + own_s, pipeline_rate)
+
+
+def _compute_allowed_wait(own_s: float) -> float:
+    """An input that would be in time alone gives at most half of its margin to those that overtake it."""
+    limit_s = (own_s + PROMISED_WAIT_S) / 2 if own_s < PROMISED_WAIT_S else math.inf
+    return max(MAX_TOKEN_WAIT_S, min(MAX_STALL_FACTOR * own_s, limit_s))
+
+
+def _estimate_restore(view: PipelineView, stream: Stream, stored_count: int, position_time_s: float) -> float:
+    """Return the time for the cheaper of fetching and replaying the stored positions that `view` lacks."""
+    is_complete = stream.locations.get(view.location)
+    if is_complete or not stored_count:
+        return 0.0
+    cost, missing_share = view.status.cost, 1 if is_complete is None else 1 / 2
+    # A fetch may need new connections, and its messages wait for busy stages as a token does.
+    fetch_s = stored_count * cost.row_copy_s + SETUP_ROUND_TRIPS * cost.predict_round_trip()
+    return missing_share * min(fetch_s, stored_count * position_time_s)
 
 
 def is_much_slower(time_s: float, other_time_s: float) -> bool:
@@ -35,7 +128,7 @@ def rank_pipelines(stream: Stream, views: list[PipelineView], now: float) -> lis
         noise_s = random.random() * view.status.cost.predict_occupancy(1)
         wait_s = estimate.total_s * (1.0 if stream.token_ids else max(1.0, estimate.total_s / LONG_WAIT_S))
         routes.append(Route(view, estimate, wait_s + estimate.imposed_s + horizon * token_s + noise_s))
-    return sorted(routes, key=lambda route: (stream.count_failures(route.view), route.cost_s))
+    return sorted(routes, key=lambda route: (stream.history.count_failures(route.view), route.cost_s))
 
 
 def select_pipeline(stream: Stream, views: list[PipelineView], now: float) -> PipelineView | None:

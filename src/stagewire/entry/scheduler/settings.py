@@ -19,6 +19,7 @@ MAX_PREFIX_COUNT = 50_000
 MAX_ADMISSION_WAIT_S = 5.0
 MAX_RELEASE_WAIT_S = 0.5  # For a status that shows the KV blocks of a finished request as free.
 MAX_PREFIX_WAIT_S = 2.0  # For the stages to confirm a cached prefix.
+WAITING_COUNT_TIMEOUT_S = 1.0  # For another entry node's count of waiting positions, during an outage.
 RESERVE_FRACTION = 0.1  # Of a limit. Only callers below their fair share may use it.
 MAX_PROMPT_TOKENS = 2**23  # In all the requests that one entry node drives: at most 320 MiB as Python integers.
 READING_TOKEN_TIME_S = 1 / 6  # People read about six tokens each second.

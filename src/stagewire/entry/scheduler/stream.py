@@ -12,23 +12,11 @@ import msgspec
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.copies import STAGE_UNAVAILABLE
+from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.attempt_history import AttemptHistory, PipelineLoss
 from stagewire.entry.scheduler.locations import list_successors
 from stagewire.entry.scheduler.model_pool import ModelPool
 from stagewire.entry.scheduler.pipeline_view import PipelineView
-from stagewire.entry.scheduler.settings import (
-    CACHE_BYPASS_FAILURE_COUNT,
-    CHECK_INTERVAL_S,
-    CREDIT_TOKENS,
-    MAX_ADMISSION_WAIT_S,
-    MAX_CRASH_COUNT,
-    MAX_FAILURE_COUNT,
-    MAX_LOCATION_COUNT,
-    MAX_LOST_ATTEMPT_SHARE,
-    MAX_SCATTERED_FAILURE_COUNT,
-    REBALANCE_DELAY_S,
-    RECONNECT_TIME_S,
-)
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.entry.tenancy.abandonment import FAULT_RECONNECT_TIME_S
 from stagewire.entry.tenancy.fair_share import Usage
@@ -139,7 +127,7 @@ class Attempt:
         return prefill is not None and not (prefill.is_opened or prefill.is_waiting_for_kv)
 
     def renew_credit(self) -> int:
-        self.token_limit = len(self.stream.token_ids) + CREDIT_TOKENS
+        self.token_limit = len(self.stream.token_ids) + settings.CREDIT_TOKENS
         return self.token_limit
 
     def prepare_move(self, target: PipelineView) -> None:
@@ -153,7 +141,7 @@ class Attempt:
 
     def record_site_check(self, is_wrong: bool, now: float) -> bool:
         """Return True once for each `REBALANCE_DELAY_S` in which its copy was always at the wrong site."""
-        is_due = is_wrong and now - self.wrong_site_since >= REBALANCE_DELAY_S
+        is_due = is_wrong and now - self.wrong_site_since >= settings.REBALANCE_DELAY_S
         self.wrong_site_since = min(self.wrong_site_since, now) if is_wrong and not is_due else math.inf
         return is_due
 
@@ -196,16 +184,14 @@ class Stream:
         # The fields that differ from their defaults. A stage that does not know one would ignore it.
         self.sampling_fields: frozenset[str] = frozenset(msgspec.to_builtins(record.sampling))
         self.waiting_since = now - checkpoint.waited_s  # Its arrival, and then its latest token.
-        self.admission_deadline = now + MAX_ADMISSION_WAIT_S - CHECK_INTERVAL_S
+        self.admission_deadline = now + settings.MAX_ADMISSION_WAIT_S - settings.CHECK_INTERVAL_S
         self.postponement_s = 0.0  # For which the prompts of lighter users that arrive later overtake its prompt.
         self.attempt: Attempt | None = None
         self.hedge: Attempt | None = None
         self.pipeline = checkpoint.pipeline
         self.is_taken_over = bool(token_ids) or checkpoint.pipeline is not None
         self.reason = AttemptReason.TAKEOVER if self.is_taken_over else AttemptReason.NEW  # For the next attempt.
-        self.failed_views: list[PipelineView] = []  # One for each failed attempt since the latest progress.
         self.history = AttemptHistory.from_summary(checkpoint.attempts, len(token_ids))
-        self.is_isolated = False
         self.hedge_count = self.move_count = self._bypass_count = 0
         self.detached_since = math.inf  # Since when it has had no client.
         self.is_preemptible = False  # It has no client, and yields its KV capacity.
@@ -337,6 +323,7 @@ class Stream:
         self.state, self.attempt = StreamState.WAITING if self.state is StreamState.RUNNING else self.state, None
 
     def preempt(self, *, is_last_time: bool) -> None:
+        """After the last time, it keeps its KV capacity until a client has come and gone."""
         self.state, self.reason = StreamState.PREEMPTED, AttemptReason.PREEMPTED
         self.is_preemptible &= not is_last_time
 
@@ -356,7 +343,7 @@ class Stream:
             self.is_preemptible, self.detached_since = (False, math.inf) if self.is_detached else (True, now)
             self.state = StreamState.WAITING if self.state is StreamState.PREEMPTED else self.state
             self.update_usage()
-        if not self.is_detached and now - self._orphaned_at > RECONNECT_TIME_S:
+        if not self.is_detached and now - self._orphaned_at > settings.RECONNECT_TIME_S:
             self._orphaned_at = -math.inf  # Its client has resumed.
         return has_changed
 
@@ -418,8 +405,6 @@ class Stream:
         elif self._listener is not None:
             self.token_ids.append(token_id)
             self.waiting_since, self.history = now, AttemptHistory()
-            if self.is_isolated:
-                self.failed_views, self.is_isolated = [], False
             if not index:
                 self.update_usage()
             self.stall_timer.reset()
@@ -442,31 +427,34 @@ class Stream:
             history.attempt_s = 0.0
         elif attempt is self.attempt:
             if position > history.start_position >= 0:
-                self.stall_timer.wasted_s, self.failed_views = 0.0, self.failed_views[-1:]
+                self.stall_timer.wasted_s, history.failed_views = 0.0, history.failed_views[-1:]
             elif position <= history.start_position:
-                self.stall_timer.wasted_s += min(history.attempt_s, MAX_LOST_ATTEMPT_SHARE * self.stall_timer.timeout_s)
+                self.stall_timer.wasted_s += min(
+                    history.attempt_s, settings.MAX_LOST_ATTEMPT_SHARE * self.stall_timer.timeout_s
+                )
             history.start_position, history.attempt_s = position, 0.0
 
     def record_failure(self, view: PipelineView, reason: EndReason, positions: PositionRange) -> None:
         """The next attempt shares no pass, so that its result shows whether this request was the cause."""
-        self.is_isolated = True
+        history = self.history
+        history.is_isolated = True
         if reason is EndReason.BATCH_ERROR:
             return
-        self.failed_views.append(view)
-        failures = self.history.failures = self.history.failures.add_fault(positions)
-        if failures.fault_count == CACHE_BYPASS_FAILURE_COUNT:
+        history.failed_views.append(view)
+        history.failures = history.failures.add_fault(positions)
+        if (fault_count := history.failures.fault_count) == settings.CACHE_BYPASS_FAILURE_COUNT:
             self._bypass_count += 1
             names = get_cache_namespace(self.record), self.record.request_id
             self.cache_namespace = json.dumps([*names, len(self.token_ids), self._bypass_count])
             self.locations.clear()
-        if failures.fault_count >= MAX_FAILURE_COUNT:
-            self.fail("generation_failed", f"{MAX_FAILURE_COUNT} attempts failed, the last with reason {reason}")
-        elif len(self.failed_views) >= MAX_SCATTERED_FAILURE_COUNT:
-            self.fail("generation_failed", f"{len(self.failed_views)} attempts failed, the last with reason {reason}")
-
-    def count_failures(self, view: PipelineView) -> int:
-        """The next attempt prefers the pipelines with the lowest count."""
-        return self.failed_views.count(view) + self.history.should_avoid_pipeline(view.status.pipeline)
+        if fault_count >= settings.MAX_FAILURE_COUNT:
+            self.fail(
+                "generation_failed", f"{settings.MAX_FAILURE_COUNT} attempts failed, the last with reason {reason}"
+            )
+        elif len(history.failed_views) >= settings.MAX_SCATTERED_FAILURE_COUNT:
+            self.fail(
+                "generation_failed", f"{len(history.failed_views)} attempts failed, the last with reason {reason}"
+            )
 
     def record_loss(self, attempt: Attempt, now: float) -> None:
         """Call it before `attempt` is closed because its pipeline broke."""
@@ -478,8 +466,10 @@ class Stream:
         if not self.history.losses:
             return
         self.history.confirm_crashes(membership, now)
-        if self.history.stage_crash_count >= MAX_CRASH_COUNT:
-            self.fail("generation_failed", f"{MAX_CRASH_COUNT} stage processes ended at one position of this request")
+        if self.history.stage_crash_count >= settings.MAX_CRASH_COUNT:
+            self.fail(
+                "generation_failed", f"{settings.MAX_CRASH_COUNT} stage processes ended at one position of this request"
+            )
 
     def advance_timers(self, now: float, elapsed_s: float) -> None:
         """The stream is stalled while no pipeline advances it or the work ahead of it (I9)."""
@@ -506,7 +496,7 @@ class Stream:
         """By default a new location is complete only if it receives the blocks from the request's start."""
         was_complete = self.locations.pop(location, not self.token_ids)
         self.locations[location] = was_complete if is_complete is None else is_complete
-        if len(self.locations) > MAX_LOCATION_COUNT:
+        if len(self.locations) > settings.MAX_LOCATION_COUNT:
             del self.locations[next(iter(self.locations))]
 
     def _finish(self, finish_reason: FinishReason) -> None:
