@@ -66,7 +66,7 @@ def test_chunks_are_large_enough_to_repay_reading_all_experts():
 
     chunk_size = create_pipeline_cost(measure_stage(expert_usage=USAGE)).choose_chunk_size(256)
     allowed_sizes = [2**exponent for exponent in range(12) if 2**exponent * 8192 <= MAX_POOLED_BYTES]
-    assert simulate_prefill(chunk_size) < 1.1 * min(map(simulate_prefill, allowed_sizes))
+    assert simulate_prefill(chunk_size) < 1.05 * min(map(simulate_prefill, allowed_sizes))
 
 
 def test_dense_model_has_no_expert_term():
