@@ -69,3 +69,25 @@ of 9 passes, one run):
 | Without the term | 5.1 | 5.7 | 6.9 | 9.2 | 13.9 | 42.1 |
 
 The term overestimates large batches, whose arithmetic hides the reading.
+
+## Through HTTP
+
+`benchmarks/model_serving.py stagewire --model ibm-granite/granite-3.1-1b-a400m-instruct --share-cores`, with three stages
+and two entry nodes on the three cores. Each row is one run, at a load average of about 20 on 32 cores. No kernel was
+tuned, and llama.cpp was not run beside it.
+
+| Tokens/s | 1 stream | 16 streams | 1,000-token prompt | Retried 429s |
+|---|---|---|---|---|
+| `checkpoint`, `--max-tokens 192` | 30.2 | 81.5 | 323 | 29 |
+| `int8`, `--max-tokens 64` | 46.0 | 160.7 | 723 | 0 |
+
+With 64 tokens, the `checkpoint` run gave no result: one of the 16 streams ended before another had its first token.
+
+`stagewire demo --config examples/granite.toml` passed in both formats. So did `stagewire chaos` with its 11 default faults
+and `--pipelines 2 --streams 4 --prompt-tokens 100 --output-tokens 48 --seed 1`, a load chosen for three cores: 45 and 80
+streams equalled the reference. Each demo took 90 s. Every stage's load hashes the whole file of 2.7 GB.
+
+## Not done
+
+- A row is quantized once for each of its experts, instead of once before it is copied.
+- An expert's biases are stored, although no supported family has any.
