@@ -124,7 +124,7 @@ def test_new_process_at_the_same_address_receives_nothing(world, remote_pair):
 def test_false_death_does_not_interrupt_a_working_lane(world, remote_pair):
     sender, recipient = remote_pair
     sender.monitor(recipient.address)
-    world.network.cut_links("a", tcp=False)
+    recipient.node.membership.stop()
     for value in range(120):
         sender.send(recipient.address, Number(value))
         world.run_for(1)

@@ -13,12 +13,15 @@ import msgspec
 from stagewire.actor.lanes import LaneHello, LossNotice
 from stagewire.actor.messages import Envelope, list_message_types
 from stagewire.membership import anti_entropy, messages
+from stagewire.membership.routing import circuit
+from stagewire.membership.routing.messages import LinkMessage
 from stagewire.transport import datagrams, handshake
 
 PINNED_PATH = Path(__file__).with_name("wire_format.json")
 PACKAGES = ("pipeline", "placement", "entry", "api", "node")
 OTHER_TYPES = (
     *(datagrams.Datagram, handshake.Hello, handshake.HelloReply, LaneHello, LossNotice, Envelope),
+    *(LinkMessage, circuit.CircuitHello),
     *(
         messages.Datagram,
         messages.StatusChange,

@@ -5,9 +5,9 @@ import socket
 import pytest
 
 from stagewire.errors import UsageError
-from stagewire.transport import resolver, self_probe, sockets
+from stagewire.transport import resolver, sockets
 from stagewire.transport.address import format_address, parse_address
-from tests.support.transport import open_proxy, wait_until
+from tests.support.transport import wait_until
 
 
 @pytest.mark.parametrize(("text", "expected"), [("a-1.example:7", ("a-1.example", 7)), ("[::1]:0", ("::1", 0))])
@@ -68,28 +68,38 @@ async def test_resolver_follows_changes_and_keeps_its_result_during_an_outage(mo
     assert logged_events == ["dns_lookup_failed"] * 2
 
 
-async def test_reachable_advertised_address_is_not_reported(start_node, events):
+@pytest.mark.parametrize(
+    ("address", "bound_host", "expected"),
+    [
+        ("192.0.2.1:31000", "0.0.0.0", ("10.0.0.2:7",)),
+        ("192.0.2.1:31000", "10.0.0.3", ("10.0.0.3:7",)),
+        ("10.0.0.2:7", "0.0.0.0", ()),
+        ("localhost:8", "0.0.0.0", ()),
+        ("192.0.2.1:31000", "127.0.0.1", ()),
+    ],
+)
+async def test_own_addresses_are_alternatives_only_behind_a_router(monkeypatch, address, bound_host, expected):
+    monkeypatch.setattr(sockets, "_list_interface_addresses", lambda family: ["10.0.0.2"])
+    assert await sockets.list_alternative_addresses(address, [], bound_host, 7) == expected
+
+
+async def test_advertise_takes_several_addresses(start_node):
+    node = await start_node(advertise="127.0.0.2:8,127.0.0.3:9")
+    assert (node.address, node.network.alternative_addresses) == ("127.0.0.2:8", ("127.0.0.3:9",))
+    with pytest.raises(UsageError, match="exceed 100 bytes"):
+        await start_node(advertise=f"127.0.0.2:8,{'a' * 100}:9")
+
+
+async def test_unsolicited_datagram_comes_from_another_port(start_node):
     node = await start_node()
-    await self_probe.check_advertised_address(node.node_id, node.network, node.environment.log)
-    assert events.find_events("advertise_unreachable") == node.datagrams == []
-
-
-async def test_unreachable_advertised_address_is_reported(start_node, events, bound_address):
-    other_node = await start_node()
-    stream_socket, datagram_socket = await sockets.bind_sockets("127.0.0.1:0")
-    forwarded_address = format_address(*stream_socket.getsockname())
-    async with open_proxy(forwarded_address, lambda is_from_dialer, data: data) as proxy_address:
-        stream_socket.close()
-        datagram_socket.close()
-        await start_node(forwarded_address, advertise=proxy_address)
-        await start_node(advertise=bound_address)
-        await start_node(advertise=other_node.address)
-        await wait_until(lambda: len(events.find_events("advertise_unreachable")) == 3)
-    assert {event["address"]: event["reason"] for event in events.find_events("advertise_unreachable")} == {
-        proxy_address: "udp_blocked",
-        bound_address: "refused",
-        other_node.address: "wrong_recipient",
-    }
+    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("127.0.0.1", 0))
+        receiver.settimeout(5)
+        source_addresses = []
+        for send in (node.network.send_datagram, node.network.send_unsolicited_datagram):
+            send(format_address(*receiver.getsockname()), b"")
+            source_addresses.append(format_address(*receiver.recvfrom(2000)[1]))
+    assert source_addresses[0] == node.address != source_addresses[1]
 
 
 @pytest.fixture

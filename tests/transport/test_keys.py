@@ -76,3 +76,11 @@ async def test_nodes_stay_reachable_at_every_step_of_a_rotation(start_node, even
     assert len(events.find_events("cluster_keys_reload_failed")) == 2
     assert not any(node.handler.close_reasons for node in nodes)
     assert await stale_node.dial_address(nodes[0].address)[1].wait_for_close() == CloseReason.PROTOCOL_ERROR
+
+
+async def test_key_proofs_need_the_same_message_and_a_shared_key(start_node):
+    node, peer, stranger = await start_node(), await start_node(), await start_node(keys=parse_cluster_keys(NEW_KEY))
+    proofs = node.network.create_key_proofs(b"message")
+    assert peer.network.check_key_proofs(b"message", proofs)
+    assert not peer.network.check_key_proofs(b"other message", proofs)
+    assert not stranger.network.check_key_proofs(b"message", proofs)

@@ -7,6 +7,7 @@ import msgspec
 
 from stagewire.actor.mailbox import Mailbox
 from stagewire.actor.messages import MAILBOX_CAPACITY_BYTES, encode_body
+from stagewire.membership.routing.router import Router
 from stagewire.transport.interface import Address, Buffer, CloseReason, Connection, Environment, NodeId, Timer
 
 ACTOR_SERVICE = "actor"
@@ -30,6 +31,7 @@ class LossNotice(msgspec.Struct, array_like=True):
 
 class LaneOwner(Protocol):
     environment: Environment
+    router: Router
 
     def get_peer_address(self, node_id: NodeId) -> Address | None: ...
 
@@ -113,7 +115,7 @@ class OutboundLane:
         if address is None:
             self.abort("unknown_node")
             return
-        self._connection = self._owner.environment.network.connect(address, self._node_id, ACTOR_SERVICE, self)
+        self._connection = self._owner.router.connect(address, self._node_id, ACTOR_SERVICE, self)
         self._connection.send_frame(encode_body(LaneHello(self._lane, self._owner.allocate_dial_number())))
         for header, payload in self._backlog.take_frames():
             self._connection.send_frame(header, payload)

@@ -36,6 +36,7 @@ class PeerTable:
         report_loss: LossHandler,
     ) -> None:
         self.environment = membership.environment
+        self.router = membership.router
         self._clock = self.environment.clock
         self._membership = membership
         self._create_frame_handler = create_frame_handler
@@ -45,7 +46,7 @@ class PeerTable:
         self._dial_numbers = itertools.count(1)
         self._is_closed = False
         self._collection_timer = self._clock.call_later(COLLECTION_INTERVAL_S, self._collect_peers)
-        self.environment.network.register_service(ACTOR_SERVICE, self._accept_connection)
+        self.router.register_service(ACTOR_SERVICE, self._accept_connection)
         membership.subscribe(self._handle_member_change)
 
     def get_outbound_lane(self, node_id: NodeId, lane: int) -> OutboundLane:
@@ -122,6 +123,11 @@ class PeerTable:
             peer = self._peers.get(new.node_id)
             if peer is None or not any(lane.is_open for lane in peer.get_lanes()):
                 self.schedule_loss(new.node_id, None, "node_dead")
+        was_dialed = old is None or old.routes.accepts_connections
+        if was_dialed and new is not None and not new.routes.accepts_connections and new.node_id in self._peers:
+            for lane in self._peers[new.node_id].outbound.values():
+                if lane.is_open:  # It would wait for the handshake timeout.
+                    lane.abort("route_changed")
 
     def _collect_peers(self) -> None:
         self._collection_timer = self._clock.call_later(COLLECTION_INTERVAL_S, self._collect_peers)

@@ -94,7 +94,7 @@ class AntiEntropy:
         return bool(self._outbound)
 
     def start(self) -> None:
-        self._environment.network.register_service(SYNC_SERVICE, self._accept_connection)
+        self._channel.router.register_service(SYNC_SERVICE, self._accept_connection)
 
     def stop(self) -> None:
         if self._follow_up_timer:
@@ -123,7 +123,7 @@ class AntiEntropy:
         self._counters["syncs"] += 1
         exchange = _Exchange(self, self._environment)
         self._outbound[exchange] = None
-        exchange.connection = self._environment.network.connect(address, node_id, SYNC_SERVICE, exchange)
+        exchange.connection = self._channel.router.connect(address, node_id, SYNC_SERVICE, exchange)
         self._send_message(exchange, SyncRequest(self._table.bucket_digests))
 
     def handle_message(self, exchange: _Exchange, payload: Buffer) -> None:

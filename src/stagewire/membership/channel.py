@@ -9,6 +9,7 @@ import msgspec
 
 from stagewire.membership.messages import Ack, Body, Datagram, Gossip, Ping, RecipientView, Update
 from stagewire.membership.records import MemberRecord
+from stagewire.membership.routing.router import Router
 from stagewire.membership.table import MemberTable
 from stagewire.membership.timeouts import RoundTripEstimate, update_round_trip
 from stagewire.transport.interface import Address, Environment, NodeId
@@ -37,7 +38,8 @@ class _PendingPing(NamedTuple):
 
 
 class Channel:
-    def __init__(self, environment: Environment, table: MemberTable, counters: Counter[str]) -> None:
+    def __init__(self, environment: Environment, table: MemberTable, router: Router, counters: Counter[str]) -> None:
+        self.router = router
         self._environment = environment
         self._table = table
         self._counters = counters
@@ -78,7 +80,7 @@ class Channel:
         payload = msgspec.msgpack.encode(Datagram(recipient_id, body))
         self._counters["sent_datagrams"] += 1
         self._counters["sent_bytes"] += len(payload)
-        self._environment.network.send_datagram(address, payload)
+        self.router.send_datagram(address, recipient_id, payload)
 
     def send_ping(
         self,
@@ -101,7 +103,7 @@ class Channel:
         self._pending_pings[sequence] = self._pending_pings[sequence]._replace(seed_callback=callback)
 
     def send_ack(self, address: Address, recipient_id: NodeId, ping: Ping) -> None:
-        wait_s = self._environment.network.get_datagram_wait_s()
+        wait_s = self.router.get_datagram_wait_s()
         ack = Ack(ping.sequence, self._get_view(recipient_id), self._table.digest, wait_s)
         self.send_message(address, recipient_id, ack)
 
@@ -113,7 +115,7 @@ class Channel:
             del self._pending_pings[ack.sequence]
         sample_s = self._environment.clock.now() - ping.send_time
         if self._table.get_live_peer(sender_id):
-            distance_s = max(0.0, sample_s - ack.wait_s - self._environment.network.get_datagram_wait_s())
+            distance_s = max(0.0, sample_s - ack.wait_s - self.router.get_datagram_wait_s())
             samples = *self.distance_samples.get(sender_id, ()), distance_s
             self.distance_samples[sender_id] = samples[-DISTANCE_SAMPLE_COUNT:]
         if sample_s <= MAX_ROUND_TRIP_S and self._table.get_live_peer(sender_id):

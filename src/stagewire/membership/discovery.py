@@ -35,6 +35,7 @@ class Discovery:
         self._table = table
         self._channel = channel
         self._anti_entropy = anti_entropy
+        self.configured_seeds = list(seeds)
         self._seeds = [address for address in dict.fromkeys(seeds) if address != environment.network.address]
         self._seed_ids: dict[
             Address, NodeId
@@ -46,6 +47,28 @@ class Discovery:
         self._exited_seeds: set[Address] = set()
         self._dead_peers: dict[NodeId, Address] = {}  # Oldest first. Entries outlive the tombstones.
         table.subscribe(self._handle_change)
+
+    def list_other_seeds(self) -> list[Address]:
+        """Return the configured seeds, except those that are this node."""
+        return [each for each in self._seeds if self._seed_ids.get(each) != self._environment.node_id]
+
+    def has_answered(self, address: Address) -> bool:
+        """Return whether a seed has answered a ping, but has never become a member."""
+        return address in self._seed_ids and self._seed_ids[address] not in self._table.records
+
+    def get_seed_silence_s(self) -> float:
+        """Return the time since any configured seed was alive. This node may be one."""
+        if len(self._seeds) < len(set(self.configured_seeds)) or any(map(self._is_seed_alive, self._seeds)):
+            return 0.0
+        now = self._environment.clock.now()
+        return now - max(self._seed_alive_times.values(), default=now)
+
+    def list_learned_seeds(self) -> list[Address]:
+        return [address for address, node_id in self._learned_seeds.items() if self._table.get_live_peer(node_id)]
+
+    def add_learned_seeds(self, addresses: Sequence[Address]) -> None:
+        """Add the result of an earlier process's `list_learned_seeds`."""
+        self._learned_seeds = dict.fromkeys(addresses[:MAX_LEARNED_SEED_COUNT], "") | self._learned_seeds
 
     def ping_seeds(self) -> None:
         """Ping the seeds that are not known members, and the others rarely: a DNS name can move to another node."""
@@ -155,7 +178,8 @@ class Discovery:
         if new is None:
             return
         self._dead_peers.pop(new.node_id, None)
-        if new.role == self._seed_role and (new.is_live or self._learned_seeds.get(new.address) == new.node_id):
+        is_seed = new.role == self._seed_role and new.routes.accepts_connections
+        if is_seed and (new.is_live or self._learned_seeds.get(new.address) == new.node_id):
             self._learned_seeds.pop(new.address, None)
             self._learned_seeds[new.address] = new.node_id
             if len(self._learned_seeds) > MAX_LEARNED_SEED_COUNT:  # The oldest that has stopped.

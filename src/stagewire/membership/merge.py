@@ -57,7 +57,7 @@ class RecordMerger:
         was_seen_alive = current is not None and current.is_live and not self.suspicions.is_inherited(node_id)
         if node_id == self._environment.node_id:
             self.refute_status(*record.precedence)
-        elif current is None and record.is_live and record.address == self._table.local_record.address:
+        elif current is None and record.is_live and self._has_local_address(record):
             self._store_death(record, Cause.REPLACED)
         elif record.status is MemberStatus.DEAD and was_seen_alive:
             # The death may have been declared across a partition, so the member gets the time to refute it.
@@ -130,6 +130,12 @@ class RecordMerger:
                 age_s = self._settings.tombstone_retention_s
                 self._table.store_record(record.replace_status(MemberStatus.DEAD), age_s=age_s)
         self._table.collect_tombstones()
+
+    def _has_local_address(self, record: MemberRecord) -> bool:
+        """Nodes in different private networks may have the same address."""
+        local_record = self._table.local_record
+        is_public = record.routes.accepts_connections and local_record.routes.accepts_connections
+        return is_public and record.address == local_record.address
 
     def _merge_tombstone(self, tombstone: Tombstone) -> None:
         record = tombstone.record

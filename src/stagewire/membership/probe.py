@@ -153,7 +153,7 @@ class Prober:
                 self._start_indirect_phase(probe)
 
         probe.is_port_open = False
-        probe.port_check = self._environment.network.check_port(probe.target.address, handle_result)
+        probe.port_check = self._channel.router.check_port(probe.target, handle_result)
 
     def _start_indirect_phase(self, probe: _Probe) -> None:
         if probe.is_indirect:

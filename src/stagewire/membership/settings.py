@@ -43,6 +43,9 @@ class MembershipSettings(msgspec.Struct, frozen=True, kw_only=True):
     join_timeout_s: float = 2.0
     reconnect_interval_s: float = 2.0
     seed_role: str = "entry"  # The addresses of members with this role replace configured seeds that have gone.
+    is_relay: bool = True  # Whether other nodes may choose this one as their relay.
+    # A member with `seed_role` relays large payloads at most at this rate, which leaves its CPU to its own work.
+    seed_relay_bytes_per_s: float = 64 * 2**20
     tombstone_retention_s: float = 1200.0
     max_tombstone_count: int = 4096
 

@@ -190,9 +190,8 @@ class SuspicionTimers:
         self._channel.send_ping(record.address, record.node_id)
         bound_s = self._channel.get_round_trip_bound_s(record.node_id)
         timeout_s = compute_probe_timeout(self._settings, bound_s, self._get_doubt_multiplier())
-        network = self._environment.network
         suspicion.port_timers += (
-            network.check_port(record.address, lambda is_open: self._record_port_state(suspicion, is_open)),
+            self._channel.router.check_port(record, lambda is_open: self._record_port_state(suspicion, is_open)),
             ReplyTimer(self._awareness, timeout_s, lambda: self._verify_port(suspicion, remaining_count - 1)),
         )
 

@@ -31,9 +31,9 @@ class SpareChecker:
                 self._view.mark_unresponsive(node_id)
 
     async def _find_silent_nodes(self, nodes: Iterable[Candidate]) -> list[NodeId]:
-        network, records = self._actor.system.environment.network, self._view.list_records(nodes)
+        router, records = self._actor.system.membership.router, self._view.list_records(nodes)
         answers: dict[NodeId, bool] = {}
-        checks = [network.check_port(each.address, partial(answers.__setitem__, each.node_id)) for each in records]
+        checks = [router.check_port(each, partial(answers.__setitem__, each.node_id)) for each in records]
         try:
             await asyncio.sleep(PORT_CHECK_TIMEOUT_S)
         finally:

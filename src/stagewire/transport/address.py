@@ -10,6 +10,9 @@ from stagewire.transport.interface import Address
 
 _ADDRESS_PATTERN = re.compile(r"(?:\[(?P<ipv6>[^\]]+)\]|(?P<name>[\w.-]{1,253})):(?P<port>\d{1,5})", re.ASCII)
 _CACHE_SIZE = 8192
+_PRIVATE_NETWORKS = tuple(
+    map(ipaddress.ip_network, ("10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10", "fc00::/7"))
+)
 
 
 @lru_cache(maxsize=_CACHE_SIZE)
@@ -35,6 +38,18 @@ def parse_ip_address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address
 
 def has_dns_name(address: Address) -> bool:
     return parse_ip_address(parse_address(address)[0]) is None
+
+
+def is_private_address(address: Address) -> bool:
+    """Return whether the host lies in a range that many networks use for themselves."""
+    ip_address = parse_ip_address(parse_address(address)[0])
+    return ip_address is not None and any(ip_address in network for network in _PRIVATE_NETWORKS)
+
+
+def is_public_address(address: Address) -> bool:
+    """A DNS name and a loopback address are neither private nor public."""
+    ip_address = parse_ip_address(parse_address(address)[0])
+    return ip_address is not None and not ip_address.is_loopback and not is_private_address(address)
 
 
 def get_address_family(ip_address: str) -> socket.AddressFamily:

@@ -53,6 +53,7 @@ class StreamConnection(asyncio.BufferedProtocol, ABC):
     def __init__(self, endpoint: StreamEndpoint, tls_context: ssl.SSLContext) -> None:
         self.peer_id: NodeId | None = None
         self.peer_address: Address = ""
+        self.source_host = ""
         self._endpoint = endpoint
         self._loop = asyncio.get_running_loop()
         self._handler: ConnectionHandler | None = None

@@ -11,15 +11,18 @@ from typing import Any, TypeVar
 import uvloop
 
 from stagewire.errors import UsageError
-from stagewire.transport.address import format_address
 from stagewire.transport.allocator import configure_allocator
 from stagewire.transport.clock import SystemClock
 from stagewire.transport.event_log import RateLimitedLog, StderrEventLog, list_error_locations
 from stagewire.transport.interface import Address, Environment, EventLog
 from stagewire.transport.keys import ClusterKeys, load_cluster_keys
 from stagewire.transport.network import SocketNetwork
-from stagewire.transport.self_probe import check_advertised_address
-from stagewire.transport.sockets import bind_sockets, choose_advertised_address, raise_descriptor_limit
+from stagewire.transport.sockets import (
+    bind_sockets,
+    choose_advertised_address,
+    list_alternative_addresses,
+    raise_descriptor_limit,
+)
 
 _Result = TypeVar("_Result")
 
@@ -34,6 +37,7 @@ async def open_environment(
 ) -> AsyncIterator[Environment]:
     """Listen on `listen` with a new node id. `keys` defaults to those in the process environment, `log` to stderr.
 
+    `advertise` may list several addresses, separated by commas. The first identifies the node.
     Raises `UsageError` for missing or invalid keys and for an unusable address.
     """
     keys = keys or load_cluster_keys()
@@ -50,15 +54,16 @@ async def open_environment(
         cleanup.enter_context(stream_socket)
         cleanup.enter_context(datagram_socket)
         bound_host, bound_port = stream_socket.getsockname()[:2]
-        address = choose_advertised_address(listen, advertise, bound_port)
-        network = SocketNetwork(node_id, address, keys, stream_socket, datagram_socket, count_event)
+        advertised, *further = advertise.split(",") if advertise else [""]
+        address = choose_advertised_address(listen, advertised, bound_port)
+        further = [choose_advertised_address(listen, each, bound_port) for each in further]
+        alternatives = await list_alternative_addresses(address, further, bound_host, bound_port)
+        network = SocketNetwork(node_id, address, keys, stream_socket, datagram_socket, count_event, alternatives)
         environment = Environment(node_id, SystemClock(), Random(), network, log)
         rate_limited_log = RateLimitedLog(environment)
         cleanup.callback(rate_limited_log.flush)
         cleanup.push_async_callback(network.close)
         await network.start()
-        if address != format_address(bound_host, bound_port):
-            cleanup.callback(asyncio.create_task(check_advertised_address(node_id, network, environment.log)).cancel)
         yield environment
 
 

@@ -113,6 +113,7 @@ class OutboundConnection(StreamConnection):
 class InboundConnection(StreamConnection):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         if peer_name := transport.get_extra_info("peername"):
+            self.source_host = peer_name[0]
             self.peer_address = peer_name[0]  # For log lines until the hello. The port would defeat their rate limit.
         unauthenticated = self._endpoint.unauthenticated_connections
         if len(unauthenticated) >= MAX_UNAUTHENTICATED_CONNECTIONS:

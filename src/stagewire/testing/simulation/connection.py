@@ -46,7 +46,8 @@ class TcpEndpoint:
         self.loop = loop
         self.node_id = node_id
         self.host = host
-        self.address = f"{host}:{port}"
+        self.listen_address = f"{host}:{port}"
+        self.address, self.alternative_addresses = network.routers.get_advertised_addresses(self.listen_address)
         self.is_open = True
         self.is_powered_off = False
         self.acceptors: dict[str, ConnectionAcceptor] = {}
@@ -61,6 +62,7 @@ class SimulatedConnection:
     def __init__(self, endpoint: TcpEndpoint, peer_address: Address, peer_id: NodeId | None, service: str) -> None:
         self.peer_id = peer_id
         self.peer_address = peer_address
+        self.source_host = ""
         self.service = service
         self._endpoint = endpoint
         self._network = endpoint.network
@@ -127,7 +129,9 @@ class SimulatedConnection:
         network, endpoint, now = self._network, self._endpoint, self._scheduler.now
         if now >= deadline or not endpoint.is_open:
             return
-        address = network.resolve_address(self.peer_address)
+        address = network.resolve_address(self.peer_address, endpoint.host)
+        if address is None:
+            return
         host = address.rpartition(":")[0]
         forward, backward = network.get_conditions(endpoint.host, host), network.get_conditions(host, endpoint.host)
         is_lost = forward.loss_rate > 0 and network.random.random() < forward.loss_rate
@@ -141,7 +145,7 @@ class SimulatedConnection:
             return
         endpoint.sent_stream_bytes += HANDSHAKE_BYTES
         accepted = SimulatedConnection(listener, endpoint.address, endpoint.node_id, self.service)
-        accepted._peer = self
+        accepted._peer, accepted.source_host = self, network.routers.get_source_host(endpoint.host, listener.host)
         hello_arrival_at = now + (HANDSHAKE_ROUND_TRIPS - 0.5) * round_trip_s
         self._scheduler.schedule(hello_arrival_at, listener.loop, accepted._receive_hello, (self.peer_id, deadline))
 
@@ -204,7 +208,7 @@ class SimulatedConnection:
         network, remote = self._network, peer._endpoint
         return not (
             network.get_conditions(remote.host, self._endpoint.host).blocks_tcp
-            or remote.address in network.silent_addresses
+            or remote.listen_address in network.silent_addresses
         )
 
     def _retransmit_segments(self, peer: "SimulatedConnection", first_sent_at: float, backoff_s: float) -> None:

@@ -1,0 +1,173 @@
+"""A link: standing connections between two nodes, which either end uses, whichever dialed."""
+
+from collections import deque
+from functools import partial
+from typing import Protocol
+
+import msgspec
+
+from stagewire.membership.routing.bulk import BULK_SERVICE, BulkConnections
+from stagewire.membership.routing.messages import (
+    Goodbye,
+    LinkMessage,
+    LinkPing,
+    LinkPong,
+    RequestBulk,
+    Segment,
+    Welcome,
+    decode_message,
+    encode_message,
+)
+from stagewire.transport.interface import Address, Buffer, CloseReason, Connection, Environment, NodeId
+
+LINK_SERVICE = "link"
+# Timeouts count ticks instead of reading the clock, so a pause of this process makes no peer appear silent.
+TICK_S = 0.2
+MIN_BULK_BYTES = 4096
+ACTIVE_TIME_S = 5.0  # For this long after a circuit's data, a link is pinged at every tick.
+PING_INTERVAL_S = 5.0  # Of any other link that is needed.
+BULK_DIAL_INTERVAL_S = 0.5
+IDLE_TIMEOUT_S = 3 * PING_INTERVAL_S
+SILENCE_TIMEOUT_S = 0.3  # Plus one round trip. A mistake costs only a retransmission through another relay.
+DEFAULT_ROUND_TRIP_S = 0.4
+
+
+class LinkOwner(Protocol):
+    environment: Environment
+
+    def handle_welcome(self, link: "Link") -> None: ...
+
+    def handle_message(self, link: "Link", message: LinkMessage, payload: memoryview | None) -> None: ...
+
+    def handle_loss(self, link: "Link") -> None:
+        """One of the bulk connections has closed."""
+
+    def remove_link(self, link: "Link", reason: CloseReason | None) -> None:
+        """`reason` is None after `Goodbye`."""
+
+
+class Link:
+    """The handler of the first connection, for small messages. `dial_address` is None at the accepting end."""
+
+    connection: Connection
+
+    def __init__(self, owner: LinkOwner, dial_address: Address | None) -> None:
+        self.dial_address = dial_address
+        self.welcome: Welcome | None = None
+        self.bulk = BulkConnections(self.handle_frame, partial(owner.handle_loss, self))
+        self.is_used = False  # For more than a check of reachability.
+        self.is_open = True
+        self.round_trip_s = DEFAULT_ROUND_TRIP_S
+        self._owner = owner
+        self._clock = owner.environment.clock
+        self.received_at = self._clock.now()
+        self._age_s = self._silence_s = self._idle_s = 0.0
+        self._active_until_s = self._next_ping_s = self._next_bulk_dial_s = 0.0  # Values of `_age_s`.
+        self._pings: deque[tuple[float, float]] = deque()  # The age and the time of each unanswered ping.
+
+    @property
+    def peer_id(self) -> NodeId:
+        return self.connection.peer_id or ""
+
+    @property
+    def is_responsive(self) -> bool:
+        waited_s = self._age_s - self._pings[0][0] if self._pings else 0.0
+        return self._silence_s <= SILENCE_TIMEOUT_S or waited_s <= self.round_trip_s + SILENCE_TIMEOUT_S
+
+    def send_message(self, message: LinkMessage, payload: Buffer | None = None) -> None:
+        self._idle_s = 0.0
+        connection = None
+        if payload is not None and len(payload) >= MIN_BULK_BYTES and type(message) is Segment:
+            connection = self.bulk.choose_connection(
+                (message.source_id, message.destination_id, message.circuit_number)
+            )
+        (connection or self.connection).send_frame(encode_message(message), payload)
+
+    def get_buffered_bytes(self) -> int:
+        return sum(each.get_buffered_bytes() for each in (self.connection, *self.bulk.established))
+
+    def mark_active(self) -> None:
+        self._active_until_s = self._age_s + ACTIVE_TIME_S
+        self.is_used = True
+
+    def keep_open(self) -> None:
+        self.is_used = True
+        if self._age_s >= self._next_ping_s:
+            self._send_ping()
+
+    def run_tick(self) -> None:
+        self._age_s += TICK_S
+        self._silence_s += TICK_S
+        self._idle_s += TICK_S
+        if self._idle_s > IDLE_TIMEOUT_S:
+            self.close()
+            return
+        if self._age_s < self._active_until_s:
+            self._send_ping()
+            self._send_probe(LinkPing(is_bulk=True))  # So that one lost packet does not make the link silent.
+        if (self.is_used or self.bulk.required_count > 1) and self._age_s >= self._next_bulk_dial_s:
+            self._next_bulk_dial_s = self._age_s + BULK_DIAL_INTERVAL_S
+            self._open_bulk_connections(self.bulk.required_count)
+
+    def close(self) -> None:
+        if self.welcome is not None:
+            self.send_message(Goodbye())
+            self.connection.close()
+        self._remove(None)
+
+    def handle_frame(self, header: Buffer, payload: memoryview | None) -> None:
+        try:
+            message = decode_message(header)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            self._remove(CloseReason.PROTOCOL_ERROR)
+            return
+        previous_time, self.received_at = self.received_at, self._clock.now()
+        self._silence_s = self._idle_s = 0.0
+        match message:
+            case LinkPing():
+                self._send_probe(LinkPong(message.is_bulk))
+            case RequestBulk():
+                self._open_bulk_connections(message.connection_count)
+            case LinkPong() if self._pings and not message.is_bulk:
+                self.round_trip_s += (self.received_at - self._pings.popleft()[1] - self.round_trip_s) / 8
+            case Welcome() if self.welcome is None:
+                self.welcome, self.round_trip_s = message, (self.received_at - previous_time) / 3  # The handshake.
+                self._owner.handle_welcome(self)
+            case Goodbye():
+                self._remove(None)
+            case _:
+                self._owner.handle_message(self, message, payload)
+
+    def handle_close(self, reason: CloseReason) -> None:
+        self._remove(reason)
+
+    def _send_probe(self, message: LinkPing | LinkPong) -> None:
+        if not message.is_bulk:
+            self.send_message(message)
+        elif self.bulk.established:
+            self.bulk.established[0].send_frame(encode_message(message))
+
+    def _open_bulk_connections(self, count: int) -> None:
+        if self.welcome is None or not self.is_open:
+            return
+        if self.dial_address is not None:
+            dial = partial(self._owner.environment.network.connect, self.dial_address, self.peer_id, BULK_SERVICE)
+            self.bulk.dial_connections(count, self.welcome.link_number, dial)
+        elif count > len(self.bulk.established):
+            self.send_message(RequestBulk(count))
+
+    def _send_ping(self) -> None:
+        self._next_ping_s = self._age_s + PING_INTERVAL_S
+        if len(self._pings) * TICK_S < IDLE_TIMEOUT_S:
+            self._pings.append((self._age_s, self._clock.now()))
+            self.send_message(LinkPing())
+
+    def _remove(self, reason: CloseReason | None) -> None:
+        if self.is_open:
+            self.is_open = False
+            if reason is not None or self.welcome is None:
+                self.connection.abort()
+            else:
+                self.connection.close()
+            self.bulk.close()
+            self._owner.remove_link(self, reason)

@@ -1,0 +1,279 @@
+"""The network as members use it: a peer is named by its node id, and reached on the best route that works."""
+
+import itertools
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from stagewire.membership.records import MemberRecord, Routes
+from stagewire.membership.routing import messages
+from stagewire.membership.routing.circuit import CircuitTable
+from stagewire.membership.routing.link import TICK_S, Link
+from stagewire.membership.routing.links import LinkTable
+from stagewire.membership.routing.paths import PathTable
+from stagewire.membership.routing.reachability import CHECK_DATAGRAM, PeerCheck, ReachabilityChecker, Verdict
+from stagewire.membership.routing.relay import Relay
+from stagewire.membership.routing.relay_choice import RELAY_COUNT, RelayChooser
+from stagewire.membership.routing.topology import can_dial, can_send_datagrams, list_candidate_addresses
+from stagewire.membership.settings import MembershipSettings
+from stagewire.membership.table import MemberTable
+from stagewire.transport.interface import (
+    Address,
+    Connection,
+    ConnectionAcceptor,
+    ConnectionHandler,
+    DatagramHandler,
+    Environment,
+    NodeId,
+    Timer,
+)
+
+SEED_DIAL_DELAY_S = 0.45  # For which a starting node tries its seeds with datagrams alone.
+MAX_DIRECT_REDIAL_INTERVAL_S = 60.0
+MAX_DATAGRAM_REDIAL_INTERVAL_S = 2.0
+MAX_DATAGRAM_BACKLOG_BYTES = 2**20
+MAX_RECENT_DATAGRAM_COUNT = 4096
+TICKS_PER_REVIEW = 5
+
+
+class Router:
+    """Where every member is reachable, it calls the network directly, and has no link and no timer."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        settings: MembershipSettings,
+        table: MemberTable,
+        publish_routes: Callable[[Routes], None],
+    ) -> None:
+        self._environment = environment
+        self._network = environment.network
+        self._table = table
+        self._publish_routes = publish_routes
+        self._relay_answer_timeout_s = 0.9 * settings.min_probe_timeout_s  # No answer would mean an unreachable port.
+        local_record = table.local_record
+        self.links = LinkTable(environment, settings.is_relay, self._handle_message, self._handle_link_change)
+        self._paths = PathTable(environment.clock, table, self.links, settings.seed_role)
+        self._circuits = CircuitTable(self.links, self._paths, self._try_direct_link)
+        self._chooser = RelayChooser(table, self.links, self._paths)
+        self.checker = ReachabilityChecker(environment, table, self.links, settings.seed_role, self._handle_verdict)
+        bytes_per_s = settings.seed_relay_bytes_per_s if local_record.role == settings.seed_role else float("inf")
+        self._relay = Relay(environment.clock, self.links, bytes_per_s)
+        self._datagram_handler: DatagramHandler = lambda sender_id, address, payload: None
+        self._datagram_numbers = itertools.count()
+        self._recent_datagrams: dict[tuple[NodeId, int], None] = {}
+        self._is_datagram_from_link = False
+        self._direct_peer_ids: dict[NodeId, None] = {}  # The peers to which a link may give a better route.
+        self._started_at = environment.clock.now()
+        self._timer: Timer | None = None
+        self._tick_count = 0
+        self._is_running = False
+        table.subscribe(self._handle_member_change)
+
+    def start(self, datagram_handler: DatagramHandler) -> None:
+        self._datagram_handler, self._is_running = datagram_handler, True
+        self._started_at = self._environment.clock.now()
+        self._network.set_datagram_handler(self._handle_direct_datagram)
+        self.links.start()
+        self.checker.start()
+
+    def stop(self) -> None:
+        """Links stay open until the network closes, so that the last frames of the circuits are delivered."""
+        self._is_running = False
+        if self._timer is not None:
+            self._timer.cancel()
+
+    def register_service(self, service: str, acceptor: ConnectionAcceptor) -> None:
+        self._network.register_service(service, acceptor)
+        self._circuits.acceptors[service] = acceptor
+
+    def connect(self, address: Address, node_id: NodeId, service: str, handler: ConnectionHandler) -> Connection:
+        """Like `Network.connect`. `address` is the peer's advertised address."""
+        peer, link = self._table.records.get(node_id), self.links.get_link(node_id)
+        self._try_direct_link(node_id)
+        if link is not None and link.dial_address is not None and link.is_responsive:
+            return self._network.connect(link.dial_address, node_id, service, handler)
+        if can_dial(self._table.local_record, peer) if peer else not self._paths.list_hops(node_id):
+            return self._network.connect(address, node_id, service, handler)
+        self._schedule_tick()
+        return self._circuits.open_circuit(address, node_id, service, handler)
+
+    def check_port(self, peer: MemberRecord, callback: Callable[[bool], None]) -> Timer:
+        """Like `Network.check_port`. A port that cannot be dialed counts as open unless the relays saw it close.
+
+        They report that in reply to the ping that accompanies every check.
+        """
+        if can_dial(self._table.local_record, peer):
+            return self._network.check_port(peer.address, callback)
+        delay_s = 0.0 if self._paths.has_exited(peer.node_id) else self._relay_answer_timeout_s
+        return self._environment.clock.call_later(delay_s, lambda: callback(not self._paths.has_exited(peer.node_id)))
+
+    def send_datagram(self, address: Address, node_id: NodeId | None, payload: bytes) -> None:
+        """Send to `node_id`, whose advertised address is `address`, or else to the seed at `address`."""
+        if node_id is None:
+            self._send_seed_datagram(address, payload)
+            return
+        peer, local_record = self._table.records.get(node_id), self._table.local_record
+        if peer is not None and can_send_datagrams(local_record, peer):
+            self._network.send_datagram(address, payload)
+            return
+        links = [link for each in self._paths.list_hops(node_id) if (link := self.links.get_link(each))]
+        is_direct = bool(links) and links[0].peer_id == node_id
+        if peer is None and not is_direct:
+            self._network.send_datagram(address, payload)
+        elif peer is not None and not links and peer.routes.accepts_connections:
+            link = self.links.dial_peer(node_id, [address], MAX_DATAGRAM_REDIAL_INTERVAL_S)
+            links = [link] if link else []
+        # Each datagram passes through two relays, so that the failure of one loses no probe.
+        self._send_on_links(links[: 1 if is_direct else RELAY_COUNT], node_id, payload)
+
+    def handle_isolation(self) -> None:
+        """No datagram has arrived for a while, so the network may have begun to drop them."""
+        self.checker.discard_verdict()
+        self._schedule_tick()
+
+    def get_datagram_wait_s(self) -> float:
+        return 0.0 if self._is_datagram_from_link else self._network.get_datagram_wait_s()
+
+    def get_statistics(self) -> dict[str, float]:
+        circuits = self._circuits.list_circuits()
+        return {
+            "network_links_open": len(self.links.list_links()),
+            "network_circuits_open": len(circuits),
+            "network_relayed_circuits_open": sum(self.links.get_link(each.peer_id) is None for each in circuits),
+            "relay_forwarded_bytes_total": self._relay.forwarded_bytes,
+            "relay_dropped_packets_total": self._relay.dropped_count,
+            "relay_buffered_bytes": self._relay.get_buffered_bytes(),
+        }
+
+    def _send_seed_datagram(self, address: Address, payload: bytes) -> None:
+        self._network.send_datagram(address, payload)
+        is_alone = len(self._table.live_ids) == 1
+        is_joining = is_alone and self._environment.clock.now() - self._started_at >= SEED_DIAL_DELAY_S
+        needs_link = is_joining or self._chooser.needs_relays or self._chooser.user_counts
+        if needs_link and (link := self.links.dial_seed(address)):
+            self._send_on_links([link], "", payload)
+
+    def _send_on_links(self, links: list[Link], node_id: NodeId, payload: bytes) -> None:
+        number = next(self._datagram_numbers)
+        datagram = messages.LinkDatagram(self._environment.node_id, node_id, self._network.address, number, payload)
+        for link in links:
+            if link.connection.get_buffered_bytes() < MAX_DATAGRAM_BACKLOG_BYTES:
+                link.send_message(datagram)
+
+    def _handle_direct_datagram(self, sender_id: NodeId, sender_address: Address, payload: bytes) -> None:
+        if payload == CHECK_DATAGRAM:
+            self.checker.handle_datagram(sender_id)
+        else:
+            self._is_datagram_from_link = False
+            self._datagram_handler(sender_id, sender_address, payload)
+
+    def _handle_message(self, link: Link, message: messages.LinkMessage, payload: memoryview | None) -> None:
+        match message:
+            case messages.LinkDatagram() | messages.Segment():
+                self._handle_packet(link, message, payload)
+            case messages.NoRoute():
+                self._circuits.handle_missing_route(message.destination_id, link.peer_id, message.was_reset)
+            case messages.CheckRequest():
+                PeerCheck(self._environment, link, message)
+            case messages.CheckResult():
+                self.checker.handle_result(link, message)
+
+    def _handle_packet(
+        self, link: Link, packet: messages.LinkDatagram | messages.Segment, payload: memoryview | None
+    ) -> None:
+        if packet.destination_id not in ("", self._environment.node_id):
+            if self._table.local_record.routes.is_relay and packet.source_id == link.peer_id:
+                self._relay.forward_packet(link, packet, payload)
+            return
+        self._paths.record_delivery(packet.source_id, link.peer_id)
+        if isinstance(packet, messages.Segment):
+            self._circuits.handle_segment(link, packet, payload)
+        elif len(self._table.live_ids) == 1 and self.checker.verdict is None:
+            return  # If it joined before it knew its routes, peers would try its address in vain.
+        elif (key := (packet.source_id, packet.number)) not in self._recent_datagrams:
+            self._recent_datagrams[key] = None
+            if len(self._recent_datagrams) > MAX_RECENT_DATAGRAM_COUNT:
+                del self._recent_datagrams[next(iter(self._recent_datagrams))]
+            self._is_datagram_from_link = True
+            self._datagram_handler(packet.source_id, packet.source_address, packet.payload)
+
+    def _try_direct_link(self, node_id: NodeId) -> None:
+        """Both ends of a circuit call this, so it becomes direct if either can dial."""
+        peer, local_record = self._table.get_live_peer(node_id), self._table.local_record
+        if peer is not None and (peer.routes.alternative_addresses or not can_dial(local_record, peer)):
+            self._direct_peer_ids[node_id] = None
+            self._keep_direct_link(peer)
+            self._schedule_tick()
+
+    def _keep_direct_link(self, peer: MemberRecord) -> None:
+        if link := self.links.get_link(peer.node_id):
+            link.keep_open()
+        elif addresses := list_candidate_addresses(self._table.local_record, peer):
+            self.links.dial_peer(peer.node_id, addresses, MAX_DIRECT_REDIAL_INTERVAL_S)
+
+    def _review_direct_links(self) -> None:
+        self._direct_peer_ids = {each: None for each in self._direct_peer_ids if self.links.get_link(each)}
+        circuit_peer_ids = dict.fromkeys(circuit.peer_id for circuit in self._circuits.list_circuits())
+        for node_id in self._direct_peer_ids | circuit_peer_ids:
+            if peer := self._table.get_live_peer(node_id):
+                if node_id in circuit_peer_ids and can_dial(self._table.local_record, peer):
+                    self.links.dial_peer(node_id, [peer.address], MAX_DIRECT_REDIAL_INTERVAL_S)
+                self._keep_direct_link(peer)
+
+    def _handle_link_change(self, node_id: NodeId, has_loss: bool) -> None:
+        self._circuits.review_paths(node_id, has_loss)
+        if self._is_running:
+            self._schedule_tick()
+            self.checker.start_check()
+
+    def _handle_verdict(self, verdict: Verdict, link: Link) -> None:
+        assert link.welcome is not None
+        old_routes = self._table.local_record.routes
+        routes = replace(
+            old_routes, accepts_connections=verdict.connection_failure is None, accepts_datagrams=verdict.has_datagram
+        )
+        if link.dial_address is not None and not verdict.is_reachable:
+            if not routes.gateway_host and ":" not in link.welcome.observed_host:  # IPv6 needs no translation.
+                routes = replace(routes, gateway_host=link.welcome.observed_host)
+            if link.welcome.is_relay and not routes.relay_ids:
+                routes = replace(routes, relay_ids=(link.peer_id,))
+        self._publish_routes(routes)
+        if verdict.is_reachable and not link.is_used and len(self._table.live_ids) > 1:
+            link.close()
+
+    def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
+        self._chooser.handle_member_change(old, new)
+        if new is not None and new.is_live and not (old and old.is_live):
+            self.checker.handle_new_member(new)
+        if new is not None and new.routes.relay_ids and self._is_running:
+            self._chooser.keep_links(new.routes.relay_ids)
+        if self._timer is None and self._has_work():
+            self._schedule_tick()
+
+    def _has_work(self) -> bool:
+        return bool(self.links or self._chooser.user_counts) or self._chooser.needs_relays or self.checker.is_pending
+
+    def _schedule_tick(self) -> None:
+        if self._timer is None and self._is_running:
+            self._timer = self._environment.clock.call_later(TICK_S, self._run_tick)
+
+    def _run_tick(self) -> None:
+        self._timer = None
+        self._tick_count += 1
+        self.links.run_tick()
+        self.checker.run_tick()
+        circuits = self._circuits.list_circuits()
+        for circuit in circuits:
+            if circuit.stream.is_open:
+                circuit.stream.run_tick()
+        routes = self._table.local_record.routes
+        if self._tick_count % TICKS_PER_REVIEW == 0 or len(routes.relay_ids) < RELAY_COUNT:
+            self._chooser.update_preferences()
+        if self._tick_count % TICKS_PER_REVIEW == 0:
+            self._review_direct_links()
+            self._paths.expire_paths()
+        self._chooser.keep_links()
+        self._publish_routes(replace(routes, relay_ids=self._chooser.choose_relay_ids()))
+        if circuits or self._has_work():
+            self._schedule_tick()

@@ -1,0 +1,40 @@
+"""What two member records tell about the direct routes between them, as pure functions."""
+
+from stagewire.membership.records import MemberRecord
+from stagewire.transport.address import is_private_address, parse_address
+from stagewire.transport.interface import Address
+
+
+def is_behind_same_router(first: MemberRecord, second: MemberRecord) -> bool:
+    """Two nodes that advertise mapped ports of one host reach each other there only if it supports hairpinning."""
+    is_translated = bool(first.routes.alternative_addresses and second.routes.alternative_addresses)
+    return is_translated and parse_address(first.address)[0] == parse_address(second.address)[0]
+
+
+def can_send_datagrams(sender: MemberRecord, recipient: MemberRecord) -> bool:
+    has_datagrams = sender.routes.accepts_datagrams and recipient.routes.accepts_datagrams
+    return has_datagrams and not is_behind_same_router(sender, recipient)
+
+
+def can_dial(dialer: MemberRecord, recipient: MemberRecord) -> bool:
+    """Return whether the advertised address of `recipient` is expected to work.
+
+    A private address that other members reach may lie in a network that a node behind its own router does not.
+    """
+    if not recipient.routes.accepts_connections or is_behind_same_router(dialer, recipient):
+        return False
+    return dialer.routes.accepts_connections or not is_private_address(recipient.address)
+
+
+def list_candidate_addresses(dialer: MemberRecord, recipient: MemberRecord) -> list[Address]:
+    """Return the addresses that `can_dial` does not vouch for, but that may work from the network of `dialer`."""
+    own_addresses = dialer.address, *dialer.routes.alternative_addresses
+    has_private_network = any(map(is_private_address, own_addresses)) or not dialer.routes.accepts_connections
+    addresses = [*recipient.routes.alternative_addresses]
+    if not can_dial(dialer, recipient):
+        addresses.append(recipient.address)
+    return [
+        each
+        for each in addresses
+        if each not in own_addresses and (has_private_network or not is_private_address(each))
+    ]
