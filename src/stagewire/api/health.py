@@ -11,6 +11,7 @@ CERTIFICATE_EXPIRY_TAG = "certificate_expiry"  # Unix seconds.
 CERTIFICATE_START_TAG = "certificate_start"
 AUTHORITY_EXPIRY_TAG = "authority_expiry"  # Only if it precedes `CERTIFICATE_EXPIRY_TAG`.
 FAILED_RELOADS_TAG = "failed_reloads"  # The secrets whose last reload failed, separated by spaces.
+SEEDS_GONE_TAG = "seeds_gone"  # Present while none of the node's configured seeds is alive.
 
 MAX_LISTED_PIPELINES = 8
 

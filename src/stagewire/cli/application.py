@@ -11,6 +11,7 @@ COMMAND_SUMMARIES = {
     "up": "Run a local cluster until Ctrl-C.",
     "stage": "Run one stage node.",
     "entry": "Run one entry node.",
+    "relay": "Run a node that only relays for nodes without an inbound port.",
     "keygen": "Print a new cluster key or API key.",
     "status": "Show a cluster's state and problems.",
     "drain": "Move a node's work elsewhere and stop it.",

@@ -67,14 +67,19 @@ async def _drain_node(target: str, seeds: list[Address]) -> None:
             print(f"Still serving: {reason}. SIGTERM stops the node within 25 s.", file=sys.stderr)
 
     async with open_environment("127.0.0.1:0", log=_NullEventLog()) as environment:
-        address, node_id = target, None
+        address = dial_address = target
+        node_id, request = None, StartDrain()
         if _is_address(target):
             await _check_single_node(environment.network, target)
         else:
-            member = await _find_member(environment.network, target, seeds)
-            address, node_id = member.address, member.node_id
+            dial_address, member = await _find_member(environment.network, target, seeds)
+            address = member.qualified_address
+            if member.routes.accepts_connections:
+                dial_address, node_id = member.address, member.node_id
+            else:
+                request = StartDrain(member.node_id)
         _, reply = await call_node(
-            environment.network, await _resolve_address(address), node_id, StartDrain(), EXIT_TIMEOUT_S, print_delay
+            environment.network, await _resolve_address(dial_address), node_id, request, EXIT_TIMEOUT_S, print_delay
         )
     assert isinstance(reply, DrainFinished)
     if reply.incomplete_reason is not None:
@@ -103,7 +108,8 @@ async def _check_single_node(network: Network, address: Address) -> None:
         raise UsageError(f"{address} resolves to {len(node_addresses)} nodes: give one of {choices}")
 
 
-async def _find_member(network: Network, target: str, seeds: list[Address]) -> MemberRecord:
+async def _find_member(network: Network, target: str, seeds: list[Address]) -> tuple[Address, MemberRecord]:
+    """Return the seed that knows `target`, and its record."""
     errors = []
     for seed in seeds:
         try:
@@ -114,7 +120,7 @@ async def _find_member(network: Network, target: str, seeds: list[Address]) -> M
             errors.append(error)
             continue
         if isinstance(reply, FoundMember) and reply.member is not None:
-            return reply.member
+            return seed, reply.member
     if len(errors) == len(seeds):
         raise errors[0]
     raise UsageError(f"no live node has the id or name {target!r}: see `stagewire status`")

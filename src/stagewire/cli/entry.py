@@ -17,6 +17,7 @@ from stagewire.cli.node_options import add_address_option, create_node_parser
 from stagewire.config import load_config
 from stagewire.entry.request_log.disk import open_disk
 from stagewire.errors import UsageError
+from stagewire.membership import MembershipSettings
 from stagewire.model.backends import create_backend
 from stagewire.node.entry_node import EntryNode
 from stagewire.transport.address import format_address, parse_address
@@ -49,7 +50,17 @@ def run_entry(arguments: list[str]) -> None:
             environment = await cleanup.enter_async_context(open_environment(options.listen, options.advertise, keys))
             disk = open_disk(options.data_dir)
             cleanup.push_async_callback(disk.close)
-            node = EntryNode(environment, config, disk, seeds=options.seeds, site=options.site, backend=backend)
+            settings = MembershipSettings(is_relay=not options.no_relay)
+            node = EntryNode(
+                environment,
+                config,
+                disk,
+                seeds=options.seeds,
+                site=options.site,
+                membership_settings=settings,
+                backend=backend,
+            )
+            node.remember_seeds(options.data_dir)
             await start_node(node, options.metrics, cleanup, lambda: _reload_secrets(node, authenticator, certificate))
             context = _create_api_context(node, authenticator, options.config, options.data_dir)
             port = await cleanup.enter_async_context(serve_api(context, options.http, certificate=certificate))

@@ -7,7 +7,7 @@ import sys
 
 from stagewire.errors import UsageError
 
-NODE_COMMANDS = ("stage", "entry")  # These parse their own arguments, so that a node never imports typer.
+NODE_COMMANDS = ("stage", "entry", "relay")  # These parse their own arguments, so that a node never imports typer.
 
 
 def main() -> None:

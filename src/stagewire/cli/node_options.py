@@ -17,7 +17,9 @@ def create_node_parser(role: str, secret_variables: str) -> argparse.ArgumentPar
         description=f"Run one {role} node. SIGTERM drains it. Secrets are read from {secret_variables}.",
         allow_abbrev=False,
     )
-    add_address_option(parser, "--listen", "The address for other nodes, TCP and UDP.", is_required=True)
+    add_address_option(
+        parser, "--listen", "The address for other nodes, TCP and, where it passes, UDP.", is_required=True
+    )
     parser.add_argument(
         "--seeds",
         metavar="HOST:PORT,...",
@@ -26,8 +28,17 @@ def create_node_parser(role: str, secret_variables: str) -> argparse.ArgumentPar
         required=True,
         help="The --listen addresses of some nodes. They need not all be up.",
     )
-    parser.add_argument("--config", metavar="FILE", type=Path, help="The TOML configuration file.")
-    add_address_option(parser, "--advertise", "The address that peers dial, if not --listen.")
+    if role != "relay":
+        parser.add_argument("--config", metavar="FILE", type=Path, help="The TOML configuration file.")
+        parser.add_argument("--no-relay", action="store_true", help="Do not relay for nodes without an inbound port.")
+    if role != "entry":
+        parser.add_argument("--state-dir", metavar="DIR", type=Path, help="Where to remember the entry nodes.")
+    parser.add_argument(
+        "--advertise",
+        metavar="HOST:PORT,...",
+        type=lambda text: ",".join(_check_address("--advertise", address.strip()) for address in text.split(",")),
+        help="The address that peers dial, if not --listen. Each peer also tries any further ones.",
+    )
     parser.add_argument("--site", metavar="NAME", type=_check_site, default="", help="The zone or data center.")
     add_address_option(parser, "--metrics", "Serve /metrics, /health and /live, without authentication.")
     return parser

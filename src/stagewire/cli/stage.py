@@ -6,6 +6,7 @@ from stagewire.cli.node_lifecycle import run_node_process, serve_until_stopped, 
 from stagewire.cli.node_options import create_node_parser
 from stagewire.config import load_config
 from stagewire.errors import UsageError
+from stagewire.membership import MembershipSettings
 from stagewire.model.backends import create_backend
 from stagewire.node.stage_node import StageNode
 from stagewire.placement.claimant import check_constraints
@@ -37,8 +38,10 @@ def run_stage(arguments: list[str]) -> None:
                 site=options.site,
                 stage_index=options.stage,
                 pipeline=options.pipeline,
+                membership_settings=MembershipSettings(is_relay=not options.no_relay),
                 backend=backend,
             )
+            node.remember_seeds(options.state_dir)
             await start_node(node, options.metrics, cleanup)
             return await serve_until_stopped(node)
 

@@ -21,7 +21,7 @@ _SEVERITY_STYLES = {"critical": "red", "warning": "yellow", "notice": "cyan"}
 _STAGE_SYMBOLS = {"unresponsive": ("?", "yellow"), "failed": ("!", "red"), "blocked": ("~", "magenta")}
 _ALIVE_SYMBOL, _VACANT_SYMBOL = ("#", "green"), (".", "red")
 _LEGEND = "Stages: # alive, ? no answer, ! cannot work, ~ blocked link, . vacant"
-_MEMBER_FIELDS = ("node_id", "address", "role", "name", "site", "version", "fingerprint", "description")
+_MEMBER_FIELDS = ("node_id", "address", "role", "name", "site", "version", "fingerprint")
 
 Json = dict[str, Any]
 
@@ -143,10 +143,19 @@ def _render_pipelines(view: Json) -> Table:
 
 
 def _render_members(members: list[Json]) -> Table:
-    table = _create_table("NODE ID", "ADDRESS", "ROLE", "NAME", "SITE", "VERSION", "FINGERPRINT", "STATE")
+    table = _create_table("NODE ID", "ADDRESS", "ROLE", "NAME", "SITE", "VERSION", "FINGERPRINT", "ROUTE", "STATE")
     for member in sorted(members, key=lambda member: (member["role"], member["name"] or "", member["address"])):
-        table.add_row(*(member[key] or "-" for key in _MEMBER_FIELDS))
+        table.add_row(*(member[key] or "-" for key in _MEMBER_FIELDS), _describe_route(member), member["description"])
     return table
+
+
+def _describe_route(member: Json) -> str:
+    route = member.get("route", {"kind": "direct"})
+    text = route["kind"].replace("_", " ").replace("tcp", "TCP")
+    if route["kind"] == "outbound_only":
+        gateway = f" from {route['gateway_host']}" if route["gateway_host"] else ""
+        text += f"{gateway}, relays {' '.join(node_id[:8] for node_id in route['relay_ids'])}"
+    return str(text)
 
 
 def _render_events(events: list[Json]) -> Table:

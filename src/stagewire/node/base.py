@@ -2,6 +2,7 @@
 
 import abc
 from collections.abc import Callable, Sequence
+from pathlib import Path
 
 from stagewire import VERSION_TAG, __version__
 from stagewire.actor import ActorSystem
@@ -11,6 +12,8 @@ from stagewire.membership import Membership, MembershipSettings
 from stagewire.model.backends import create_backend
 from stagewire.model.interface import ModelBackend
 from stagewire.node.control import ControlServer
+from stagewire.node.join_monitor import JoinMonitor
+from stagewire.node.seed_file import SeedFile, get_default_state_directory
 from stagewire.registry import Registry
 from stagewire.transport.interface import Address, Environment
 
@@ -37,6 +40,12 @@ class Node(abc.ABC):
         self.system = ActorSystem(self.membership)
         self.registry = Registry(self.membership)
         self.control = ControlServer(self.membership, self.registry, self.prepare_drain)
+        self.join_monitor = JoinMonitor(self.membership)
+
+    def remember_seeds(self, directory: Path | None) -> None:
+        """Keep the entry nodes' addresses in `directory`, and use those of an earlier run. Call before `start`."""
+        seeds, directory = self.membership.discovery.configured_seeds, directory or get_default_state_directory()
+        self.join_monitor.use_seed_file(SeedFile(directory, seeds, self.environment.log))
 
     @abc.abstractmethod
     async def start(self) -> None:
@@ -59,6 +68,7 @@ class Node(abc.ABC):
 
     async def stop(self) -> None:
         """Leave the cluster and stop every actor, without a handover."""
+        self.join_monitor.stop()
         try:
             await self.membership.leave()
         finally:
@@ -66,11 +76,14 @@ class Node(abc.ABC):
 
     def check_health(self) -> str | None:
         """Return why this node cannot work, or None."""
-        return "draining" if self.control.drain_requested.is_set() else None
+        return "draining" if self.control.drain_requested.is_set() else self.join_monitor.check_health()
 
     def describe_health(self) -> dict[str, str]:
         """Return the body of `GET /health`."""
-        return build_health_body(self.check_health())
+        body = build_health_body(reason := self.check_health())
+        if reason is not None and reason == self.join_monitor.check_health():
+            body["detail"] = self.join_monitor.describe_failure()
+        return body
 
     def get_statistics(self) -> dict[str, float]:
         statistics = self.membership.get_statistics() | self.system.get_statistics() | self.registry.get_statistics()

@@ -24,7 +24,7 @@ class FoundMember(msgspec.Struct, tag=True):
 
 
 class StartDrain(msgspec.Struct, tag=True):
-    pass
+    node_id: NodeId | None = None  # Another node, which the operator cannot dial.
 
 
 class DrainDelayed(msgspec.Struct, tag=True):
@@ -77,7 +77,8 @@ class ControlServer:
         self._prepare_drain = prepare_drain
         self._drain_task: asyncio.Task[None] | None = None
         self._drain_waiters: dict[Connection, None] = {}
-        membership.environment.network.register_service(CONTROL_SERVICE, lambda peer: _RequestHandler(self, peer))
+        self._forwarded_connections: dict[Connection, Connection] = {}
+        membership.router.register_service(CONTROL_SERVICE, lambda peer: _RequestHandler(self, peer))
 
     def handle_request(self, connection: Connection, request: ControlMessage | None) -> None:
         if isinstance(request, FindMember):
@@ -85,6 +86,8 @@ class ControlServer:
             member = self._membership.get_member(holder.node_id if holder else request.target)
             connection.send_frame(msgspec.msgpack.encode(FoundMember(member if member and member.is_live else None)))
             connection.close()
+        elif isinstance(request, StartDrain) and request.node_id is not None:
+            self._forward_drain(connection, request.node_id)
         elif isinstance(request, StartDrain) and len(self._drain_waiters) < MAX_DRAIN_WAITERS:
             self._drain_waiters[connection] = None
             self._drain_task = self._drain_task or asyncio.create_task(self._request_drain())
@@ -93,6 +96,8 @@ class ControlServer:
 
     def remove_waiter(self, connection: Connection) -> None:
         self._drain_waiters.pop(connection, None)
+        if forwarded_connection := self._forwarded_connections.pop(connection, None):
+            forwarded_connection.abort()
 
     def cancel_drain_preparation(self) -> None:
         if self._drain_task is not None:
@@ -103,6 +108,17 @@ class ControlServer:
         reply = DrainFinished(self._membership.environment.node_id, incomplete_reason)
         for connection in self._drain_waiters:
             connection.send_frame(msgspec.msgpack.encode(reply))
+
+    def _forward_drain(self, connection: Connection, node_id: NodeId) -> None:
+        member = self._membership.get_member(node_id)
+        if member is None or connection in self._forwarded_connections:
+            connection.abort()
+            self.remove_waiter(connection)
+            return
+        handler = _ForwardingHandler(self, connection)
+        forwarded_connection = self._membership.router.connect(member.address, node_id, CONTROL_SERVICE, handler)
+        forwarded_connection.send_frame(msgspec.msgpack.encode(StartDrain()))
+        self._forwarded_connections[connection] = forwarded_connection
 
     async def _request_drain(self) -> None:
         await self._prepare_drain(self._report_delay)
@@ -156,6 +172,19 @@ class _RequestHandler:
 
     def handle_close(self, reason: CloseReason) -> None:
         self._server.remove_waiter(self._connection)
+
+
+class _ForwardingHandler:
+    def __init__(self, server: ControlServer, operator_connection: Connection) -> None:
+        self._server = server
+        self._operator_connection = operator_connection
+
+    def handle_frame(self, header: Buffer, payload: memoryview | None) -> None:
+        self._operator_connection.send_frame(bytes(header))
+
+    def handle_close(self, reason: CloseReason) -> None:
+        self._operator_connection.close()
+        self._server.remove_waiter(self._operator_connection)
 
 
 class _ReplyHandler:

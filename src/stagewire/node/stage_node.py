@@ -52,7 +52,8 @@ class StageNode(Node):
 
     def check_health(self) -> str | None:
         """Return why this node could serve no name, or None."""
-        return super().check_health() or self.claimant.check_health()
+        reason = super().check_health()
+        return reason if reason == "draining" else self.claimant.check_health() or reason
 
     def get_statistics(self) -> dict[str, float]:
         return super().get_statistics() | self.claimant.get_statistics() | self.stage.get_statistics()

@@ -1,7 +1,7 @@
 """Builds as many whole pipelines as possible from spares and the movable members of other pipelines.
 
 The number of pipelines follows from counts alone, and is fixed first. They are then assembled within link groups,
-latency groups and sites in turn, then from whatever remains, so locality never costs a pipeline.
+private networks, latency groups and sites in turn, then from whatever remains, so locality never costs a pipeline.
 """
 
 import itertools
@@ -15,6 +15,7 @@ from stagewire.placement.layout import Candidate, Layout
 
 GroupKey = Callable[[Candidate], Any]
 _get_locality: GroupKey = operator.attrgetter("locality")
+_get_private_network: GroupKey = operator.attrgetter("latency_group", "private_network")
 _GROUP_KEYS: tuple[GroupKey, ...] = (lambda node: node.latency_group, lambda node: node.site, lambda node: 0)
 
 
@@ -94,6 +95,7 @@ class Assembly:
         trusted = [node for node in self._pool.values() if not node.is_unreliable or node.node_id in self._layout.names]
         for nodes in (trusted, list(self._pool.values())):
             self._assemble_groups((node for node in nodes if node.link_group is not None), _get_locality)
+            self._assemble_groups((node for node in nodes if node.private_network), _get_private_network)
             for get_key in _GROUP_KEYS:
                 self._assemble_groups(nodes, get_key)
 

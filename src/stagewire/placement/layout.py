@@ -37,6 +37,7 @@ class Candidate(msgspec.Struct, frozen=True, gc=False):
     link_group: int | None = None  # Within its site. Links between groups are slow. None if it is unknown.
     is_slow_to_load: bool = False  # If True, a change of its stage index is a noticeable outage.
     is_slow: bool = False  # It is much slower than its peers, and so also unreliable.
+    private_network: str | None = None  # Set if it accepts no connection. Nodes with one value may reach each other.
 
     @property
     def is_movable(self) -> bool:

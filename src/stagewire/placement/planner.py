@@ -239,7 +239,7 @@ class Planner(Actor):
 
     def _survey_links(self, *, is_idle: bool) -> None:
         view = self._view
-        nodes = [node for node in view.candidates.values() if not node.is_distant]
+        nodes = [node for node in view.candidates.values() if not node.is_distant and node.private_network is None]
         has_choice = len(nodes) > self._stage_count and any(node.pinned_name is None for node in nodes)
         view.links.survey_nodes(view.list_records(nodes) if has_choice else [], is_idle=is_idle)
 

@@ -191,7 +191,7 @@ class ClusterView:
             self._hold_downs_s.pop(new.node_id, None)
         is_dead = new.status is MemberStatus.DEAD
         if old is not None and old.is_live and (is_dead or _has_failure(new) > _has_failure(old)):
-            self._deaths.record_fault(new.address)
+            self._deaths.record_fault(new.qualified_address)
         for claim in (*new.claims, *(old.claims if old and not is_dead else ())):
             if (name := parse_stage_name(claim.name)) is None:
                 continue
@@ -257,7 +257,7 @@ class ClusterView:
         else:
             self.latency.remove_node(node_id)
         age_s = now - self._joined_at.setdefault(node_id, now)
-        death_count = self._deaths.count_faults(record.address)
+        death_count = self._deaths.count_faults(record.qualified_address)
         is_new_free_spare = is_free and name is None and age_s < MAX_STARTUP_WAIT_S
         is_unreliable = (
             death_count >= UNRELIABLE_DEATH_COUNT
@@ -269,6 +269,7 @@ class ClusterView:
             self._time_dependent_ids[node_id] = None
         is_withheld = (
             record.status is not MemberStatus.ALIVE
+            or not (record.routes.accepts_connections or record.routes.relay_ids)
             or advertisement.is_leaving
             or node_id in self._pending_suggestions
             or now < self._unresponsive_until.get(node_id, now)
@@ -295,6 +296,7 @@ class ClusterView:
             link_group=self.links.get_group(record),
             is_slow_to_load=advertisement.load_time_s > SLOW_LOAD_TIME_S,
             is_slow=advertisement.slowness is not None,
+            private_network=None if record.routes.accepts_connections else record.routes.gateway_host or node_id,
         )
 
 

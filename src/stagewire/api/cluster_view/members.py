@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from stagewire import VERSION_TAG
+from stagewire.api.cluster_view.routes import RouteView, describe_route
 from stagewire.api.health import (
     AUTHORITY_EXPIRY_TAG,
     CERTIFICATE_EXPIRY_TAG,
@@ -14,7 +15,7 @@ from stagewire.api.health import (
     URL_TAG,
     explain_health_reason,
 )
-from stagewire.membership.records import MemberRecord, MemberStatus
+from stagewire.membership.records import RELAY_ROLE, MemberRecord, MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE
 from stagewire.placement.advertisement import Advertisement, parse_advertisement
 from stagewire.transport.interface import Address, NodeId
@@ -48,6 +49,7 @@ class MemberView(msgspec.Struct):
     certificate_starts_at: int | None = None
     authority_expires_at: int | None = None  # Of a higher certificate in its chain, if that expires earlier.
     failed_reloads: list[str] = []  # The secrets whose file the node refused at its last SIGHUP.
+    route: RouteView = msgspec.field(default_factory=RouteView)
 
     @property
     def is_live(self) -> bool:
@@ -55,7 +57,12 @@ class MemberView(msgspec.Struct):
 
 
 def label_member(member: MemberView) -> str:
-    return f"{member.name or f'{member.role} node'} at {member.address}"
+    gateway = (
+        f" behind {member.route.gateway_host}"
+        if member.route.kind == "outbound_only" and member.route.gateway_host
+        else ""
+    )
+    return f"{member.name or f'{member.role} node'} at {member.address}{gateway}"
 
 
 def describe_member(
@@ -83,6 +90,7 @@ def describe_member(
         certificate_starts_at=_parse_time_tag(record, CERTIFICATE_START_TAG),
         authority_expires_at=_parse_time_tag(record, AUTHORITY_EXPIRY_TAG),
         failed_reloads=record.tags.get(FAILED_RELOADS_TAG, "").split(),
+        route=describe_route(record),
     )
 
 
@@ -104,6 +112,10 @@ def find_entry_condition(health_reason: str | None, local_health_reason: str | N
 def _find_condition(
     record: MemberRecord, advertisement: Advertisement | None, served_digests: Collection[str]
 ) -> Condition:
+    if describe_route(record).kind == "unreachable":
+        return "failed", "no peer can connect to it, and it has no relay: run `stagewire relay`, or open its port"
+    if record.role == RELAY_ROLE:
+        return "serving", "relaying"
     if advertisement is None or advertisement.model_digest not in served_digests:
         return "other_model", "has another model fingerprint"
     if advertisement.failure:

@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from stagewire.api.cluster_view.credentials import find_credential_problems
 from stagewire.api.cluster_view.members import MemberState, MemberView, label_member
 from stagewire.api.cluster_view.model_change import find_model_change_problems
+from stagewire.api.cluster_view.network_problems import find_network_problems
 from stagewire.api.cluster_view.phrases import format_count, format_list
 from stagewire.api.cluster_view.refusals import find_refusal_problems
 from stagewire.api.cluster_view.snapshot import SEVERITIES, ClusterSnapshot, Problem, Severity, StoreProblem
@@ -66,6 +67,7 @@ def list_problems(snapshot: ClusterSnapshot) -> list[Problem]:
         *_find_entry_problems(snapshot),
         *_find_store_problems(snapshot),
         *find_model_change_problems(snapshot),
+        *find_network_problems(snapshot.members),
         *_find_mixed_versions(snapshot.members),
     ]
     return sorted(problems, key=lambda problem: SEVERITIES.index(problem.severity))

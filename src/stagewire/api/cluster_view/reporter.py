@@ -257,16 +257,18 @@ class ClusterReporter(Collector):
             return
         was_live, now = old is not None and old.is_live, self._environment.clock.now()
         if was_live and new.status is MemberStatus.LEFT:
-            expected.record_drain(new.address, len(self._list_live_nodes(new.role)), now)
+            expected.record_drain(new.qualified_address, len(self._list_live_nodes(new.role)), now)
         elif new.is_live and not was_live:
             if old is None:
-                expected.record_join(new.address, now, is_crashed_address=self._replaces_crashed_node(new))
+                expected.record_join(new.qualified_address, now, is_crashed_address=self._replaces_crashed_node(new))
             if new.role == ENTRY_ROLE:
                 self._count_entry_nodes()
 
     def _replaces_crashed_node(self, new: MemberRecord) -> bool:
         return any(
-            record.address == new.address and record.node_id != new.node_id and record.status is not MemberStatus.LEFT
+            record.qualified_address == new.qualified_address
+            and record.node_id != new.node_id
+            and record.status is not MemberStatus.LEFT
             for record in self._membership.get_members()
         )
 

@@ -1,0 +1,131 @@
+"""Each network serves prompts with no configuration, on the most direct routes that it has."""
+
+import pytest
+
+from stagewire.membership.records import Routes
+from stagewire.membership.routing.link import IDLE_TIMEOUT_S
+from stagewire.testing.simulation.links import LinkConditions
+from tests.support.networks import (
+    DISTANT_LINK,
+    create_router,
+    get_routes,
+    get_stage_hosts,
+    hide_hosts,
+    record_false_deaths,
+    sum_statistic,
+)
+
+STAGE_HOSTS = get_stage_hosts(3)
+
+
+def map_ports(network, *, has_udp, router=None):
+    for index, host in enumerate(STAGE_HOSTS):
+        network.routers.add_host(router or create_router(), host, 31000 + index, has_udp=has_udp)
+
+
+def share_private_network(network):
+    router = create_router()
+    for host in STAGE_HOSTS:
+        network.routers.add_host(router, host)
+
+
+# The set-up, whether the stages accept connections and datagrams, and whether their activations need a relay.
+NETWORKS = {
+    "mapped_ports": (lambda network: map_ports(network, has_udp=True), True, True, False),
+    "mapped_tcp_port": (lambda network: map_ports(network, has_udp=False), True, False, False),
+    "stages_without_udp": (lambda network: network.cut_links(STAGE_HOSTS, tcp=False), True, False, False),
+    "no_udp_at_all": (lambda network: network.add_conditions(LinkConditions(blocks_udp=True)), True, False, False),
+    "outbound_only": (lambda network: hide_hosts(network, STAGE_HOSTS), False, False, True),
+    "private_network": (share_private_network, False, False, False),
+    "router_with_hairpin": (
+        lambda network: map_ports(network, has_udp=True, router=create_router(has_hairpin=True)),
+        *(True, True, False),
+    ),
+    "router_without_hairpin": (
+        lambda network: map_ports(network, has_udp=True, router=create_router()),
+        *(True, True, False),
+    ),
+    "isolated_containers": (
+        lambda network: map_ports(network, has_udp=True, router=create_router(is_isolating=True)),
+        *(True, True, True),
+    ),
+}
+
+
+def count_relayed_bytes(cluster):
+    """Serve three requests, and return the payload bytes that the relays forwarded meanwhile."""
+    start_bytes = sum_statistic(cluster.live_machines, "relay_forwarded_bytes_total")
+    for entry in cluster.entries:
+        cluster.submit_request(entry=entry)
+    cluster.verify_completion(timeout_s=200)
+    return sum_statistic(cluster.live_machines, "relay_forwarded_bytes_total") - start_bytes
+
+
+@pytest.mark.parametrize("is_distant", [False, pytest.param(True, marks=pytest.mark.extended)])
+@pytest.mark.parametrize("name", NETWORKS)
+def test_network_serves_prompts(cluster, name, is_distant):
+    set_up, accepts_connections, accepts_datagrams, is_relayed = NETWORKS[name]
+    set_up(cluster.network)
+    if is_distant:
+        cluster.network.add_conditions(DISTANT_LINK, STAGE_HOSTS)
+    deaths = record_false_deaths(cluster)
+    cluster.start(placement="free")
+    assert cluster.world.now < (20 if is_distant else 6)
+    cluster.world.run_for(10)
+    start_count = len(cluster.world.get_events("member_suspected"))
+    assert (count_relayed_bytes(cluster) > 0) == is_relayed
+    cluster.world.run_for(20)
+    for routes in map(get_routes, cluster.stages):
+        assert (routes.accepts_connections, routes.accepts_datagrams) == (accepts_connections, accepts_datagrams)
+        assert accepts_datagrams or len(routes.relay_ids) == 2
+    assert deaths == []
+    assert len(cluster.world.get_events("member_suspected")) == start_count
+
+
+def test_reachable_network_keeps_no_link(cluster):
+    cluster.start()
+    cluster.world.run_for(IDLE_TIMEOUT_S + 1)
+    assert {get_routes(machine) for machine in cluster.machines} == {Routes()}
+    assert sum_statistic(cluster.machines, "network_links_open") == 0
+    assert sum_statistic(cluster.machines, "network_circuits_open") == 0
+
+
+def test_hop_is_direct_if_either_end_can_dial(cluster):
+    hide_hosts(cluster.network, ["stage-0", "stage-2"])
+    cluster.start()
+    cluster.world.run_for(2)
+    middle_stage = cluster.find_holder(0, 1)
+    assert sum_statistic([middle_stage], "network_circuits_open") > 0
+    assert sum_statistic([middle_stage, *cluster.entries], "network_relayed_circuits_open") == 0
+    count_relayed_bytes(cluster)
+
+
+def test_single_seed_without_udp_admits_every_kind_of_node(cluster):
+    cluster.seeds = ["entry-0:7000"]
+    cluster.network.cut_links("entry-0", tcp=False)
+    hide_hosts(cluster.network, ["stage-0", "entry-2"])
+    deaths = record_false_deaths(cluster)
+    cluster.start()
+    count_relayed_bytes(cluster)
+    cluster.world.run_for(60)
+    assert [get_routes(each).accepts_datagrams for each in cluster.machines] == [False, True, False, False, True, True]
+    assert deaths == []
+
+
+def test_node_drops_its_relays_once_its_port_opens(cluster):
+    rule = cluster.network.cut_links("stage-0", tcp=False)
+    cluster.start()
+    cluster.network.remove_rule(rule)
+    cluster.wait_until(lambda: get_routes(cluster.stages[0]).accepts_datagrams, timeout_s=10)
+    cluster.wait_until(lambda: sum_statistic(cluster.machines, "network_links_open") == 0, timeout_s=30)
+    assert get_routes(cluster.stages[0]).relay_ids == ()
+
+
+def test_running_node_stays_alive_when_its_datagrams_begin_to_be_dropped(cluster):
+    cluster.start()
+    cluster.world.run_for(30)
+    deaths = record_false_deaths(cluster)
+    cluster.network.cut_links("stage-1", tcp=False)
+    cluster.world.run_for(30)
+    assert [get_routes(stage).accepts_datagrams for stage in cluster.stages] == [True, False, True]
+    assert deaths == []
