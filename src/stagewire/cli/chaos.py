@@ -36,7 +36,7 @@ from stagewire.testing.workloads import WorkloadSpec
 _KINDS_HELP = (
     f"Comma-separated: {', '.join(name for name, kind in FAULT_KINDS.items() if not kind.needs_network)}. "
     f"These need root: {', '.join(name for name, kind in FAULT_KINDS.items() if kind.needs_network)}. "
-    "Groups: none, process, model, degraded, and with root churn, mass and all."
+    "Groups: none, process, model, degraded, and with root churn, mass, relay and all, which omits relay."
 )
 
 
@@ -85,6 +85,13 @@ def run_chaos(
             "--relay-share", "Share of stages behind a 200 to 400 ms link for the whole run. Needs root.", 1
         ),
     ] = 0.0,
+    outbound_only_share: Annotated[
+        float,
+        _create_fault_option(
+            "--outbound-only-share", "Share of stages with no inbound port and a 200 to 400 ms link. Needs root.", 1
+        ),
+    ] = 0.0,
+    relay_count: Annotated[int, typer.Option("--relays", min=0, max=64, help="Nodes that only relay.")] = 0,
     saturated_share: Annotated[
         float,
         _create_fault_option(
@@ -112,6 +119,9 @@ def run_chaos(
     interrupt_on_termination()
     config, kinds = load_config(config_path), parse_fault_kinds(fault_kinds)
     network_faults = [kind for kind in kinds if FAULT_KINDS[kind].needs_network] + ["--relay-share"] * (relay_share > 0)
+    network_faults += ["--outbound-only-share"] * (outbound_only_share > 0)
+    if any(FAULT_KINDS[kind].is_relay_fault for kind in kinds) and not outbound_only_share:
+        raise UsageError("relay faults need --outbound-only-share, because no node uses a relay otherwise")
     if network_faults and (requirement := find_missing_requirement()):
         raise UsageError(f"network faults ({', '.join(network_faults)}) need {requirement}; --faults process does not")
     seed = secrets.randbits(32) if seed is None else seed
@@ -136,6 +146,8 @@ def run_chaos(
             config,
             has_network=bool(network_faults),
             has_faulty_backend=any(FAULT_KINDS[kind].needs_faulty_backend for kind in kinds),
+            outbound_only_share=outbound_only_share,
+            relay_count=relay_count,
             pipeline_count=pipeline_count,
             entry_count=entry_count,
             spare_count=spare_count,

@@ -23,6 +23,7 @@ from stagewire.errors import UsageError
 from stagewire.launcher.event_logs import Event, load_event_logs, select_events
 from stagewire.launcher.node_process import Host, NodeProcess, NodeSpec
 from stagewire.launcher.processes import PortAllocator, ProcessGroup
+from stagewire.membership.records import RELAY_ROLE
 from stagewire.pipeline.names import ENTRY_ROLE, STAGE_ROLE
 from stagewire.transport.keys import generate_cluster_key
 from stagewire.transport.sockets import raise_descriptor_limit
@@ -49,6 +50,7 @@ class LocalCluster:
     pipeline_count: int = 2
     entry_count: int = 3
     spare_count: int = 0
+    relay_count: int = 0  # Of nodes that only relay.
     placement: Placement = "pinned"
     sites: Sequence[str] = ("",)  # Assigned in rotation to pipelines, to entry nodes and to spares.
     directory: Path | None = None  # For logs and data. Default: a temporary directory, removed by `stop`.
@@ -61,6 +63,7 @@ class LocalCluster:
     environment: Mapping[str, str] = dataclasses.field(default_factory=dict)  # Added to that of each node.
     get_node_config: Callable[[NodeSpec], Config] | None = None  # Default: `config` for every node.
     create_host: Callable[[], Host] = Host  # Default: loopback. See `NamespaceNetwork.create_host`.
+    prepare_node: Callable[[NodeSpec], None] | None = None  # Runs before each process starts.
     ready_timeout_s: float | None = None  # Default: 2 minutes, or an hour for a model that may download weights.
 
     def __post_init__(self) -> None:
@@ -98,12 +101,16 @@ class LocalCluster:
         return self._select_nodes(STAGE_ROLE)
 
     @property
+    def relays(self) -> list[NodeProcess]:
+        return self._select_nodes(RELAY_ROLE)
+
+    @property
     def entry_urls(self) -> list[str]:
         return sorted(node.url for node in self.entries)
 
     def describe_shape(self) -> str:
         stage_count = self.config.model.stage_count
-        process_count = self.pipeline_count * stage_count + self.entry_count + self.spare_count
+        process_count = self.pipeline_count * stage_count + self.entry_count + self.spare_count + self.relay_count
         spares = f", {self.spare_count} spare" if self.spare_count else ""
         stages = f"{self.pipeline_count} x {stage_count} stages"
         return f"{process_count} processes: {stages}{spares}, {self.entry_count} entry nodes"
@@ -160,10 +167,13 @@ class LocalCluster:
         seeds = seeds or [node.spec.address for node in (self.entries + self.stages)[:SEED_COUNT]] or [spec.address]
         environment = {name: value for name, value in os.environ.items() if not name.startswith("STAGEWIRE_")}
         environment |= {"OPENBLAS_NUM_THREADS": "1", "STAGEWIRE_CLUSTER_KEY": self.cluster_key}
+        environment["STATE_DIRECTORY"] = str(self.root_directory / "state")
         if self.api_keys_path:
             environment["STAGEWIRE_API_KEYS_FILE"] = str(self.api_keys_path.absolute())
         elif self.api_keys:
             environment["STAGEWIRE_API_KEYS"] = ",".join(self.api_keys)
+        if self.prepare_node:
+            self.prepare_node(spec)
         log_path = self.log_directory / f"{spec.role}-{self._earlier_log_count + len(self.nodes)}.log"
         with log_path.open("wb") as log_file:
             process = self.process_group.start_process(
@@ -171,7 +181,8 @@ class LocalCluster:
                     *spec.host.command_prefix,
                     *self.node_command,
                     *spec.build_arguments(),
-                    *("--seeds", ",".join(seeds), "--config", str(self._write_config(config))),
+                    *("--seeds", ",".join(seeds)),
+                    *(() if spec.role == RELAY_ROLE else ("--config", str(self._write_config(config)))),
                 ],
                 env={**environment, **self.environment},
                 stdout=log_file,
@@ -225,6 +236,13 @@ class LocalCluster:
             for pipeline in view["pipelines"]
             if pipeline["ready"] and all(node_id in nodes for node_id in pipeline["stages"])
         }
+
+    def list_used_relays(self) -> list[NodeProcess]:
+        """Return the running nodes of any role that a live member has chosen as a relay."""
+        views = (self.fetch_json(entry, "/v1/cluster") for entry in self.entries if not entry.is_paused)
+        members = [each for each in next(filter(None, views), {"members": []})["members"] if each["status"] == "alive"]
+        relay_ids = {node_id for member in members for node_id in member["route"]["relay_ids"]}
+        return [node for node in (*self.relays, *self.stages, *self.entries) if node.node_id in relay_ids]
 
     def find_stage(self, pipeline: int, stage_index: int) -> NodeProcess:
         """Wait until `pipeline` is ready, and return the holder of one of its stages."""
@@ -321,4 +339,5 @@ class LocalCluster:
             for pipeline in range(self.pipeline_count)
             for stage_index in range(self.config.model.stage_count)
         ]
+        specs += [self._assign_addresses(NodeSpec(RELAY_ROLE, Host(), "")) for _ in range(self.relay_count)]
         return specs + [self.create_stage_spec(site=get_site(index)) for index in range(self.spare_count)]

@@ -36,6 +36,7 @@ class FaultKind(NamedTuple):
     inject: Callable[[FaultInjector, Target], ActiveFault]
     is_entry_fault: bool = False
     is_mass_fault: bool = False  # It includes stages and entry nodes, and waits until no other fault is active.
+    is_relay_fault: bool = False  # Its target is a node that others use as a relay.
     needs_network: bool = False
     needs_faulty_backend: bool = False
     is_loss: bool = False  # It ends with a replacement.
@@ -89,6 +90,10 @@ FAULT_KINDS = {
     "restart": FaultKind(lambda injector, target: injector.restart_node(target.node), is_restart=True),
     "rolling": FaultKind(lambda injector, target: injector.roll_node(target.node)),
     **{f"entry-{name}": kind._replace(is_entry_fault=True) for name, kind in _NODE_FAULT_KINDS.items()},
+    **{
+        f"relay-{name}": kind._replace(is_relay_fault=True, needs_network=True)
+        for name, kind in _NODE_FAULT_KINDS.items()
+    },
     "restart-same-disk": _create_entry_restart(lambda injector, target: injector.restart_node(target.node, "same")),
     "restart-old-disk": _create_entry_restart(lambda injector, target: injector.restart_node(target.node, "old")),
     "restart-empty-disk": _create_entry_restart(lambda injector, target: injector.restart_node(target.node, "empty")),
@@ -127,7 +132,8 @@ FAULT_GROUPS = {
     "degraded": list(_DEGRADATION_KINDS),
     "mass": [name for name, kind in FAULT_KINDS.items() if kind.is_mass_fault],
     "churn": ["kill", "silent-loss", "pause", "drain", "partition"],
-    "all": list(FAULT_KINDS),
+    "relay": [name for name, kind in FAULT_KINDS.items() if kind.is_relay_fault],
+    "all": [name for name, kind in FAULT_KINDS.items() if not kind.is_relay_fault],
 }
 
 
@@ -212,7 +218,7 @@ class ScheduleRunner:
             self._scheduler.enter(RETRY_INTERVAL_S, 1, self._inject_fault, (index,))
             return
         fault = kind.inject(self._injector, target)
-        if fault.record.nodes and not kind.is_entry_fault and not kind.is_mass_fault:
+        if fault.record.nodes and not (kind.is_entry_fault or kind.is_mass_fault or kind.is_relay_fault):
             fault.record.description = f"stage index {planned.stage_index}: {fault.record.description}"
         self._records.append(fault.record)
         self._report_fault(fault.record)
@@ -235,6 +241,12 @@ class ScheduleRunner:
             entry = generator.choice(entries)
             return Target(entry, entry, [entry], planned.seed)
         faulty_labels = self._get_faulty_labels(0.0)
+        if FAULT_KINDS[planned.kind].is_relay_fault:
+            relays = [node for node in cluster.list_used_relays() if node.node_id not in faulty_labels]
+            if not (relays := [node for node in relays if are_entries_intact or node not in entries]):
+                return None
+            relay = generator.choice(relays)
+            return Target(relay, relay, [relay], planned.seed)
         if FAULT_KINDS[planned.kind].is_mass_fault and (faulty_labels or not are_entries_intact):
             return None
         observer = next((entry for entry in entries if entry.url not in faulty_labels), None)

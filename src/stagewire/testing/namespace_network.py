@@ -131,6 +131,11 @@ class NamespaceNetwork:
         matches = self._build_matches([first], [second])
         return self._add_rules([f"{match} ip protocol tcp drop" for match in matches])
 
+    def block_inbound(self, host: Host) -> Undo:
+        """Drop the datagrams and the new connections that other hosts send to `host`, as a NAT router does."""
+        match = self._build_matches([host])[1]
+        return self._add_rules([f"{match} ip protocol udp drop", f"{match} tcp flags & (syn | ack) == syn drop"])
+
     def delay_hosts(
         self, hosts: Sequence[Host], conditions: LinkConditions = RELAY_LINK, *, is_one_site: bool = False
     ) -> Undo:

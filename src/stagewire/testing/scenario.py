@@ -13,6 +13,7 @@ from stagewire.launcher.event_logs import Event, load_event_logs
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.testing.backend_faults import BackendFaults
 from stagewire.testing.faults import FaultInjector
+from stagewire.testing.hidden_stages import HiddenStages
 from stagewire.testing.history import HISTORY_FILE_NAME, Hardware, History, ResourceSample, load_history
 from stagewire.testing.load import LoadRun
 from stagewire.testing.namespace_network import NamespaceNetwork
@@ -67,12 +68,14 @@ def open_scenario(
     *,
     has_network: bool = False,
     has_faulty_backend: bool = False,
+    outbound_only_share: float = 0.0,
     **cluster_options: Any,
 ) -> Iterator[Scenario]:
     """Start a `LocalCluster`.
 
     With `has_network`, which needs root, each node has its own network namespace. With `has_faulty_backend`, the stages
-    run the synthetic model on a thread, through a backend that can raise and hang.
+    run the synthetic model on a thread, through a backend that can raise and hang. `outbound_only_share` of the
+    stages have no inbound port and a slow link, which needs `has_network`.
     """
     if (output_directory / HISTORY_FILE_NAME).exists():
         raise UsageError(f"{output_directory} already holds a run; choose another output directory")
@@ -82,7 +85,12 @@ def open_scenario(
             cluster_options["create_host"] = network.create_host
         cluster = LocalCluster(config, directory=output_directory, **cluster_options)
         backend_faults = BackendFaults(cluster) if has_faulty_backend else None
-        yield Scenario(stack.enter_context(cluster), FaultInjector(cluster, network, backend_faults))
+        injector = FaultInjector(cluster, network, backend_faults)
+        hidden_stages = HiddenStages(cluster, injector.network, outbound_only_share) if outbound_only_share else None
+        stack.enter_context(cluster)
+        if hidden_stages:
+            injector.record_fault("delay", hidden_stages.list_nodes())
+        yield Scenario(cluster, injector)
 
 
 def load_results(output_directory: Path) -> tuple[History, list[Event]]:
