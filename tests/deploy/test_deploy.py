@@ -56,9 +56,12 @@ def test_every_node_has_probes_and_the_alerts_use_exported_metrics():
         config = replace(CONFIG, model=replace(CONFIG.model, backend=HANGING_LOAD_BACKEND))
         loading_stage = cluster.start_node(cluster.create_stage_spec(0), config=config)
         cluster.wait_until(
-            lambda: loading_stage.node_id and fetch_metrics_route(loading_stage, "/health")[0] == 503, "503", 30
+            lambda: loading_stage.node_id and "loading" in fetch_metrics_route(loading_stage, "/health")[1],
+            "a load",
+            30,
         )
-        assert "loading the weights of stage 0" in fetch_metrics_route(loading_stage, "/health")[1]
+        status, body = fetch_metrics_route(loading_stage, "/health")
+        assert status == 503 and "loading the weights of stage 0" in body
         assert fetch_metrics_route(loading_stage, "/live")[0] == 200
 
         entry = cluster.entries[0]

@@ -109,3 +109,12 @@ def test_unwritable_state_directory_is_logged(cluster, tmp_path):
 def test_default_state_directory_follows_systemd_then_xdg():
     assert str(get_default_state_directory({"STATE_DIRECTORY": "/a:/b", "XDG_STATE_HOME": "/c"})) == "/a"
     assert str(get_default_state_directory({"XDG_STATE_HOME": "/c"})) == "/c/stagewire"
+
+
+@pytest.mark.parametrize("delay_s", [3, 3.3, 3.6, 10])
+def test_node_joins_a_seed_that_becomes_reachable_after_both_were_isolated(cluster, delay_s):
+    cluster.network.cut_links("entry-0")
+    _, stage = cluster.start_entry(), cluster.start_stage()
+    cluster.world.run_for(delay_s)
+    cluster.network.heal()
+    cluster.wait_until(lambda: stage.node.membership.has_peers, timeout_s=3)

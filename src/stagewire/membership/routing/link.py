@@ -39,6 +39,8 @@ class LinkOwner(Protocol):
 
     def handle_message(self, link: "Link", message: LinkMessage, payload: memoryview | None) -> None: ...
 
+    def record_round_trip(self, node_id: NodeId, sample_s: float) -> None: ...
+
     def handle_loss(self, link: "Link") -> None:
         """One of the bulk connections has closed."""
 
@@ -129,7 +131,9 @@ class Link:
             case RequestBulk():
                 self._open_bulk_connections(message.connection_count)
             case LinkPong() if self._pings and not message.is_bulk:
-                self.round_trip_s += (self.received_at - self._pings.popleft()[1] - self.round_trip_s) / 8
+                sample_s = self.received_at - self._pings.popleft()[1]
+                self.round_trip_s += (sample_s - self.round_trip_s) / 8
+                self._owner.record_round_trip(self.peer_id, sample_s)
             case Welcome() if self.welcome is None:
                 self.welcome, self.round_trip_s = message, (self.received_at - previous_time) / 3  # The handshake.
                 self._owner.handle_welcome(self)

@@ -94,9 +94,12 @@ class LinkTable:
         if link.peer_id == self.environment.node_id:  # A seed address may be an alias of this node.
             link.close()
             return
-        history = self._store_history(link.peer_id)
-        history.min_round_trip_s = min(link.round_trip_s, history.min_round_trip_s or link.round_trip_s)
+        self.record_round_trip(link.peer_id, link.round_trip_s)
         self._add_link(link)
+
+    def record_round_trip(self, node_id: NodeId, sample_s: float) -> None:
+        history = self._store_history(node_id)
+        history.min_round_trip_s = min(sample_s, history.min_round_trip_s or sample_s)
 
     def handle_loss(self, link: Link) -> None:
         self._handle_change(link.peer_id, True)

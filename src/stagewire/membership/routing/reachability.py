@@ -78,7 +78,7 @@ class ReachabilityChecker:
     @property
     def is_pending(self) -> bool:
         """Whether a further check is needed."""
-        if self.verdict is None:
+        if self.verdict is None or not self._verdicts:
             return len(self._table.live_ids) > 1 or bool(self._links)
         return not self.verdict.is_reachable or self._is_confirming or bool(self._unasked_outsider_ids)
 
@@ -91,9 +91,9 @@ class ReachabilityChecker:
         if self._has_private_address and is_public_address(record.address):
             self._unasked_outsider_ids[record.node_id] = None
 
-    def discard_verdict(self) -> None:
+    def repeat_check(self) -> None:
         if self.verdict is not None and self.verdict.is_reachable:
-            self.verdict, self._verdicts = None, {}
+            self._verdicts = {}
 
     def run_tick(self) -> None:
         if (check := self._check) is None:

@@ -129,7 +129,7 @@ class Router:
 
     def handle_isolation(self) -> None:
         """No datagram has arrived for a while, so the network may have begun to drop them."""
-        self.checker.discard_verdict()
+        self.checker.repeat_check()
         self._schedule_tick()
 
     def get_datagram_wait_s(self) -> float:
