@@ -53,6 +53,16 @@ async def test_proxy_is_transparent(api, path, body, headers):
             assert await describe_response(await session.post(path, **options)) == expected
 
 
+@pytest.mark.parametrize("is_streaming", [False, True])
+async def test_proxy_forwards_conversation_headers(api, is_streaming):
+    options, namespaces = {"json": {"prompt": "Hi", "stream": is_streaming}, "headers": {"x-session-id": "a"}}, set()
+    async with open_proxy_session(api.url) as session:
+        for sender in (api.session, session):
+            await (await sender.post("/v1/completions", **options)).read()
+            namespaces.add((await api.service.submissions.get()).record.cache_namespace)
+    assert len(namespaces) == 1
+
+
 async def test_proxy_forwards_the_digest_of_a_resume(api, monkeypatch):
     async def resume_request(request_id, owner, last_event_id, digest, *, requires_client):
         digests.append(digest)

@@ -88,9 +88,10 @@ class AsyncClient:
         idempotency_key: str | None = None,
         last_event_id: int | None = None,
         digest: str | None = None,
+        extra_headers: Mapping[str, str] | None = None,
     ) -> EventStream:
         """Return the raw events of a POST of `body`, or of a GET if it is None. `digest` is an earlier stream's."""
-        headers = self._build_headers(body, api_key, idempotency_key)
+        headers = {**(extra_headers or {}), **self._build_headers(body, api_key, idempotency_key)}
         if digest is not None:
             headers[DIGEST_HEADER] = digest
         return EventStream(self._get_pool(), path, body, headers, last_event_id, self._resume_timeout_s)
@@ -103,9 +104,10 @@ class AsyncClient:
         *,
         api_key: str | None = None,
         idempotency_key: str | None = None,
+        extra_headers: Mapping[str, str] | None = None,
     ) -> HttpResponse:
         """Send a non-streaming request, with failover. A status of 400 or above raises `StatusError`."""
-        headers = self._build_headers(body, api_key, idempotency_key)
+        headers = {**(extra_headers or {}), **self._build_headers(body, api_key, idempotency_key)}
         return await HttpCall(self._get_pool(), method, path, body, headers, self._resume_timeout_s).fetch_response()
 
     async def get_request(self, request_id: str) -> dict[str, Any]:

@@ -11,6 +11,7 @@ from aiohttp import HttpVersion11, web
 
 from stagewire.api.authentication import REQUEST_ID_PREFIXES, check_local_origin, read_bearer_token
 from stagewire.api.body_reader import BodyReader
+from stagewire.api.conversation_ids import CONVERSATION_HEADERS
 from stagewire.api.errors import (
     ERASED_HEADER,
     IDEMPOTENCY_HEADER,
@@ -56,6 +57,7 @@ class _Proxy:
         await self._check_access(request)
         _check_header_encoding(request)
         path = str(request.rel_url)
+        headers = {name: request.headers[name] for name in CONVERSATION_HEADERS if name in request.headers}
         api_key = read_bearer_token(request)
         idempotency_key = request.headers.get(IDEMPOTENCY_HEADER)
         async with contextlib.AsyncExitStack() as exit_stack:
@@ -63,7 +65,12 @@ class _Proxy:
                 body = content if request.method == "POST" else None
                 if not _is_streaming(request, content):
                     result = await self._client.send_request(
-                        request.method, path, body, api_key=api_key, idempotency_key=idempotency_key
+                        request.method,
+                        path,
+                        body,
+                        api_key=api_key,
+                        idempotency_key=idempotency_key,
+                        extra_headers=headers,
                     )
                     return web.Response(status=result.status, body=result.body, headers=_select_headers(result.headers))
                 stream = self._client.stream_events(
@@ -71,6 +78,7 @@ class _Proxy:
                     body,
                     api_key=api_key,
                     idempotency_key=idempotency_key,
+                    extra_headers=headers,
                     last_event_id=read_last_event_id(request.headers),
                     digest=request.headers.get(DIGEST_HEADER),
                 )
@@ -170,7 +178,7 @@ async def _relay_stream(request: web.Request, stream: EventStream) -> web.Stream
 
 def _check_header_encoding(request: web.Request) -> None:
     """aiohttp cannot send bytes that are not UTF-8, and dropping them would make different keys equal."""
-    for name in ("Authorization", IDEMPOTENCY_HEADER, DIGEST_HEADER):
+    for name in ("Authorization", IDEMPOTENCY_HEADER, DIGEST_HEADER, *CONVERSATION_HEADERS):
         try:
             request.headers.get(name, "").encode()
         except UnicodeError:
