@@ -63,6 +63,8 @@ class EntryConfig(msgspec.Struct, frozen=True):
 
 class StageConfig(msgspec.Struct, frozen=True):
     kv_budget_mib: Annotated[float, Meta(gt=0, le=2**24)] | None = None  # None derives the budget.
+    kv_disk_mib: Annotated[float, Meta(ge=0, le=2**30)] | None = None  # 0 keeps blocks only in memory.
+    kv_disk_directory: Name | None = None
 
 
 class Config(msgspec.Struct, frozen=True):

@@ -1,22 +1,23 @@
+from random import Random
 from types import SimpleNamespace
 
 import pytest
 
-from stagewire.config import Config, ModelConfig, StageConfig
-from stagewire.errors import UsageError
-from stagewire.model.backends import create_backend
-from stagewire.pipeline.kv_cache.block_manager import RETENTION_S, BlockManager, compute_root_key
-from stagewire.pipeline.kv_cache.budget import compute_budget_limit, compute_capacities, read_memory_limit
-from stagewire.pipeline.messages import count_blocks
+from stagewire.pipeline.kv_cache.block_manager import DISK_RETENTION_S, RETENTION_S, BlockManager, compute_root_key
 
 
-def create_manager(capacity, cache_capacity):
+def create_manager(capacity):
     clock = SimpleNamespace(now=lambda: 0.0)
-    return BlockManager(clock, capacity, cache_capacity), clock
+    return BlockManager(clock, capacity), clock
+
+
+def write_blocks(manager):
+    for block in manager.select_unwritten_blocks(100):
+        manager.record_write(block.key)
 
 
 def test_eviction_takes_finished_blocks_then_copies_and_never_pinned_blocks():
-    manager, _ = create_manager(5, 5)
+    manager, _ = create_manager(5)
     manager.pin_block(b"pinned", b"")
     manager.retain_blocks("live", [(b"copy-0", b""), (b"copy-1", b"")])
     manager.retain_blocks("finished", [(b"cached-0", b""), (b"cached-1", b"")])
@@ -28,7 +29,7 @@ def test_eviction_takes_finished_blocks_then_copies_and_never_pinned_blocks():
 
 
 def test_new_copies_evict_the_blocks_of_the_least_recently_extended_request():
-    manager, _ = create_manager(4, 0)
+    manager, _ = create_manager(4)
     manager.retain_blocks("live", [(b"live-0", b"")])
     manager.retain_blocks("abandoned", [(b"abandoned-0", b""), (b"abandoned-1", b"")])
     manager.retain_blocks("live", [(b"live-1", b""), (b"live-2", b"")])
@@ -36,13 +37,13 @@ def test_new_copies_evict_the_blocks_of_the_least_recently_extended_request():
 
 
 def test_prefix_ends_at_the_first_absent_block():
-    manager, _ = create_manager(5, 5)
+    manager, _ = create_manager(5)
     manager.retain_blocks("request", [(b"0", b"first"), (b"2", b"third")])
     assert [block.data for block in manager.pin_prefix([b"0", b"1", b"2"])] == [b"first"]
 
 
 def test_shared_block_stays_until_its_last_user_unpins_it():
-    manager, _ = create_manager(5, 0)
+    manager, _ = create_manager(0)
     blocks = [manager.pin_block(b"shared", b"data") for _ in range(2)]
     for block, expected_keys in zip(blocks, ([b"shared"], []), strict=True):
         manager.unpin_blocks([block], "request")
@@ -51,11 +52,12 @@ def test_shared_block_stays_until_its_last_user_unpins_it():
 
 
 def test_copies_that_are_never_released_expire():
-    manager, clock = create_manager(5, 0)
+    manager, clock = create_manager(5)
     manager.retain_blocks("old", [(b"old", b"")])
     clock.now = lambda: RETENTION_S + 1
     manager.retain_blocks("new", [(b"new", b"")])
-    assert list(manager.blocks) == [b"new"]
+    manager.expire_blocks()
+    assert [block.request_id for block in manager.blocks.values()] == [None, "new"]
 
 
 def test_keys_differ_by_model_stage_and_namespace():
@@ -63,65 +65,124 @@ def test_keys_differ_by_model_stage_and_namespace():
     assert len({compute_root_key(*values) for values in arguments}) == 4
 
 
-def test_budget_below_one_context_is_refused():
-    config = Config(stage=StageConfig(kv_budget_mib=1))
-    with pytest.raises(UsageError, match="kv_budget_mib is 1"):
-        compute_capacities(config, create_backend(config.model))
-
-
-REAL_MODEL = ModelConfig(backend="transformers")
-REAL_BACKEND = SimpleNamespace(max_context_tokens=8192, kv_bytes_per_token=256)
-
-
-def test_budget_of_one_context_is_enough_for_any_output_limit():
-    config = Config(model=REAL_MODEL, stage=StageConfig(kv_budget_mib=2.2))
-    assert compute_capacities(config, REAL_BACKEND)[0] >= count_blocks(8192)
-
-
-def test_large_output_limits_fit_the_default_budget_without_enlarging_the_prefix_cache():
-    capacity, cache_capacity = compute_capacities(Config(model=REAL_MODEL), REAL_BACKEND)
-    assert capacity >= 200 * count_blocks(1000 + 4096)
-    assert cache_capacity == 8 * count_blocks(8192)
-
-
 def test_released_copy_is_evicted_before_a_cached_prefix():
-    manager, _ = create_manager(2, 2)
+    manager, _ = create_manager(2)
     for request_id in ("own", "copy"):
         manager.retain_blocks(request_id, [(request_id.encode(), b"")])
-        manager.release_request(request_id, is_copy=request_id == "copy")
+        manager.release_request(request_id, is_expendable=request_id == "copy")
     manager.pin_block(b"new", b"")
     assert set(manager.blocks) == {b"own", b"new"}
 
 
-@pytest.mark.parametrize(
-    ("line", "files"),
-    [
-        ("0::/slice/unit", {"slice/memory.max": "1073741824\n", "slice/unit/memory.max": "max\n"}),
-        ("0::/", {"memory.max": "1073741824\n"}),
-        ("4:cpu,memory:/docker/id", {"memory/memory.limit_in_bytes": "1073741824\n"}),
-    ],
-)
-def test_default_budget_fits_the_cgroup_limit(tmp_path, line, files):
-    for name, text in {"../../../proc/self/cgroup": line, **files}.items():
-        path = (tmp_path / "sys/fs/cgroup" / name).resolve()
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_text(text)
-    assert read_memory_limit(tmp_path) == 2**30
-    assert compute_budget_limit(2**30) == 2**29
-
-
 def test_expired_blocks_are_found_only_by_the_unfinished_request_that_retains_them():
-    manager = BlockManager(SimpleNamespace(now=lambda: 0.0), 8, 8)
+    manager = BlockManager(SimpleNamespace(now=lambda: 0.0), 8)
     manager.retain_blocks("unfinished", [(b"key", b"data")], lifetime_s=0.0)
     assert manager.find_prefix([b"key"], "unfinished")
     assert not manager.find_prefix([b"key"], "other")
 
 
 def test_requests_that_wait_longer_than_the_retention_still_find_their_expired_blocks():
-    manager, clock = create_manager(8, 8)
+    manager, clock = create_manager(8)
     for request_id in ("first", "second"):
         manager.retain_blocks(request_id, [(b"shared", b""), (request_id.encode(), b"")], lifetime_s=60.0)
     clock.now = lambda: RETENTION_S + 1
-    manager.retain_blocks("other", [])
+    manager.expire_blocks()
     counts = [len(manager.find_prefix([b"shared", b"first"], name)) for name in ("first", "second", "other")]
     assert counts == [2, 1, 0]
+
+
+def cache_blocks(manager, request_id, keys, lifetime_s=3600.0, **options):
+    manager.retain_blocks(request_id, [(key, key) for key in keys], lifetime_s)
+    manager.release_request(request_id, **options)
+
+
+def test_expendable_copy_does_not_displace_the_prefix_that_it_shares():
+    manager, _ = create_manager(3)
+    cache_blocks(manager, "old", [b"old"])
+    cache_blocks(manager, "own", [b"shared"])
+    cache_blocks(manager, "copy", [b"shared", b"copy"], is_expendable=True)
+    for key in (b"first", b"second"):
+        manager.pin_block(key, b"")
+    assert set(manager.blocks) == {b"shared", b"first", b"second"}
+
+
+def test_idle_copy_displaces_no_copy_of_a_live_request():
+    manager, _ = create_manager(2)
+    manager.retain_blocks("live", [(b"live", b"")])
+    manager.retain_blocks("idle", [(b"idle-0", b""), (b"idle-1", b"")], is_idle=True)
+    assert set(manager.blocks) == {b"live", b"idle-0"}
+
+
+def test_blocks_are_written_once_half_of_the_memory_is_used_unless_they_are_expendable():
+    manager, _ = create_manager(6)
+    cache_blocks(manager, "first", [b"0", b"1"])
+    cache_blocks(manager, "private", [b"private"], is_expendable=True)
+    assert manager.select_unwritten_blocks(9) == []
+    manager.pin_block(b"pinned", b"")
+    assert [block.key for block in manager.select_unwritten_blocks(9)] == [b"1", b"0"]
+
+
+def test_spilled_block_keeps_its_data_for_a_transfer_and_its_expiry():
+    manager, clock = create_manager(1)
+    cache_blocks(manager, "request", [b"key"], 10.0)
+    (block,) = manager.find_prefix([b"key"])
+    write_blocks(manager)
+    manager.pin_block(b"new", b"")
+    assert (block.data, manager.find_prefix([b"key"])) == (b"key", [])
+    assert manager.find_spilled_prefix([b"key"], "other") == [b"key"]
+    clock.now = lambda: 10.0
+    assert manager.retain_prefix([b"key"], "other", 0.0, uses_disk=True) == 0
+    manager.expire_blocks()
+    assert not manager.written_keys and not manager.spilled_blocks
+
+
+def test_expired_block_leaves_the_disk_although_its_request_is_never_released():
+    manager, clock = create_manager(1)
+    manager.retain_blocks("request", [(b"key", b"")], 60.0)
+    write_blocks(manager)
+    assert manager.written_keys
+    clock.now = lambda: DISK_RETENTION_S + 0.5
+    manager.expire_blocks()
+    write_blocks(manager)
+    assert not manager.written_keys and manager.find_prefix([b"key"], "request")
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_random_operations_keep_the_budget_and_leave_nothing_behind(seed):
+    random, (manager, clock), pinned, now = Random(seed), create_manager(12), {}, 0.0
+    clock.now = lambda: now
+    for _ in range(300):
+        request_id, name, lifetime_s = random.choice("abcde"), random.randrange(4), random.choice((0, 30, 200))
+        keys = [bytes([name, index]) for index in range(random.randint(1, 6))]
+        match random.randrange(9):
+            case 0 if request_id not in pinned:
+                pinned[request_id] = manager.pin_prefix(keys, request_id)
+                pinned[request_id] += [manager.pin_block(key, key) for key in keys[len(pinned[request_id]) :]]
+            case 1 | 2:
+                manager.unpin_blocks(pinned.pop(request_id, []), request_id, lifetime_s)
+            case 3:
+                manager.retain_blocks(request_id, [(key, key) for key in keys], lifetime_s, is_idle=name == 0)
+            case 4:
+                manager.retain_prefix(keys, request_id, lifetime_s, uses_disk=True)
+            case 5:
+                manager.release_request(request_id, is_expendable=random.random() < 0.5)
+            case 6:
+                write_blocks(manager)
+            case 7:
+                manager.evict_spilled_block() if name else manager.erase_from_disk(keys[-1])
+            case 8:
+                now += random.choice((1, 40))
+                manager.expire_blocks()
+        pinned_keys = {block.key for blocks in pinned.values() for block in blocks}
+        assert all(manager.blocks[block.key] is block for blocks in pinned.values() for block in blocks)
+        assert len(manager.blocks) <= max(manager.capacity, len(pinned_keys))
+        assert manager.pinned_count == len(pinned_keys)
+        assert all(block.data == key for key, block in manager.blocks.items())
+        assert manager.spilled_blocks.keys() == manager.written_keys - manager.blocks.keys()
+    for request_id, blocks in pinned.items():
+        manager.unpin_blocks(blocks, request_id, 30)
+    for _ in range(2):
+        now += 300
+        manager.expire_blocks()
+    manager.set_capacity(0)
+    assert [name for name, value in vars(manager).items() if isinstance(value, dict | set) and value] == []

@@ -16,7 +16,7 @@ def receive_blocks(backend):
     stage = BACKEND.load_stage(0)
     cache = stage.create_cache([])
     stage.forward([cache], [len(KEYS) * BLOCK_POSITIONS], stage.embed_tokens(range(len(KEYS) * BLOCK_POSITIONS)))
-    manager = BlockManager(SimpleNamespace(now=lambda: 0.0), 8, 0)
+    manager = BlockManager(SimpleNamespace(now=lambda: 0.0), 8)
     receiver = BlockReceiver(backend, manager)
     for index in range(len(KEYS)):
         previous_key, data = [b"", *KEYS][index], cache.read_block(index)

@@ -4,15 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.config import ComputeConfig, Config, ModelConfig
-from stagewire.errors import UsageError
-from stagewire.model.backends import create_backend
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.model.synthetic import SyntheticBackend, SyntheticCache
-from stagewire.pipeline.kv_cache import budget
 from stagewire.pipeline.kv_cache.block_chain import BlockChain
 from stagewire.pipeline.kv_cache.block_sender import BlockSender, Transfer
 from stagewire.pipeline.stage_messages import StoreBlocks
-from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from stagewire.testing.simulation.cluster import SimulatedCluster
 from tests.support.pipelines import count_processed_positions, intercept_bulk_frames, start_streams
 
 
@@ -70,13 +67,3 @@ def test_backend_error_outside_a_pass_fails_no_actor(cluster, monkeypatch, owner
     cluster.submit_request()
     cluster.verify_completion()
     assert cluster.world.get_events("model_failed")
-
-
-def test_default_budget_is_at_most_half_of_the_memory(monkeypatch):
-    config = replace(SMALL_CONFIG, model=replace(SMALL_CONFIG.model, kv_bytes_per_token=2**16))  # 2 GiB per context.
-    backend = create_backend(config.model)
-    monkeypatch.setattr(budget, "read_memory_limit", lambda: 5 * 2**30)
-    assert budget.compute_capacities(config, backend)[0] * BLOCK_POSITIONS * 2**16 <= 5 * 2**29
-    monkeypatch.setattr(budget, "read_memory_limit", lambda: 3 * 2**30)
-    with pytest.raises(UsageError, match="max_context_tokens = 32768"):
-        budget.compute_capacities(config, backend)

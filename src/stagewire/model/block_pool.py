@@ -28,6 +28,7 @@ THREAD_COUNT = 2  # On a virtual machine, one faults pages in at half the rate a
 TRIM_INTERVAL_S = 10.0  # Further slots that stay free for this long return to the kernel.
 
 _Slot = tuple[mmap.mmap, int]  # A slab and an offset.
+_pools: dict[int, "BlockPool"] = {}  # By block size.
 
 
 class PooledBlock(np.ndarray[Any, np.dtype[np.uint8]]):
@@ -114,9 +115,14 @@ def release_free_memory() -> None:
         malloc_trim(0)
 
 
+def count_free_pool_bytes() -> int:
+    """Return the memory that is resident, but free for new blocks."""
+    return sum(len(pool.free_slots) * block_bytes for block_bytes, pool in list(_pools.items()))
+
+
 @functools.cache
 def _get_pool(block_bytes: int) -> BlockPool:
-    pool = BlockPool(block_bytes)
+    pool = _pools[block_bytes] = BlockPool(block_bytes)
     for index in range(THREAD_COUNT):
         threading.Thread(target=pool.maintain_reserve, args=(index == 0,), name="block-pool", daemon=True).start()
     return pool

@@ -8,6 +8,7 @@ from stagewire.config import Config
 from stagewire.membership import MembershipSettings
 from stagewire.model.interface import ModelBackend
 from stagewire.node.base import Node
+from stagewire.pipeline.host import Host, SystemHost
 from stagewire.pipeline.names import STAGE_ROLE
 from stagewire.pipeline.stage import StageActor
 from stagewire.placement.claimant import Claimant
@@ -28,9 +29,11 @@ class StageNode(Node):
         pipeline: int | None = None,
         membership_settings: MembershipSettings | None = None,
         backend: ModelBackend | None = None,
+        host: Host | None = None,
     ) -> None:
         super().__init__(environment, config, STAGE_ROLE, seeds, site, membership_settings, backend)
-        self.stage = StageActor(self.system, self.registry, self.backend, config)
+        host = host or SystemHost(config.stage.kv_disk_directory)
+        self.stage = StageActor(self.system, self.registry, self.backend, config, host)
         self.claimant = Claimant(
             self.system,
             self.registry,

@@ -7,6 +7,7 @@ from stagewire.config import Config
 from stagewire.membership import Membership
 from stagewire.membership.records import MemberRecord
 from stagewire.model.interface import ModelBackend
+from stagewire.pipeline.host import Host
 from stagewire.pipeline.names import StageName
 from stagewire.pipeline.wiring.fence import Fence
 from stagewire.registry import Registry
@@ -22,6 +23,7 @@ class StageContext:
     backend: ModelBackend
     config: Config
     fence: Fence
+    host: Host
 
     def resolve_holders(self, pipeline: int) -> list[ActorAddress | None]:
         stages = range(self.config.model.stage_count)

@@ -28,6 +28,8 @@ MAX_QUEUE_TIME_S = MAX_TOKEN_WAIT_S / 2  # A longer queue would add no throughpu
 # but only for a bounded time (S2).
 PROMPT_LENGTH_FACTOR = 2
 MAX_STALL_FACTOR = 3 / 2  # Of a prompt's own time: its longest planned wait, if that exceeds `MAX_TOKEN_WAIT_S`.
+MIN_COSTLY_POSITIONS = 4096
+REWRITTEN_BLOCKS = 2  # At the end of a prompt, which a chat template may render differently in the next turn.
 
 Location = tuple[NodeId, ...]  # For each stage index, a node that stores a request's KV blocks of that stage.
 NO_NODE_ID = NodeId("")  # In a `Location`, for a stage index whose node is unknown.
@@ -65,6 +67,16 @@ def count_replayable_blocks(cost: PipelineCost, block_count: int) -> float:
     """Return how many blocks a pipeline replays within `MAX_TOKEN_WAIT_S`, in requests of `block_count` blocks."""
     position_time_s = cost.predict_position_time(context_count=block_count * BLOCK_POSITIONS / 2)
     return MAX_TOKEN_WAIT_S / (BLOCK_POSITIONS * position_time_s)
+
+
+def is_costly_replay(position_count: int, position_time_s: float) -> bool:
+    """A replay's predicted time grows with the load, so a short input counts only if it would be late (S8)."""
+    return position_count >= MIN_COSTLY_POSITIONS or position_count * position_time_s >= MAX_QUEUE_TIME_S
+
+
+def is_private_namespace(cache_namespace: str, request_id: str) -> bool:
+    """Return whether no other request has `cache_namespace`."""
+    return request_id.startswith(cache_namespace)
 
 
 def can_admit_blocks(cost: PipelineCost, free_count: int, block_count: int) -> bool:
@@ -132,6 +144,11 @@ class SequenceSpec(msgspec.Struct, array_like=True):
     block_sources: list[Location] = msgspec.field(default_factory=list)
     is_isolated: bool = False  # It shares no forward pass until its first token.
     cache_lifetime_s: float = 0.0  # For which other requests find its KV blocks after its last position.
+    stored_count: int = 0  # The positions whose KV state the entry node expects some node to store.
+
+    @property
+    def is_private(self) -> bool:
+        return is_private_namespace(self.cache_namespace, self.request_id)
 
     def count_reserved_blocks(self, position_count: int) -> int:
         return count_reserved_blocks(self.prompt_count, position_count - self.prompt_count, self.sampling.max_tokens)
@@ -149,13 +166,24 @@ class Deadline(msgspec.Struct, array_like=True):
     token_interval_s: float | None = None  # As configured. It sets the share of prompts.
 
 
+class CachedPrefix(msgspec.Struct, array_like=True, frozen=True):
+    """Tells entry nodes where a later prompt finds its prefix."""
+
+    hashes: list[int]
+    scope_hash: int
+    namespace_hash: int
+    lifetime_s: float
+    is_stored: bool
+    standbys: tuple[Location, ...] = ()  # Only for a conversation that keeps its copy.
+
+
 class OpenAttempt(EpochMessage, tag="open_attempt"):
     fingerprint: str
     spec: SequenceSpec
     token_limit: int
     number: int  # Increases with each attempt of the sender.
     deadline: Deadline
-    prefix_hashes: list[int]  # Announced to every entry node once the pipeline has the prompt's blocks.
+    prefix: CachedPrefix | None  # Announced at the first token and at the end. None in a private namespace.
     is_preemptible: bool = False  # It has no client. `Credits` report later changes.
     # Set while the request is not yet accepted. Stage 0 declines it if more positions wait, or if KV blocks lack (S3).
     max_backlog_count: int | None = None
@@ -245,7 +273,7 @@ class PipelineStatus(EpochMessage, tag="pipeline_status"):
     refusal: str | None = None
     failures: dict[int, str] = msgspec.field(default_factory=dict)  # Why each of these stages cannot work.
     uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # As in `RingReport`.
-    prefix_hashes: list[int] = msgspec.field(default_factory=list)  # Stored since the previous status.
+    prefixes: list[CachedPrefix] = msgspec.field(default_factory=list)  # Stored since the previous status.
     stage_speeds: list[StageSpeed] = msgspec.field(default_factory=list)  # Empty unless every stage reported one.
     idle_attempt_ids: list[str] = msgspec.field(default_factory=list)  # No stage works on these, or ahead of them.
 

@@ -16,6 +16,7 @@ from stagewire.pipeline.execution.stage_report import StageReporter
 from stagewire.pipeline.execution.worker import Worker
 from stagewire.pipeline.head.attempt_table import HeadAttemptTable
 from stagewire.pipeline.head.head import PipelineHead
+from stagewire.pipeline.host import Host
 from stagewire.pipeline.links.bulk import BulkLinks
 from stagewire.pipeline.links.ring_links import RingLinks
 from stagewire.pipeline.names import DISPATCHER_ACTOR_ID, ENTRY_ROLE, STAGE_ACTOR_ID, StageName, parse_stage_name
@@ -65,15 +66,18 @@ class StageActor(Actor):
         stage_messages.FindBlocks,
         stage_messages.BlocksFound,
         stage_messages.FetchBlocks,
+        stage_messages.ConversationHeld,
         stage_messages.BulkAcknowledgement,
     )
 
-    def __init__(self, system: ActorSystem, registry: Registry, backend: ModelBackend, config: Config) -> None:
+    def __init__(
+        self, system: ActorSystem, registry: Registry, backend: ModelBackend, config: Config, host: Host
+    ) -> None:
         super().__init__(system, STAGE_ACTOR_ID)
         self.fence = Fence(system.environment)
         self.failure: str | None = None  # Why this node cannot compute.
         self.head: PipelineHead | None = None
-        context = StageContext(self, system.environment, system.membership, registry, backend, config, self.fence)
+        context = StageContext(self, system.environment, system.membership, registry, backend, config, self.fence, host)
         self._context = context
         self._bulk_links = BulkLinks(context, lambda address: self.handle_loss(address, "timeout"))
         self._ring_links = RingLinks(context, self._bulk_links)
@@ -145,13 +149,8 @@ class StageActor(Actor):
         super().stop()
 
     def get_statistics(self) -> dict[str, float]:
-        manager = self._table.manager
         return {
-            "kv_cache_usage_perc": min(1.0, self._table.count_reserved_blocks() / manager.capacity),
-            "kv_blocks_stored": len(manager.blocks),
-            "kv_blocks_pinned": sum(block.pin_count != 0 for block in manager.blocks.values()),
-            "kv_blocks_above_budget": max(0, len(manager.blocks) - manager.capacity),
-            "kv_copied_bytes_total": self._table.sender.copied_bytes,
+            **self._table.get_statistics(),
             "positions_processed_total": self.worker.processed_count,
             "activations_rejected_total": self.worker.rejected_count,
             "num_requests_running": len(self.worker.sequences),
@@ -207,6 +206,7 @@ class StageActor(Actor):
             stage_messages.FindBlocks: table.finder.answer_query,
             stage_messages.BlocksFound: table.finder.handle_answer,
             stage_messages.FetchBlocks: table.sender.answer_fetch,
+            stage_messages.ConversationHeld: table.conversations.handle_answer,
             stage_messages.BulkAcknowledgement: self._handle_acknowledgement,
         }
         if self.head:

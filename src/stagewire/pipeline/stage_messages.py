@@ -1,5 +1,7 @@
 """The messages that carry sequences, activations and KV blocks between stages."""
 
+import math
+
 import msgspec
 
 from stagewire.actor import Message
@@ -84,6 +86,7 @@ class BlockRange(msgspec.Struct, array_like=True):
     headers: list[BlockHeader]
     is_fetched: bool = False  # Otherwise it is a standby copy.
     cache_lifetime_s: float = 0.0  # For which other requests find these blocks after their arrival.
+    is_idle: bool = False  # The request has finished.
 
 
 class RowRange(msgspec.Struct, array_like=True, gc=False):
@@ -97,6 +100,31 @@ class RowRange(msgspec.Struct, array_like=True, gc=False):
     checksum: int
 
 
+class Conversation(msgspec.Struct, array_like=True, frozen=True):
+    """The blocks that a finished request leaves on one stage for its next turn. The times are on the holder's clock."""
+
+    request_id: str
+    root_key: bytes
+    stage_index: int
+    keys: list[bytes]
+    stable_count: int  # A later turn starts with this many of `keys`.
+    expires_at: float  # Of the blocks.
+    kept_until: float  # After that, a lost copy is not restored.
+
+    def shift_times(self, offset_s: float) -> "Conversation":
+        return msgspec.structs.replace(
+            self, expires_at=self.expires_at + offset_s, kept_until=self.kept_until + offset_s
+        )
+
+
+class ConversationHeld(Message, tag="conversation_held"):
+    """Answers a copy. The sender also reports a later eviction."""
+
+    stable_key: bytes
+    request_id: str
+    is_held: bool
+
+
 class StoreBlocks(Message, tag="store_blocks"):
     """Tags a payload that holds the blocks of `ranges` and then the rows of `row_ranges`."""
 
@@ -104,6 +132,8 @@ class StoreBlocks(Message, tag="store_blocks"):
     row_ranges: list[RowRange]
     released_request_ids: list[str]
     ended_fetch_ids: list[int] = msgspec.field(default_factory=list)  # No further block follows for these.
+    copied_conversations: list[Conversation] = msgspec.field(default_factory=list)  # Their last blocks have been sent.
+    moved_conversations: list[Conversation] = msgspec.field(default_factory=list)  # Other stages hold these now.
 
 
 class FindBlocks(Message, tag="find_blocks"):
@@ -117,6 +147,7 @@ class FindBlocks(Message, tag="find_blocks"):
 class BlocksFound(Message, tag="blocks_found"):
     query_id: int
     block_count: int  # The sender has this many of the first keys.
+    sent_at: float | None = None  # On the sender's clock.
 
 
 class FetchBlocks(Message, tag="fetch_blocks"):
@@ -126,6 +157,7 @@ class FetchBlocks(Message, tag="fetch_blocks"):
     request_id: str
     previous_key: bytes
     keys: list[bytes]
+    block_replay_s: float = math.inf  # The fetch ends if the source's disk stays slower than that.
 
 
 BulkBody = Batch | StoreBlocks | LinkProbe

@@ -6,11 +6,17 @@ from collections.abc import Iterable
 
 from stagewire.actor import Actor
 from stagewire.entry.request_log.retention import RetentionPolicy, RowKind
-from stagewire.entry.scheduler.locations import hash_prefixes, list_successors, select_announced_hashes
+from stagewire.entry.scheduler.locations import list_successors
 from stagewire.entry.scheduler.pipeline_view import PipelineView, UnreportedAttempt
+from stagewire.entry.scheduler.prefix_index import describe_prefix
 from stagewire.entry.scheduler.recovery import Action, Decision, decide_start
 from stagewire.entry.scheduler.settings import MAX_RECENT_FAILOVERS, MAX_REGENERATION_TIME_S
-from stagewire.entry.scheduler.standbys import is_copy_at_wrong_site, list_valid_standbys, select_standbys
+from stagewire.entry.scheduler.standbys import (
+    is_copy_at_wrong_site,
+    list_prefix_holders,
+    list_valid_standbys,
+    select_standbys,
+)
 from stagewire.entry.scheduler.stream import Attempt, AttemptReason, Stream, StreamState
 from stagewire.pipeline.messages import (
     MAX_SEQUENCE_POSITIONS,
@@ -90,7 +96,7 @@ class AttemptTable:
     def start_attempt(self, stream: Stream, view: PipelineView, max_backlog_count: int | None = None) -> Attempt:
         """Open the attempt that appends to `stream`. `max_backlog_count` is as in `OpenAttempt`."""
         # An interrupted stream gets its standbys later, so that their copies do not compete with its replay.
-        standbys = None if stream.token_ids else select_standbys(stream, view, [])
+        standbys = None if stream.token_ids else select_standbys(stream, view, list_prefix_holders(stream, view))
         self._promote_attempt(attempt := self._open_attempt(stream, view, stream.reason, standbys, max_backlog_count))
         return attempt
 
@@ -191,14 +197,18 @@ class AttemptTable:
             stream.cache_namespace,
             attempt.copy_targets,
             block_sources,
+            stored_count=stream.stored_count,
             is_isolated=stream.history.is_isolated,
             cache_lifetime_s=retention.get_lifetime_s(RowKind.STORED if record.is_stored else RowKind.NOT_STORED),
         )
         deadline = Deadline(stream.due_at - now, stream.due_at - stream.waiting_since, config.token_interval_target_s)
-        hashes = select_announced_hashes(hash_prefixes(stream.cache_namespace, stream.packed_prompt))
+        prefix = None
+        if not spec.is_private:
+            prompt, lifetime_s = stream.packed_prompt, spec.cache_lifetime_s
+            prefix = describe_prefix(stream.cache_namespace, prompt, lifetime_s, is_stored=record.is_stored)
         token_limit = attempt.renew_credit()
         request = OpenAttempt(
-            status.pipeline, status.epoch, record.fingerprint, spec, token_limit, number, deadline, hashes
+            status.pipeline, status.epoch, record.fingerprint, spec, token_limit, number, deadline, prefix
         )
         request.is_preemptible, request.max_backlog_count = stream.is_preemptible, max_backlog_count
         request.crash_position = stream.history.crashes.positions[1] if stream.history.may_crash_stage else 0

@@ -19,6 +19,7 @@ from stagewire.entry.scheduler.model_pool import ModelPool, NodeState, OutageCos
 from stagewire.entry.scheduler.models import ServedModel
 from stagewire.entry.scheduler.pipeline_report import summarize_pipelines
 from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.entry.scheduler.prefix_index import CacheStatistics
 from stagewire.entry.scheduler.recovery import Action, Decision
 from stagewire.entry.scheduler.reservation import CountWaitingPrompts, Reservations, WaitingPromptCount
 from stagewire.entry.scheduler.settings import CHECK_INTERVAL_S, CREDIT_INTERVAL_S, STATUS_TIMEOUT_S
@@ -73,6 +74,7 @@ class Dispatcher(Actor):
         self._stream_topic: Topic[dict[str, list[KeyStreams]]] | None = None
         self._rotation_offset = self._node.random.getrandbits(16)  # Keeps entry nodes from choosing standbys in step.
         self._reserved_streams: dict[str, Stream] = {}  # By request id, until `start_stream`.
+        self._cache_statistics = CacheStatistics()
         self._reservations = Reservations(self, self._table, self.streams)
         self._unchecked_s, self._rebalance_at = 0.0, math.inf
         self._ticked_at = self._tick_due_at = self._clock.now()
@@ -147,7 +149,8 @@ class Dispatcher(Actor):
         return summarize_pipelines(self._registry, self.views, self._config.model.stage_count, self.fingerprints)
 
     def get_statistics(self) -> dict[str, float]:
-        return {**self._table.counters, "pipelines_ready": sum(view.is_ready for view in self.views.values())}
+        ready_count = sum(view.is_ready for view in self.views.values())
+        return {**self._table.counters, **self._cache_statistics.counters, "pipelines_ready": ready_count}
 
     def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None:
         match message:
@@ -185,6 +188,12 @@ class Dispatcher(Actor):
 
     def _remove_stream(self, stream: Stream) -> None:
         self.streams.pop(stream, None)
+        if stream.token_ids and not stream.is_taken_over:
+            is_intact = any(
+                view.is_ready and view.location in stream.prefix.locations[:1] for view in stream.pool.views
+            )
+            counts = len(stream.record.prompt_ids), stream.get_checkpoint().cached_token_count or 0
+            self._cache_statistics.record_prompt(*counts, stream.prefix, is_intact=is_intact)
         self._table.close_attempts(stream)
 
     def _finish_reservation(self, stream: Stream) -> None:
@@ -243,7 +252,7 @@ class Dispatcher(Actor):
         if status.epoch != view.status.epoch or not status.is_ready:
             self._abandon_pipeline(view, AttemptReason.PIPELINE_BROKEN)
         view.record_status(status, self._clock.now())
-        pool.locations.record_prefixes(status.prefix_hashes, view.location)
+        pool.locations.prefixes.record_prefixes(status.prefixes, view.location, view.received_at)
         if view.is_ready:
             pool.outage_costs.record_status(status, view.received_at)
         if view.is_ready and not was_ready:

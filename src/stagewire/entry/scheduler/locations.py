@@ -1,29 +1,13 @@
 """Where the KV blocks of a new or taken-over request may be. It only guides routing: stages verify their own keys."""
 
-from collections import OrderedDict
+import operator
 from collections.abc import Iterator
 
-from xxhash import xxh3_64_intdigest
-
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.scheduler.settings import MAX_PREFIX_COUNT
-from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.messages import NO_NODE_ID, TOKEN_ID_BYTES, Location
+from stagewire.entry.scheduler.prefix_index import PrefixIndex, PrefixMatch
+from stagewire.pipeline.messages import NO_NODE_ID, Location
 from stagewire.pipeline.names import StageName
 from stagewire.registry import Registry
-
-
-def hash_prefixes(cache_namespace: str, packed_prompt: bytes) -> list[int]:
-    """Return a hash of each prefix of whole blocks that the prompt could reuse."""
-    value, hashes, block_bytes = xxh3_64_intdigest(cache_namespace.encode()), [], BLOCK_POSITIONS * TOKEN_ID_BYTES
-    for end in range(block_bytes, len(packed_prompt), block_bytes):
-        hashes.append(value := xxh3_64_intdigest(packed_prompt[end - block_bytes : end], value))
-    return hashes
-
-
-def select_announced_hashes(hashes: list[int]) -> list[int]:
-    """Return those of 1, 2, 4, ... blocks, which find a shared beginning, and the last, which finds the next turn."""
-    return [hashes[2**exponent - 1] for exponent in range(len(hashes).bit_length())] + hashes[-1:]
 
 
 def list_successors(location: Location) -> Location:
@@ -32,28 +16,25 @@ def list_successors(location: Location) -> Location:
 
 class LocationIndex:
     def __init__(self, registry: Registry, stage_count: int) -> None:
+        self.prefixes = PrefixIndex()
         self._registry = registry
         self._stage_count = stage_count
-        self._prefixes: OrderedDict[int, Location] = OrderedDict()
         self._pipelines: dict[int, list[Location]] = {}  # The last two sets of members of each.
 
     def record_wiring(self, pipeline: int, location: Location) -> None:
         if location not in (previous := self._pipelines.get(pipeline, [])[-1:]):
             self._pipelines[pipeline] = [*previous, location]
 
-    def record_prefixes(self, hashes: list[int], location: Location) -> None:
-        for prefix_hash in hashes:
-            self._prefixes[prefix_hash] = location
-            self._prefixes.move_to_end(prefix_hash)
-        while len(self._prefixes) > MAX_PREFIX_COUNT:
-            self._prefixes.popitem(last=False)
+    def iterate_prefix_locations(self, match: PrefixMatch) -> Iterator[tuple[Location, bool]]:
+        """Yield where `match` may be, best last, and whether it is complete there.
 
-    def find_prefix(self, cache_namespace: str, packed_prompt: bytes) -> tuple[Location, int] | None:
-        """Return the location and the position count of the longest prefix that a pipeline has announced."""
-        hashes = hash_prefixes(cache_namespace, packed_prompt)
-        while hashes and hashes[-1] not in self._prefixes:
-            hashes.pop()
-        return (self._prefixes[hashes[-1]], len(hashes) * BLOCK_POSITIONS) if hashes else None
+        Only the first standby keeps its copy. A pipeline that has replaced some members still has the others' blocks.
+        """
+        for index, location in reversed(list(enumerate(match.locations))):
+            for *_, current in self._pipelines.values():
+                if current != location and any(map(operator.eq, current, location)):
+                    yield current, False
+            yield location, index < 2
 
     def iterate_locations(self, checkpoint: Checkpoint) -> Iterator[tuple[Location, bool]]:
         """Yield where another entry node's attempts left blocks, most recent last, and whether those are complete."""

@@ -13,7 +13,7 @@ RETIREMENT_TIME_S = 60.0  # A pipeline that was absent for this long is not expe
 LINK_CHECK_TIMEOUT_S = 5.0  # A timeout only repeats the check, so a node that is starved of CPU keeps a usable link.
 LINK_RETRY_INTERVAL_S = 0.25
 MAX_RECENT_FAILOVERS = 4096
-MAX_PREFIX_COUNT = 50_000
+MAX_PREFIX_COUNT = 300_000  # A turn adds two hashes and a new prompt about eight, so these last a quarter of an hour.
 
 # Admission
 MAX_ADMISSION_WAIT_S = 5.0

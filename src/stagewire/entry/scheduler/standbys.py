@@ -21,6 +21,17 @@ def list_valid_standbys(attempt: Attempt, now: float) -> list[PipelineView]:
     ]
 
 
+def list_prefix_holders(stream: Stream, primary: PipelineView) -> list[PipelineView]:
+    """A long conversation keeps its standbys from turn to turn, because a new one would need all of its blocks."""
+    is_continuation = len(stream.prefix.locations) > 1 and 2 * stream.prefix.position_count > stream.position_count
+    if not is_continuation or _is_large(stream, primary):  # Its partner does not change either.
+        return []
+    views = [view for view in _list_compatible_views(stream, primary) if not view.is_unresponsive]
+    views = [view for view in views if view.wiring.site != primary.wiring.site] or views
+    holders = [view for view in views if view.location in stream.locations]
+    return sorted(holders, key=lambda view: not stream.locations[view.location])
+
+
 def select_standbys(
     stream: Stream, primary: PipelineView, kept: list[PipelineView], *, is_rebalancing: bool = False
 ) -> list[PipelineView]:

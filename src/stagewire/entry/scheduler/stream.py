@@ -17,6 +17,7 @@ from stagewire.entry.scheduler.attempt_history import AttemptHistory, PipelineLo
 from stagewire.entry.scheduler.locations import list_successors
 from stagewire.entry.scheduler.model_pool import ModelPool
 from stagewire.entry.scheduler.pipeline_view import PipelineView
+from stagewire.entry.scheduler.prefix_index import PrefixMatch
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.entry.tenancy.abandonment import FAULT_RECONNECT_TIME_S
 from stagewire.entry.tenancy.fair_share import Usage
@@ -32,6 +33,7 @@ from stagewire.pipeline.messages import (
     Prefill,
     Token,
     count_reserved_blocks,
+    is_private_namespace,
     pack_token_ids,
 )
 
@@ -202,8 +204,11 @@ class Stream:
         # Where its KV state may be, most recent last. True means that each of those nodes had all of it.
         self.locations: dict[Location, bool] = {}
         self._stored_count = max(0, self.position_count - BLOCK_POSITIONS) if token_ids else 0
-        if not token_ids and (prefix := pool.locations.find_prefix(self.cache_namespace, self.packed_prompt)):
-            self.locations[prefix[0]], self._stored_count = True, prefix[1]
+        self.prefix = PrefixMatch(unmatched_cause="no_namespace")  # Of its prompt, at its arrival.
+        if not token_ids and not is_private_namespace(self.cache_namespace, record.request_id):
+            self.prefix = pool.locations.prefixes.find_prefix(self.cache_namespace, self.packed_prompt, now)
+            self.locations.update(pool.locations.iterate_prefix_locations(self.prefix))
+            self._stored_count = self.prefix.position_count
         for location, is_complete in pool.locations.iterate_locations(checkpoint):
             self._add_location(location, is_complete)
 
@@ -423,7 +428,11 @@ class Stream:
         history, attempt.start_position = self.history, position
         if attempt.reason is AttemptReason.NEW:
             self._checkpoint = msgspec.structs.replace(self._checkpoint, cached_token_count=position)
-        elif attempt.reason in (AttemptReason.DRAIN, AttemptReason.REBALANCE, AttemptReason.PREEMPTED):
+            return
+        if self._checkpoint.cached_token_count is None and not self.is_taken_over:  # No earlier attempt had opened.
+            cached_count = min(position, self.prefix.position_count)
+            self._checkpoint = msgspec.structs.replace(self._checkpoint, cached_token_count=cached_count)
+        if attempt.reason in (AttemptReason.DRAIN, AttemptReason.REBALANCE, AttemptReason.PREEMPTED):
             history.attempt_s = 0.0
         elif attempt is self.attempt:
             if position > history.start_position >= 0:

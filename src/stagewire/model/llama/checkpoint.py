@@ -3,7 +3,6 @@
 import re
 from collections.abc import Callable
 
-import ml_dtypes  # Importing it registers bfloat16 with numpy.  # noqa: F401
 import msgspec
 from safetensors import SafetensorError, safe_open
 

@@ -19,6 +19,7 @@ class Sequence:
     next_position: int = NOT_STARTED
     is_closed: bool = False
     active_at: float = 0.0  # When it was opened, and then when its latest position passed the fence.
+    position_time_s: float = 0.0  # As in `OpenSequence`.
     late_sample: Future[Sample] | None = None  # Cancelled when the sequence closes.
     token_ids: "array[int]" = field(default_factory=lambda: array("I"))  # That the last stage has sent.
     logprobs: list[bytes] = field(default_factory=list)  # Of those tokens, if the request asks for them.

@@ -1,5 +1,7 @@
 """The attempts of one epoch: reserves their KV capacity, opens them on every stage and returns their tokens."""
 
+import msgspec
+
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
@@ -13,6 +15,7 @@ from stagewire.pipeline.messages import (
     MAX_TOKEN_WAIT_S,
     PROMISED_WAIT_S,
     AttemptEnded,
+    CachedPrefix,
     CloseAttempt,
     Credits,
     EndReason,
@@ -25,6 +28,7 @@ from stagewire.pipeline.messages import (
     can_admit_blocks,
     count_blocks,
     count_replayable_blocks,
+    is_costly_replay,
 )
 from stagewire.pipeline.stage_messages import (
     BatchFinished,
@@ -57,7 +61,7 @@ class HeadAttemptTable:
         self.attempts: dict[str, HeadAttempt] = {}
         self.batcher = batcher
         self.outbox = TokenOutbox(context.actor)
-        self.prefix_hashes: list[int] = []  # Of the prompts that have finished since the previous status.
+        self.prefixes: list[CachedPrefix] = []  # For the next status.
         self._actor = context.actor
         self._clock = context.environment.clock
         self._wiring = wiring
@@ -180,7 +184,7 @@ class HeadAttemptTable:
             record_token(attempt, token_id, logprobs)
             if not attempt.has_token:
                 attempt.has_token, attempt.first_token_at = True, now
-                self.prefix_hashes += attempt.request.prefix_hashes
+                self._announce_prefix(attempt)
             if token_id is None or index + 1 >= attempt.spec.sampling.max_tokens:
                 self._remove_attempt(attempt, is_finished=True)
                 self._start_waiting_attempts()
@@ -315,6 +319,8 @@ class HeadAttemptTable:
     def _remove_attempt(self, attempt: HeadAttempt, *, is_finished: bool = False) -> None:
         spec, wiring, attempt.is_closed = attempt.spec, self._wiring, True
         del self.attempts[spec.attempt_id]
+        if is_finished and attempt.has_token:  # Its lifetime starts now, and its standbys may have changed.
+            self._announce_prefix(attempt)
         self._archive.add_attempt(attempt)
         self.outbox.remove_attempt(attempt.entry)
         self.batcher.remove_attempt(attempt)
@@ -322,6 +328,12 @@ class HeadAttemptTable:
             self._waiting.remove(attempt)
         else:
             self._broadcast(CloseSequence(wiring.pipeline, wiring.epoch, spec.attempt_id, is_finished))
+
+    def _announce_prefix(self, attempt: HeadAttempt) -> None:
+        if (prefix := attempt.request.prefix) is not None:
+            is_kept = is_costly_replay(attempt.position_count, self.batcher.position_time_s)
+            standbys = tuple(attempt.spec.copy_targets) if is_kept else ()
+            self.prefixes.append(msgspec.structs.replace(prefix, standbys=standbys))
 
     def _broadcast(self, message: EpochMessage) -> None:
         for member in self._wiring.members:

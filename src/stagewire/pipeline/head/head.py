@@ -222,7 +222,7 @@ class PipelineHead:
         if table is not None:
             status.prefills, status.free_block_count = table.list_prefills(), table.count_free_blocks()
             status.idle_attempt_ids = table.list_idle_attempts()
-            status.prefix_hashes, table.prefix_hashes = table.prefix_hashes, []
+            status.prefixes, table.prefixes = table.prefixes, []
         for node_id, dispatcher in self._dispatchers.items():
             if node_id not in self._announced and self._announcement is not None:
                 self._announced.add(node_id)

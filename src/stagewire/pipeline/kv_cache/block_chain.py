@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.kv_cache.block_manager import Block, compute_block_key
+from stagewire.transport.interface import NodeId
 
 
 @dataclass(slots=True, eq=False)
@@ -15,6 +16,8 @@ class BlockChain:
     blocks: list[Block] = field(default_factory=list)
     rows: list[bytes] = field(default_factory=list)  # After `blocks`. Kept only while standbys get rows.
     cache_lifetime_s: float = 0.0  # As in `SequenceSpec`.
+    stage_index: int = 0
+    source_ids: set[NodeId] = field(default_factory=set)  # Other stages that may have stored its prefix.
 
     @property
     def last_key(self) -> bytes:

@@ -13,6 +13,7 @@ from stagewire.pipeline.cost import SETUP_ROUND_TRIPS
 from stagewire.pipeline.kv_cache.block_chain import BlockChain
 from stagewire.pipeline.kv_cache.block_finder import BlockFinder
 from stagewire.pipeline.kv_cache.block_manager import BlockManager
+from stagewire.pipeline.kv_cache.block_sender import MAX_FETCH_LAG_S
 from stagewire.pipeline.kv_cache.standby_copies import MAX_TRAILING_BLOCKS
 from stagewire.pipeline.stage_messages import FetchBlocks
 from stagewire.transport.interface import Timer
@@ -21,7 +22,6 @@ MAX_ANSWER_TIME_S = 2.0  # Of a source that runs. It covers those round trips on
 MIN_TRANSFER_TIMEOUT_S = 1.0  # For a source that has answered. It covers a TCP retransmission and a slower link.
 MAX_FETCH_SILENCE_S = 10.0  # However long the replay is, a silent source must not use up the stall timeout.
 PROGRESS_INTERVAL_S = 0.5
-MAX_FETCH_LAG_S = 5.0  # Behind a replay. It covers TCP's slow start on a relay link.
 
 
 @dataclass(slots=True, eq=False)
@@ -36,6 +36,7 @@ class _Fetch:
     unanswered_count: int
     progress_at: float
     reported_at: float
+    max_answer_time_s: float
     found_counts: dict[ActorAddress, int] = field(default_factory=dict)
     source: ActorAddress | None = None
     timer: Timer | None = None
@@ -47,6 +48,7 @@ class _Fetch:
         found_count = max(self.found_counts.values(), default=0) if self.source is None else 0
         saved_s = (len(self.missing_keys) - found_count) * self.block_replay_s
         timeout_s = min(2 * saved_s, max(saved_s / 4, MAX_ANSWER_TIME_S), MAX_FETCH_SILENCE_S)
+        timeout_s = min(timeout_s, self.max_answer_time_s) if self.source is None else timeout_s
         timeout_s += SETUP_ROUND_TRIPS * self.ring_time_s
         return self.progress_at + (timeout_s if self.source is None else max(timeout_s, MIN_TRANSFER_TIMEOUT_S))
 
@@ -70,10 +72,12 @@ class BlockFetcher:
         ring_time_s: float,
         handle_progress: Callable[[], None],
         handle_end: Callable[[], None],
+        max_answer_time_s: float = MAX_FETCH_SILENCE_S,
     ) -> None:
         """Pin and append to `chain` as many of `keys` as arrive, then call `handle_end`, unless cancelled.
 
-        `position_time_s` is the time to replay one position. With 0, nothing is fetched.
+        `position_time_s` is the time to replay one position. With 0, nothing is fetched. This stage's own address
+        is the source for its disk.
         """
         block_replay_s = BLOCK_POSITIONS * position_time_s
         # The times may be stale, so the replay must also send few more bytes than the fetch.
@@ -93,6 +97,7 @@ class BlockFetcher:
             len(sources),
             now,
             now,
+            max_answer_time_s,
         )
         self._fetches[chain] = fetch
         for source in sources:
@@ -127,21 +132,27 @@ class BlockFetcher:
                 fetch.handle_progress()
 
     def end_fetches(self, fetch_ids: list[int]) -> None:
-        """The source has sent what it had of these fetches. The rest is replayed."""
+        """The source has sent what it had of these fetches."""
         for fetch in [fetch for fetch in self._fetches.values() if fetch.fetch_id in fetch_ids]:
-            self._end_fetch(fetch)
+            self._change_source(fetch)
 
     def handle_loss(self, address: ActorAddress) -> None:
-        """Continue each fetch from `address` with the other sources that have its next block."""
         for fetch in [fetch for fetch in self._fetches.values() if fetch.source == address]:
-            self.cancel_fetch(fetch.chain)
-            fetched_count = fetch.found_counts.pop(address) - len(fetch.missing_keys)
-            sources = [source for source, count in fetch.found_counts.items() if count > fetched_count]
-            keys, times = list(fetch.missing_keys), (fetch.block_replay_s / BLOCK_POSITIONS, fetch.ring_time_s)
-            self.start_fetch(fetch.chain, keys, sources, *times, fetch.handle_progress, fetch.handle_end)
+            self._change_source(fetch)
+
+    def _change_source(self, fetch: _Fetch) -> None:
+        """Continue with the other sources that have the next block. Without one, the rest is replayed."""
+        assert fetch.source is not None
+        self.cancel_fetch(fetch.chain)
+        fetched_count = fetch.found_counts.pop(fetch.source) - len(fetch.missing_keys)
+        sources = [source for source, count in fetch.found_counts.items() if count > fetched_count]
+        keys, times = list(fetch.missing_keys), (fetch.block_replay_s / BLOCK_POSITIONS, fetch.ring_time_s)
+        self.start_fetch(fetch.chain, keys, sources, *times, fetch.handle_progress, fetch.handle_end)
 
     def _handle_count(self, fetch: _Fetch, source: ActorAddress, block_count: int) -> None:
         fetch.found_counts[source] = block_count
+        if block_count and source != self._actor.address:
+            fetch.chain.source_ids.add(source.node_id)
         if self._fetches.get(fetch.chain) is not fetch or fetch.source is not None:
             return
         fetch.unanswered_count -= 1
@@ -159,7 +170,9 @@ class BlockFetcher:
         fetch.source, fetch.missing_keys, fetch.progress_at = source, deque(keys), self._clock.now()
         fetch.replayed_at = fetch.progress_at
         previous_key = chain.last_key if chain.blocks else b""
-        self._actor.send(source, FetchBlocks(fetch.fetch_id, chain.request_id, previous_key, keys))
+        self._actor.send(
+            source, FetchBlocks(fetch.fetch_id, chain.request_id, previous_key, keys, fetch.block_replay_s)
+        )
         self._set_timer(fetch)
 
     def _set_timer(self, fetch: _Fetch) -> None:
@@ -174,7 +187,7 @@ class BlockFetcher:
         elif fetch.source is None:
             self._request_blocks(fetch)
         else:
-            self._end_fetch(fetch)
+            self._change_source(fetch)
 
     def _end_fetch(self, fetch: _Fetch) -> None:
         self.cancel_fetch(fetch.chain)

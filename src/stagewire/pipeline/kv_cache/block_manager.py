@@ -1,19 +1,22 @@
-"""Immutable KV blocks under a memory budget, addressed by a hash chain over their tokens (I6)."""
+"""Immutable KV blocks in memory and on disk, addressed by a hash chain over their tokens (I6)."""
 
 import hashlib
 import itertools
 import json
 import math
-from collections import OrderedDict
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections import OrderedDict, defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
+
+import msgspec
 
 from stagewire.model.interface import KvBlock
 from stagewire.pipeline.messages import TOKEN_ID_BYTES
 from stagewire.transport.interface import Clock
 
 RETENTION_S = 120.0
+DISK_RETENTION_S = 60.0  # For expired blocks. Their request may have ended unnoticed, with `store: false`.
 MAX_IDLE_REQUEST_COUNT = 128  # For each block, which many requests with a common prefix may share.
 
 
@@ -25,14 +28,15 @@ def compute_block_key(previous_key: bytes, packed_token_ids: bytes) -> bytes:
     return hashlib.sha256(previous_key + packed_token_ids).digest()
 
 
-@dataclass(slots=True, eq=False)
-class Block:
+class Block(msgspec.Struct, eq=False, gc=False):
     key: bytes
-    data: KvBlock
+    data: KvBlock  # It never changes. A block that moves between memory and disk gets a new object.
     pin_count: int = 0
     request_id: str | None = None  # The live request for which the block is retained.
     expires_at: float = -math.inf  # Then only a request that retains the block finds it, unless it is pinned.
     idle_request_ids: tuple[str, ...] = ()  # The latest unfinished requests whose retention of the block timed out.
+    is_prefix: bool = False  # A later prompt may look for it on this stage.
+    checked_at: int | None = None  # The second in which `expire_blocks` looks at it.
 
 
 class RowCopy(NamedTuple):
@@ -43,44 +47,72 @@ class RowCopy(NamedTuple):
     rows: list[bytes]
 
 
+@dataclass(slots=True)
+class _Retention:
+    renewed_at: float = 0.0
+    keys: dict[bytes, None] = field(default_factory=dict)
+    evictable_keys: list[bytes] = field(default_factory=list)  # Those that may be in memory.
+    is_erased: bool = False  # Its expired blocks have left the disk.
+
+
 class BlockManager:
     """Evicts the blocks of finished requests first, then those retained for live requests, and never pinned ones.
 
-    A reservation evicts nothing by itself. Its room holds copies until the sequence pins blocks of its own.
+    A block that has been written to disk is then only spilled. `DiskTier` writes blocks ahead of their eviction.
     """
 
-    def __init__(self, clock: Clock, capacity: int, cache_capacity: int) -> None:
+    def __init__(self, clock: Clock, capacity: int) -> None:
         self.capacity = capacity
-        self.blocks: dict[bytes, Block] = {}
+        self.pinned_count = 0
+        self.blocks: dict[bytes, Block] = {}  # In memory.
+        self.spilled_blocks: dict[bytes, Block] = {}  # Only on disk, so their `data` is empty.
+        self.written_keys: set[bytes] = set()  # Of both kinds.
         self.row_copies: dict[str, RowCopy] = {}  # By request id.
+        self.handle_pressure: Callable[[], None] = lambda: None  # Called while `select_unwritten_blocks` may have any.
+        self.write_block: Callable[[Block], object] = lambda block: None  # The last chance for `record_write`.
+        self.handle_erasure: Callable[[bytes], None] = lambda key: None  # The key has left `written_keys`.
         self._clock = clock
-        self._cache_capacity = cache_capacity
+        # Neither pinned nor retained, in their order of eviction.
         self._cached: OrderedDict[bytes, None] = OrderedDict()
-        self._retentions: OrderedDict[str, tuple[float, dict[bytes, None]]] = OrderedDict()
+        self._spilled_cached: OrderedDict[bytes, None] = OrderedDict()
+        self._unwritten_cached: OrderedDict[bytes, None] = OrderedDict()
+        self._unwritten_live: OrderedDict[bytes, None] = OrderedDict()
+        self._retentions: OrderedDict[str, _Retention] = OrderedDict()  # In their order of eviction.
+        self._checked_keys: defaultdict[int, dict[bytes, None]] = defaultdict(dict)  # By `Block.checked_at`.
+
+    def set_capacity(self, capacity: int) -> None:
+        self.capacity = capacity
+        self._evict_blocks()
+
+    def get_block(self, key: bytes) -> Block | None:
+        return self.blocks.get(key) or self.spilled_blocks.get(key)
 
     def pin_block(self, key: bytes, data: KvBlock) -> Block:
-        block = self._insert_block(key, data)
-        self._cached.pop(key, None)
-        block.pin_count += 1
-        if len(self.blocks) > self.capacity:
-            self._evict_blocks()
+        block = self.blocks.get(key) or self._insert_block(key, data)
+        self._add_pin(block)
+        self._evict_blocks()
         return block
 
     def pin_prefix(self, keys: Iterable[bytes], request_id: str = "") -> list[Block]:
         """Pin the blocks that `find_prefix` returns."""
-        return [self.pin_block(block.key, block.data) for block in self.find_prefix(keys, request_id)]
+        blocks = self.find_prefix(keys, request_id)
+        for block in blocks:
+            self._add_pin(block)
+        return blocks
 
     def find_prefix(self, keys: Iterable[bytes], request_id: str = "") -> list[Block]:
-        """Return the blocks of `keys`, up to the first that is absent, or expired and not used by `request_id`."""
-        now, (_, retained_keys) = self._clock.now(), self._retentions.get(request_id, (0.0, {}))
+        """Return the blocks of `keys`, up to the first that is not in memory, or expired and not `request_id`'s."""
+        return self._take_available(map(self.blocks.get, keys), request_id)
 
-        def is_available(key: bytes) -> bool:
-            if (block := self.blocks.get(key)) is None:
-                return False
-            is_own = key in retained_keys or request_id in block.idle_request_ids
-            return is_own or block.pin_count > 0 or now < block.expires_at
+    def find_spilled_prefix(self, keys: Iterable[bytes], request_id: str) -> list[bytes]:
+        """Return the first of `keys` whose blocks are available only on disk."""
+        return [block.key for block in self._take_available(map(self.spilled_blocks.get, keys), request_id)]
 
-        return [self.blocks[key] for key in itertools.takewhile(is_available, keys)]
+    def retain_prefix(self, keys: Iterable[bytes], request_id: str, lifetime_s: float, *, uses_disk: bool) -> int:
+        """Retain the available blocks at the start of `keys`, as in `retain_blocks`, and return their number."""
+        if blocks := self._take_available(map(self.get_block if uses_disk else self.blocks.get, keys), request_id):
+            self._retain_blocks(request_id, blocks, lifetime_s)
+        return len(blocks)
 
     def find_rows(self, request_id: str, previous_key: bytes, packed_token_ids: bytes) -> list[bytes]:
         """Return the copied rows that follow the block `previous_key`, for as many of the tokens as have one."""
@@ -95,77 +127,222 @@ class BlockManager:
         """Unpin `blocks`, and retain them for a later attempt of `request_id`, as in `retain_blocks`."""
         for block in blocks:
             block.pin_count -= 1
-        self.retain_blocks(request_id, ((block.key, block.data) for block in blocks), lifetime_s)
+            self.pinned_count -= block.pin_count == 0
+        self._retain_blocks(request_id, blocks, lifetime_s)
+        self._evict_blocks()
 
     def retain_blocks(
-        self, request_id: str, entries: Iterable[tuple[bytes, KvBlock]], lifetime_s: float = math.inf
+        self,
+        request_id: str,
+        entries: Iterable[tuple[bytes, KvBlock]],
+        lifetime_s: float = math.inf,
+        *,
+        is_idle: bool = False,
     ) -> None:
         """Store each (key, data) until `release_request`, or for `RETENTION_S` after the request's last block.
 
         Other requests find them for `lifetime_s`, so that the cache confirms no prompt whose request has expired.
+        The blocks of an idle conversation displace those of no live request.
         """
-        now = self._clock.now()
-        _, keys = self._retentions.pop(request_id, (now, {}))
-        self._retentions[request_id] = now + RETENTION_S, keys
-        for key, data in entries:
-            block = self._insert_block(key, data)
-            block.expires_at = max(block.expires_at, now + lifetime_s)
-            self._assign_block(block, request_id)
-            keys[key] = None
-        while self._retentions[oldest_id := next(iter(self._retentions))][0] < now:
-            self._expire_retention(oldest_id)
+        blocks = [self.blocks.get(key) or self._insert_block(key, data) for key, data in entries]
+        self._retain_blocks(request_id, blocks, lifetime_s)
+        if is_idle:
+            self._retentions.move_to_end(request_id, last=False)
         self._evict_blocks()
 
     def count_retained_blocks(self, retained_after: float) -> list[int]:
         """Return the block count of each unreleased request whose retention was renewed after `retained_after`."""
-        return [len(keys) for ends_at, keys in self._retentions.values() if ends_at - RETENTION_S > retained_after]
+        return [len(item.keys) for item in self._retentions.values() if item.renewed_at > retained_after]
 
-    def release_request(self, request_id: str, *, is_copy: bool = False) -> None:
+    def release_request(self, request_id: str, *, is_expendable: bool = False) -> None:
         """Move the request's blocks to the prefix cache, its last block first in the eviction order.
 
-        A copy is evicted before all other blocks, because later prompts look for the stage that ran the request.
+        No later prompt looks for expendable blocks here, so they are evicted before all others, and never written.
         """
-        _, keys = self._retentions.pop(request_id, (0.0, {}))
+        keys = self._retentions.pop(request_id, _Retention()).keys
         self.row_copies.pop(request_id, None)
-        for key in keys if is_copy else reversed(keys):
-            block = self.blocks.get(key)
-            if block is not None and block.request_id == request_id:
-                self._assign_block(block, None)
-                if is_copy and key in self._cached:
-                    self._cached.move_to_end(key, last=False)
+        expendable_keys = []
+        for key in reversed(keys):
+            if (block := self.get_block(key)) is None:
+                continue
+            block.is_prefix |= not is_expendable
+            if block.request_id == request_id:
+                block.request_id = None
+                if block.pin_count == 0:
+                    self._cache_block(block)
+                    if not block.is_prefix:
+                        expendable_keys.append(key)
+        for key in reversed(expendable_keys):
+            (self._cached if key in self.blocks else self._spilled_cached).move_to_end(key, last=False)
         self._evict_blocks()
+
+    def expire_blocks(self) -> None:
+        """End the retentions that have timed out, and free the blocks that no request can find. Call it each second."""
+        now = self._clock.now()
+        for request_id, retention in list(self._retentions.items()):
+            if now - retention.renewed_at > RETENTION_S:
+                self._expire_retention(request_id)
+            elif now - retention.renewed_at > DISK_RETENTION_S and not retention.is_erased:
+                retention.is_erased = True
+                for block in filter(None, map(self.get_block, retention.keys)):
+                    if block.request_id == request_id and block.expires_at <= now and block.pin_count == 0:
+                        self.erase_from_disk(block.key)
+        for second in [second for second in self._checked_keys if second <= now]:
+            for block in filter(None, map(self.get_block, self._checked_keys.pop(second))):
+                block.checked_at = None
+                if block.key in self._cached or block.key in self._spilled_cached:
+                    self._expire_block(block, now)
+
+    def select_unwritten_blocks(self, max_count: int) -> list[Block]:
+        """Return the next blocks to write, so that half of the memory could be evicted without a loss."""
+        keys: Iterable[bytes] = self._unwritten_cached if 2 * len(self.blocks) > self.capacity else ()
+        if 2 * (len(self.blocks) - len(self._cached)) > self.capacity:
+            keys = itertools.chain(keys, self._unwritten_live)
+        return [self.blocks[key] for key in itertools.islice(keys, max_count)]
+
+    def record_write(self, key: bytes) -> None:
+        self.written_keys.add(key)
+        self._unwritten_cached.pop(key, None)
+        self._unwritten_live.pop(key, None)
+
+    def evict_spilled_block(self) -> bool:
+        """Return whether the disk had a block of a finished request."""
+        if has_block := bool(self._spilled_cached):
+            self.erase_from_disk(next(iter(self._spilled_cached)))
+        return has_block
+
+    def erase_from_disk(self, key: bytes) -> None:
+        """If the block is in memory too, it stays there, and is written again only after its next use."""
+        self._unwritten_cached.pop(key, None)
+        self._unwritten_live.pop(key, None)
+        if key in self.written_keys:
+            self.written_keys.remove(key)
+            if block := self.spilled_blocks.pop(key, None):
+                self._spilled_cached.pop(key, None)
+                self._cancel_check(block)
+            self.handle_erasure(key)
+
+    def _add_pin(self, block: Block) -> None:
+        self.pinned_count += block.pin_count == 0
+        block.pin_count += 1
+        self._uncache_block(block.key)
+
+    def _take_available(self, blocks: Iterable[Block | None], request_id: str) -> list[Block]:
+        now, retention, available = self._clock.now(), self._retentions.get(request_id), []
+        retained_keys = retention.keys if retention else {}
+        for block in blocks:
+            if block is None or not (
+                now < block.expires_at
+                or block.pin_count > 0
+                or block.key in retained_keys
+                or request_id in block.idle_request_ids
+            ):
+                break
+            available.append(block)
+        return available
+
+    def _retain_blocks(self, request_id: str, blocks: Iterable[Block], lifetime_s: float) -> None:
+        retention = self._retentions.setdefault(request_id, _Retention())
+        self._retentions.move_to_end(request_id)
+        retention.renewed_at, retention.is_erased = self._clock.now(), False
+        expires_at = retention.renewed_at + lifetime_s
+        for block in blocks:
+            if block.expires_at < expires_at:
+                block.expires_at = expires_at
+            if block.request_id != request_id:
+                block.request_id, retention.keys[block.key] = request_id, None
+                retention.evictable_keys.append(block.key)
+                self._uncache_block(block.key)
 
     def _expire_retention(self, request_id: str) -> None:
         """The request may only be waiting for its turn, so it finds its blocks until they are evicted."""
-        for key in self._retentions[request_id][1]:
-            if block := self.blocks.get(key):
-                block.idle_request_ids = (*block.idle_request_ids, request_id)[-MAX_IDLE_REQUEST_COUNT:]
+        for block in filter(None, map(self.get_block, self._retentions[request_id].keys)):
+            block.idle_request_ids = (*block.idle_request_ids, request_id)[-MAX_IDLE_REQUEST_COUNT:]
         self.release_request(request_id)
 
+    def _expire_block(self, block: Block, now: float) -> None:
+        if now < block.expires_at:
+            self._schedule_check(block)
+            return
+        self.erase_from_disk(block.key)
+        if block.key in self.blocks and not block.idle_request_ids:
+            self._evict_block(block)
+
     def _insert_block(self, key: bytes, data: KvBlock) -> Block:
-        block = self.blocks.get(key)
-        if block is None:
-            block = self.blocks[key] = Block(key, data)
+        if spilled := self.spilled_blocks.pop(key, None):
+            self._spilled_cached.pop(key, None)
+            block = msgspec.structs.replace(spilled, data=data, request_id=None)
+        else:
+            block, self._unwritten_live[key] = Block(key, data), None
+        self.blocks[key] = block
         return block
 
-    def _assign_block(self, block: Block, request_id: str | None) -> None:
-        self._cached.pop(block.key, None)
-        block.request_id = request_id
-        if request_id is None and block.pin_count == 0:
-            self._cached[block.key] = None
+    def _cache_block(self, block: Block) -> None:
+        key = block.key
+        (self._cached if key in self.blocks else self._spilled_cached)[key] = None
+        if key not in self.written_keys:
+            self._unwritten_live.pop(key, None)
+            if block.is_prefix and self._clock.now() < block.expires_at:
+                self._unwritten_cached[key] = None
+        if block.checked_at is None:
+            self._schedule_check(block)
+
+    def _uncache_block(self, key: bytes) -> None:
+        if key in self._cached:
+            del self._cached[key]
+            if key not in self.written_keys:
+                self._unwritten_cached.pop(key, None)
+                self._unwritten_live[key] = None
+        elif key in self._spilled_cached:
+            del self._spilled_cached[key]
+
+    def _schedule_check(self, block: Block) -> None:
+        if block.expires_at < math.inf:
+            block.checked_at = math.ceil(max(block.expires_at, self._clock.now()))
+            self._checked_keys[block.checked_at][block.key] = None
+
+    def _cancel_check(self, block: Block) -> None:
+        if block.checked_at is not None and block.checked_at in self._checked_keys:
+            del self._checked_keys[block.checked_at][block.key]
+
+    def _evict_block(self, block: Block) -> None:
+        if (key := block.key) in self._unwritten_cached or key in self._unwritten_live:
+            self.write_block(block)
+        del self.blocks[key]
+        self._cached.pop(key, None)
+        if key in self.written_keys:
+            self.spilled_blocks[key] = msgspec.structs.replace(block, data=b"")
+            if block.request_id is None:
+                self._spilled_cached[key] = None
+        else:
+            self.erase_from_disk(key)
+            self._cancel_check(block)
 
     def _evict_blocks(self) -> None:
-        while self._cached and (len(self._cached) > self._cache_capacity or len(self.blocks) > self.capacity):
-            del self.blocks[self._cached.popitem(last=False)[0]]
-        while self._retentions and len(self.blocks) > self.capacity:
+        if 2 * len(self.blocks) <= self.capacity:
+            return
+        self.handle_pressure()
+        while self._cached and len(self.blocks) > self.capacity:
+            self._evict_block(self.blocks[next(iter(self._cached))])
+        if len(self.blocks) > self.capacity:
             # The request that has gone longest without a new block has most likely continued elsewhere.
-            request_id, (_, keys) = next(iter(self._retentions.items()))
-            if not keys:
-                del self._retentions[request_id]
-                self.row_copies.pop(request_id, None)
-                continue
-            block = self.blocks.get(keys.popitem()[0])  # Its last block first: a block is useless without its prefix.
+            for request_id in list(self._retentions):
+                self._evict_retained_blocks(request_id)
+                if len(self.blocks) <= self.capacity:
+                    return
+
+    def _evict_retained_blocks(self, request_id: str) -> None:
+        retention = self._retentions[request_id]
+        while retention.evictable_keys and len(self.blocks) > self.capacity:
+            key = retention.evictable_keys.pop()  # Its last block first: a block is useless without its prefix.
+            block = self.blocks.get(key)
             if block is not None and block.request_id == request_id:
-                block.request_id = None
-                if block.pin_count == 0:
-                    del self.blocks[block.key]
+                if block.pin_count:
+                    block.request_id = None
+                else:
+                    self._evict_block(block)
+            if key not in self.spilled_blocks:
+                retention.keys.pop(key, None)
+        if not retention.keys and len(self.blocks) > self.capacity:
+            del self._retentions[request_id]
+            self.row_copies.pop(request_id, None)

@@ -41,7 +41,7 @@ class BlockReceiver:
             self._store_rows(row_range, payload[offset : offset + row_range.byte_count])
             offset += row_range.byte_count
         for request_id in message.released_request_ids:
-            self._manager.release_request(request_id, is_copy=True)
+            self._manager.release_request(request_id, is_expendable=True)
         return is_intact
 
     def _store_range(self, block_range: BlockRange, payload: memoryview) -> bool:
@@ -54,7 +54,8 @@ class BlockReceiver:
                 break
             previous = self._importer.import_block(data, previous) if self._importer else bytes(data)
             entries.append((previous_key := header.key, previous))
-        self._manager.retain_blocks(block_range.request_id, entries, block_range.cache_lifetime_s)
+        lifetime_s = block_range.cache_lifetime_s
+        self._manager.retain_blocks(block_range.request_id, entries, lifetime_s, is_idle=block_range.is_idle)
         return len(entries) == len(block_range.headers)
 
     def _store_rows(self, row_range: RowRange, data: memoryview) -> None:

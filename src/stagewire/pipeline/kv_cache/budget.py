@@ -1,59 +1,66 @@
-"""How many KV blocks a stage stores."""
+"""How many KV blocks a stage stores in memory. The stages of one machine or cgroup share half of its memory."""
 
-import os
-from pathlib import Path
+from collections import Counter
 
 from stagewire.config import Config
 from stagewire.errors import UsageError
-from stagewire.model.cgroups import read_cgroup_files
+from stagewire.membership import Membership
+from stagewire.membership.records import MemberRecord
 from stagewire.model.interface import BLOCK_POSITIONS, ModelBackend
-from stagewire.pipeline.messages import MAX_RUNNING_ATTEMPTS, count_blocks
+from stagewire.pipeline.host import Host
+from stagewire.pipeline.messages import count_blocks
 
 BLOCK_OVERHEAD_BYTES = 384  # The key, the object headers and the table entries.
-DEFAULT_BUDGET_CONTEXTS = 16
-MIN_BUDGET_LIMIT_BYTES = 4 * 2**30
-MAX_BUDGET_LIMIT_BYTES = 8 * 2**30
-MAX_PREFIX_CACHE_BYTES = 256 * 2**20  # Under the default budget.
+MIN_SHRUNK_BUDGET_BYTES = 256 * 2**20  # Giving up more would fail streams' copies, and relieve the machine little.
+POOLS_TAG = "pools"  # In a member record: the ids of the node's memory pools, its machine's first.
 
 
-def read_memory_limit(root: Path = Path("/")) -> int:
-    """Return the bytes of memory that this process may use: the machine's, or less if a cgroup limits it."""
-    texts = (text.strip() for text in read_cgroup_files("memory", ("memory.limit_in_bytes", "memory.max"), root))
-    limits = (int(text) for text in texts if text.isdigit())
-    return min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *limits])
+def list_pool_ids(record: MemberRecord) -> list[str]:
+    return record.tags.get(POOLS_TAG, "").split()
 
 
-def compute_budget_limit(memory_bytes: int) -> int:
-    """Return the most bytes of a default budget: a quarter of the memory within fixed bounds, and at most half."""
-    return min(max(memory_bytes // 4, MIN_BUDGET_LIMIT_BYTES), MAX_BUDGET_LIMIT_BYTES, memory_bytes // 2)
+class MemoryBudget:
+    """Raises `UsageError` if one context does not fit."""
 
-
-def compute_capacities(config: Config, backend: ModelBackend) -> tuple[int, int]:
-    """Return the most blocks to store in all, and the most to keep for finished requests.
-
-    A request reserves its whole output limit, but a reserved block uses no memory until it is written. So the default
-    budget has room for the largest limit of every stream, as far as the memory allows.
-    """
-    block_bytes = BLOCK_POSITIONS * backend.kv_bytes_per_token + BLOCK_OVERHEAD_BYTES
-    context_blocks = count_blocks(backend.max_context_tokens)
-    if config.stage.kv_budget_mib is None:
-        memory_bytes = read_memory_limit()
-        if (max_blocks := memory_bytes // 2 // block_bytes) < context_blocks:
+    def __init__(self, config: Config, backend: ModelBackend, host: Host, membership: Membership) -> None:
+        self.block_bytes = BLOCK_POSITIONS * backend.kv_bytes_per_token + BLOCK_OVERHEAD_BYTES
+        self._host = host
+        self._node_id = membership.environment.node_id
+        self._peer_counts: Counter[str] = Counter()  # The other live stages, by pool id.
+        budget_mib, context_count = config.stage.kv_budget_mib, count_blocks(backend.max_context_tokens)
+        memory_bytes = min(pool.byte_count for pool in host.memory_pools)
+        self._max_count = int(memory_bytes / 2 if budget_mib is None else budget_mib * 2**20) // self.block_bytes
+        if self._max_count < context_count:
+            limit = f"half of this stage's {memory_bytes // 2**20} MiB of memory"
             raise UsageError(
                 f"one sequence of max_context_tokens = {backend.max_context_tokens} needs "
-                f"{context_blocks * block_bytes / 2**20:.0f} MiB of KV blocks, over half of this stage's "
-                f"{memory_bytes // 2**20} MiB of memory: lower [model] max_context_tokens, or set [stage] kv_budget_mib"
+                f"{context_count * self.block_bytes / 2**20:.6g} MiB of KV blocks, over "
+                f"{limit if budget_mib is None else f'the budget (kv_budget_mib is {budget_mib:g})'}: "
+                "lower [model] max_context_tokens, or set a larger [stage] kv_budget_mib"
             )
-        limit_blocks = compute_budget_limit(memory_bytes) // block_bytes
-        min_blocks = min(2 * context_blocks, max_blocks)  # One sequence, and the copy of another.
-        output_blocks = min(count_blocks(config.model.get_output_limit(backend.max_context_tokens)), context_blocks)
-        base_capacity = min(DEFAULT_BUDGET_CONTEXTS * context_blocks, limit_blocks)
-        capacity = max(base_capacity, min(MAX_RUNNING_ATTEMPTS * output_blocks, limit_blocks), min_blocks)
-        return capacity, min(base_capacity // 2, MAX_PREFIX_CACHE_BYTES // block_bytes)
-    capacity = int(config.stage.kv_budget_mib * 2**20) // block_bytes
-    if capacity < context_blocks:
-        raise UsageError(
-            f"[stage] kv_budget_mib is {config.stage.kv_budget_mib:g}, but one sequence of max_context_tokens = "
-            f"{backend.max_context_tokens} needs {context_blocks * block_bytes / 2**20:.3g}"
-        )
-    return capacity, capacity
+        # One sequence, and the copy of another.
+        self._min_count = min(2 * context_count, self._max_count) if budget_mib is None else self._max_count
+        if pool_ids := " ".join(pool.pool_id for pool in host.memory_pools).strip():
+            membership.update_local_record(tags={**membership.local_record.tags, POOLS_TAG: pool_ids})
+            for record in membership.get_members():
+                self._handle_member_change(None, record)
+            membership.subscribe(self._handle_member_change)
+
+    def count_machine_stages(self) -> int:
+        return 1 + self._peer_counts[self._host.memory_pools[0].pool_id]
+
+    def compute_capacity(self, stored_count: int) -> int:
+        """Return the stage's share, or less if the memory is in use by weights or other programs."""
+        pools = self._host.memory_pools
+        byte_count = min(pool.byte_count / 2 / (1 + self._peer_counts[pool.pool_id]) for pool in pools)
+        if self._min_count < self._max_count and byte_count > MIN_SHRUNK_BUDGET_BYTES:
+            spare_bytes = self._host.read_spare_memory() / (1 + self._peer_counts[pools[-1].pool_id])
+            byte_count = min(byte_count, max(stored_count * self.block_bytes + spare_bytes, MIN_SHRUNK_BUDGET_BYTES))
+        return min(max(int(byte_count) // self.block_bytes, self._min_count), self._max_count)
+
+    def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
+        for record, step in ((old, -1), (new, 1)):
+            if record is not None and record.is_live and record.node_id != self._node_id:
+                for pool_id in list_pool_ids(record):
+                    if any(pool_id == pool.pool_id for pool in self._host.memory_pools):
+                        self._peer_counts[pool_id] += step

@@ -18,7 +18,7 @@ RELEASE_DELAY_S = 1.0  # Until the entry node knows that the copies are complete
 
 @dataclass(slots=True)
 class _Copies:
-    former_ids: set[NodeId]  # These stages may retain blocks of the request.
+    former_ids: set[NodeId] = field(default_factory=set)  # These stages may retain blocks of the request.
     transfers: dict[NodeId, Transfer | None] = field(default_factory=dict)  # None until the target's state is known.
     is_started: bool = False
 
@@ -33,13 +33,17 @@ class StandbyCopies:
         self._unreleased: dict[BlockChain, float] = {}  # For how long the copies of each have been complete.
         self._is_release_scheduled = False
 
-    def add_chain(self, chain: BlockChain, source_ids: list[NodeId]) -> None:
-        self._copies[chain] = _Copies(set(source_ids))
+    def add_chain(self, chain: BlockChain) -> None:
+        self._copies[chain] = _Copies()
+
+    def get_first_target(self, chain: BlockChain) -> NodeId | None:
+        return next(iter(self._copies[chain].transfers), None)
 
     def start_copies(self, chain: BlockChain) -> None:
         """Call it once the first position of the attempt is known. Until then, `chain` may lose blocks."""
         copies = self._copies[chain]
         copies.is_started = True
+        copies.former_ids |= chain.source_ids
         self.set_targets(chain, list(copies.transfers))
 
     def set_targets(self, chain: BlockChain, target_ids: list[NodeId]) -> None:
@@ -66,7 +70,8 @@ class StandbyCopies:
     def remove_chain(self, chain: BlockChain, *, is_finished: bool) -> None:
         self.set_targets(chain, [])
         self._unreleased.pop(chain, None)
-        former_ids = self._copies.pop(chain).former_ids
+        copies = self._copies.pop(chain)
+        former_ids = copies.former_ids if copies.is_started else copies.former_ids | chain.source_ids
         for node_id in sorted(former_ids) if is_finished else ():
             self._sender.release_request(node_id, chain.request_id)
 

@@ -18,6 +18,7 @@ from stagewire.testing import checks
 from stagewire.testing.simulation.backend import FIRST_FAILING_TOKEN_ID, SimulatedBackend
 from stagewire.testing.simulation.client import SimulatedClient
 from stagewire.testing.simulation.disk import SimulatedDisk
+from stagewire.testing.simulation.host import SimulatedHost
 from stagewire.testing.simulation.links import Hosts, LinkConditions, LinkRule
 from stagewire.testing.simulation.machine import EntryMachine, Machine, StageMachine
 from stagewire.testing.simulation.scheduler import Handle
@@ -42,6 +43,8 @@ class SimulatedCluster:
         self.clients: list[SimulatedClient] = []
         self.reference = ReferenceModel(config.model)
         self.create_backend: Callable[[SimulatedProcess], ModelBackend] = lambda _: SimulatedBackend(config.model)
+        self.create_host: Callable[[], SimulatedHost] = SimulatedHost  # By default a stage has no disk.
+        self.hosts: dict[str, SimulatedHost] = {}  # By the node id of each stage.
         self.get_compute: Callable[[str], ComputeConfig] = lambda host: self.config.compute
         self.start_callbacks: list[Callable[[Machine], None]] = []  # Each runs inside a new process, before it starts.
         self._host_numbers = {"stage": itertools.count(), "entry": itertools.count()}
@@ -99,6 +102,7 @@ class SimulatedCluster:
             stage_index=stage_index,
             pipeline=pipeline,
             backend=self.create_backend(process),
+            host=self.hosts.setdefault(process.node_id, self.create_host()),
         )
         machine = StageMachine(
             process=process, node=node, site=site, stage_index=stage_index, pipeline=pipeline, compute=compute

@@ -1,0 +1,108 @@
+"""Where the prefixes of earlier prompts are cached, and why a prompt missed. Stages verify their own keys."""
+
+import functools
+from collections import OrderedDict
+from typing import Literal, NamedTuple, get_args
+
+from xxhash import xxh3_64_intdigest
+
+from stagewire.entry.scheduler.settings import MAX_PREFIX_COUNT
+from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.pipeline.messages import REWRITTEN_BLOCKS, TOKEN_ID_BYTES, CachedPrefix, Location
+
+MissCause = Literal["new", "no_namespace", "deleted", "not_stored", "expired", "evicted", "lost"]
+
+
+class PrefixMatch(NamedTuple):
+    position_count: int = 0
+    locations: tuple[Location, ...] = ()  # The pipeline that computed it, then its standbys.
+    unmatched_cause: MissCause = "new"  # For the rest of the prompt.
+
+
+class _Entry(NamedTuple):
+    locations: tuple[Location, ...]
+    expires_at: float
+    namespace_hash: int
+    is_stored: bool
+
+
+def describe_prefix(cache_namespace: str, packed_prompt: bytes, lifetime_s: float, *, is_stored: bool) -> CachedPrefix:
+    """Its hashes of 1, 2, 4, ... blocks find a shared beginning, and the last ones find the next turn."""
+    hashes = _hash_prefixes(cache_namespace, packed_prompt)
+    selected = [hashes[2**exponent - 1] for exponent in range(len(hashes).bit_length())]
+    selected += hashes[:-REWRITTEN_BLOCKS][-1:] + hashes[-1:]
+    return CachedPrefix(selected, *_hash_namespace(cache_namespace), lifetime_s, is_stored)
+
+
+class PrefixIndex:
+    def __init__(self) -> None:
+        self._prefixes: OrderedDict[int, _Entry] = OrderedDict()
+        self._scopes: OrderedDict[int, _Entry] = OrderedDict()  # The latest prefix of each.
+
+    def record_prefixes(self, prefixes: list[CachedPrefix], location: Location, now: float) -> None:
+        for prefix in prefixes:
+            locations = _intern_locations((location, *prefix.standbys))
+            entry = _Entry(locations, now + prefix.lifetime_s, prefix.namespace_hash, prefix.is_stored)
+            for table, keys in ((self._prefixes, prefix.hashes), (self._scopes, [prefix.scope_hash])):
+                for key in keys:
+                    table[key] = entry
+                    table.move_to_end(key)
+                while len(table) > MAX_PREFIX_COUNT:
+                    table.popitem(last=False)
+
+    def find_prefix(self, cache_namespace: str, packed_prompt: bytes, now: float) -> PrefixMatch:
+        """Return the longest prefix that a pipeline has announced.
+
+        The cause of a miss never depends on the prompt, so that no metric confirms an erased one.
+        """
+        scope_hash, namespace_hash = _hash_namespace(cache_namespace)
+        if (latest := self._scopes.get(scope_hash)) is None:
+            return PrefixMatch()
+        cause: MissCause = "new"
+        if latest.namespace_hash != namespace_hash:
+            cause = "deleted"
+        elif latest.expires_at <= now:
+            cause = "expired" if latest.is_stored else "not_stored"
+        hashes = _hash_prefixes(cache_namespace, packed_prompt)
+        for block_count in range(len(hashes), 0, -1):
+            if (entry := self._prefixes.get(hashes[block_count - 1])) and now < entry.expires_at:
+                return PrefixMatch(block_count * BLOCK_POSITIONS, entry.locations, cause)
+        return PrefixMatch(unmatched_cause=cause)
+
+
+class CacheStatistics:
+    """Counts each prompt token as a hit, or as a miss with one cause."""
+
+    def __init__(self) -> None:
+        names = "queries", "hits", *(f"misses_{cause}" for cause in get_args(MissCause))
+        self.counters = {f"prefix_cache_{name}_total": 0 for name in names}
+
+    def record_prompt(self, prompt_count: int, cached_count: int, match: PrefixMatch, *, is_intact: bool) -> None:
+        """`is_intact` means that the pipeline that computed `match` still has the same members."""
+        expected_count = max(cached_count, match.position_count)
+        counts = {
+            "queries": prompt_count,
+            "hits": cached_count,
+            "misses_evicted" if is_intact else "misses_lost": expected_count - cached_count,
+            f"misses_{match.unmatched_cause}": prompt_count - expected_count,
+        }
+        for name, count in counts.items():
+            self.counters[f"prefix_cache_{name}_total"] += count
+
+
+def _hash_prefixes(cache_namespace: str, packed_prompt: bytes) -> list[int]:
+    """Return a hash of each prefix of whole blocks that the prompt could reuse."""
+    value, hashes, block_bytes = xxh3_64_intdigest(cache_namespace.encode()), [], BLOCK_POSITIONS * TOKEN_ID_BYTES
+    for end in range(block_bytes, len(packed_prompt), block_bytes):
+        hashes.append(value := xxh3_64_intdigest(packed_prompt[end - block_bytes : end], value))
+    return hashes
+
+
+def _hash_namespace(cache_namespace: str) -> tuple[int, int]:
+    """Return the hashes of its scope and of itself. A DELETE changes only what follows the scope."""
+    return xxh3_64_intdigest(cache_namespace.partition(".")[0].encode()), xxh3_64_intdigest(cache_namespace.encode())
+
+
+@functools.lru_cache(maxsize=4096)
+def _intern_locations(locations: tuple[Location, ...]) -> tuple[Location, ...]:
+    return locations
