@@ -8,9 +8,8 @@ from typing import NamedTuple
 
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.scheduler import settings
-from stagewire.entry.scheduler.estimate import Estimate, estimate_next_token, measure_shared_load
 from stagewire.entry.scheduler.pipeline_view import PipelineView
-from stagewire.entry.scheduler.routing import Route, rank_pipelines
+from stagewire.entry.scheduler.routing import Estimate, Route, estimate_next_token, measure_shared_load, rank_pipelines
 from stagewire.entry.scheduler.stream import Stream
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S, can_admit_blocks
 
@@ -44,7 +43,6 @@ class Arrival:
     entry_count: int
     remote_count: int  # Waiting positions on the other entry nodes, as far as they are known.
     now: float
-    is_first: bool = True
 
     @property
     def waited_s(self) -> float:
@@ -110,7 +108,7 @@ def check_outage(arrival: Arrival) -> Admit | Refuse | None:
 def check_streams(arrival: Arrival) -> Refuse | None:
     pool = arrival.stream.pool
     stream_count = sum(view.status.other_sequence_count for view in arrival.views) + pool.usage.total.stream_count
-    if not stream_count or not arrival.is_first:
+    if not stream_count:
         return None
     capacity = sum(view.get_stream_limit(pool.node.config) for view in arrival.views)
     if stream_count >= capacity:
