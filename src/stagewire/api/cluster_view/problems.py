@@ -216,12 +216,13 @@ def _find_blocked_groups(snapshot: ClusterSnapshot) -> Iterator[Problem]:
             message = f"{subject}, because they have forked between this side and {', '.join(addresses)}."
             yield Problem("critical", message, "Restart the entry nodes of one side with empty data directories.")
             continue
+        arguments = shlex.join(addresses + _build_seed_option(snapshot))
         yield Problem(
             "critical",
             f"{subject}, because they have no majority without the stores at {', '.join(addresses)}.",
             "Restart those entry nodes with their data directories, or restore the network. "
             "Run `stagewire forget` only for those that are gone for good.",
-            f"STAGEWIRE_CLUSTER_KEY_FILE=KEY_FILE stagewire forget {shlex.join([*addresses, *_build_seed_option(snapshot)])}",
+            f"STAGEWIRE_CLUSTER_KEY_FILE=KEY_FILE stagewire forget {arguments}",
         )
 
 
