@@ -259,6 +259,9 @@ async def measure_retained_log(directory, request_count):
             results["restart_ms"] = round((time.time() - started_at) * 1e3)
             await wait_until(lambda: service.check_health() is None)
             results["healthy_ms"] = round((time.time() - started_at) * 1e3)
+            cpu_started_at = time.process_time()
+            await asyncio.sleep(10)
+            results["idle_cpu_percent"] = round(10 * (time.process_time() - cpu_started_at), 2)
             results["status"] = await measure_lookups(service.find_request, sample_ids, OUTPUT_IDS)
             results["resume"] = await measure_lookups(service.resume_request, sample_ids, OUTPUT_IDS)
             locations = [await service.log.locate_request(f"{each}-", is_idempotent=False) for each in sample_ids]

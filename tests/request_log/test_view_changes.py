@@ -287,3 +287,21 @@ def test_row_that_no_majority_recorded_does_not_enter_the_next_view(cluster):
     cluster.wait_until_stable()
     cluster.drain_node(second)
     assert first.read_request(location) is None
+
+
+def test_backup_of_a_single_member_waits_for_a_second_store(cluster):
+    first, second = cluster.start(2).nodes
+    request = first.complete_request("key")
+    cluster.drain_node(second)
+    backup = first.disk.create_snapshot()
+    second = cluster.restart_node(second)
+    cluster.wait_until_stable()
+    first.run(first.log.erase_request(request))
+    second.process.kill()
+    first = cluster.restart_node(first, backup)
+    cluster.world.run_for(10)
+    with pytest.raises(UnavailableError, match="start another entry node"):
+        first.read_request(request)
+    cluster.restart_node(second)
+    cluster.wait_until_stable()
+    assert first.read_request(request).status == "erased"

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 from stagewire.actor import Actor, CallError
-from stagewire.entry.request_log.disk import DiskError
+from stagewire.transport.interface import Timer
 
 MIN_FLUSH_INTERVAL_S = 0.01
 MAX_BATCH_LENGTH = 64
@@ -49,20 +49,19 @@ class Batcher(Generic[Peer, Item, Reply]):
         self._send_items = send_items
         self._batches: dict[Peer, _Batch[Item, Reply]] = {}
         self._in_flight_count = 0
-        self._is_flush_scheduled = False
+        self._flush_timer: Timer | None = None
         self._flushed_at = self._clock.now()
 
     def submit_item(
         self, peer: Peer, item: Item, callback: Callable[[Reply | None], None], byte_count: int = 0
     ) -> None:
         """`callback` later receives the store's reply, or None if it gave none."""
-        if not self._is_flush_scheduled:
-            self._is_flush_scheduled = True
+        if self._flush_timer is None:
             delay_s = self._flushed_at + MIN_FLUSH_INTERVAL_S - self._clock.now()
             if delay_s > 0 and self._in_flight_count:
-                self._clock.call_later(delay_s, self._flush_batches)
+                self._flush_timer = self._clock.call_later(delay_s, self._flush_batches)
             else:
-                self._clock.call_soon(self._flush_batches)
+                self._flush_timer = self._clock.call_soon(self._flush_batches)
         if peer in self._batches and self._batches[peer].byte_count + byte_count > MAX_BATCH_BYTES:
             self._flush_batch(peer)
         batch = self._batches.get(peer) or self._batches.setdefault(peer, _Batch())
@@ -73,7 +72,9 @@ class Batcher(Generic[Peer, Item, Reply]):
             self._flush_batch(peer)
 
     def _flush_batches(self) -> None:
-        self._is_flush_scheduled, self._flushed_at = False, self._clock.now()
+        if self._flush_timer is not None:
+            self._flush_timer.cancel()
+        self._flush_timer, self._flushed_at = None, self._clock.now()
         for peer in list(self._batches):
             self._flush_batch(peer)
 
@@ -89,9 +90,11 @@ class Batcher(Generic[Peer, Item, Reply]):
                 for reply in replies:
                     index += 1
                     batch.callbacks[index - 1](reply)
-        except (CallError, DiskError):
+        except CallError:
             pass
         finally:
             self._in_flight_count -= 1
+            if self._batches and not self._in_flight_count:
+                self._flush_batches()
         for callback in batch.callbacks[index:]:
             callback(None)

@@ -45,6 +45,8 @@ class GroupMonitor:
         """
         if proven_count >= view.majority:
             return True
+        if len(view.members) == 1 and not self._stores.responsive_peers:  # Its disk may predate the next view.
+            return False
         missing = [member for member in view.members if member.store_id not in voters]
         may_replace = len(missing) < view.majority
         return all(
@@ -97,6 +99,8 @@ class GroupMonitor:
                 f"{name} has no majority without {stores}; restart those entry nodes with their data directories, "
                 "or, only for machines that are gone for good, run `stagewire forget ADDRESS`"
             )
+        elif len(view.members) == 1 and not self._stores.responsive_peers:
+            message = f"{name} has only this store, whose disk may have been restored; start another entry node"
         else:
             addresses = [member.address for member in view.members]
             message = (

@@ -113,8 +113,7 @@ class Locator:
                         "write; start another entry node, or free space on their disks"
                     )
             elif elapsed_s >= GROUP_TIMEOUT_S or not (
-                (stores.is_discovering and elapsed_s < PEER_TIMEOUT_S)
-                or any(self._groups.may_answer_soon(view, GROUP_TIMEOUT_S) for view in views)
+                stores.is_discovering or any(self._groups.may_answer_soon(view, GROUP_TIMEOUT_S) for view in views)
             ):
                 return self._create_group(shard)
             await asyncio.sleep(POLL_INTERVAL_S)

@@ -168,7 +168,7 @@ class Proposer:
             return None
         value = max(decided.values(), key=lambda each: each.precedence)
         holders = [store_id for store_id, each in decided.items() if each.precedence == value.precedence]
-        if value.erasure_reason and len(holders) >= view.majority:
+        if value.erasure_reason and len(holders) == len(registers):
             return Result(value, _list_recording_stores(view, holders))
         result = await self._publish_value(view, key, value, [each for each in registers if each not in holders])
         return result._replace(recorded_on=_list_recording_stores(view, registers))

@@ -23,7 +23,7 @@ from stagewire.entry.request_log.interface import (
     StoreId,
 )
 from stagewire.entry.request_log.large_calls import LargeCallActor
-from stagewire.entry.request_log.locator import POLL_INTERVAL_S, Locator, decode_result
+from stagewire.entry.request_log.locator import GROUP_TIMEOUT_S, POLL_INTERVAL_S, Locator, decode_result
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import LOG_ACTOR_ID, Announcement, Operations, PullRows, StatusRequest
 from stagewire.entry.request_log.maintenance import Maintenance
@@ -119,8 +119,7 @@ class RequestLog:
         self._actor.spawn_task(self._actor.view_changer.monitor_groups())
 
     def subscribe(self, callback: Callable[[RowChange], None]) -> None:
-        """Call `callback` after this store has recorded a request, its decided outcome or its tombstone, or has
-        stopped holding an unfinished one. The rows that exist at `start` are not reported."""
+        """Call `callback` for each change of this store's rows after `start`."""
         self.context.rows.subscribers.append(callback)
 
     async def locate_request(self, key: str, *, is_idempotent: bool) -> Location:
@@ -233,9 +232,9 @@ class RequestLog:
         if len(self.stores.list_writable_stores()) < MIN_STORE_COUNT:
             return "insufficient_entry_nodes"
         if not self._has_joined:
-            may_join = self.stores.uptime_s < JOIN_TIMEOUT_S and any(
-                map(self._may_join, self._views.active_views.values())
-            )
+            views, uptime_s = self._views.active_views.values(), self.stores.uptime_s
+            may_join = uptime_s < JOIN_TIMEOUT_S and any(map(self._may_join, views))
+            may_join |= uptime_s < GROUP_TIMEOUT_S and self.stores.is_discovering
             self._has_joined = not (may_join or self._actor.transfer.fetching_count)
         return None if self._has_joined else "entry_node_syncing"
 

@@ -28,6 +28,7 @@ from stagewire.entry.request_log.store_calls import QuorumError
 from stagewire.entry.request_log.views import View
 
 MAX_CONCURRENT_FETCHES = 4
+FULL_STORE_DELAY_S = 600.0  # A store that a copy has filled keeps the rows, or it would at once copy them again.
 PULL_TIMEOUT_S = 600.0  # The call fails earlier if its peer stops answering. A retry copies only the remainder.
 
 
@@ -88,7 +89,8 @@ class RowTransfer:
                 is_intact = not message.must_verify or await self._verify_rows(view.group_id)
                 is_done = is_intact and await self.pull_rows(view, source, message.incarnation)
             finally:
-                self.invitation_times[view.group_id] = context.clock.now()
+                delay_s = 0.0 if context.store.is_writable else FULL_STORE_DELAY_S
+                self.invitation_times[view.group_id] = context.clock.now() + delay_s
         return Replies(context.views.list_corrections([message.view]), [Done() if is_done else None])
 
     async def _verify_rows(self, group_id: str) -> bool:
