@@ -305,3 +305,15 @@ def test_backup_of_a_single_member_waits_for_a_second_store(cluster):
     cluster.restart_node(second)
     cluster.wait_until_stable()
     assert first.read_request(request).status == "erased"
+
+
+def test_members_with_equal_private_addresses_do_not_replace_each_other(cluster):
+    first, second = cluster.start(2).nodes
+    for node in (first, second):  # As each sees the other behind another gateway.
+        for peer in node.log.stores.peers.values():
+            peer.address = node.address
+    request = first.create_request("key")
+    cluster.isolate_nodes(second)
+    cluster.start_node()
+    cluster.world.run_for(30)
+    assert first.get_view(request).epoch == 0

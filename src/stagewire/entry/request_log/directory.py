@@ -15,7 +15,7 @@ from stagewire.entry.request_log.log_messages import (
 )
 from stagewire.entry.request_log.store import Store
 from stagewire.entry.request_log.view_table import ViewTable
-from stagewire.entry.request_log.views import Member, choose_members
+from stagewire.entry.request_log.views import Member, View, choose_members
 from stagewire.errors import UsageError
 from stagewire.membership import MemberRecord, MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE
@@ -153,10 +153,16 @@ class StoreDirectory:
             for peer in self.peers.values()
         )
 
-    def is_replaced(self, member: Member) -> bool:
-        """Return whether another store answers at the address of `member`, and was created there."""
+    def is_replaced(self, view: View, member: Member) -> bool:
+        """Return whether a store outside `view` answers at the address of `member`, and was created there.
+
+        An address in a private network identifies no machine.
+        """
         return any(
-            peer.address == peer.status.first_address == member.address and peer.store_id != member.store_id
+            peer.address == peer.status.first_address == member.address
+            and view.get_member(peer.store_id) is None
+            and (record := self._membership.get_member(peer.node_id)) is not None
+            and record.qualified_address == record.address
             for peer in (self.local_peer, *self.responsive_peers.values())
         )
 

@@ -51,7 +51,7 @@ class GroupMonitor:
         may_replace = len(missing) < view.majority
         return all(
             self._stores.get_peer(member.store_id) is None
-            and (self.is_forgotten(view, member) or (may_replace and self._stores.is_replaced(member)))
+            and (self.is_forgotten(view, member) or (may_replace and self._stores.is_replaced(view, member)))
             for member in missing
         )
 

@@ -119,7 +119,7 @@ class ViewChanger:
                 return members
             if member.store_id in excluded or (peer is None and stores.is_reported_alive(member)):
                 is_due &= is_old  # Another member may reach it, and would add it again.
-            elif not peer.is_writable if peer else not stores.is_replaced(member):
+            elif not peer.is_writable if peer else not stores.is_replaced(view, member):
                 is_due &= stores.get_failure_duration_s(member.store_id) >= delay_s
         return members if is_due and len(members) >= MIN_STORE_COUNT else ()
 
