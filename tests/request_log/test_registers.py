@@ -5,7 +5,6 @@ import itertools
 import pytest
 
 from stagewire.entry.errors import UnavailableError
-from stagewire.entry.records import Outcome
 from stagewire.entry.request_log.ids import format_request_id
 from stagewire.entry.request_log.interface import Content
 from stagewire.entry.request_log.proposer import SITE_TIMEOUT_S
@@ -153,17 +152,6 @@ def test_subscriber_sees_a_request_start_end_and_disappear(cluster):
     cluster.world.run_for(0.1)
     assert {change.request_id for change in changes} == {request.request_id}
     assert [change.request.status for change in changes] == ["running", "decided", "erased"]
-
-
-def test_imported_request_keeps_its_id(cluster):
-    first, second, _ = cluster.start().nodes
-    tombstone = Content(outcome=Outcome("cancelled", erasure_reason="deleted"))
-    for key, content in {"running": Content(b"prompt"), "decided": create_content(), "erased": tombstone}.items():
-        first.run(first.log.import_request(first.run(first.log.locate_request(key, is_idempotent=True)), content, 60))
-        request = second.run(second.log.read_request(key))
-        assert (request.request_id, request.status) == (key, key)
-    assert list(second.log.unfinished_ids) == ["running"]
-    assert second.decide_request(second.run(second.log.read_request("running"))).request_id == "running"
 
 
 def test_id_without_a_request_can_get_a_tombstone(cluster):

@@ -1,5 +1,6 @@
 """`stagewire forget`: lets the request log continue without entry nodes that are gone for good."""
 
+import re
 from typing import Annotated
 
 import typer
@@ -13,6 +14,7 @@ from stagewire.transport.environment import run_event_loop
 from stagewire.transport.interface import Address
 
 FORGET_TIMEOUT_S = 60.0
+STORE_ID_PATTERN = "[0-9a-f]{16}"  # Format 1 saved no addresses, so `status` names its stores by id.
 
 
 def run_forget(
@@ -26,7 +28,8 @@ def run_forget(
     Never forget a node that is only cut off, or that may return: cancels and deletes that only it knows are undone.
     """
     for address in addresses:
-        parse_address(address)
+        if not re.fullmatch(STORE_ID_PATTERN, address):
+            parse_address(address)
     try:
         reply = run_event_loop(_forget_stores(list(dict.fromkeys(addresses)), parse_seeds(seeds)))
     except ControlError as error:

@@ -13,6 +13,7 @@ from stagewire.api.cluster_view.refusals import find_refusal_problems
 from stagewire.api.cluster_view.snapshot import SEVERITIES, ClusterSnapshot, Problem, Severity, StoreProblem
 from stagewire.api.cluster_view.vacancies import Vacancy, list_unfillable_vacancies
 from stagewire.api.health import explain_health_reason
+from stagewire.entry.request_log.interface import OLD_REQUESTS_GROUP_ID
 from stagewire.pipeline.names import ENTRY_ROLE, StageName
 from stagewire.pipeline.summary import PipelineState, PipelineSummary
 
@@ -217,9 +218,12 @@ def _find_blocked_groups(snapshot: ClusterSnapshot) -> Iterator[Problem]:
             yield Problem("critical", message, "Restart the entry nodes of one side with empty data directories.")
             continue
         arguments = shlex.join(addresses + _build_seed_option(snapshot))
+        cause = "they have no majority without"
+        if all(group.group_id == OLD_REQUESTS_GROUP_ID for group in groups):
+            subject, cause = "Requests from before the upgrade may get 503", "their import waits for"
         yield Problem(
             "critical",
-            f"{subject}, because they have no majority without the stores at {', '.join(addresses)}.",
+            f"{subject}, because {cause} the stores at {', '.join(addresses)}.",
             "Restart those entry nodes with their data directories, or restore the network. "
             "Run `stagewire forget` only for those that are gone for good.",
             f"STAGEWIRE_CLUSTER_KEY_FILE=KEY_FILE stagewire forget {arguments}",

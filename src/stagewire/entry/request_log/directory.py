@@ -13,6 +13,7 @@ from stagewire.entry.request_log.log_messages import (
     StatusRequest,
     StoreStatus,
 )
+from stagewire.entry.request_log.old_roster import OldRoster
 from stagewire.entry.request_log.store import Store
 from stagewire.entry.request_log.view_table import ViewTable
 from stagewire.entry.request_log.views import Member, View, choose_members
@@ -73,7 +74,7 @@ class Peer:
 
 
 class StoreDirectory:
-    def __init__(self, actor: Actor, store: Store, views: ViewTable) -> None:
+    def __init__(self, actor: Actor, store: Store, views: ViewTable, old_roster: OldRoster) -> None:
         self._membership = actor.system.membership
         record = self._membership.local_record
         self.local_peer = Peer(record.node_id, record.address, record.site, round_trip_s=0.0, is_new=False)
@@ -84,6 +85,7 @@ class StoreDirectory:
         self._actor = actor
         self._store = store
         self._views = views
+        self._old_roster = old_roster
         self._clock = actor.system.environment.clock
         self._started_at = self._clock.now()
         self._started_unix_time = self._clock.get_unix_time()
@@ -191,7 +193,8 @@ class StoreDirectory:
         if (peer := self.peers.get(node_id)) and not (peer.store_id and self.get_peer(peer.store_id)):
             peer.status_requested.set()
         views = self._views.list_differing_views(request.shard_digests)
-        return StatusReply(self.local_peer.status, self.uptime_s, self._started_unix_time, views)
+        old_roster = self._old_roster.get_differing_state(request.old_roster_digest)
+        return StatusReply(self.local_peer.status, self.uptime_s, self._started_unix_time, views, old_roster)
 
     def report_failed_call(self, peer: Peer, sent_at: float) -> bool:
         """Return whether it counts. It does not if this node has stalled since, so that the reply may be unread."""
@@ -270,12 +273,15 @@ class StoreDirectory:
             self._actor.demonitor(peer.log_address)
 
     async def _request_status(self, peer: Peer) -> None:
-        request, sent_at = StatusRequest(self._views.shard_digests if peer.store_id else []), self._clock.now()
+        request = StatusRequest(self._views.shard_digests if peer.store_id else [], self._old_roster.digest)
+        sent_at = self._clock.now()
         reply = await self._actor.call(peer.log_address, request, StatusReply, self.get_call_timeout_s(peer))
         # The minimum, since a sample includes the peer's queue. The estimate rises slowly if the link slows down.
         peer.round_trip_s = min(self._clock.now() - sent_at, 2 * peer.round_trip_s + 0.02, MAX_ROUND_TRIP_S)
         store_id = reply.status.store_id
         self._views.learn_views(reply.views, store_id)
+        if reply.old_roster is not None:
+            self._old_roster.merge_state(reply.old_roster)
         if store_id == self.local_peer.store_id:
             self._check_copy(peer, reply, sent_at)
         elif (other := self.responsive_peers.get(store_id)) is not None and other is not peer:

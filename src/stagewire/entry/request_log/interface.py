@@ -12,6 +12,7 @@ Ballot = tuple[int, int, int]  # A counter, a random number that identifies the 
 RequestStatus = Literal["running", "decided", "erased"]
 
 MIN_STORE_COUNT = 2  # No request is accepted on fewer stores.
+OLD_REQUESTS_GROUP_ID = "import"  # Of the `BlockedGroup` that stands for the requests from before an upgrade.
 ERASURE_DELAY_S = 60.0  # From the outcome of a request with `store: false`.
 
 

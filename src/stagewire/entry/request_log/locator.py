@@ -69,14 +69,14 @@ class Locator:
 
     async def locate_request(self, key: str, is_idempotent: bool) -> Location:
         try:
-            view = await self._choose_group(get_shard(key))
+            view = await self.choose_group(get_shard(key))
             if not is_idempotent:  # No other node knows the key, so the lowest ballot needs no promises.
                 ballot = OwnedBallot(view.view_id, (0, self._context.create_random_id(), 0))
                 return Location(format_request_id(key, view.group_id), group_id=view.group_id, owned_ballot=ballot)
             try:
                 return await self._prepare_key(key, view.group_id)
             except UnavailableError:
-                if (other := await self._choose_group(view.shard)).group_id == view.group_id:
+                if (other := await self.choose_group(view.shard)).group_id == view.group_id:
                     raise
                 return await self._prepare_key(key, other.group_id)
         except UnavailableError:
@@ -97,7 +97,7 @@ class Locator:
             location.may_exist = lookup.error_message is not None
         return location
 
-    async def _choose_group(self, shard: int) -> View:
+    async def choose_group(self, shard: int) -> View:
         """Return the preferred group that can accept a request."""
         clock, stores = self._context.clock, self._stores
         started_at = clock.now()

@@ -1,13 +1,20 @@
 """What the components of the request log share."""
 
+import msgspec
+
 from stagewire.actor import Actor
 from stagewire.entry.request_log.directory import StoreDirectory
 from stagewire.entry.request_log.disk import Disk
 from stagewire.entry.request_log.groups import GroupMonitor
+from stagewire.entry.request_log.interface import ERASURE_DELAY_S, Content
 from stagewire.entry.request_log.local_rows import LocalRows
+from stagewire.entry.request_log.old_roster import OldRoster
+from stagewire.entry.request_log.registers import Value
 from stagewire.entry.request_log.store import Store
 from stagewire.entry.request_log.store_calls import StoreCalls
 from stagewire.entry.request_log.view_table import ViewTable
+
+EXPIRY_MARGIN_S = 0.5  # A node's group time may lag that of a member by the delay of a message.
 
 
 class LogContext:
@@ -19,9 +26,17 @@ class LogContext:
         self.store = Store(disk, self.environment)
         self.views = ViewTable(self.clock)
         self.rows = LocalRows(self.store, self.views)
-        self.stores = StoreDirectory(actor, self.store, self.views)
+        self.old_roster = OldRoster(self.views)
+        self.stores = StoreDirectory(actor, self.store, self.views, self.old_roster)
         self.groups = GroupMonitor(self.stores, self.views)
         self.calls = StoreCalls(actor, self.stores, self.views, self.rows)
 
     def create_random_id(self) -> int:
         return self.environment.random.getrandbits(62) + 1
+
+    def create_value(self, group_id: str, nonce: int, content: Content, lifetime_s: float | None = None) -> Value:
+        """`lifetime_s` is set exactly if the request has ended."""
+        if lifetime_s is None:
+            return Value(nonce, msgspec.msgpack.encode(content))
+        expires_at_ms = round(1000 * (self.views.get_time_s(group_id) + max(lifetime_s, 0.0) + EXPIRY_MARGIN_S))
+        return Value(nonce, msgspec.msgpack.encode(content), expires_at_ms, is_ephemeral=lifetime_s <= ERASURE_DELAY_S)

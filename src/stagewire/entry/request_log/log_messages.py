@@ -5,6 +5,7 @@ import msgspec
 from stagewire.actor import Message
 from stagewire.entry.request_log.disk_space import DECISION_RESERVE_FRACTION, ERASURE_RESERVE_FRACTION
 from stagewire.entry.request_log.interface import Ballot, StoreId
+from stagewire.entry.request_log.old_roster import RosterState
 from stagewire.entry.request_log.registers import Register, Value
 from stagewire.entry.request_log.views import TimedView, View
 
@@ -185,6 +186,7 @@ class StoreStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 class StatusRequest(Message, tag="log_status_request"):
     shard_digests: list[int]  # Of the sender's views. Empty asks for all views.
+    old_roster_digest: int
 
 
 class StatusReply(Message, tag="log_status_reply"):
@@ -192,6 +194,7 @@ class StatusReply(Message, tag="log_status_reply"):
     uptime_s: float
     started_at: float  # Unix seconds.
     views: list[TimedView]  # Of the shards whose digests differ.
+    old_roster: RosterState | None  # If its digest differs.
 
 
 class Announcement(Message, tag="log_announcement"):

@@ -8,11 +8,11 @@ from typing import Any, TypeVar
 import msgspec
 
 from stagewire.actor import ActorAddress, ActorSystem, Message
+from stagewire.entry.errors import UnavailableError
 from stagewire.entry.request_log.directory import Peer
 from stagewire.entry.request_log.disk import Disk, DiskError
 from stagewire.entry.request_log.ids import get_shard, parse_request_id
 from stagewire.entry.request_log.interface import (
-    ERASURE_DELAY_S,
     MIN_STORE_COUNT,
     BlockedGroup,
     Content,
@@ -27,6 +27,7 @@ from stagewire.entry.request_log.locator import GROUP_TIMEOUT_S, POLL_INTERVAL_S
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import LOG_ACTOR_ID, Announcement, Operations, PullRows, StatusRequest
 from stagewire.entry.request_log.maintenance import Maintenance
+from stagewire.entry.request_log.migration.importer import Importer
 from stagewire.entry.request_log.proposer import Proposer, create_unavailable_error
 from stagewire.entry.request_log.registers import RowState, Value
 from stagewire.entry.request_log.transfer import RowTransfer
@@ -34,7 +35,6 @@ from stagewire.entry.request_log.view_change import ViewChanger
 from stagewire.entry.request_log.views import View
 from stagewire.errors import UsageError
 
-EXPIRY_MARGIN_S = 0.5  # A node's group time may lag that of a member by the delay of a message.
 FORGET_TIMEOUT_S = 10.0
 JOIN_TIMEOUT_S = 10.0  # A node that has nothing to copy is healthy after this long, even if no group has added it.
 
@@ -91,6 +91,7 @@ class RequestLog:
         self._views, self._groups = context.views, context.groups
         self._proposer = Proposer(context)
         self._locator = Locator(context, self._proposer)
+        self._importer = Importer(context, self._locator, self._proposer)
         self._maintenance = Maintenance(context, self._actor.transfer)
         self._has_joined = False
 
@@ -112,6 +113,7 @@ class RequestLog:
             await context.rows.load_rows()
         with suppress(DiskError):
             await self._maintenance.recover_store()
+        await self._importer.start()
         context.rows.subscribers = subscribers
         self.stores.start()
         self._actor.started.set()
@@ -128,21 +130,15 @@ class RequestLog:
         With `is_idempotent`, first search the shard's groups for `key`. Otherwise `key` must be random, and no
         message is sent. Raise `UnavailableError` if fewer than two stores are writable and `key` was not found.
         """
-        return await self._locator.locate_request(key, is_idempotent)
+        error_message = await self._importer.import_request(key) if is_idempotent else None
+        location = await self._locator.locate_request(key, is_idempotent)
+        location.may_exist |= error_message is not None
+        return location
 
     async def create_request(self, location: Location, record: bytes) -> StoredRequest:
         """Return once a majority has fsynced `record`, or return the request that a concurrent retry created."""
-        return await self._create_value(location, Value(self.context.create_random_id(), _encode(Content(record))))
-
-    async def import_request(self, location: Location, content: Content, lifetime_s: float) -> StoredRequest:
-        """Like `create_request`, for a request whose id is its key. `content` may have an outcome or be a tombstone."""
-        nonce, outcome = self.context.create_random_id(), content.outcome
-        value = Value(nonce, _encode(content))
-        if outcome is not None:
-            value = self._create_ended_value(location.group_id, nonce, content, lifetime_s)
-            if outcome.erasure_reason is not None:
-                value = value.erase("deleted" if outcome.erasure_reason == "deleted" else "expired")
-        return await self._create_value(location, msgspec.structs.replace(value, has_bare_id=True))
+        value = self.context.create_value(location.group_id, self.context.create_random_id(), Content(record))
+        return await self._create_value(location, value)
 
     async def read_request(self, request_id: str) -> StoredRequest | None:
         """Return the request or its tombstone, or None if it certainly does not exist. Complete a pending decision.
@@ -152,8 +148,11 @@ class RequestLog:
         key, group_id = parse_request_id(request_id)
         if group_id is not None:
             return await self._locator.read_request(key, group_id)
+        await self._importer.wait_for_discovery()
         lookup = await self.look_up_key(key)
-        if not lookup.requests and lookup.error_message is not None:
+        may_be_old = self._importer.get_group_id(key) is not None or bool(self.context.old_roster.pending_stores)
+        is_final = bool(lookup.requests) and (lookup.requests[0].request_id == key or not may_be_old)
+        if not is_final and lookup.error_message is not None:
             raise create_unavailable_error(lookup.error_message)
         return next(iter(lookup.requests), None)
 
@@ -170,7 +169,13 @@ class RequestLog:
 
     async def look_up_key(self, key: str) -> KeyLookup:
         """Read `key` in every group of its shard that answers. It never raises `UnavailableError`."""
-        return await self._locator.look_up_key(key)
+        try:
+            error_message = await self._importer.import_request(key)
+        except UnavailableError as error:
+            return KeyLookup([], error.message)
+        lookup = await self._locator.look_up_key(key)
+        requests = sorted(lookup.requests, key=lambda request: request.request_id != key)  # An old request first.
+        return KeyLookup(requests, lookup.error_message or error_message)
 
     async def decide_request(self, request: StoredRequest, content: Content, lifetime_s: float) -> StoredRequest | None:
         """Propose `content`, which has an outcome, and which replaces the record. Return the decided request.
@@ -183,7 +188,7 @@ class RequestLog:
         def add_outcome(value: Value | None) -> Value | None:
             if value is None or value.nonce != request.nonce:
                 return value
-            ended_value = self._create_ended_value(group_id, value.nonce, content, lifetime_s)
+            ended_value = self.context.create_value(group_id, value.nonce, content, lifetime_s)
             return msgspec.structs.replace(ended_value, has_bare_id=key == request.request_id)
 
         ballot, request.owned_ballot = request.owned_ballot, None
@@ -208,7 +213,7 @@ class RequestLog:
         if group_id is None:
             raise ValueError(f"request id {request_id!r} names no group")
         await self._locator.wait_for_group(key, group_id)
-        value = self._create_ended_value(group_id, 0, Content(), self.context.retention_s)
+        value = self.context.create_value(group_id, 0, Content(), self.context.retention_s)
         await self._proposer.write_tombstone(group_id, key, value.erase("deleted"))
 
     def list_members(self, request_id: str) -> list[Peer]:
@@ -239,13 +244,14 @@ class RequestLog:
         return None if self._has_joined else "entry_node_syncing"
 
     def list_blocked_groups(self) -> list[BlockedGroup]:
-        return self._groups.list_blocked_groups()
+        return self._groups.list_blocked_groups() + self._importer.list_blocked_groups()
 
     async def forget_store(self, address: str) -> int:
         """Declare the members at `address` gone for good, and return the number of groups that had one.
 
         Wait a few seconds for their view changes. Raise `UsageError` if that member answers.
         """
+        old_store_count = self._importer.forget_stores(address)
         pairs = [
             (view, member)
             for view in self._views.active_views.values()
@@ -253,7 +259,9 @@ class RequestLog:
             if address in (member.address, member.store_id)
         ]
         missing = [(view, member) for view, member in pairs if self.stores.get_peer(member.store_id) is None]
-        if (pairs and not missing) or any(self.stores.is_reported_alive(member) for _, member in missing):
+        if (pairs and not missing and not old_store_count) or any(
+            self.stores.is_reported_alive(member) for _, member in missing
+        ):
             raise UsageError(f"the entry node at {address} is running; forget only a machine that is gone for good")
         self.stores.forgotten_members.update((view.view_id, member.store_id) for view, member in missing)
         self.stores.announce(Announcement(forgotten_members=tuple(sorted(self.stores.forgotten_members))))
@@ -263,7 +271,7 @@ class RequestLog:
             self._views.views[view.group_id] is view and self._groups.can_change_view(view) for view, _ in missing
         ):
             await asyncio.sleep(POLL_INTERVAL_S)
-        return len(missing)
+        return len(missing) or old_store_count
 
     def begin_drain(self) -> None:
         """Leave every group that has another store to continue it. Until then, this store serves as before."""
@@ -271,6 +279,8 @@ class RequestLog:
 
     async def describe_handover(self) -> str | None:
         """Return why this store is still needed, with the remedy, or None. It may be called before `begin_drain`."""
+        if reason := self._importer.describe_handover():
+            return reason
         content_groups = set(self._views.active_views)
         with suppress(DiskError):
             states = RowState.RUNNING, RowState.PROPOSED, RowState.DECIDED
@@ -320,14 +330,9 @@ class RequestLog:
         request.is_created_here = request.nonce == value.nonce
         return request
 
-    def _create_ended_value(self, group_id: str, nonce: int, content: Content, lifetime_s: float) -> Value:
-        expires_at_ms = round(1000 * (self._views.get_time_s(group_id) + max(lifetime_s, 0.0) + EXPIRY_MARGIN_S))
-        return Value(nonce, _encode(content), expires_at_ms, is_ephemeral=lifetime_s <= ERASURE_DELAY_S)
-
     def _find_view(self, request_id: str) -> View | None:
-        """An id without a group is imported only into a shard with one group, which is then the preferred one."""
         key, group_id = parse_request_id(request_id)
-        if group_id := group_id or self.context.rows.unfinished_groups.get(request_id):
+        if group_id := group_id or self._importer.get_group_id(key):
             return self._views.views.get(group_id)
         return next(iter(self._views.list_shard_views(get_shard(key))), None)
 
@@ -344,7 +349,3 @@ class RequestLog:
             return self._groups.has_majority(view)
         members = self._actor.view_changer.choose_successor_members(view, [self.store_id])
         return bool(members) and self._groups.can_change_view(view)
-
-
-def _encode(content: Content) -> bytes:
-    return msgspec.msgpack.encode(content)

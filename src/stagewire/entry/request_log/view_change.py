@@ -242,6 +242,7 @@ class ViewChanger:
         horizon_ms = int(1000 * (floor_s - retention_s - TOMBSTONE_MARGIN_S)) // view.bucket_ms * view.bucket_ms
         doubt_until_s = floor_s + retention_s if _has_lost_majority(view, votes) else view.doubt_until_s
         is_empty = not has_undecided_rows and not any(vote.has_decided_rows for vote in votes.values())
+        is_empty &= not self._context.old_roster.pending_stores  # The group may still have to import requests.
         is_superseded = any(
             other.rank < view.rank and self._groups.can_accept_requests(other)
             for other in self._views.list_shard_views(view.shard)

@@ -133,7 +133,10 @@ class RequestActor(Actor):
     ) -> Driver:
         """Without `stored`, the driver runs for its client until the group answers."""
         state = self._state_factory.create_state(record)
-        state.append_tokens(known.tokens.token_ids, known.tokens.logprobs)
+        if stored and stored.status == "running" and len(stored.content.token_ids) > len(known.tokens.token_ids):
+            state.append_tokens(stored.content.token_ids, stored.content.logprobs)  # From before an upgrade.
+        else:
+            state.append_tokens(known.tokens.token_ids, known.tokens.logprobs)
         driver = self.driver_table.start_driver(record, state, known.checkpoint, Phase.UNCONFIRMED)
         if stored is None:
             self.driver_table.announce_driver(driver)

@@ -1,0 +1,253 @@
+"""Imports old requests, on demand and in the background."""
+
+import asyncio
+import zlib
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import partial
+
+from msgspec.structs import replace
+
+from stagewire.entry.errors import UnavailableError
+from stagewire.entry.request_log.disk import DiskError
+from stagewire.entry.request_log.ids import get_shard
+from stagewire.entry.request_log.interface import OLD_REQUESTS_GROUP_ID, BlockedGroup, StoreId
+from stagewire.entry.request_log.locator import GROUP_TIMEOUT_S, POLL_INTERVAL_S, Locator
+from stagewire.entry.request_log.log_context import LogContext
+from stagewire.entry.request_log.log_messages import Announcement
+from stagewire.entry.request_log.migration import old_rows
+from stagewire.entry.request_log.migration.group_choice import GroupChooser
+from stagewire.entry.request_log.migration.merge import EXPIRED_REQUEST, MergedRequest, merge_copies
+from stagewire.entry.request_log.migration.old_stores import OldStores
+from stagewire.entry.request_log.old_roster import RosterState
+from stagewire.entry.request_log.proposer import Proposer, create_unavailable_error
+from stagewire.entry.request_log.registers import Value
+from stagewire.entry.request_log.views import Member
+from stagewire.errors import UsageError
+
+ROSTER_KEY = "import_roster"
+RETRY_INTERVAL_S = 1.0
+QUORUM_POLL_INTERVAL_S = 0.1
+
+
+class Importer:
+    def __init__(self, context: LogContext, locator: Locator, proposer: Proposer) -> None:
+        self._context = context
+        self._store, self._stores, self._roster = context.store, context.stores, context.old_roster
+        self._proposer = proposer
+        self._old_stores = OldStores(context)
+        self._chooser = GroupChooser(context, locator, self._old_stores)
+        self._has_old_data = False
+        self._is_saving = False
+
+    async def start(self) -> None:
+        """Call it before the store answers its peers."""
+        self._roster.merge_state(self._store.pop_metadata(ROSTER_KEY, RosterState))
+        self._roster.handle_change = self._start_saving
+        self._has_old_data = self._store.pop_metadata("previous_version", int) > 0
+        if self._has_old_data:
+            self._roster.merge_state(await self._old_stores.open_old_data())
+            self._context.actor.spawn_task(self._import_local_rows())
+
+    def get_group_id(self, key: str) -> str | None:
+        """Return the only group that can have an old request with the id `key`."""
+        return views[get_shard(key)].group_id if (views := self._roster.state.views) else None
+
+    async def import_request(self, key: str, *, may_use_reserve: bool = True) -> str | None:
+        """Move the old request with the id `key`, if any, into its register. Otherwise return why it may still exist.
+
+        Raise `UnavailableError` if it exists, and cannot be imported yet.
+        """
+        roster = self._roster
+        if not roster.pending_stores:
+            return None
+        finished_stores = roster.state.finished_stores
+        replies = await self._old_stores.read_copies(key, sorted(roster.pending_stores))
+        copies = {store_id: reply[0] for store_id, reply in replies.items() if reply}
+        silent_stores = roster.pending_stores - replies.keys()
+        if not copies:
+            return self._describe_missing_stores(silent_stores) if silent_stores else None
+        damaged_stores = {store_id for store_id, copy in copies.items() if copy.output is None}
+        lacking_stores = finished_stores | (replies.keys() - copies.keys())
+        merged = None
+        if len(damaged_stores) == len(copies):
+            # A damaged row cannot tell when it expires, but its request ended before the upgrade or never will.
+            is_expired = not silent_stores and self._store.get_time_s() > self._context.retention_s
+            merged = EXPIRED_REQUEST if is_expired else None
+        elif roster.is_conclusive(silent_stores | damaged_stores):
+            retention_s, unix_time = self._context.retention_s, self._context.clock.get_unix_time()
+            merged = merge_copies(
+                list(copies.values()), lacking_stores, silent_stores | damaged_stores, retention_s, unix_time
+            )
+        if not await self._write_register(key, merged, may_use_reserve):
+            if silent_stores:
+                raise create_unavailable_error(self._describe_missing_stores(silent_stores))
+            reason = "its stored copies are damaged" if damaged_stores else "the import has not begun; retry"
+            raise create_unavailable_error(f"request {key!r} is from before the upgrade, and {reason}")
+        await self._old_stores.delete_copies(key, copies)
+        return None
+
+    async def wait_for_discovery(self) -> None:
+        """A store that was created after the upgrade learns of the old ones from its peers."""
+        deadline = self._context.clock.now() + GROUP_TIMEOUT_S
+        while self._stores.is_discovering and not self._stores.responsive_peers:
+            if self._context.clock.now() > deadline:
+                raise create_unavailable_error("this entry node has not reached the others yet; retry")
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    def list_blocked_groups(self) -> list[BlockedGroup]:
+        missing_stores = self._list_missing_stores()
+        if not missing_stores or self._stores.uptime_s < GROUP_TIMEOUT_S:
+            return []
+        addresses = sorted(map(self._roster.get_address, missing_stores))
+        return [
+            BlockedGroup(OLD_REQUESTS_GROUP_ID, -1, addresses, False, self._describe_missing_stores(missing_stores))
+        ]
+
+    def forget_stores(self, address: str) -> int:
+        """Return the number of silent old stores at `address`, which may also be a store id."""
+        store_ids = [each for each in self._list_missing_stores() if address in (each, self._roster.get_address(each))]
+        if any(self._stores.is_reported_alive(Member(store_id, 0, address, "")) for store_id in store_ids):
+            raise UsageError(f"the entry node at {address} is running; forget only a machine that is gone for good")
+        if store_ids:
+            self._publish_state(RosterState(forgotten_stores=frozenset(store_ids)))
+        return len(store_ids)
+
+    def describe_handover(self) -> str | None:
+        """A peer must also know that this store has finished, or it would wait for it."""
+        state = self._roster.shared_state if self._stores.responsive_peers else self._roster.state
+        if not self._has_old_data or self._store.store_id in state.finished_stores | state.forgotten_stores:
+            return None
+        if not self._roster.is_conclusive(missing_stores := self._list_missing_stores()):
+            return self._describe_missing_stores(missing_stores)
+        return "its requests from before the upgrade have not been imported yet, which needs two writable entry nodes"
+
+    def _list_missing_stores(self) -> set[StoreId]:
+        return {store_id for store_id in self._roster.pending_stores if self._stores.get_peer(store_id) is None}
+
+    def _describe_missing_stores(self, store_ids: Iterable[StoreId]) -> str:
+        addresses = {store_id: self._roster.get_address(store_id) for store_id in sorted(store_ids)}
+        stores = ", ".join(
+            f"store {key}" + (f" at {value}" if value != key else "") for key, value in addresses.items()
+        )
+        return (
+            f"requests from before the upgrade may be on {stores}; restart those entry nodes with their data "
+            f"directories, or, only for machines that are gone for good, run `stagewire forget "
+            f"{' '.join(addresses.values())}`"
+        )
+
+    async def _write_register(self, key: str, merged: MergedRequest | None, may_use_reserve: bool) -> bool:
+        """Create the register unless it exists. Return whether it has superseded the old rows."""
+        deadline = self._context.clock.now() + 2 * GROUP_TIMEOUT_S
+        while (group_id := self.get_group_id(key)) is None:
+            if not self._has_quorum() or self._context.clock.now() > deadline:
+                return False
+            await asyncio.sleep(POLL_INTERVAL_S)
+        if merged is None:
+            return (await self._proposer.read_register(group_id, key)).value is not None
+        value = self._create_value(group_id, merged)
+        await self._proposer.update_register(
+            group_id, key, lambda known: known or value, is_creation=not may_use_reserve
+        )
+        return True
+
+    def _create_value(self, group_id: str, merged: MergedRequest) -> Value:
+        content, lifetime_s = merged
+        nonce = self._context.create_random_id()
+        value = self._context.create_value(group_id, nonce, content, lifetime_s if content.outcome else None)
+        if content.outcome and (content.outcome.erasure_reason or lifetime_s <= 0):
+            value = value.erase("deleted" if content.outcome.erasure_reason == "deleted" else "expired")
+        return replace(value, has_bare_id=True)
+
+    def _has_quorum(self) -> bool:
+        return self._chooser.is_quorum(self._roster.pending_stores - self._list_missing_stores())
+
+    def _publish_state(self, state: RosterState) -> None:
+        self._roster.merge_state(state)
+        self._stores.announce(Announcement(has_new_status=True))
+
+    def _start_saving(self) -> None:
+        if not self._is_saving:
+            self._is_saving = True
+            self._context.actor.spawn_task(self._save_roster())
+
+    async def _save_roster(self) -> None:
+        saved_state = None
+        while saved_state is not (state := self._roster.state):
+            try:
+                await self._store.write_metadata(ROSTER_KEY, state)
+                saved_state = state
+            except DiskError:
+                await asyncio.sleep(RETRY_INTERVAL_S)
+        self._is_saving = False
+
+    async def _import_local_rows(self) -> None:
+        store, roster, clock = self._store, self._roster, self._context.clock
+        expiry_task = self._context.actor.spawn_task(self._erase_expired_rows())
+        await self._wait_for_groups()
+        is_first_pass = True
+        while store.store_id in roster.pending_stores:
+            started_at = clock.now()
+            with suppress(DiskError):
+                for only_unfinished in (True, False):
+                    await self._import_pass(only_unfinished, only_own_share=is_first_pass)
+                is_first_pass = False
+                await store.run_transaction(old_rows.merge_saved_progress)
+                if not await store.run_transaction(old_rows.has_rows):
+                    self._publish_state(RosterState(finished_stores=frozenset([store.store_id])))
+                    self._context.environment.log.write_event("request_log_import_finished", store_id=store.store_id)
+                    break
+            # A pass that must wait for a store is repeated at half the load at most.
+            await asyncio.sleep(RETRY_INTERVAL_S + (clock.now() - started_at if self._list_missing_stores() else 0.0))
+        await self._discard_rows()
+        expiry_task.cancel()
+
+    async def _wait_for_groups(self) -> None:
+        roster, clock = self._roster, self._context.clock
+        waiting_since = clock.now()
+        while not roster.state.views and self._store.store_id in roster.pending_stores:
+            store_ids = sorted(roster.pending_stores - self._list_missing_stores())
+            if not self._has_quorum():
+                waiting_since = clock.now()
+            elif clock.now() - waiting_since >= store_ids.index(self._store.store_id) * RETRY_INTERVAL_S:
+                with suppress(UnavailableError):
+                    await self._chooser.choose_groups()
+                waiting_since = clock.now() + RETRY_INTERVAL_S * self._context.environment.random.random()
+            await asyncio.sleep(QUORUM_POLL_INTERVAL_S)
+
+    async def _import_pass(self, only_unfinished: bool, only_own_share: bool) -> None:
+        async def import_row(request_id: str) -> None:
+            with suppress(UnavailableError):
+                await self.import_request(request_id, may_use_reserve=False)
+
+        list_rows, after_number = partial(old_rows.list_rows, only_unfinished=only_unfinished), 0
+        while page := await self._store.run_transaction(partial(list_rows, after_number=after_number)):
+            after_number = page[-1][0]
+            request_ids = [key for _, key, holders in page if not only_own_share or self._is_own_share(key, holders)]
+            await asyncio.gather(*map(import_row, request_ids))
+
+    def _is_own_share(self, request_id: str, holders: str) -> bool:
+        """The holders divide their rows, so that they rarely compete for a register."""
+        store_ids = [store_id for store_id in holders.split(",") if self._stores.get_peer(store_id)]
+        return not store_ids or store_ids[zlib.adler32(request_id.encode()) % len(store_ids)] == self._store.store_id
+
+    async def _erase_expired_rows(self) -> None:
+        """The import may wait for longer than `retention_s`."""
+        while True:
+            with suppress(DiskError):
+                erase_rows = partial(old_rows.erase_expired_rows, clock=self._old_stores.get_old_clock())
+                while await self._store.run_transaction(erase_rows):
+                    self._store.has_erased_content = True
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def _discard_rows(self) -> None:
+        """A store that was forgotten, or restored after it had finished, may have rows that were deleted since."""
+        list_rows = partial(old_rows.list_rows, after_number=0, only_unfinished=False)
+        while True:
+            with suppress(DiskError):
+                while page := await self._store.run_transaction(list_rows):
+                    change_numbers = [change_number for change_number, _, _ in page]
+                    await self._store.run_transaction(partial(old_rows.delete_page, change_numbers=change_numbers))
+                    self._store.has_erased_content = True
+                return
+            await asyncio.sleep(RETRY_INTERVAL_S)

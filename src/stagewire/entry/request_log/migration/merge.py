@@ -1,0 +1,108 @@
+"""Merges the old stores' copies of one request into the content of its register."""
+
+from collections.abc import Collection, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from stagewire.entry.errors import TOKEN_MISMATCH
+from stagewire.entry.records import (
+    INVALID_FINGERPRINT,
+    Outcome,
+    RequestRecord,
+    create_mismatch_outcome,
+    encode_record,
+    load_record,
+)
+from stagewire.entry.request_log.interface import Content, StoreId, get_lifetime_s
+from stagewire.entry.request_log.migration.old_rows import OldCopy, Output
+
+_OUTCOME_RANKS = {"failed": 1, "cancelled": 2, "completed": 3}  # Both sides of a partition could decide.
+_CODES_WITHOUT_TOKENS = (TOKEN_MISMATCH, "request_expired")
+
+
+class MergedRequest(NamedTuple):
+    content: Content
+    lifetime_s: float  # What remains after its outcome.
+
+
+EXPIRED_REQUEST = MergedRequest(Content(outcome=Outcome("cancelled", erasure_reason="expired")), 0.0)
+
+
+class _Candidate(NamedTuple):
+    copy: OldCopy
+    output: Output
+    record: RequestRecord
+
+
+class _Presentation(msgspec.Struct):
+    background: bool | None = False
+
+
+def merge_copies(
+    copies: Sequence[OldCopy],
+    lacking_stores: Collection[StoreId],
+    silent_stores: Collection[StoreId],
+    retention_s: float,
+    unix_time: float,
+) -> MergedRequest | None:
+    """Return None if the result depends on one of `silent_stores`. `lacking_stores` are known to have no row."""
+    outcomes = [copy.output.outcome for copy in copies if copy.output and copy.output.outcome]
+    erasures = [outcome for outcome in outcomes if outcome.erasure_reason]
+    if deletion := next((outcome for outcome in erasures if outcome.erasure_reason == "deleted"), None):
+        return MergedRequest(Content(outcome=deletion), retention_s)
+    candidates = [
+        _Candidate(copy, copy.output, record)
+        for copy in copies
+        if copy.output and copy.record and (record := load_record(copy.record))
+        if all(record.created_at > erasure.finished_at for erasure in erasures)  # The key was used again.
+    ]
+    if not candidates:
+        return EXPIRED_REQUEST
+    winner = max(candidates, key=_get_rank)
+    lifetime_s = get_lifetime_s(retention_s, winner.record.is_stored)
+    written_at = winner.output.outcome.finished_at if winner.output.outcome else winner.record.created_at
+    if unix_time - written_at > lifetime_s:  # The wall clock alone erases nothing: a store must have lost the row too.
+        if any(store_id in lacking_stores for each in candidates for store_id in each.copy.recorded_on):
+            return EXPIRED_REQUEST
+        if len(candidates) == 1 and lacking_stores:
+            return None if any(store_id in silent_stores for store_id in winner.copy.holders) else EXPIRED_REQUEST
+    age_s = max(each.copy.age_s for each in candidates if each.output.outcome == winner.output.outcome)
+    return MergedRequest(_merge_content(winner, candidates, unix_time), lifetime_s - age_s)
+
+
+def _get_rank(candidate: _Candidate) -> tuple[float, ...]:
+    output = candidate.output
+    if outcome := output.outcome:
+        return _OUTCOME_RANKS[outcome.status], -outcome.finished_at, outcome.outcome_id, len(output.token_ids)
+    return (0, *output.proposal.ballot) if output.proposal else (-1,)
+
+
+def _merge_content(winner: _Candidate, candidates: Sequence[_Candidate], unix_time: float) -> Content:
+    """The proposal with the highest ballot may have been chosen, so it becomes the outcome."""
+    outcome = winner.output.outcome or (winner.output.proposal.outcome if winner.output.proposal else None)
+    record, digest = winner.record, winner.record.compute_digest()
+    source = max(candidates, key=lambda each: len(each.output.token_ids))
+    has_conflict = any(
+        each.output.has_conflict
+        or each.output.token_ids != source.output.token_ids[: len(each.output.token_ids)]
+        or (each.copy.record != winner.copy.record and each.record.compute_digest() != digest)
+        for each in candidates
+    )
+    if has_conflict and outcome is None:
+        outcome = create_mismatch_outcome(unix_time)
+    if outcome and (has_conflict or outcome.status == "completed"):
+        source = winner
+    token_ids, logprobs = source.output.token_ids, source.copy.logprobs
+    if outcome is None:  # The last token may have ended the request, which only generating it again shows.
+        token_ids, logprobs = token_ids[:-1], logprobs[:-1]
+    elif outcome.error_code in _CODES_WITHOUT_TOKENS:
+        token_ids, logprobs = [], []
+    if record.fingerprint == INVALID_FINGERPRINT:
+        return Content(winner.copy.record, outcome, token_ids, logprobs)
+    with suppress(ValueError):  # Format 1 has `is_background` only in the presentation.
+        if msgspec.json.decode(record.presentation, type=_Presentation).background:
+            record = replace(record, is_background=True)
+    return Content(encode_record(record.drop_prompt(digest) if outcome else record), outcome, token_ids, logprobs)
