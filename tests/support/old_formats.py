@@ -29,15 +29,6 @@ DROP INDEX requests_by_finished_at;
 CREATE INDEX requests_by_kind ON requests (kind, finished_at);
 """
 FORMAT_1_FIELD_COUNT = 8
-    "request_id",
-    "principal",
-    "user",
-    "created_at",
-    "fingerprint",
-    "prompt_ids",
-    "sampling",
-    "presentation",
-]
 RETIRED_VERSION = 2
 
 encode = msgspec.msgpack.encode
