@@ -12,10 +12,10 @@ from tests.support.http_api import API_KEY, compute_reference_text, create_clust
 BODY = {"prompt": "Hello", "max_tokens": 20, "ignore_eos": True, "stream": True}
 
 
-def send_request(url, body=None, **headers):
+def send_request(url, body=None, method=None, **headers):
     data = body and json.dumps(body).encode()
     try:
-        with urlopen(Request(url, data, {"Authorization": f"Bearer {API_KEY}", **headers})) as response:
+        with urlopen(Request(url, data, {"Authorization": f"Bearer {API_KEY}", **headers}, method=method)) as response:
             return response.status, response.headers, response.read().decode()
     except HTTPError as error:
         with error:

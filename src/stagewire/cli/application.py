@@ -16,6 +16,7 @@ COMMAND_SUMMARIES = {
     "status": "Show a cluster's state and problems.",
     "drain": "Move a node's work elsewhere and stop it.",
     "forget": "Continue without entry nodes that are gone for good.",
+    "backup": "Copy the data directory of a running or stopped entry node.",
     "chat": "Chat with a cluster in the terminal.",
     "proxy": "Run a sidecar that resumes streams on another entry node.",
     "reference": "Generate the expected output in a single process.",

@@ -15,6 +15,7 @@ from stagewire.api.sockets import open_listening_socket
 from stagewire.cli.node_lifecycle import run_node_process, serve_until_stopped, start_node
 from stagewire.cli.node_options import add_address_option, create_node_parser
 from stagewire.config import load_config
+from stagewire.entry.request_log.backup import serve_backups
 from stagewire.entry.request_log.disk import open_disk
 from stagewire.errors import UsageError
 from stagewire.membership import MembershipSettings
@@ -50,6 +51,7 @@ def run_entry(arguments: list[str]) -> None:
             environment = await cleanup.enter_async_context(open_environment(options.listen, options.advertise, keys))
             disk = open_disk(options.data_dir)
             cleanup.push_async_callback(disk.close)
+            await cleanup.enter_async_context(serve_backups(disk, options.data_dir))
             settings = MembershipSettings(is_relay=not options.no_relay)
             node = EntryNode(
                 environment,

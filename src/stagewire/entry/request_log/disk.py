@@ -22,6 +22,7 @@ DATABASE_NAME = "requests.sqlite3"
 MIN_SQLITE_VERSION = (3, 33)  # For UPDATE FROM.
 MAX_GROUP_SIZE = 256
 MAX_QUEUE_LENGTH = 16384
+COPY_STEP_PAGE_COUNT = 256  # A transaction waits for at most one step of a backup.
 # Each batch size is a statement of its own, and a cached statement keeps a copy of the last rows that it wrote.
 CACHED_STATEMENT_COUNT = 16
 
@@ -34,6 +35,10 @@ class DiskError(Exception):
 
 class CorruptionError(DiskError):
     """SQLite found its file inconsistent."""
+
+
+class DirectoryInUseError(UsageError):
+    """Another process has locked the data directory."""
 
 
 class Disk(Protocol):
@@ -95,7 +100,8 @@ class SqliteDisk:
         resources.callback(self._close_database)
         self._resources = resources.pop_all()
         self._queue: queue.SimpleQueue[Transaction | None] = queue.SimpleQueue()
-        self._is_closed = False
+        self._is_closed = self._has_stopped = self._is_copying = False
+        self._copy_job: Transaction | None = None
         self._thread = threading.Thread(target=self._process_queue, name="request-log", daemon=True)
         self._thread.start()
 
@@ -115,6 +121,35 @@ class SqliteDisk:
 
     async def reset_database(self) -> None:
         await self.run_transaction(mark_reset, durable=False)
+
+    async def copy_database(self, target_path: Path) -> None:
+        """Fill the empty file at `target_path`, without an fsync. Transactions continue, and the copy includes them."""
+        if self._copy_job is not None:
+            raise DiskError("another backup is in progress")
+        future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        copied_count, has_restarted = 0, False
+
+        def handle_step(status: int, remaining_count: int, page_count: int) -> None:
+            nonlocal copied_count, has_restarted
+            # A rollback restarts the copy. A full disk has one each second, so the copy then runs without a pause.
+            has_restarted |= page_count - remaining_count <= copied_count
+            copied_count = page_count - remaining_count
+            if remaining_count and not (has_restarted or self._queue.empty()):
+                self._run_queued_transactions()
+            if future.cancelled() or self._has_stopped:
+                raise DiskError("the node has stopped")
+
+        def copy_pages(connection: sqlite3.Connection) -> None:
+            with closing(sqlite3.connect(f"{target_path.as_uri()}?mode=rw", uri=True)) as target:
+                target.executescript("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF")
+                connection.backup(target, pages=COPY_STEP_PAGE_COUNT, progress=handle_step)
+
+        self._copy_job = Transaction(copy_pages, False, future, 0.0)
+        try:
+            await self.run_transaction(lambda connection: None, durable=False)  # It wakes the thread.
+            await future
+        finally:
+            future.cancel()
 
     async def close(self) -> None:
         if not self._is_closed:
@@ -153,6 +188,8 @@ class SqliteDisk:
 
     def _replace_database(self) -> None:
         """The file may have a request's only copy, so it is kept."""
+        if self._is_copying:  # SQLite would close the file after the copy, and then delete the new write-ahead log.
+            raise DiskError("a backup is in progress")
         self._close_database()
         damaged_path = f"{self._path}.damaged-{time.time_ns()}"
         for suffix in ("-wal", ""):
@@ -162,23 +199,36 @@ class SqliteDisk:
 
     def _process_queue(self) -> None:
         with self._resources:
-            while True:
-                items = [self._queue.get()]
-                while len(items) < MAX_GROUP_SIZE and not self._queue.empty():
-                    items.append(self._queue.get())
-                for _, transactions in itertools.groupby(filter(None, items), _get_mark):
-                    group = list(transactions)
-                    results = self._run_group(group)
-                    with suppress(RuntimeError):  # The event loop is closed.
-                        group[0].future.get_loop().call_soon_threadsafe(resolve_futures, group, results)
-                is_closing, database = items[-1] is None, self._database
-                with suppress(sqlite3.Error, OSError):  # The log stays valid. `truncate_wal` reports the error.
-                    if database and (
-                        is_closing or database.wal.get_size_bytes() >= database.size_limiter.checkpoint_bytes
-                    ):
-                        database.wal.truncate()
-                if is_closing:
-                    return
+            while not self._has_stopped:
+                self._run_queued_transactions()
+                if job := self._copy_job:
+                    self._run_copy(job)
+
+    def _run_queued_transactions(self) -> None:
+        items = [self._queue.get()]
+        while len(items) < MAX_GROUP_SIZE and not self._queue.empty():
+            items.append(self._queue.get())
+        for _, transactions in itertools.groupby(filter(None, items), _get_mark):
+            group = list(transactions)
+            _deliver_results(group, self._run_group(group))
+        self._has_stopped, database = None in items, self._database
+        with suppress(sqlite3.Error, OSError):  # The log stays valid. `truncate_wal` reports the error.
+            if database and (
+                self._has_stopped or database.wal.get_size_bytes() >= database.size_limiter.checkpoint_bytes
+            ):
+                database.wal.truncate()
+
+    def _run_copy(self, job: Transaction) -> None:
+        result = None
+        try:
+            if self._database is None:
+                raise CorruptionError(f"{self._path} is not a valid database")
+            self._is_copying = True
+            job.function(self._database.connection)
+        except Exception as error:
+            result = convert_error(error)
+        self._is_copying, self._copy_job = False, None
+        _deliver_results([job], [result])
 
     def _run_group(self, group: list[Transaction], *, uses_reserve: bool = False) -> list[Any]:
         """Return each transaction's result or exception. One failure does not fail the rest of the group."""
@@ -260,6 +310,11 @@ def decode_text(value: bytes) -> str:
     return value.decode(errors="replace")
 
 
+def _deliver_results(group: list[Transaction], results: list[Any]) -> None:
+    with suppress(RuntimeError):  # The event loop is closed.
+        group[0].future.get_loop().call_soon_threadsafe(resolve_futures, group, results)
+
+
 def resolve_futures(group: list[Transaction], results: list[Any]) -> None:
     for transaction, result in zip(group, results, strict=True):
         if transaction.future.cancelled():
@@ -270,7 +325,7 @@ def resolve_futures(group: list[Transaction], results: list[Any]) -> None:
             transaction.future.set_result(result)
 
 
-def open_disk(data_directory: Path) -> Disk:
+def open_disk(data_directory: Path) -> SqliteDisk:
     """Open the database in `data_directory`, which only this process may use and only its owner may read."""
     if sqlite3.sqlite_version_info < MIN_SQLITE_VERSION:
         raise UsageError(f"an entry node needs SQLite 3.33 or later, but Python uses SQLite {sqlite3.sqlite_version}")
@@ -285,7 +340,7 @@ def open_disk(data_directory: Path) -> Disk:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
             return SqliteDisk(data_directory, descriptor, resources)
         except BlockingIOError:
-            raise UsageError(f"data directory {data_directory} is in use by another process") from None
+            raise DirectoryInUseError(f"data directory {data_directory} is in use by another process") from None
         except (OSError, sqlite3.Error) as error:
             raise UsageError(f"cannot open data directory {data_directory}: {error}") from error
 
@@ -296,7 +351,11 @@ def _create_directory(directory: Path) -> None:
         return
     _create_directory(directory.parent)
     directory.mkdir(exist_ok=True)
-    descriptor = os.open(directory.parent, os.O_RDONLY)
+    sync_path(directory.parent)
+
+
+def sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:

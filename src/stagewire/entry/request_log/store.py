@@ -18,6 +18,7 @@ from stagewire.errors import UsageError
 from stagewire.transport.interface import Environment
 
 REPAIR_BACKOFF_FACTOR = 10
+STATE_KEY = "store_state"
 STORE_ID_KEYS = ("store_id", "store_id_copy")
 WRITE_PROBE_BYTES = 256 * 1024  # A disk counts as writable again once it has room for a long prompt.
 
@@ -79,7 +80,7 @@ class Store:
         store_id = next(filter(None, [self.pop_metadata(key, str) for key in STORE_ID_KEYS]), None)
         self.store_id = store_id or f"{self._environment.random.getrandbits(64):016x}"
         self.first_address = self.pop_metadata("first_address", str)
-        state = self.pop_metadata("store_state", StoreState)
+        state = self.pop_metadata(STATE_KEY, StoreState)
         self._transaction_number = state.transaction_number
         self._offset_s = state.time_s - self._environment.clock.now()
         incarnation, _, number = self._disk.read_marker().partition(b" ")
@@ -198,7 +199,7 @@ class Store:
             if has_changes := connection.total_changes != change_count:
                 if not may_write:
                     raise DiskError("the write-ahead log may lack pages, and cannot be truncated")
-                log_schema.write_metadata(connection, _encode_values({"store_state": state}))
+                log_schema.write_metadata(connection, _encode_values({STATE_KEY: state}))
             return result, has_changes
 
         try:
