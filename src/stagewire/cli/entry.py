@@ -13,7 +13,7 @@ from stagewire.api.health import URL_TAG, publish_tag
 from stagewire.api.server import check_http_address, serve_api
 from stagewire.api.sockets import open_listening_socket
 from stagewire.cli.node_lifecycle import run_node_process, serve_until_stopped, start_node
-from stagewire.cli.node_options import add_address_option, create_node_parser
+from stagewire.cli.node_options import add_address_option, create_node_parser, parse_node_options
 from stagewire.config import load_config
 from stagewire.entry.request_log.backup import serve_backups
 from stagewire.entry.request_log.disk import open_disk
@@ -34,7 +34,7 @@ def run_entry(arguments: list[str]) -> None:
     parser.add_argument("--data-dir", metavar="DIR", type=Path, required=True, help="The request log's directory.")
     parser.add_argument("--tls-cert", metavar="FILE", type=Path, help="Serve HTTPS with this PEM certificate chain.")
     parser.add_argument("--tls-key", metavar="FILE", type=Path, help="The PEM private key of --tls-cert.")
-    options = parser.parse_args(arguments)
+    options = parse_node_options(parser, arguments)
     config = load_config(options.config)
     keys = load_cluster_keys()
     authenticator = Authenticator(load_api_keys())

@@ -1,8 +1,12 @@
 """The options of `stage` and `entry`. They use argparse, because typer would stay in every node's memory."""
 
 import argparse
+import os
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
+
+import configargparse
 
 from stagewire.errors import UsageError
 from stagewire.transport.address import parse_address
@@ -12,10 +16,11 @@ MAX_SITE_BYTES = 64
 
 
 def create_node_parser(role: str, secret_variables: str) -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(
+    parser: argparse.ArgumentParser = configargparse.ArgumentParser(
         prog=f"stagewire {role}",
         description=f"Run one {role} node. SIGTERM drains it. Secrets are read from {secret_variables}.",
         allow_abbrev=False,
+        auto_env_var_prefix="STAGEWIRE_",
     )
     add_address_option(
         parser, "--listen", "The address for other nodes, TCP and, where it passes, UDP.", is_required=True
@@ -42,6 +47,13 @@ def create_node_parser(role: str, secret_variables: str) -> argparse.ArgumentPar
     parser.add_argument("--site", metavar="NAME", type=_check_site, default="", help="The zone or data center.")
     add_address_option(parser, "--metrics", "Serve /metrics, /health and /live, without authentication.")
     return parser
+
+
+def parse_node_options(parser: argparse.ArgumentParser, arguments: Sequence[str]) -> argparse.Namespace:
+    """An option overrides its environment variable. An empty variable is unset, as container templates expect."""
+    variables = {name: value for name, value in os.environ.items() if value}
+    options: argparse.Namespace = configargparse.ArgumentParser.parse_args(parser, list(arguments), env_vars=variables)
+    return options
 
 
 def add_address_option(parser: argparse.ArgumentParser, option: str, help_text: str, is_required: bool = False) -> None:

@@ -3,7 +3,7 @@
 import contextlib
 
 from stagewire.cli.node_lifecycle import run_node_process, serve_until_stopped, start_node
-from stagewire.cli.node_options import create_node_parser
+from stagewire.cli.node_options import create_node_parser, parse_node_options
 from stagewire.config import load_config
 from stagewire.errors import UsageError
 from stagewire.membership import MembershipSettings
@@ -20,7 +20,7 @@ def run_stage(arguments: list[str]) -> None:
     parser = create_node_parser("stage", CLUSTER_KEY_VARIABLE)
     parser.add_argument("--stage", metavar="K", type=int, help="Serve only this stage index, from 0.")
     parser.add_argument("--pipeline", metavar="P", type=int, help="With --stage, serve only this pipeline.")
-    options = parser.parse_args(arguments)
+    options = parse_node_options(parser, arguments)
     if (options.pipeline or 0) > MAX_PIPELINE_NUMBER:
         raise UsageError(f"--pipeline must be at most {MAX_PIPELINE_NUMBER}, got {options.pipeline}")
     config = load_config(options.config)
