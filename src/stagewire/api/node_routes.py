@@ -12,7 +12,7 @@ from stagewire.api.cluster_view.reporter import ClusterReporter
 from stagewire.api.cluster_view.size_file import SizeFile
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import RETRY_HEADERS, ApiError
-from stagewire.api.health import build_health_body
+from stagewire.api.health import URL_TAG, build_health_body
 from stagewire.api.latency import LatencyMetrics
 from stagewire.api.metrics import METRICS_CONTENT_TYPE, render_metrics
 from stagewire.api.parsing import check_model_id
@@ -40,6 +40,7 @@ class NodeRoutes:
             web.get("/v1/models/{id:.+}", self._get_model),
             web.get("/v1/cluster", self._get_cluster),
             web.get("/v1/cluster/activity", self._get_activity),
+            web.get("/v1/entries", self._list_entries),
             web.get("/metrics", self._get_metrics),
             web.get("/health", self._check_health),
             web.get("/live", self._check_liveness),
@@ -65,6 +66,12 @@ class NodeRoutes:
     async def _get_activity(self, request: web.Request) -> web.Response:
         self._authenticator.identify_caller(request)
         return _create_response({"history": list(self.reporter.history)})
+
+    async def _list_entries(self, request: web.Request) -> web.Response:
+        self._authenticator.identify_caller(request)
+        members = self._context.membership.get_members()
+        urls = {url for member in members if member.is_live and (url := member.tags.get(URL_TAG))}
+        return _create_response({"urls": sorted(urls)})
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         caller = self._authenticator.identify_caller(request)

@@ -18,10 +18,17 @@ _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 def run_proxy(
     entries: Annotated[str, typer.Option(metavar="URL,...", help="The entry nodes' HTTP addresses.")],
     http: Annotated[str, typer.Option(metavar="HOST:PORT", help="The address to serve.")] = "127.0.0.1:8080",
+    trusted_hosts: Annotated[
+        str,
+        typer.Option(
+            metavar="HOST,...",
+            help="Also use the cluster's other entry nodes on these hosts, such as 10.0.0.0/24 or *.example.com.",
+        ),
+    ] = "",
 ) -> None:
     """Run a local proxy through which any OpenAI client survives the loss of an entry node."""
     raise_descriptor_limit()
-    run_event_loop(_serve_until_signal(AsyncClient(entries), http))
+    run_event_loop(_serve_until_signal(AsyncClient(entries, trusted_hosts=trusted_hosts), http))
 
 
 async def _serve_until_signal(client: AsyncClient, http_address: str) -> None:

@@ -9,6 +9,7 @@ from urllib.parse import quote
 import msgspec
 
 from stagewire.api.sse import DIGEST_HEADER
+from stagewire.client.discovery import EntryDiscovery, TrustedHosts
 from stagewire.client.entry_pool import EntryPool, HttpResponse, parse_entry_url
 from stagewire.client.errors import ProtocolError
 from stagewire.client.event_stream import EventStream
@@ -28,7 +29,10 @@ def parse_entry_urls(entry_urls: str | Sequence[str]) -> list[str]:
 
 
 class AsyncClient:
-    """Spreads requests over `entry_urls`. A request is resumed for up to `resume_timeout_s` after a loss."""
+    """Spreads requests over `entry_urls`. A request is resumed for up to `resume_timeout_s` after a loss.
+
+    It also uses the cluster's other entry nodes on `trusted_hosts`, which then receive the API key.
+    """
 
     def __init__(
         self,
@@ -37,12 +41,15 @@ class AsyncClient:
         *,
         resume_timeout_s: float = DEFAULT_RESUME_TIMEOUT_S,
         ssl_context: ssl.SSLContext | None = None,
+        trusted_hosts: str | Sequence[str] = (),
     ) -> None:
         self.entry_urls = parse_entry_urls(entry_urls)
         self._api_key = api_key
         self._resume_timeout_s = resume_timeout_s
         self._ssl_context = ssl_context
+        self._trusted_hosts = TrustedHosts(trusted_hosts)
         self._pool: EntryPool | None = None
+        self._discovery: EntryDiscovery | None = None
 
     async def __aenter__(self) -> Self:
         return self
@@ -51,6 +58,8 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
+        if self._discovery:
+            await self._discovery.close()
         if self._pool:
             await self._pool.close()
 
@@ -94,7 +103,7 @@ class AsyncClient:
         headers = {**(extra_headers or {}), **self._build_headers(body, api_key, idempotency_key)}
         if digest is not None:
             headers[DIGEST_HEADER] = digest
-        return EventStream(self._get_pool(), path, body, headers, last_event_id, self._resume_timeout_s)
+        return EventStream(self._start_call(headers), path, body, headers, last_event_id, self._resume_timeout_s)
 
     async def send_request(
         self,
@@ -108,7 +117,8 @@ class AsyncClient:
     ) -> HttpResponse:
         """Send a non-streaming request, with failover. A status of 400 or above raises `StatusError`."""
         headers = {**(extra_headers or {}), **self._build_headers(body, api_key, idempotency_key)}
-        return await HttpCall(self._get_pool(), method, path, body, headers, self._resume_timeout_s).fetch_response()
+        pool = self._start_call(headers)
+        return await HttpCall(pool, method, path, body, headers, self._resume_timeout_s).fetch_response()
 
     async def get_request(self, request_id: str) -> dict[str, Any]:
         return await self._fetch_json("GET", f"/v1/requests/{quote(request_id, safe='')}")
@@ -139,6 +149,13 @@ class AsyncClient:
             headers["Content-Type"] = "application/json"
             headers["Idempotency-Key"] = idempotency_key or uuid.uuid4().hex
         return headers
+
+    def _start_call(self, headers: Mapping[str, str]) -> EntryPool:
+        pool = self._get_pool()
+        if self._trusted_hosts and not pool.is_closed:
+            self._discovery = self._discovery or EntryDiscovery(pool, self._trusted_hosts)
+            self._discovery.record_authorization(headers.get("Authorization"))
+        return pool
 
     def _get_pool(self) -> EntryPool:
         if self._pool is None:

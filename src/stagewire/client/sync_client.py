@@ -64,8 +64,11 @@ class Client:
         *,
         resume_timeout_s: float = DEFAULT_RESUME_TIMEOUT_S,
         ssl_context: ssl.SSLContext | None = None,
+        trusted_hosts: str | Sequence[str] = (),
     ) -> None:
-        self._client = AsyncClient(entry_urls, api_key, resume_timeout_s=resume_timeout_s, ssl_context=ssl_context)
+        self._client = AsyncClient(
+            entry_urls, api_key, resume_timeout_s=resume_timeout_s, ssl_context=ssl_context, trusted_hosts=trusted_hosts
+        )
         self._loop = LoopThread()
 
     def __enter__(self) -> Self:
