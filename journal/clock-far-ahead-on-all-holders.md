@@ -8,7 +8,7 @@
   stay for the rest of their retention period, and are neither fetched nor repaired. A lookup uses them if every holder has
   the request, and a background pass then rewrites them as ordinary rows. A row is deleted if a store that had recorded it
   no longer has it. Up to 7 days, a delete would still have its tombstone, so holders that are gone are not required.
-- **Test:** tests/entry/test_dormant_outcomes.py, `test_answer_survives_when_every_holder_boots_with_its_clock_far_ahead`
+- **Test:** tests/entry/test_long_downtimes.py, `test_answer_survives_when_every_holder_boots_with_its_clock_far_ahead`
 - **Cost:** After a real stop of the whole cluster, answers stay for the rest of their retention period, and each holder
   looks each of them up once. While a holder is missing, they are 503 instead of 404, and a drain waits. Backups of all
   holders restore their answers at any age.

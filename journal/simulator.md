@@ -118,3 +118,25 @@ received that result during a later outage, which the check took for an early re
 | 4958933 | 0 to 9,999 | 0 |
 
 The last row took 199 CPU-minutes, with 161,275 faults and 4,315,711 tokens.
+
+## Seeds for the request log
+
+The simulator passed 10,000 seeds while the log of 0.4.3 lost requests with their site, reverted cancels and served deleted
+answers. It exempted four or more stores from the finality check, compared no token count and no end of a stream, and had
+neither firewall resets nor a third site. Seeds from 1000000 add these. Lower seeds keep their schedules.
+
+| Version of the seeds | Log | Result |
+|---|---|---|
+| First, 69f6267 | 0.4.3 | 141 of 200 fail: 132 by a token count, 3 by a reverted cancel, 2 by a deleted request that is served, and others by the end of a stream. Of 37 seeds with distant sites and rare faults, 13 accept a request at one site. |
+| The same | Groups, at its first run | 9 of 400 fail, from four bugs: a resume from a proposal's record, which has no prompt; a blocked group that `status` did not list; a running stream that a majority's refusal ended; and an acceptance with one copy during a drain. |
+| The same | Groups, with any two members as a quorum | 0 of 16 seeds with five nodes and partitions report a changed status. |
+| Final | The same mutation | 8 of 16 do. |
+
+The first version was blind because 28 requests spread over 64 shards: most created their group during the fault, on their own
+side. Two thirds of the seeds now use one or four shards, and clients revisit earlier requests throughout.
+
+A site was lost once in 300 seeds, since a loss needs a repaired cluster and other faults leave none. A fifth of the seeds now
+have only losses, and get no operator.
+
+No seed of 24 detects the removal of the marker: a restored store and one that missed a write must be the only two that
+answer. A scenario in `test_mutations.py` covers that.

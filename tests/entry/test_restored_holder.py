@@ -3,7 +3,7 @@
 import pytest
 
 from stagewire.entry.errors import RequestNotFoundError
-from tests.entry.test_dormant_outcomes import DAY_S, YEAR_S, restart_entries, stop_entries
+from tests.entry.test_long_downtimes import DAY_S, YEAR_S, restart_entries, stop_entries
 from tests.support.entry import EntryCluster, shorten_tombstones
 
 

@@ -4,8 +4,8 @@ import pytest
 
 from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.testing.simulation.links import LinkConditions
-from tests.entry.test_dormant_outcomes import DAY_S, restart_entries, stop_entries
 from tests.entry.test_drain_with_damage import ZERO_OUTPUT, damage_rows
+from tests.entry.test_long_downtimes import DAY_S, restart_entries, stop_entries
 from tests.support.entry import PRINCIPAL, EntryCluster
 
 pytestmark = pytest.mark.extended
@@ -27,7 +27,7 @@ def test_heartbeat_that_follows_a_cancel_does_not_block_a_drain():
         cluster.wait_until(lambda: cluster.entries == [driver], 10)
 
 
-def test_damaged_row_is_restored_from_two_dormant_copies():
+def test_damaged_row_is_restored_after_a_long_downtime():
     with EntryCluster().start() as cluster:
         (request_id,), entries = cluster.complete_requests(1), cluster.entries
         damage_rows(cluster, entries[2], ZERO_OUTPUT)

@@ -89,13 +89,19 @@ def test_scenario_detects_the_removal(monkeypatch, mutate, inject_fault, invaria
         (mutations.remove_second_copy, "accepted with 1 fsynced copies"),
         (mutations.remove_second_fsync, "accepted with 1 fsynced copies"),
         (mutations.remove_resume_index, "received token 0, expected"),
-        pytest.param(mutations.remove_epoch_fence, "superseded", marks=pytest.mark.extended),
-        pytest.param(mutations.remove_lease_wait, "superseded", marks=pytest.mark.extended),
     ],
 )
 def test_random_seeds_detect_the_removal(monkeypatch, mutate, expected_text):
     mutate(monkeypatch)
     assert any(expected_text in violation for seed in range(300) for violation in run_seed(seed).violations)
+
+
+@pytest.mark.extended
+@pytest.mark.parametrize("mutate", [mutations.remove_epoch_fence, mutations.remove_lease_wait])
+def test_seeds_that_reuse_addresses_detect_the_removal(monkeypatch, mutate):
+    mutate(monkeypatch)
+    seeds = [seed for seed in range(1000) if "address_reuse" in choose_shape(seed).fault_weights]
+    assert any("superseded" in violation for seed in seeds for violation in run_seed(seed).violations)
 
 
 @pytest.mark.extended

@@ -176,10 +176,15 @@ class FaultInjector:
         return lambda: [undo() for undo in undo_functions]
 
     def _inject_drain_command(self, target: EntryMachine) -> Undo | None:
-        """The operator discards the disk once `stagewire drain` has succeeded."""
+        """The operator discards the disk once `stagewire drain` has succeeded, unless it is the last running store.
+
+        That store may have the only tombstone of a request that a stopped node still stores.
+        """
         if target.process.is_paused or any(entry.is_draining for entry in self._cluster.entries):
             return None
         target.drain(is_command=True)
+        if len(self._cluster.entries) == 1:
+            return self._plan_replacement(target)
         self._discarded_disks.append(target.disk)
         return self._plan_replacement(target, SimulatedDisk(self._world))
 
