@@ -114,6 +114,20 @@ def test_bench_history_verifies_until_a_token_is_changed(tmp_path):
     assert get_statuses(run_command("verify run --logs data/logs --json", 1))["output"] == "fail"
 
 
+@pytest.mark.extended
+def test_agents_with_more_state_than_memory_reuse_it_through_a_kill(tmp_path):
+    (tmp_path / "config.toml").write_text(
+        "[model]\nstage_count = 2\nactivation_bytes = 8192\nkv_bytes_per_token = 8192\nmax_context_tokens = 12000\n"
+        f"[compute]\ndelay_ms = 1\n[stage]\nkv_budget_mib = 100\nkv_disk_directory = '{tmp_path}'\n"
+    )
+    load = "--workload agent --conversations 4 --streams 1 --prompt-tokens 4200 --output-tokens 60"
+    faults = "--faults kill --replacement-delay 2 --duration 12 --warmup 1"
+    result = run_command(f"chaos --config config.toml --pipelines 2 {faults} {load} --seed 1 --output run --json")
+    report = json.loads(result.stdout)["report"]
+    assert report["cache_hit_share"] > 0.99 and report["later_turn_first_token"]["count"] >= 4
+    assert {path.name for path in tmp_path.iterdir()} == {"config.toml", "run"}
+
+
 def test_compact_histories_of_two_machines_and_a_fault_list_give_one_report(tmp_path):
     load = "--config config.toml --duration 1 --warmup 0 --streams 3 --compact --cancel-at-end --no-verify"
     with start_up_command() as (_, urls):

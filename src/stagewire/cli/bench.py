@@ -30,6 +30,7 @@ def run_bench(
     ] = 30.0,
     workload_name: options.WorkloadOption = "chat",
     stream_count: options.StreamsOption = None,
+    conversation_count: options.ConversationsOption = None,
     requests_per_s: options.RateOption = None,
     trace_path: options.TraceOption = None,
     prompt_tokens: options.PromptTokensOption = None,
@@ -72,6 +73,7 @@ def run_bench(
     workload = WorkloadSpec(
         name=workload_name,
         stream_count=stream_count,
+        conversation_count=conversation_count,
         requests_per_s=requests_per_s,
         trace_path=trace_path,
         prompt_tokens=prompt_tokens,

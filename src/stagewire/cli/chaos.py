@@ -21,6 +21,7 @@ from stagewire.cli.report_output import (
 from stagewire.config import load_config
 from stagewire.errors import UsageError
 from stagewire.launcher.local_cluster import DEFAULT_NODE_COMMAND, ClusterError, Placement
+from stagewire.testing.agent_workload import AGENT_CONFIG
 from stagewire.testing.checks import RESUME_DEADLINE_S
 from stagewire.testing.degradation import SLOWDOWN_FACTOR
 from stagewire.testing.delay_relay import LinkConditions
@@ -100,6 +101,7 @@ def run_chaos(
     ] = 0.0,
     workload_name: options.WorkloadOption = "chat",
     stream_count: options.StreamsOption = None,
+    conversation_count: options.ConversationsOption = None,
     requests_per_s: options.RateOption = None,
     trace_path: options.TraceOption = None,
     prompt_tokens: options.PromptTokensOption = None,
@@ -118,6 +120,8 @@ def run_chaos(
     """Run a local cluster under load with a seeded fault schedule, then report and verify."""
     interrupt_on_termination()
     config, kinds = load_config(config_path), parse_fault_kinds(fault_kinds)
+    if workload_name == "agent" and config_path is None:
+        config = AGENT_CONFIG
     network_faults = [kind for kind in kinds if FAULT_KINDS[kind].needs_network] + ["--relay-share"] * (relay_share > 0)
     network_faults += ["--outbound-only-share"] * (outbound_only_share > 0)
     if any(FAULT_KINDS[kind].is_relay_fault for kind in kinds) and not outbound_only_share:
@@ -131,6 +135,7 @@ def run_chaos(
     workload = WorkloadSpec(
         name=workload_name,
         stream_count=stream_count,
+        conversation_count=conversation_count,
         requests_per_s=requests_per_s,
         trace_path=trace_path,
         prompt_tokens=prompt_tokens,

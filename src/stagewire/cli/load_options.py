@@ -46,6 +46,16 @@ StreamsOption = Annotated[
         rich_help_panel=_WORKLOAD,
     ),
 ]
+ConversationsOption = Annotated[
+    int | None,
+    typer.Option(
+        "--conversations",
+        min=1,
+        max=100_000,
+        help="Long conversations of the agent workload. Default: one for each pipeline.",
+        rich_help_panel=_WORKLOAD,
+    ),
+]
 RateOption = Annotated[
     float | None,
     typer.Option(

@@ -134,6 +134,7 @@ def _describe_report(report: Report) -> Iterator[tuple[str, str]]:
 def _build_latency_table(report: Report) -> Table:
     rows: dict[str, Distribution | None] = {
         **({"First token, all": report.overall_time_to_first_token} if report.faults else {}),
+        **({"First token, later turns": report.later_turn_first_token} if report.later_turn_first_token else {}),
         "First token, no fault": report.time_to_first_token,
         "Token time, no fault": report.token_time,
         "Token gap, no fault": report.token_gap,

@@ -110,6 +110,8 @@ class LoadRun:
         elif not self.workload.stream_count and not self.workload.requests_per_s:
             stream_count = STREAMS_PER_PIPELINE * max(1, ready_count)
             self.workload = msgspec.structs.replace(self.workload, stream_count=stream_count)
+        if self.workload.name == "agent" and not self.workload.conversation_count:
+            self.workload = msgspec.structs.replace(self.workload, conversation_count=max(1, ready_count))
         self._stopped_at: float | None = None
         self._warmed_up_at = 0.0
         self._extra_request_count = 0
@@ -194,7 +196,7 @@ class LoadRun:
 
     def _create_plans(self) -> list[WorkerPlan]:
         needed_count = max(
-            (self.workload.stream_count or 0) / STREAMS_PER_WORKER,
+            ((self.workload.stream_count or 0) + (self.workload.conversation_count or 0)) / STREAMS_PER_WORKER,
             (self.workload.requests_per_s or 0) / REQUESTS_PER_S_PER_WORKER,
         )
         worker_count = self.worker_count or min(math.ceil(needed_count), math.ceil(get_core_count() / 2))

@@ -19,6 +19,7 @@ import uvloop
 
 from stagewire.client import AsyncClient, ClientError
 from stagewire.config import Config
+from stagewire.testing.agent_workload import AgentSession
 from stagewire.testing.history import StreamRecord
 from stagewire.testing.recording import LOOKUP_TIMEOUT_S, audit_request, look_up_request, record_stream
 from stagewire.testing.workloads import Workload, WorkloadSpec, count_message_tokens
@@ -51,7 +52,7 @@ class WorkerProgress(msgspec.Struct, tag="progress"):
     token_count: int = 0
     open_stream_count: int = 0
     utilization: float = 0.0
-    starting_count: int = 0  # Closed loops whose first request has neither a token nor an end.
+    starting_count: int = 0  # Closed loops whose first request has neither a token nor an end, and first turns.
 
 
 class LoadWorker:
@@ -59,6 +60,8 @@ class LoadWorker:
         self._plan = plan
         self._workload = Workload(plan.workload, plan.config.model, plan.worker_index, plan.worker_count)
         self._loop_count = len(range(plan.worker_index, plan.workload.stream_count or 0, plan.worker_count))
+        self._session_indexes = range(plan.worker_index, plan.workload.conversation_count or 0, plan.worker_count)
+        self._starting_session_indexes = set(self._session_indexes)
         self._client = AsyncClient(plan.entry_urls, plan.api_key)
         self._stop_requested = asyncio.Event()
         self._stopped_at = math.inf
@@ -81,6 +84,8 @@ class LoadWorker:
                     else:
                         for _ in range(self._loop_count):
                             self._tasks.create_task(self._run_closed_loop())
+                    for session_index in self._session_indexes:
+                        self._tasks.create_task(self._run_agent_session(session_index))
                     await asyncio.to_thread(sys.stdin.buffer.read)
                     self._stop_requested.set()
                     self._stopped_at = time.time()
@@ -98,7 +103,7 @@ class LoadWorker:
         open_token_count = sum(len(record.texts) for record in self._open_streams.values())
         self._progress.token_count = self._ended_token_count + open_token_count
         started_count = sum(bool(record.texts or record.ended_at) for record in self._first_records)
-        self._progress.starting_count = self._loop_count - started_count
+        self._progress.starting_count = self._loop_count - started_count + len(self._starting_session_indexes)
         _write_line(self._progress)
 
     async def _run_closed_loop(self) -> None:
@@ -109,6 +114,23 @@ class LoadWorker:
             if record.outcome != "completed":
                 await self._sleep_unless_stopped(REJECTION_BACKOFF_S * random.uniform(0.5, 1.5))
             record = self._create_record(self._workload.create_request())
+
+    async def _run_agent_session(self, session_index: int) -> None:
+        session = AgentSession(self._plan.workload, self._plan.config.model, session_index)
+        while not self._stop_requested.is_set():
+            bodies = session.create_requests()
+            texts = await asyncio.gather(*map(self._send_until_completed, bodies))
+            self._starting_session_indexes.discard(session_index)
+            await self._sleep_unless_stopped(session.record_answers(bodies, texts))
+
+    async def _send_until_completed(self, body: dict[str, Any]) -> str:
+        """Return the answer's text. It is incomplete only after the stop."""
+        while True:
+            await self._send_request(record := self._create_record(body))
+            if record.outcome != "completed":
+                await self._sleep_unless_stopped(REJECTION_BACKOFF_S * random.uniform(0.5, 1.5))
+            if record.outcome == "completed" or self._stop_requested.is_set():
+                return "".join(record.texts)
 
     async def _run_open_loop(self, started_at: float) -> None:
         slots = asyncio.Semaphore(MAX_OPEN_STREAMS)

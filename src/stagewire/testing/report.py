@@ -73,6 +73,7 @@ class Report(msgspec.Struct, kw_only=True):
     tokens_per_s: float
     accepted_per_s: float
     overall_time_to_first_token: Distribution | None  # Infinite for an accepted stream that got no token.
+    later_turn_first_token: Distribution | None  # The same, for the prompts that continue a conversation.
     time_to_first_token: Distribution | None  # This and the next three cover streams that no fault touched.
     token_time: Distribution | None  # The mean gap of each stream.
     token_gap: Distribution | None
@@ -152,6 +153,11 @@ def build_report(history: History, events: Sequence[Event] = ()) -> Report:
         tokens_per_s=token_count / (end - start),
         accepted_per_s=sum(start <= (stream.accepted_at or 0) < end for stream in streams) / (end - start),
         overall_time_to_first_token=summarize_first_tokens(sent),
+        later_turn_first_token=summarize_first_tokens(
+            stream
+            for stream in sent
+            if any(item.get("role") == "assistant" for item in stream.body.get("messages", ()))
+        ),
         time_to_first_token=summarize_durations(
             stream.token_times[0] - stream.sent_at for stream in untouched if start <= stream.sent_at < end
         ),

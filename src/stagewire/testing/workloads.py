@@ -15,7 +15,7 @@ from stagewire.config import ComputeConfig, ModelConfig
 from stagewire.errors import UsageError
 from stagewire.testing.traces import TraceRow, load_trace, sample_trace
 
-WorkloadName = Literal["decode", "chat", "multi-turn", "mixed"]
+WorkloadName = Literal["decode", "chat", "multi-turn", "mixed", "agent"]
 
 STREAMS_PER_PIPELINE = 15
 DECODE_PROMPT_TOKENS = 32
@@ -32,7 +32,7 @@ BURST_OUTPUT_TOKENS = 16
 BURST_REQUESTS_PER_CHAT_REQUEST = 16
 BURST_PERIOD_S = 6.0  # Between two bursts of one user.
 _REPEATED_WORD_COUNT = 64
-_TEMPLATE_TOKENS = 3  # What the synthetic chat template adds to one message.
+TEMPLATE_TOKENS = 3  # What the synthetic chat template adds to one message.
 # Each word is one token, for the synthetic model and for common real tokenizers.
 _WORD_TEXT = (
     "the a of to in and for with on from time year day way part line name file code test data list page word "
@@ -53,12 +53,17 @@ class WorkloadSpec(msgspec.Struct, frozen=True, kw_only=True):
     cache_salt: str | None = None  # Lets different users share cached prefixes.
     seed: int = 0
     first_prompt_tokens: int | None = None  # Of each client's first request. Short ones start a loop with no backlog.
+    conversation_count: int | None = (
+        None  # Of `agent`, beside its `chat` streams. Default: one for each ready pipeline.
+    )
 
     def __post_init__(self) -> None:
         if self.stream_count and self.requests_per_s:
             raise UsageError("give either a stream count or a request rate, not both")
         if self.name == "mixed" and self.stream_count:
             raise UsageError("the mixed workload is an open loop: give a request rate, not a stream count")
+        if self.conversation_count and self.name != "agent":
+            raise UsageError(f"a conversation count applies only to the agent workload, not to {self.name}")
 
 
 class Arrival(NamedTuple):
@@ -141,17 +146,18 @@ class Workload:
         _, prompt_tokens, output_tokens = row
         if spec.name == "decode":
             prompt_tokens, output_tokens = DECODE_PROMPT_TOKENS, MAX_OUTPUT_TOKENS
-        return spec.prompt_tokens or prompt_tokens, spec.output_tokens or max(1, min(output_tokens, self._output_limit))
+        fixed_tokens = (
+            None if spec.name == "agent" else spec.prompt_tokens
+        )  # There it is a conversation's first prompt.
+        return fixed_tokens or prompt_tokens, spec.output_tokens or max(1, min(output_tokens, self._output_limit))
 
     def _build_request(
         self, user: str, messages: list[dict[str, str]], prompt_tokens: int, output_tokens: int
     ) -> dict[str, Any]:
         prompt_limit = self._model.max_context_tokens - output_tokens
-        word_count = min(prompt_tokens, prompt_limit - count_message_tokens(messages)) - _TEMPLATE_TOKENS
+        word_count = min(prompt_tokens, prompt_limit - count_message_tokens(messages)) - TEMPLATE_TOKENS
         # The first word does not depend on the seed, so a repeated run finds nothing in the prefix cache.
-        # The others repeat, so that a history compresses well. A position costs the same whatever its token.
-        repeated_words = itertools.cycle(self._random.choices(_WORDS, k=_REPEATED_WORD_COUNT))
-        words = [secrets.token_urlsafe(6), *itertools.islice(repeated_words, max(0, word_count - 1))]
+        words = [secrets.token_urlsafe(6), *generate_words(self._random, max(0, word_count - 1))]
         return {
             "messages": [*messages, {"role": "user", "content": " ".join(words)}],
             "max_tokens": output_tokens,
@@ -163,7 +169,7 @@ class Workload:
     def _select_conversation(self, prompt_limit: int) -> tuple[str, list[dict[str, str]]]:
         while self._idle_conversations:
             user, messages = self._idle_conversations.popleft()
-            if count_message_tokens(messages) + _TEMPLATE_TOKENS < prompt_limit:
+            if count_message_tokens(messages) + TEMPLATE_TOKENS < prompt_limit:
                 return user, messages
         user = f"user-{self._random.choices(range(USER_COUNT), cum_weights=self._user_weights)[0]}"
         if self._random.random() < self._spec.heavy_user_share:
@@ -180,6 +186,11 @@ class Workload:
             raise UsageError(f"{spec.trace_path} cannot be scaled to a rate: every arrival_s is the same")
 
 
+def generate_words(generator: random.Random, word_count: int) -> Iterator[str]:
+    """The words repeat, so that a history compresses well. A position costs the same whatever its token."""
+    return itertools.islice(itertools.cycle(generator.choices(_WORDS, k=_REPEATED_WORD_COUNT)), word_count)
+
+
 def count_message_tokens(messages: list[dict[str, str]]) -> int:
     """Exact for one generated message and the synthetic model, and an estimate otherwise."""
-    return sum(len(message["content"].split()) + _TEMPLATE_TOKENS for message in messages)
+    return sum(len(message["content"].split()) + TEMPLATE_TOKENS for message in messages)
