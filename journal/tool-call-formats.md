@@ -1,4 +1,4 @@
-# Calls without a marker, and what follows a result
+# The formats of calls, and what follows a result
 
 ## Spellings of a call
 
@@ -37,3 +37,21 @@ five tasks selected it, so they overstate its success. With it, openai-agents fi
 
 Two misses remain. "Is it warmer in Paris or in Rome?" needs two calls, and with each sentence that scored 3 or more, the
 model answered after one. SmolLM2-135M still repeated its call in the one task tried.
+
+## Granite
+
+Its template tells the model to write `<|tool_call|>`, and ignores `tool_calls`. The guess that the model obeys was wrong:
+granite-3.1-1b-a400m-instruct spelled out `<tool_call>` in 5 of 5 calls, and wrote `arguments` before `name`. Both markers now
+begin a list. The grammar puts the name first. Otherwise arguments that are invalid for the intended tool could force the name of
+another. With the control token in the history, 1 of 3 further questions gave a call, and with the text 3 of 3. The roles
+`tool` and `tool_response` both gave right answers, so a result keeps its role unless the template omits it.
+
+## Tags
+
+Qwen3-Coder and GLM write a string without quotes, so the parser must know each argument's types. The compiler runs later and in
+another process. A separate pass therefore stores the types with the request, and the grammar excludes the strings that the
+parser would read as another of those types. Reading every value as JSON where possible would turn the string `5` into a number.
+
+No weights of these families were available. The prompts equal transformers' for 60 random histories with each of 18
+templates of Qwen, GLM, Llama, Mistral and Nemotron, as the trl package has them, on small test tokenizers. The tests
+have their own templates.

@@ -48,14 +48,38 @@ MISTRAL_TEMPLATE = r"""
     {{- '[TOOL_RESULTS] ' + m.content }}
   {%- else %}{{ '[INST] ' + m.content + '[/INST]' }}{% endif %}
 {%- endfor %}"""
+_JSON_CALL = r"""{{ '<tool_call>\n' + c.function | tojson + '\n</tool_call>' }}"""
+QWEN_CODER_TEMPLATE = QWEN_TEMPLATE.replace(
+    _JSON_CALL,
+    r"""{{ '<tool_call>\n<function=' + c.function.name + '>\n' }}
+    {%- for key, value in c.function.arguments | items %}
+      {{- '<parameter=' + key + '>\n' + (value if value is string else value | tojson) + '\n</parameter>\n' }}
+    {%- endfor %}{{ '</function>\n</tool_call>' }}""",
+)
+GLM_TEMPLATE = QWEN_TEMPLATE.replace(
+    _JSON_CALL,
+    r"""{{ '<tool_call>' + c.function.name + '\n' }}
+    {%- for key, value in c.function.arguments.items() %}
+      {{- '<arg_key>' + key + '</arg_key>\n<arg_value>' + (value if value is string else value | tojson) }}
+      {{- '</arg_value>\n' }}
+    {%- endfor %}{{ '</tool_call>' }}""",
+)
+GRANITE_TEMPLATE = r"""
+{%- if tools %}{{ 'Begin calls with <|tool_call|>: ' + tools | tojson + eos_token }}{% endif %}
+{%- for m in messages %}{{ '<|start_of_role|>' + m.role + '<|end_of_role|>' + m.content + eos_token }}{% endfor %}
+{{- '<|start_of_role|>assistant<|end_of_role|>' }}"""
+QWEN_TOKENS = ["<think>", "</think>", "<tool_call>", "</tool_call>", "<tool_response>", "</tool_response>"]
 # The template, the special tokens from BOS and EOS on, and the other added tokens.
 FAMILIES = {
     "plain": (PLAIN_TEMPLATE, ["<|im_start|>", "<|im_end|>"], []),
-    "qwen": (
-        QWEN_TEMPLATE,
+    "qwen": (QWEN_TEMPLATE, ["<|im_start|>", "<|im_end|>"], QWEN_TOKENS),
+    "qwen_coder": (QWEN_CODER_TEMPLATE, ["<|im_start|>", "<|im_end|>"], QWEN_TOKENS),
+    "glm": (
+        GLM_TEMPLATE,
         ["<|im_start|>", "<|im_end|>"],
-        ["<think>", "</think>", "<tool_call>", "</tool_call>", "<tool_response>", "</tool_response>"],
+        [*QWEN_TOKENS, "<arg_key>", "</arg_key>", "<arg_value>", "</arg_value>"],
     ),
+    "granite": (GRANITE_TEMPLATE, ["<|start_of_role|>", "<|end_of_text|>", "<|end_of_role|>", "<|tool_call|>"], []),
     "llama": (
         LLAMA_TEMPLATE,
         ["<|begin_of_text|>", "<|eot_id|>", "<|start_header_id|>", "<|end_header_id|>", "<|python_tag|>"],
@@ -67,7 +91,9 @@ FAMILIES = {
         [],
     ),
 }
-CALL_MARKERS = {"qwen": "<tool_call>", "llama": "<|python_tag|>", "mistral": "[TOOL_CALLS]"}
+CALL_MARKERS = dict.fromkeys(["qwen", "qwen_coder", "glm"], "<tool_call>")
+CALL_MARKERS |= {"llama": "<|python_tag|>", "mistral": "[TOOL_CALLS]", "granite": "<|tool_call|>"}
+TAGGED_FAMILIES = ["qwen_coder", "glm"]
 
 
 def train_byte_level():

@@ -5,7 +5,9 @@ The request's grammar constrains whatever follows a header. So it must take any 
 
 import itertools
 import re
-from collections.abc import Sequence
+
+from stagewire.model.call_tags import MARKER_CHARACTERS, TAGS, TaggedArguments
+from stagewire.model.chat import OutputSyntax
 
 # Models spell a header in several ways. These are its JSON tokens, between which any whitespace may stand.
 _TYPE_TOKENS = ("{", '"type"', ":", '"function"', ",")
@@ -13,7 +15,7 @@ HEADER_OPENINGS = (("{",), _TYPE_TOKENS, (*_TYPE_TOKENS, '"function"', ":", "{")
 ARGUMENTS_KEYS = ('"arguments"', '"parameters"')
 WHITESPACE = " \t\n"
 PUNCTUATION = ";,}"  # Without a marker, these may precede a header on its line, as they do after another call.
-JSON_HEADER = re.compile(r'"name"\s*:\s*"([^"]+)"\s*,\s*"\w+"\s*:(?: |(?=\{))')
+_JSON_HEADER = re.compile(r'"name"\s*:\s*"([^"]+)"\s*,\s*"\w+"\s*:(?: |(?=\{))')
 _STRING_OR_WHITESPACE = re.compile(rf'("[^"]*"?)|[{WHITESPACE}]+')
 
 
@@ -22,15 +24,31 @@ def format_call_header(name: str, arguments_key: str) -> str:
     return f'{{"name": "{name}", "{arguments_key}": '
 
 
-def list_compact_headers(names: Sequence[str], prefix: str) -> tuple[str, ...]:
-    """Return each spelling of the headers of the tools `names`, as `remove_whitespace` returns it."""
-    spellings = itertools.product(names, HEADER_OPENINGS, ARGUMENTS_KEYS)
-    return tuple(f'{prefix}{"".join(opening)}"name":"{name}",{key}:' for name, opening, key in spellings)
+class CallFormat:
+    """The calls of one request."""
 
+    def __init__(self, syntax: OutputSyntax) -> None:
+        self._syntax = syntax
+        self._tags = TAGS[syntax.tag_format] if syntax.tag_format else None
+        self.header_pattern = self._tags.header if self._tags else _JSON_HEADER  # Its group is the name of the tool.
+        markers = (*syntax.argument_markers, syntax.call_end) if syntax.argument_markers else ()
+        # The control tokens inside a call, and the characters that stand for them in the text of `create_reader`.
+        self.marker_characters = dict(zip(markers, MARKER_CHARACTERS, strict=False))
+        spellings = itertools.product(syntax.call_names, HEADER_OPENINGS, ARGUMENTS_KEYS)
+        prefix = "[" if syntax.is_call_list else ""
+        self._headers = tuple(  # Those in JSON have no whitespace.
+            map(self._tags.header_template.format, syntax.call_names)
+            if self._tags
+            else (f'{prefix}{"".join(opening)}"name":"{name}",{key}:' for name, opening, key in spellings)
+        )
 
-def remove_whitespace(text: str) -> str:
-    """Whitespace inside JSON strings stays."""
-    return _STRING_OR_WHITESPACE.sub(r"\1", text)
+    def match_any_header(self, text: str) -> bool | None:
+        """Like `match_header`, for each spelling of a header after any whitespace."""
+        text = text.lstrip(WHITESPACE) if self._tags else _STRING_OR_WHITESPACE.sub(r"\1", text)
+        return match_header(text, self._headers)
+
+    def create_reader(self, name: str) -> "JsonArguments | TaggedArguments":
+        return TaggedArguments(self._tags, self._syntax.argument_types[name]) if self._tags else JsonArguments()
 
 
 def match_header(text: str, headers: tuple[str, ...]) -> bool | None:

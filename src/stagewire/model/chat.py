@@ -8,6 +8,7 @@ import msgspec
 from stagewire.model.interface import Tokenizer
 
 JsonObject = dict[str, Any]
+TagFormat = Literal["parameter", "arg_key"]  # Named after the tag of a key.
 InputName = Literal["messages", "tools", "response_format", "chat_template_kwargs", "reasoning_effort"]
 
 
@@ -93,6 +94,16 @@ class Marker(msgspec.Struct, frozen=True, array_like=True):
     text: str  # As the detokenizer returns it, so empty for a special token.
 
 
+class ArgumentTypes(msgspec.Struct, frozen=True, array_like=True):
+    """The names of the JSON types that the arguments of one tool may have."""
+
+    declared: dict[str, tuple[str, ...]] = {}  # By key.
+    undeclared: tuple[str, ...] = ()
+
+    def get_types(self, key: str | None) -> tuple[str, ...]:
+        return self.undeclared if key is None else self.declared.get(key, self.undeclared)
+
+
 class OutputSyntax(msgspec.Struct, frozen=True, omit_defaults=True):
     """How to split one request's output into reasoning, content and tool calls.
 
@@ -102,7 +113,7 @@ class OutputSyntax(msgspec.Struct, frozen=True, omit_defaults=True):
     reasoning_start: Marker | None = None  # None with a `reasoning_end` means that the prompt began the reasoning.
     reasoning_end: Marker | None = None
     call_start: Marker | None = None
-    call_headers: tuple[str, ...] = ()  # The usual header of each tool, if a call needs no marker.
+    call_headers: tuple[str, ...] = ()  # If calls need no marker: each tool's usual header, or the list's openings.
     call_names: tuple[str, ...] = ()  # Any spelling of the header of one of these tools counts as well.
     is_header_required: bool = False  # The answer begins with a marker or one of `call_headers`.
     # Content may follow a call, a header may begin any line, and a call may begin in the reasoning.
@@ -111,6 +122,14 @@ class OutputSyntax(msgspec.Struct, frozen=True, omit_defaults=True):
     is_call_list: bool = False  # `call_start` begins a JSON array of calls.
     is_single_call: bool = False  # The output ends where a second call begins.
     has_json_content: bool = False  # An answer that begins with no marker and none of `call_headers` is JSON.
+    other_markers: tuple[Marker, ...] = ()  # The other control tokens that have text. A header may follow one too.
+    tag_format: TagFormat | None = None  # None means that a call is a JSON object.
+    argument_markers: tuple[Marker, ...] = ()  # The start and the end of a key and of a value, if they are tokens.
+    argument_types: dict[str, ArgumentTypes] = {}  # By the name of the tool, for a `tag_format`.
+
+    def list_markers(self) -> list[Marker]:
+        markers = self.reasoning_start, self.reasoning_end, self.call_start, self.call_end, *self.argument_markers
+        return list(filter(None, markers))
 
     @property
     def has_free_text(self) -> bool:

@@ -22,8 +22,7 @@ class OutputParser:
         self.items = self._output.items
         self._sections = SectionParser(syntax, self._output)
         self._is_interleaved = syntax.is_interleaved
-        markers = filter(None, (syntax.reasoning_start, syntax.reasoning_end, syntax.call_start, syntax.call_end))
-        self._markers = {marker.token_id: marker for marker in markers}
+        self._markers = {marker.token_id: marker for marker in (*syntax.list_markers(), *syntax.other_markers)}
         self._pending_markers: deque[tuple[Marker, TokenSpan]] = deque()
         self._unparsed_text = ""  # It precedes the end of the first pending marker.
         self._parsed_length = 0

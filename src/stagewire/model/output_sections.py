@@ -7,15 +7,8 @@ import re
 from collections.abc import Callable
 from typing import NamedTuple
 
-from stagewire.model.call_text import (
-    JSON_HEADER,
-    PUNCTUATION,
-    WHITESPACE,
-    JsonArguments,
-    list_compact_headers,
-    match_header,
-    remove_whitespace,
-)
+from stagewire.model.call_tags import TaggedArguments
+from stagewire.model.call_text import PUNCTUATION, WHITESPACE, CallFormat, JsonArguments, match_header
 from stagewire.model.chat import Marker, OutputSyntax
 from stagewire.model.output_items import ItemList
 
@@ -36,7 +29,7 @@ class SectionParser:
         self.reasoning_end: int | None = None  # The offset at which the reasoning has ended.
         self.is_reasoning = bool(syntax.reasoning_end and not syntax.reasoning_start)
         self._syntax, self._output = syntax, output
-        self._compact_headers = list_compact_headers(syntax.call_names, "[" if syntax.is_call_list else "")
+        self._format = CallFormat(syntax)
         self._parse_text: Callable[[str], None] = self._parse_line_start
         self._end = 0  # Of the current piece.
         self._held_text = ""  # A possible header.
@@ -49,7 +42,7 @@ class SectionParser:
         self._has_content = False
         self._call_count = 0
         self._accepts_calls = True
-        self._arguments = JsonArguments()
+        self._arguments: JsonArguments | TaggedArguments = JsonArguments()
 
     @property
     def has_truncated_call(self) -> bool:
@@ -65,10 +58,20 @@ class SectionParser:
 
     def parse_piece(self, piece: Piece) -> None:
         self._end = piece.end
+        is_name = (
+            self._parse_text == self._parse_marked_text
+            and self._held_text.lstrip(WHITESPACE) in self._syntax.call_names
+        )
+        if is_name and piece.marker in self._format.marker_characters:
+            self._end -= len(piece.text)
+            self._resolve_marked_text(True)
+            self._end = piece.end
         if self._parse_text == self._parse_draft and not (piece.marker and piece.marker == self._syntax.reasoning_end):
             self._draft.append(piece)
         elif piece.marker is None or not self._parse_marker(piece.marker, piece.text):
             self._parse_text(piece.text)
+            if piece.marker and self._parse_text == self._parse_line and self._has_line_calls:
+                self._parse_text = self._parse_line_start  # In the grammar, a header may follow a control token.
 
     def parse_ending(self) -> None:
         is_first_call = self._syntax.is_header_required and not (self.is_reasoning or self._call_count)
@@ -84,7 +87,16 @@ class SectionParser:
     def _parse_marker(self, marker: Marker, text: str) -> bool:
         """Return False if the marker has no meaning in this section, so that its text is ordinary text."""
         syntax = self._syntax
-        if self._parse_text == self._parse_separator and marker == syntax.call_end:
+        if (
+            self._parse_text in (self._parse_separator, self._parse_arguments)
+            and marker in self._format.marker_characters
+        ):
+            self._parse_text(self._format.marker_characters[marker])
+            return True
+        follows_call = self._output.last_kind == "call" and not self._held_text.strip(WHITESPACE)
+        if marker == syntax.call_end and (
+            self._parse_text == self._parse_separator or (self._parse_text == self._parse_line_start and follows_call)
+        ):
             self._held_text, self._parse_text = "", self._parse_line_start
             return True
         if self._parse_text in (self._parse_separator, self._parse_arguments, self._discard_text):
@@ -129,10 +141,10 @@ class SectionParser:
             text = text.lstrip(" \n")
         else:
             return False
-        if not text.startswith("{"):
+        if not text.startswith(self._syntax.call_headers[0][0]):
             return False if text else None
-        if self._compact_headers and not self._is_answer_json:
-            return match_header(remove_whitespace(text), self._compact_headers)
+        if self._syntax.call_names and not (self._is_answer_json or self._syntax.is_call_list):
+            return self._format.match_any_header(text)
         return match_header(text, self._syntax.call_headers)
 
     def _hold_whitespace(self, text: str) -> bool:
@@ -169,8 +181,10 @@ class SectionParser:
         if self._hold_whitespace(text):
             return
         self._held_text += text
-        if (is_header := match_header(remove_whitespace(self._held_text), self._compact_headers)) is None:
-            return
+        if (is_header := self._format.match_any_header(self._held_text)) is not None:
+            self._resolve_marked_text(is_header)
+
+    def _resolve_marked_text(self, is_header: bool) -> None:
         text, marker_text, self._marker_text = self._take_held_text(), self._marker_text, ""
         if is_header:
             self._draft_marker_text = marker_text
@@ -214,11 +228,12 @@ class SectionParser:
     def _parse_separator(self, text: str) -> None:
         self._held_text += text
         separator, closing, rest = self._held_text.partition("]") if self._syntax.is_call_list else ("", "", "")
-        match = JSON_HEADER.search(separator or self._held_text)
+        match = self._format.header_pattern.search(separator or self._held_text)
         if match and not self._accepts_calls:
             self._held_text, self._parse_text = "", self._discard_text
         elif match:
             self._output.append_call(match[1])
+            self._arguments = self._format.create_reader(match[1])
             self._call_count += 1
             self._accepts_calls = not self._syntax.is_single_call
             self._parse_text, self._is_header_expected = self._parse_arguments, False
@@ -231,7 +246,8 @@ class SectionParser:
         arguments, rest = self._arguments.read_text(text)
         self._output.append_text("call", arguments)
         if rest is not None:
-            self._parse_text = self._parse_line_start if self._has_line_calls else self._parse_separator
+            has_ended = self._syntax.tag_format or (self._has_line_calls and not self._syntax.is_call_list)
+            self._parse_text = self._parse_line_start if has_ended else self._parse_separator
             self._parse_text(rest)
 
     def _take_held_text(self) -> str:

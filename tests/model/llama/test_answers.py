@@ -3,6 +3,7 @@
 import json
 import random
 
+import jsonschema
 import msgspec
 import pytest
 
@@ -33,14 +34,33 @@ def models(tmp_path_factory):
             tmp_path_factory.mktemp(family),
             family,
             [*THINKING_TOKENS, "<b>"],
-            chat_template=template + REASONING_TEMPLATE * (family != "qwen"),
+            chat_template=template + REASONING_TEMPLATE * ("open_reasoning" not in template),
         )
         for family, (template, *_) in tiny_models.FAMILIES.items()
     }
 
 
+def format_tagged_call(family, name, arguments, generator):
+    def format_value(value):
+        if isinstance(value, list | dict) or (not isinstance(value, str) and generator.random() < 0.5):
+            return json.dumps(value, ensure_ascii=False)
+        return str(value)
+
+    members = [(key, format_value(value)) for key, value in arguments.items()]
+    if family == "glm":
+        space = generator.choice(["\n", ""])
+        tags = (f"<arg_key>{key}</arg_key>{space}<arg_value>{text}</arg_value>{space}" for key, text in members)
+        return f"<tool_call>{name}{space}{''.join(tags)}</tool_call>"
+    members = [(key, text + generator.choice(["\n", "\n" * text.endswith("\n")])) for key, text in members]
+    tags = (f"<parameter={key}>\n{text}</parameter>\n" for key, text in members)
+    opening, closing = generator.choice([("<tool_call>\n", "\n</tool_call>"), ("", "\n</tool_call>"), ("", "")])
+    return f"{opening}<function={name}>\n{''.join(tags)}</function>{closing}"
+
+
 def format_calls(family, calls, generator):
     """Return one of the ways in which a model of `family` writes consecutive calls."""
+    if family in tiny_models.TAGGED_FAMILIES:
+        return generator.choice(["\n", "\n\n"]).join(format_tagged_call(family, *call, generator) for call in calls)
     key = "parameters" if family == "llama" else "arguments"
     objects = [json.dumps({"name": name, key: arguments}, ensure_ascii=False) for name, arguments in calls]
     if family == "qwen":
@@ -48,8 +68,9 @@ def format_calls(family, calls, generator):
         return generator.choice(["\n", "", "\n\n"]).join(
             f"<tool_call>{space}{item}{space}</tool_call>" for item in objects
         )
-    if family == "mistral":
-        return f"[TOOL_CALLS]{generator.choice(['', ' '])}[{generator.choice([', ', ',']).join(objects)}]"
+    if family in ("mistral", "granite"):
+        marker = generator.choice([tiny_models.CALL_MARKERS[family], *["<tool_call>"] * (family == "granite")])
+        return f"{marker}{generator.choice(['', ' '])}[{generator.choice([', ', ',']).join(objects)}]"
     marker = generator.choice(["", "<|python_tag|>"]) if family == "llama" else ""
     return marker + generator.choice(["\n", "\n\n", "; "]).join(objects)
 
@@ -169,6 +190,67 @@ def test_every_parsed_call_is_valid_whatever_the_model_writes(models, family):
             answer = [item for item in list_items(output, request.presentation.syntax) if item[0] != "reasoning"]
             assert all(value.keys() <= {"city"} for kind, value in answer if kind != "content"), (seed, text)
             assert answer or not fields, (seed, text)
+
+
+STRING, INTEGER = {"type": "string"}, {"type": "integer"}
+TEXT_VALUES = ["", "5", "null", "True", " a\n", "\n\n", '"a"', "[1]", "{a", "a\\n</param> 波😀", "</function>"]
+TAGGED_VALUES = [
+    (STRING, TEXT_VALUES, [5]),
+    ({"$ref": "#/$defs/name"}, ["12", "é\n"], ["", "abc"]),
+    ({**STRING, "pattern": r'^"\d+"$'}, ['"1"'], ["1"]),
+    ({**STRING, "format": "date", "maxLength": 300}, ["2024-02-29"], ["2023-02-29"]),
+    ({"enum": ["a b", "1", "", None, [1]]}, ["a b", "1", "", None, [1]], ["a", 1]),
+    ({**INTEGER, "minimum": 3}, [3, 40], [2, "3"]),
+    ({"type": ["number", "boolean"]}, [1.5, -2, 1e-07, True, False], [None, "a"]),
+    ({"anyOf": [STRING, {"type": "null"}]}, [None, "5", "nul", "None of them", "[1]"], [5]),
+    ({"type": ["string", "integer", "array"], "items": INTEGER}, [5, "5 a", "5\n", "1.5", [1], "a[1]"], [["a"]]),
+    ({"type": "array", "items": STRING}, [[], ["a</parameter>", "\n"]], [[1], "[]"]),
+    ({"type": "object", "required": ["a"]}, [{"a": {"b": [None]}}], [{}]),
+    ({"description": "Any value"}, [5, None, True, [1], {"a": "b"}, "[a](b)", "{", "a"], []),
+]
+
+
+@pytest.mark.parametrize("family", tiny_models.TAGGED_FAMILIES)
+@pytest.mark.parametrize(("schema", "valid_values", "invalid_values"), TAGGED_VALUES)
+def test_tagged_value_is_kept_if_and_only_if_it_is_valid(models, family, schema, valid_values, invalid_values):
+    definitions = {"$defs": {"name": {**STRING, "minLength": 1, "maxLength": 2}}}
+    for parameters, keys in (
+        ({"properties": {"a": schema, "a b": schema}, "required": ["a"]}, ["a b", "a"]),
+        ({"allOf": [{"additionalProperties": schema}]}, ["other"]),
+    ):
+        parameters |= definitions
+        tools = [{"type": "function", "name": "get", "parameters": parameters, "strict": True}]
+        request = models[family].parse_request(messages=MESSAGES, tools=tools, tool_choice="required", max_tokens=200)
+        for seed, value in enumerate(valid_values + invalid_values):
+            arguments = dict.fromkeys(keys, value)
+            output = models[family].generate(request, format_calls(family, [("get", arguments)], random.Random(seed)))
+            items = list_items(output, request.presentation.syntax) if output.finish_reason == "stop" else []
+            assert (json.dumps(items) == json.dumps([("get", arguments)])) == (seed < len(valid_values)), value
+            for _, result in items:
+                jsonschema.validate(result, parameters)
+
+
+@pytest.mark.parametrize("family", tiny_models.TAGGED_FAMILIES)
+def test_tagged_key_has_one_meaning_in_all_alternatives(models, family):
+    parameters = {"anyOf": [{"properties": {"a": {"type": "array"}}}, {"required": ["b"]}]}
+    tools = [{"type": "function", "name": "get", "parameters": parameters}]
+    request = models[family].parse_request(messages=MESSAGES, tools=tools)
+    output = models[family].generate(request, format_calls(family, [("get", {"a": "[x", "b": 1})], random.Random(0)))
+    assert "[x" not in output.text
+
+
+@pytest.mark.parametrize("family", tiny_models.TAGGED_FAMILIES)
+def test_tagged_string_is_streamed_and_may_be_truncated(models, family):
+    text = format_calls(family, [("get", {"city": "x" * 100})], random.Random(0))
+    request = models[family].parse_request(messages=MESSAGES, tools=TOOLS, max_tokens=80)
+    parser, deltas = models[family].generate(request, text).parse_output(request.presentation.syntax)
+    assert parser.has_truncated_call and deltas[-2:] == [[(0, "x")], []]
+
+
+@pytest.mark.parametrize("token", ["<b>", "<think>", "<|im_start|>"])
+def test_call_may_follow_any_control_token(models, token):
+    text = f'<think>Hm{token}{{"name": "get", "arguments": {{}}}}'
+    assert generate_items(models["plain"], text, tools=TOOLS, tool_choice="required")[1:] == [("get", {})]
 
 
 @pytest.mark.parametrize("family", SYNTAXES)

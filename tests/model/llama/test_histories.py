@@ -3,10 +3,15 @@
 import importlib
 import json
 import random
+import re
 
 import pytest
 
+from stagewire.api.conversation import read_conversation
 from stagewire.api.errors import ApiError
+from stagewire.api.fields import RequestFields
+from stagewire.config import ModelConfig
+from stagewire.model.backends import create_backend
 
 pytestmark = pytest.mark.extended
 tiny_models = pytest.importorskip("tests.support.tiny_models")
@@ -15,7 +20,7 @@ QUESTION = {"role": "user", "content": "Compare them."}
 FUNCTIONS = [{"name": name, "description": "Look it up.", "parameters": {"type": "object"}} for name in ("f", "g")]
 TOOLS = [{"type": "function", "function": function} for function in FUNCTIONS]
 ARGUMENTS = [{}, {"city": "Zürich"}, {"text": 'a\n"b"', "counts": [1, 2.5], "options": {"is_on": True}}]
-NATIVE_FAMILIES = [family for family in tiny_models.FAMILIES if family != "plain"]
+NATIVE_FAMILIES = [family for family in tiny_models.FAMILIES if family not in ("plain", "granite")]
 
 
 @pytest.fixture(scope="module")
@@ -130,6 +135,55 @@ def test_any_form_of_a_history_gives_the_generic_format_of_its_normal_form(model
         assert list_prompts(model, messages, generator) == [render_normal_form(library, inlined, None)] * 2, seed
 
 
+@pytest.mark.parametrize("result_role", ["tool", "tool_response"])
+def test_calls_are_content_for_a_granite_template(tmp_path, result_role):
+    roles = f"in messages if m.role in ['user', 'assistant', '{result_role}']"
+    model = tiny_models.TinyModel(
+        tmp_path, "granite", chat_template=tiny_models.GRANITE_TEMPLATE.replace("in messages", roles)
+    )
+    library = load_library_tokenizer(model)
+    for seed in range(50):
+        messages, inlined = draw_normal_form(generator := random.Random(seed)), []
+        for message in messages:
+            functions = [call["function"] for call in message.get("tool_calls", ())]
+            calls = f"<tool_call>{json.dumps(functions, ensure_ascii=False)}" if functions else ""
+            inlined.append(
+                {"role": message["role"].replace("tool", result_role), "content": message["content"] + calls}
+            )
+        assert list_prompts(model, messages, generator) == [render_normal_form(library, inlined)] * 2, seed
+
+
+def test_prompt_of_granite_equals_that_of_transformers():
+    name = "ibm-granite/granite-3.1-1b-a400m-instruct"
+    tokenizer = create_backend(ModelConfig(backend="transformers", name=name)).load_tokenizer()
+    library = importlib.import_module("transformers").PreTrainedTokenizerFast.from_pretrained(name)
+    opening = [{"role": "system", "content": "Be brief."}, QUESTION]  # The default system message has the date.
+    fields = RequestFields(
+        json.dumps({"messages": [*opening, create_calls("a"), create_result("a")], "tools": TOOLS}).encode()
+    )
+    prompt = tokenizer.encode_conversation(read_conversation(fields, "messages", 0))
+    call = {"role": "assistant", "content": '<tool_call>[{"name": "f", "arguments": {}}]'}
+    assert prompt.token_ids == render_normal_form(library, [*opening, call, create_result("a")])
+    assert prompt.syntax.call_start.token_id == library.convert_tokens_to_ids("<|tool_call|>")
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        tiny_models.QWEN_TEMPLATE.replace("c.function | tojson", "c.function.name + '()'"),
+        tiny_models.QWEN_TEMPLATE.replace("c.function | tojson", "c.function.arguments"),  # It raises an error.
+        tiny_models.GLM_TEMPLATE,  # The tokenizer lacks its control tokens.
+    ],
+)
+def test_tools_are_refused_if_the_template_has_an_unknown_syntax(tmp_path, template):
+    model = tiny_models.TinyModel(tmp_path, "qwen", chat_template=template)
+    for name, value in {"tools": TOOLS, "messages": [create_calls("a"), create_result("a")]}.items():
+        with pytest.raises(ApiError, match="syntax that this server does not know") as raised:
+            model.parse_request(**{"messages": [QUESTION], name: value})
+        assert (raised.value.status, raised.value.parameter) == (400, name)
+    assert model.parse_request(messages=[QUESTION], tools=TOOLS, tool_choice="none").prompt_ids
+
+
 def create_calls(*call_ids, arguments="{}"):
     calls = [{"id": call_id, "function": {"name": "f", "arguments": arguments}} for call_id in call_ids]
     return {"role": "assistant", "tool_calls": calls}
@@ -188,6 +242,12 @@ def test_arguments_that_are_no_object_stay_one_json_value(models, family, argume
     assert f'{{"name": "f", "arguments": {expected}}}' in models[family].decode_prompt(messages=messages)
 
 
+@pytest.mark.parametrize("family", tiny_models.TAGGED_FAMILIES)
+def test_arguments_that_are_no_object_get_one_tag(models, family):
+    messages = [QUESTION, create_calls("a", arguments='{"a": "b'), create_result("a")]
+    assert re.search(r'[=>]arguments\W.*\n.*\{"a": "b', models[family].decode_prompt(messages=messages))
+
+
 def test_parallel_calls_become_turns_if_the_template_writes_only_one(tmp_path):
     check = "{%- if m.tool_calls | length > 1 %}{{ raise_exception('one call') }}{% endif %}"
     template = tiny_models.LLAMA_TEMPLATE.replace("{%- for c in", check + "{%- for c in")
@@ -197,11 +257,13 @@ def test_parallel_calls_become_turns_if_the_template_writes_only_one(tmp_path):
     assert model.decode_prompt(messages=parallel) == model.decode_prompt(messages=sequential)
 
 
-def test_reasoning_in_the_content_is_omitted_where_the_template_omits_it(tmp_path):
-    template = tiny_models.QWEN_TEMPLATE.replace("else m.content", r"else m.content.split('</think>')[-1].lstrip('\n')")
-    template = template.replace("if m.reasoning_content", "if m.reasoning_content and loop.last")
+def test_reasoning_in_the_content_is_extracted_as_the_template_does_it(tmp_path):
+    template = r"""{%- for m in messages %}{% set parts = m.content.split('</think>') %}
+      {%- if loop.last and parts | length > 1 %}{{ '<think>' + parts[0].split('<think>')[-1].strip() + '</think>' }}
+      {%- elif loop.last and m.reasoning_content %}{{ '<think>' + m.reasoning_content + '</think>' }}{% endif %}
+      {{- parts[-1].lstrip('\n') + eos_token }}{% endfor %}"""
     model = tiny_models.TinyModel(tmp_path, "qwen", chat_template=template)
-    messages = [QUESTION, {"role": "assistant", "content": "<think>\nHm\n</think>\n\nYes"}, QUESTION]
+    messages = [QUESTION, {"role": "assistant", "content": "<think>\nHm\n</think>\n\nYes"}] * 2
     expected = render_normal_form(load_library_tokenizer(model), messages, None)
     assert model.parse_request(messages=messages).prompt_ids == expected
 

@@ -220,7 +220,8 @@ def test_both_apis_give_one_prompt_for_calls_and_results(models, family):
     ]
     prompt = models[family].decode_prompt(messages=MESSAGES + messages, tools=TOOLS)
     assert prompt == models[family].decode_prompt(input=MESSAGES + items, tools=TOOLS)
-    assert ARGUMENTS in prompt and "sunny" in prompt and "get_time" in prompt
+    arguments = json.loads(ARGUMENTS)["city"] if family in tiny_models.TAGGED_FAMILIES else ARGUMENTS
+    assert arguments in prompt and "sunny" in prompt and "get_time" in prompt
 
 
 @pytest.mark.parametrize(

@@ -21,9 +21,9 @@ _TERMINALS = [
     rf"LINE_START: /((?s:.*)\n)?[ \t{PUNCTUATION}]*/",
     r"BLANK: /[ \n]+/",
     # Where the answer has no text, masking the model's text after a call would force a further call. So the output ends
-    # a few tokens into that text, which the parser discards. `GAP` is too short for a header to fit in the rest.
+    # a few tokens into that text, which the parser discards. No header in `TAIL` has a longer prefix than `GAP`.
     "TAIL: /(?s:.{1,32})/",
-    rf"GAP: /[ \t\n{PUNCTUATION}]{{1,16}}/",
+    rf"GAP: /[ \t\n{PUNCTUATION}]{{1,32}}/",
     r"CALL_END: /[ \t\n]{0,9}\}/",
 ]
 
@@ -47,7 +47,7 @@ class AnswerRules:
         self._choice, self._syntax, self._tool_syntax = choice, syntax, tool_syntax
         self._has_value = has_value
         self._is_free = not (has_value or choice.is_required)
-        self._call_start = _format_marker(syntax.call_start)
+        self._call_start = format_marker(syntax.call_start)
         self._has_reasoning = syntax.reasoning_end is not None
 
     def list_rules(self) -> list[str]:
@@ -68,30 +68,43 @@ class AnswerRules:
         if not self._has_reasoning:
             return answer
         # Without its closing marker, the reasoning must have a draft, which is then the answer.
-        endings = [f"{_format_marker(syntax.reasoning_end)} {answer}"]
+        endings = [f"{format_marker(syntax.reasoning_end)} {answer}"]
         endings += ['""'] if is_free else ["draft reasoning"] * bool(choice.tools)
         reasoned_answer = f"reasoning {join_alternatives(endings)}"
         if syntax.reasoning_start is None:
             return reasoned_answer
         return (
-            f"{'BLANK' if is_free else 'SPACE'}? {_format_marker(syntax.reasoning_start)} {reasoned_answer} | {answer}"
+            f"{'BLANK' if is_free else 'SPACE'}? {format_marker(syntax.reasoning_start)} {reasoned_answer} | {answer}"
         )
 
     def _define_text(self) -> dict[str, str]:
         """A regular expression matches no control token. Each marker is a lexeme of its own, so that none overlap."""
         syntax, tokenizer = self._syntax, self._tokenizer
-        markers = list(filter(None, (syntax.reasoning_start, syntax.reasoning_end, syntax.call_start, syntax.call_end)))
+        markers = syntax.list_markers()
         excluded_ids = {*tokenizer.eos_tokens, *(marker.token_id for marker in markers)}
         control_ids = filter(tokenizer.is_special_token, range(tokenizer.vocab_size))
         ranges = ",".join(_list_ranges(token_id for token_id in control_ids if token_id not in excluded_ids))
 
-        def format_item(text: str, ending: Marker | None, *others: str) -> str:
-            tokens = [_format_marker(marker) for marker in markers if marker != ending]
+        def format_item(text: str, endings: list[Marker | None], *others: str) -> str:
+            tokens = [format_marker(marker) for marker in markers if marker not in endings]
             return join_alternatives([text, *[f"<[{ranges}]>"] * bool(ranges), *tokens, *others])
 
-        rules = {"text": format_item("TEXT", syntax.call_start) + "*", "tail": format_item("TAIL", syntax.call_start)}
-        if self._has_reasoning:
-            rules["reasoning"] = format_item("TEXT", syntax.reasoning_end, *["draft"] * bool(self._choice.tools)) + "*"
+        rules = {
+            "text": format_item("TEXT", [syntax.call_start]) + "*",
+            "tail": format_item("TAIL", [syntax.call_start]),
+        }
+        if self._has_reasoning and syntax.tag_format == "arg_key":
+            # A control token may end this header, so it is no lazy lexeme. The text after a marker excludes it.
+            rules["QUOTATION"] = (
+                rf"TEXT & ~({_WHITESPACE} {join_alternatives(map(json.dumps, syntax.call_names))} /(\n(?s:.*))?/)"
+            )
+            endings, marker = [syntax.reasoning_end, syntax.call_start], self._call_start
+            item = format_item("TEXT", endings, f"{marker}+ {format_item('QUOTATION', endings)}", f"{marker}* draft")
+            rules["reasoning"] = f"{item}* {marker}*"
+        elif self._has_reasoning:
+            rules["reasoning"] = (
+                format_item("TEXT", [syntax.reasoning_end], *["draft"] * bool(self._choice.tools)) + "*"
+            )
         return rules
 
     def _define_calls(self) -> dict[str, str]:
@@ -100,6 +113,8 @@ class AnswerRules:
         for index, tool in enumerate(self._choice.tools):
             # The last lexeme is longer than a value's key, so the lexer selects it, and only a call can continue.
             lexemes = ["{", '"name"', ": ", f'"{tool.name}"', ", ", f'"{self._tool_syntax.arguments_key}": ']
+            if self._syntax.tag_format:
+                lexemes = [self._tool_syntax.format_header(tool.name).rstrip()]
             rules[f"header{index}"] = " ".join(map(json.dumps, lexemes))
         if self._tool_syntax.is_marker_optional:
             return rules | self._define_line_calls()
@@ -121,7 +136,7 @@ class AnswerRules:
         return rules | {"after_call": self._format_continuation(openings)}
 
     def _define_enclosed_calls(self) -> dict[str, str]:
-        ending = f"SPACE? {_format_marker(self._syntax.call_end)}"
+        ending = "" if self._syntax.tag_format else f"SPACE? {format_marker(self._syntax.call_end)}"
         return {
             "call": f"{self._call_start} SPACE? object {ending}",
             "first_call": "call",
@@ -130,13 +145,23 @@ class AnswerRules:
         }
 
     def _define_list_calls(self) -> dict[str, str]:
-        call, ending = f'{self._call_start} SPACE? "[" SPACE? object', '(SPACE? "," SPACE? object)* SPACE? "]"'
-        continuation = self._format_continuation([self._call_start])
-        if self._choice.is_parallel:
-            rules = {"call": f"{call} {ending}", "after_call": continuation}
-        else:
-            rules = {"call": call, "after_call": f'SPACE? ("]" {continuation} | ",")'}
-        return rules | {"first_call": "call"} | self._define_draft(f'{_WHITESPACE} "[" {_WHITESPACE}', ending)
+        ending = '(SPACE? "," SPACE? object)* SPACE? "]"'
+        rules = self._define_draft(f'{_WHITESPACE} "[" {_WHITESPACE}', ending)
+        rules["opening"] = rules["first_opening"] = f'{self._call_start} SPACE? "["'
+        openings = [self._call_start]
+        if texts := self._tool_syntax.list_openings:
+            rules["OPENING"] = join_alternatives(map(json.dumps, texts))
+            rules |= {"text_opening[lazy]": "LINE_START OPENING", "next_opening[lazy]": "GAP? OPENING"}
+            openings.append("text_opening" if self._is_free else "next_opening")
+            rules["opening"] += f" | {openings[-1]}"
+            rules["first_opening"] += " | OPENING"
+            if self._has_reasoning:
+                rules["draft"] += f" | text_opening SPACE? object {ending}"
+        continuation = self._format_continuation(openings)
+        if not self._choice.is_parallel:
+            ending, continuation = "", f'SPACE? ("]" {continuation} | ",")'
+        calls = {"call": f"opening SPACE? object {ending}", "first_call": f"first_opening SPACE? object {ending}"}
+        return rules | calls | {"after_call": continuation}
 
     def _define_draft(self, opening: str, ending: str) -> dict[str, str]:
         """In the reasoning, a marker begins a call only if a header follows it."""
@@ -148,8 +173,10 @@ class AnswerRules:
     def _define_text_headers(self, prefix: str) -> dict[str, str]:
         rules = {}
         for index, tool in enumerate(self._choice.tools):
-            rules[f"HEADER{index}"] = _format_header_expression(tool.name)
-            rules[f"text_header{index}[lazy]"] = f"{prefix} HEADER{index}"
+            header = json.dumps(self._tool_syntax.format_header(tool.name).rstrip())
+            rules[f"HEADER{index}"] = header if self._syntax.tag_format else _format_header_expression(tool.name)
+            rules[f"TEXT_HEADER{index}"] = f"{prefix} HEADER{index}"
+            rules[f"text_header{index}" + "[lazy]" * (self._syntax.tag_format != "arg_key")] = f"TEXT_HEADER{index}"
         return rules
 
     def _format_continuation(self, openings: list[str]) -> str:
@@ -161,12 +188,15 @@ class AnswerRules:
     def _format_object(self, header: str) -> str:
         """`header` has a placeholder for the index of a tool."""
         calls = (f"{header.format(index)} arguments{index}" for index in range(len(self._choice.tools)))
+        if self._syntax.tag_format:  # The rule of the arguments has their closing tag.
+            is_end_optional = self._tool_syntax.is_marker_optional
+            return join_alternatives(calls) + f" (SPACE? {format_marker(self._syntax.call_end)})?" * is_end_optional
         length = self._tool_syntax.call_id_length
         call_id = "" if length is None else rf'/, "id": "[a-zA-Z0-9]{{{length}}}"/?'
         return f"{join_alternatives(calls)} {call_id} CALL_END"
 
 
-def _format_marker(marker: Marker | None) -> str:
+def format_marker(marker: Marker | None) -> str:
     return f"<[{marker.token_id}]>" if marker else ""
 
 
@@ -177,7 +207,7 @@ def _list_ranges(token_ids: Iterable[int]) -> Iterable[str]:
 
 
 def _format_header_expression(name: str) -> str:
-    """Return a terminal for each spelling of a header that `list_compact_headers` lists."""
+    """Return a terminal for each spelling of a header that `CallFormat` recognizes."""
 
     def join_tokens(tokens: Iterable[str]) -> str:
         return f" {_WHITESPACE} ".join(tokens)

@@ -6,18 +6,29 @@ import hashlib
 import msgspec
 from tokenizers import Tokenizer
 
-from stagewire.model.call_text import format_call_header
-from stagewire.model.chat import ChatMessage, Conversation, InputError, JsonObject, Marker, OutputSyntax, Prompt
+from stagewire.model.chat import (
+    ChatMessage,
+    Conversation,
+    InputError,
+    JsonObject,
+    Marker,
+    OutputSyntax,
+    Prompt,
+    ToolCall,
+)
 from stagewire.model.llama.chat_template import ChatTemplate
 from stagewire.model.llama.control_tokens import ChatEncoder
 from stagewire.model.llama.grammar import GrammarSource
 from stagewire.model.llama.grammar_process import GrammarCompiler
 from stagewire.model.llama.key_hints import format_key_hint
+from stagewire.model.llama.schema.argument_types import find_argument_types
 from stagewire.model.llama.tool_syntax import (
     GENERIC,
+    GRANITE,
     add_instructions,
     describe_tool,
     detect_tool_syntax,
+    inline_call_list,
     inline_tools,
     list_probe_messages,
     split_parallel_calls,
@@ -33,13 +44,15 @@ class ChatFormat:
         self._template = template
         self._chat_encoder = chat_encoder
         token_ids = chat_encoder.token_ids
-        self._tool_syntax = detect_tool_syntax(template, token_ids)
+        tool_syntax = detect_tool_syntax(template, token_ids)
+        self._tool_syntax, self._has_unknown_syntax = tool_syntax or GENERIC, tool_syntax is None
         self._grammar_compiler = grammar_compiler
 
         def create_marker(token_id: int) -> Marker:
             return Marker(token_id, encoder.decode([token_id]))
 
         self._call_markers = [create_marker(token_ids[text]) for text in self._tool_syntax.control_tokens]
+        self._visible_markers = [marker for marker in map(create_marker, token_ids.values()) if marker.text]
         self._reasoning_markers = None
         if "think>" in template.source and {_REASONING_START, _REASONING_END} <= token_ids.keys():
             self._reasoning_markers = [create_marker(token_ids[text]) for text in (_REASONING_START, _REASONING_END)]
@@ -59,6 +72,9 @@ class ChatFormat:
         )
         text = template.probe_chat([question, *list_probe_messages("probe-first", "probe-second")])
         self._writes_parallel_calls = "probe-first" in text and "probe-second" in text
+        # Granite 3.0 omits a message whose role is "tool".
+        is_omitted = tool_syntax is GRANITE and "probe-result" not in text
+        self._result_role = "tool_response" if is_omitted else "tool"
         content = f"{_REASONING_START}probe-thought{_REASONING_END}probe-answer"
         text = template.probe_chat([question, answer | {"content": content}, question])
         self._extracts_reasoning = "probe-answer" in text and "probe-thought" not in text
@@ -70,6 +86,9 @@ class ChatFormat:
 
     def encode_conversation(self, conversation: Conversation) -> Prompt:
         messages, tools, choice = conversation.messages, conversation.tools, conversation.tool_choice
+        if self._has_unknown_syntax and (tools or any(message.tool_calls for message in messages)):
+            reason = "its chat template writes tool calls in a syntax that this server does not know"
+            raise InputError("tools" if tools else "messages", reason)
         schema = None if choice.is_required else conversation.response_schema
         if schema is not None and (hint := format_key_hint(schema.document, messages)):
             messages = add_instructions(messages, hint, self._has_system_role)
@@ -77,6 +96,8 @@ class ChatFormat:
             messages = list(map(_extract_reasoning, messages))
         if self._tool_syntax is GENERIC:
             messages, tools = inline_tools(messages, tools, self._has_system_role), ()
+        elif self._tool_syntax is GRANITE:
+            messages = list(map(inline_call_list, messages))
         elif not self._writes_parallel_calls:
             messages = split_parallel_calls(messages)
         if self._would_drop_system_message(messages):
@@ -113,17 +134,22 @@ class ChatFormat:
         if message.reasoning:
             description["reasoning_content"] = message.reasoning
         if message.role == "tool":
-            description["tool_call_id"] = self._convert_call_id(message.tool_call_id)
+            description |= {"role": self._result_role, "tool_call_id": self._convert_call_id(message.tool_call_id)}
         if message.tool_calls:
             description["tool_calls"] = [
                 {
                     "id": self._convert_call_id(call.call_id),
                     "type": "function",
-                    "function": {"name": call.name, "arguments": call.decode_arguments()},
+                    "function": {"name": call.name, "arguments": self._decode_arguments(call)},
                 }
                 for call in message.tool_calls
             ]
         return description
+
+    def _decode_arguments(self, call: ToolCall) -> object:
+        """A template that writes a tag for each key can write only an object."""
+        value = call.decode_arguments()
+        return {"arguments": value} if self._tool_syntax.tag_format and not isinstance(value, dict) else value
 
     def _convert_call_id(self, call_id: str) -> str:
         length = self._tool_syntax.call_id_length
@@ -152,7 +178,8 @@ class ChatFormat:
         if not (names := tuple(tool.name for tool in choice.tools)):
             return OutputSyntax(start, end)
         call_start, call_end, *_ = *self._call_markers, None, None
-        headers = tuple(format_call_header(name, syntax.arguments_key) for name in names if syntax.is_marker_optional)
+        headers = tuple(syntax.format_header(name) for name in names if syntax.is_marker_optional)
+        headers += syntax.list_openings
         return OutputSyntax(
             start,
             end,
@@ -165,6 +192,16 @@ class ChatFormat:
             is_call_list=syntax.is_list,
             is_single_call=not choice.is_parallel,
             has_json_content=conversation.response_schema is not None,
+            other_markers=tuple(
+                marker
+                for marker in self._visible_markers
+                if headers and marker not in (start, end, *self._call_markers)
+            ),
+            tag_format=syntax.tag_format,
+            argument_markers=tuple(self._call_markers[2:]),
+            argument_types={
+                tool.name: find_argument_types(tool.parameters) for tool in choice.tools if syntax.tag_format
+            },
         )
 
 

@@ -14,7 +14,7 @@ from stagewire.model.llama.vocabulary import describe_encoder, is_control_token
 MAX_MARK_COUNT = 2**17  # In one chat. Inserting a mark holds the GIL.
 # The keys and the fixed values of messages and tools, which a template compares or builds its own control tokens from.
 _FIXED_VALUES = {
-    "role": ("system", "user", "assistant", "tool"),
+    "role": ("system", "user", "assistant", "tool", "tool_response"),
     "type": ("function",),
     **dict.fromkeys(["content", "name", "reasoning_content", "tool_calls", "tool_call_id", "id", "function"], ()),
     **dict.fromkeys(["arguments", "description", "parameters"], ()),

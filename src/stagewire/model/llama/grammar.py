@@ -9,10 +9,11 @@ import msgspec
 from llguidance import LLTokenizer
 
 from stagewire.model.chat import InputError, InputName, JsonObject, OutputSyntax, ResponseSchema, Tool, ToolChoice
-from stagewire.model.llama.answer_rules import AnswerRules
+from stagewire.model.llama.answer_rules import AnswerRules, format_marker
 from stagewire.model.llama.matcher import check_grammar, walk_grammar
 from stagewire.model.llama.schema.compiler import SchemaCompiler
 from stagewire.model.llama.schema.rules import RuleSet, SchemaError
+from stagewire.model.llama.schema.tagged_compiler import TaggedCompiler
 from stagewire.model.llama.tool_syntax import GENERIC, ToolSyntax
 
 MAX_SCHEMA_CHARACTERS = 2**16
@@ -42,7 +43,8 @@ class GrammarBuilder:
     def build_grammar(self) -> str:
         """Raises `InputError`. A schema can end the process, so a node calls this only through `GrammarCompiler`."""
         choice, schema, tool_syntax = self._source.choice, self._source.schema, self._source.tool_syntax
-        answer_rules = AnswerRules(self._tokenizer, choice, self._source.syntax, tool_syntax, schema is not None)
+        syntax = self._source.syntax
+        answer_rules = AnswerRules(self._tokenizer, choice, syntax, tool_syntax, schema is not None)
         with _translate_schema_error(self._source.input_name):
             compiler = SchemaCompiler(rules := RuleSet(functools.partial(walk_grammar, self._tokenizer)))
             symbols, names = {}, [tool.name for tool in choice.tools if tool_syntax.is_marker_optional]
@@ -50,7 +52,11 @@ class GrammarBuilder:
                 symbols["value"] = compiler.compile_schema(
                     schema.document, is_strict=schema.is_strict, competing_texts=names
                 )
-            symbols |= {f"arguments{index}": _compile_tool(compiler, tool) for index, tool in enumerate(choice.tools)}
+            if tag_format := syntax.tag_format:
+                markers = list(map(format_marker, (*syntax.argument_markers, syntax.call_end)))
+                compiler = TaggedCompiler(rules, tag_format, markers)
+            for index, tool in enumerate(choice.tools):
+                symbols[f"arguments{index}"] = _compile_tool(compiler, tool, syntax)
             lines = [*answer_rules.list_rules(), *(": ".join(item) for item in symbols.items())]
             grammar = "\n".join([*lines, *rules.list_definitions(" ".join(symbols.values()))])
             check_grammar(self._tokenizer, grammar)
@@ -75,9 +81,12 @@ def _translate_schema_error(input_name: InputName, tool: Tool | None = None) -> 
         raise InputError(input_name, reason[:_MAX_REASON_CHARACTERS]) from None
 
 
-def _compile_tool(compiler: SchemaCompiler, tool: Tool) -> str:
+def _compile_tool(compiler: SchemaCompiler, tool: Tool, syntax: OutputSyntax) -> str:
+    schema = tool.parameters | {"type": "object"}
     with _translate_schema_error("tools", tool):
-        return compiler.compile_schema(tool.parameters | {"type": "object"}, is_strict=tool.is_strict, is_object=True)
+        if isinstance(compiler, TaggedCompiler):
+            return compiler.compile_arguments(schema, tool.is_strict, syntax.argument_types[tool.name])
+        return compiler.compile_schema(schema, is_strict=tool.is_strict, is_object=True)
 
 
 def _check_size(schema: JsonObject) -> None:

@@ -6,24 +6,50 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
+from stagewire.model.call_tags import TAGS
 from stagewire.model.call_text import format_call_header
-from stagewire.model.chat import ChatMessage, JsonObject, Tool
+from stagewire.model.chat import ChatMessage, JsonObject, TagFormat, Tool
 from stagewire.model.llama.chat_template import ChatTemplate
 from stagewire.model.llama.key_hints import list_open_objects, list_required_keys
 
 
 class ToolSyntax(msgspec.Struct, frozen=True):
-    signature: str  # What a template in this syntax writes directly before a call, ignoring spaces.
-    control_tokens: tuple[str, ...]  # The first begins a call. A second one ends it.
+    signature: str  # What a template in this syntax writes for the call of `detect_tool_syntax`, without whitespace.
+    control_tokens: tuple[str, ...]  # For the start of a call and its end, then as `OutputSyntax.argument_markers`.
     arguments_key: str = "arguments"
     is_list: bool = False  # The first control token begins a JSON array of calls.
     is_marker_optional: bool = False  # A line may begin directly with a call.
+    list_openings: tuple[str, ...] = ()  # At the start of a line, each of these texts begins the array too.
     call_id_length: int | None = None
+    tag_format: TagFormat | None = None
+
+    def format_header(self, name: str) -> str:
+        if self.tag_format:
+            return TAGS[self.tag_format].header_template.format(name)
+        return format_call_header(name, self.arguments_key)
 
 
-QWEN = ToolSyntax("<tool_call>\n", ("<tool_call>", "</tool_call>"))
-MISTRAL = ToolSyntax("[TOOL_CALLS][", ("[TOOL_CALLS]",), is_list=True, call_id_length=9)
-LLAMA = ToolSyntax("<|end_header_id|>\n\n", ("<|python_tag|>",), "parameters", is_marker_optional=True)
+_CALL_TOKENS = ("<tool_call>", "</tool_call>")
+QWEN = ToolSyntax('<tool_call>{"name":"probe","arguments":', _CALL_TOKENS)
+QWEN_CODER = ToolSyntax(  # These models often omit the marker.
+    "<tool_call><function=probe><parameter=key>value</parameter></function>",
+    _CALL_TOKENS,
+    is_marker_optional=True,
+    tag_format="parameter",
+)
+GLM = ToolSyntax(
+    "<tool_call>probe<arg_key>key</arg_key><arg_value>value</arg_value></tool_call>",
+    (*_CALL_TOKENS, "<arg_key>", "</arg_key>", "<arg_value>", "</arg_value>"),
+    tag_format="arg_key",
+)
+MISTRAL = ToolSyntax('[TOOL_CALLS][{"name":"probe","arguments":', ("[TOOL_CALLS]",), is_list=True, call_id_length=9)
+LLAMA = ToolSyntax(
+    '<|end_header_id|>{"name":"probe","parameters":', ("<|python_tag|>",), "parameters", is_marker_optional=True
+)
+# Its templates name the marker, but write no calls. Granite 3.1 spells out another marker instead.
+GRANITE = ToolSyntax(
+    "", ("<|tool_call|>",), is_list=True, list_openings=("<tool_call>[", "<tool_call> [", "<tool_call>\n[")
+)
 GENERIC = ToolSyntax("", (), is_marker_optional=True)
 
 _GENERIC_INSTRUCTIONS = """You can call these functions:
@@ -40,10 +66,10 @@ def list_probe_messages(*names: str) -> list[JsonObject]:
     """Return an assistant message that calls the functions `names`, and the results."""
     call_ids = [f"{index:09}" for index in range(len(names))]
     calls = [
-        {"id": call_id, "type": "function", "function": {"name": name, "arguments": {}}}
+        {"id": call_id, "type": "function", "function": {"name": name, "arguments": {"key": "value"}}}
         for call_id, name in zip(call_ids, names, strict=True)
     ]
-    results = ({"role": "tool", "content": "result", "tool_call_id": call_id} for call_id in call_ids)
+    results = ({"role": "tool", "content": "probe-result", "tool_call_id": call_id} for call_id in call_ids)
     return [{"role": "assistant", "content": "", "tool_calls": calls}, *results]
 
 
@@ -52,16 +78,23 @@ def describe_tool(tool: Tool) -> JsonObject:
     return {"type": "function", "function": function}
 
 
-def detect_tool_syntax(template: ChatTemplate, control_token_ids: Mapping[str, int]) -> ToolSyntax:
-    """Render a conversation with a call, and return the syntax in which the template wrote it."""
-    messages = [{"role": "user", "content": "question"}, *list_probe_messages("probe")]
-    text = template.probe_chat(messages, [describe_tool(Tool("probe", "probe-description", {"type": "object"}))])
-    for syntax in (QWEN, MISTRAL, LLAMA):
-        expected_text = syntax.signature + format_call_header("probe", syntax.arguments_key)
-        is_match = "probe-description" in text and expected_text.replace(" ", "") in text.replace(" ", "")
-        if is_match and all(token in control_token_ids for token in syntax.control_tokens):
-            return syntax
-    return GENERIC
+def detect_tool_syntax(template: ChatTemplate, control_token_ids: Mapping[str, int]) -> ToolSyntax | None:
+    """Return the syntax in which the template writes a call, or None if it has tools in an unknown one."""
+    question = {"role": "user", "content": "question"}
+    tools = [describe_tool(Tool("probe", "probe-description", {"type": "object", "properties": {}}))]
+    text = "".join(template.probe_chat([question, *list_probe_messages("probe")], tools).split())
+    if "probe-description" not in text + template.probe_chat([question], tools):
+        return GENERIC
+    syntaxes = [syntax for syntax in (QWEN, QWEN_CODER, GLM, MISTRAL, LLAMA) if syntax.signature in text]
+    if GRANITE.control_tokens[0] in template.source:
+        syntaxes.append(GRANITE)
+    return next((syntax for syntax in syntaxes if control_token_ids.keys() >= set(syntax.control_tokens)), None)
+
+
+def inline_call_list(message: ChatMessage) -> ChatMessage:
+    """Return the message with its calls in the content, in the `GRANITE` syntax."""
+    calls = f"{GRANITE.list_openings[0]}{', '.join(_format_calls(message))}]" if message.tool_calls else ""
+    return msgspec.structs.replace(message, content=message.content + calls, tool_calls=())
 
 
 def inline_tools(messages: Sequence[ChatMessage], tools: Sequence[Tool], has_system_role: bool) -> list[ChatMessage]:
@@ -107,6 +140,10 @@ def split_parallel_calls(messages: Sequence[ChatMessage]) -> list[ChatMessage]:
 
 
 def _inline_calls(message: ChatMessage) -> ChatMessage:
-    objects = ({"name": call.name, GENERIC.arguments_key: call.decode_arguments()} for call in message.tool_calls)
-    calls = (json.dumps(item, ensure_ascii=False) for item in objects)
-    return msgspec.structs.replace(message, content="\n".join(filter(None, [message.content, *calls])), tool_calls=())
+    content = "\n".join(filter(None, [message.content, *_format_calls(message)]))
+    return msgspec.structs.replace(message, content=content, tool_calls=())
+
+
+def _format_calls(message: ChatMessage) -> list[str]:
+    objects = ({"name": call.name, "arguments": call.decode_arguments()} for call in message.tool_calls)
+    return [json.dumps(item, ensure_ascii=False) for item in objects]

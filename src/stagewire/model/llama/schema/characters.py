@@ -12,6 +12,7 @@ Ranges = tuple[tuple[int, int], ...]  # Of code points: sorted, disjoint and inc
 
 ALL_CHARACTERS: Ranges = ((0, sys.maxunicode),)
 _UNESCAPED: Ranges = ((0x20, 0x21), (0x23, 0x5B), (0x5D, 0xD7FF), (0xE000, sys.maxunicode))
+_SCALAR_VALUES: Ranges = ((0, 0xD7FF), (0xE000, sys.maxunicode))
 _BASIC_PLANE: Ranges = ((0, 0xD7FF), (0xE000, 0xFFFF))
 _SHORT_ESCAPES = {'"': '"', "\\": r"\\", "/": r"\/", "\b": "b", "\f": "f", "\n": "n", "\r": "r", "\t": "t"}
 _ASCII_COUNT = 128
@@ -26,7 +27,7 @@ _CLASS_ITEM = re.compile(r"\\[ux]\{(\w+)\}|\\.|\[:\w+:\]|[|&~]|(?<=.)\[|-(?=\]\Z
 
 def format_characters(ranges: Ranges) -> str:
     """Return a Lark regular expression, which matches nothing if `ranges` has only surrogates."""
-    unescaped = "".join(rf"\x{{{low:x}}}-\x{{{high:x}}}" for low, high in _intersect_ranges(ranges, _UNESCAPED))
+    unescaped = _format_ranges(_intersect_ranges(ranges, _UNESCAPED))
     letters = "".join(letter for text, letter in _SHORT_ESCAPES.items() if _has_code_point(ranges, ord(text)))
     escapes = [f"[{letters}]"] if letters else []
     if basic_ranges := _intersect_ranges(ranges, _BASIC_PLANE):
@@ -37,6 +38,15 @@ def format_characters(ranges: Ranges) -> str:
         escapes.append(rf"u{_format_hex(high_ranges, 4)}\\u{_format_hex(_shift_ranges(low_ranges, 0xDC00), 4)}")
     alternatives = [f"[{unescaped}]"] * bool(unescaped) + [rf"\\({'|'.join(escapes)})"] * bool(escapes)
     return f"/{'|'.join(alternatives) or '[a&&b]'}/"
+
+
+def format_raw_characters(ranges: Ranges) -> str:
+    """Like `format_characters`, for text that has no escapes."""
+    return f"/[{_format_ranges(_intersect_ranges(ranges, _SCALAR_VALUES)) or 'a&&b'}]/"
+
+
+def _format_ranges(ranges: Ranges) -> str:
+    return "".join(rf"\x{{{low:x}}}-\x{{{high:x}}}" for low, high in ranges)
 
 
 def is_ascii_class(expression: str) -> bool:

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 from msgspec import UNSET
 
 from stagewire.model.chat import JsonObject
-from stagewire.model.llama.schema.containers import MAX_TRACKED_KEYS, ContainerRules, ObjectMembers
+from stagewire.model.llama.schema.containers import MAX_TRACKED_KEYS, ContainerRules, Member, ObjectMembers
 from stagewire.model.llama.schema.document import MAX_REPETITIONS, Node, Schema, SchemaDocument
 from stagewire.model.llama.schema.formats import FORMAT_PATTERNS, MAX_HOSTNAME_LENGTH
 from stagewire.model.llama.schema.numbers import NumberTerminals, is_long_integer
@@ -45,16 +45,23 @@ class SchemaCompiler:
         self._depth = 0
 
     def compile_schema(
-        self, schema: JsonObject, *, is_strict: bool, is_object: bool = False, competing_texts: Iterable[str] = ()
+        self,
+        schema: JsonObject,
+        *,
+        is_strict: bool,
+        is_object: bool = False,
+        competing_texts: Iterable[str] = (),
+        compile_root: Callable[[Iterable[Schema]], str | None] | None = None,
     ) -> str:
         """Return the name of the schema's rule. Raises `SchemaError`.
 
         `competing_texts` are the strings that the rest of the grammar may allow where the schema allows one.
         """
         self._document, self._branches = SchemaDocument(schema, is_strict), {}
-        symbol = self._compile_value([schema, _OBJECT] if is_object else [schema])
+        compile_root = compile_root or self._compile_value
+        symbol = compile_root([schema, _OBJECT] if is_object else [schema])
         if symbol is None and not is_strict:
-            symbol = self._compile_value([_OBJECT] if is_object else [])
+            symbol = compile_root([_OBJECT] if is_object else [])
         while self._unchecked_choices:
             for first, second in itertools.combinations(self._unchecked_choices.pop(), 2):
                 if any(map(self._compile_branch, self._combine_branches([first, second]))):
@@ -89,10 +96,12 @@ class SchemaCompiler:
             self._depth -= 1
 
     def _compile_value(self, schemas: Iterable[Schema]) -> str | None:
-        branches = self._combine_branches(map(self._expand_schema, schemas))
+        return self._compile_branches(self._combine_branches(map(self._expand_schema, schemas)))
+
+    def _compile_branches(self, branches: list[Branch]) -> str | None:
         compiled = [(branch, symbol) for branch in branches if (symbol := self._compile_branch(branch))]
         for type_name in ("string", "array", "object"):
-            if len(group := {symbol for branch, symbol in compiled if _allows_type(branch, type_name)}) > 1:
+            if len(group := {symbol for branch, symbol in compiled if allows_type(branch, type_name)}) > 1:
                 self._competing_symbols += group
         symbols = list(dict.fromkeys(symbol for _, symbol in compiled))
         return self._rules.define_choice(symbols) if symbols else None
@@ -160,7 +169,18 @@ class SchemaCompiler:
         return self._symbols[key]
 
     def _list_alternatives(self, branch: Branch) -> Iterable[str | None]:
-        is_allowed = functools.partial(_allows_type, branch)
+        yield from self._list_scalars(branch)
+        if allows_type(branch, "string"):
+            yield self._compile_string(branch, self._strings)
+        if all(node.enum is None for node in branch):
+            if allows_type(branch, "array"):
+                yield self._compile_array(branch)
+            if allows_type(branch, "object"):
+                yield self._compile_object(branch, self._strings, self._containers, self._compile_member)
+
+    def _list_scalars(self, branch: Branch) -> Iterable[str | None]:
+        """Yield terminals for the values that are neither strings nor containers."""
+        is_allowed = functools.partial(allows_type, branch)
         for type_name, value, text in (("null", None, "null"), ("boolean", True, "true"), ("boolean", False, "false")):
             enums = (node.enum for node in branch if node.enum is not None)
             if is_allowed(type_name) and all(any(item is value for item in enum) for enum in enums):
@@ -171,13 +191,6 @@ class SchemaCompiler:
             for number in filter(is_long_integer, values or ()):
                 if all(_allows_integer(node, number) for node in branch):
                     yield self._numbers.define_long_integer(Decimal(number), is_integer)
-        if is_allowed("string"):
-            yield self._compile_string(branch)
-        if all(node.enum is None for node in branch):
-            if is_allowed("array"):
-                yield self._compile_array(branch)
-            if is_allowed("object"):
-                yield self._compile_object(branch)
 
     def _compile_number(self, branch: Branch, is_integer: bool, values: list[int | float] | None) -> str | None:
         numbers = self._numbers
@@ -199,52 +212,49 @@ class SchemaCompiler:
             parts.append(terminal)
         return self._intersect_parts(parts, parts[:plain_count], False)
 
-    def _compile_string(self, branch: Branch) -> str | None:
+    def _compile_string(self, branch: Branch, strings: StringTerminals) -> str | None:
         min_length = max((node.min_length for node in branch), default=0)
         max_length = _find_minimum(node.max_length for node in branch)
         texts = self._intersect_enums(branch, (str,))
         if texts == [] or (max_length is not None and min_length > max_length):
             return None
-        parts = [self._strings.define_literals(texts)] if texts else []
+        parts = [strings.define_literals(texts)] if texts else []
         if min_length or max_length is not None:
-            parts.append(self._strings.define_length(min_length, max_length))
+            parts.append(strings.define_length(min_length, max_length))
         plain_count = len(parts)
         for node in branch:
             if node.format is not None:
-                parts += self._try_keyword(self._define_format, node.format)
+                parts += self._try_keyword(functools.partial(_define_format, strings), node.format)
             if node.pattern is not None:
-                parts += self._try_keyword(functools.partial(self._define_pattern, max_length=max_length), node.pattern)
-        plain_parts = parts[:plain_count] or [self._strings.define_length()]
+                define_pattern = functools.partial(self._define_pattern, strings, max_length=max_length)
+                parts += self._try_keyword(define_pattern, node.pattern)
+        plain_parts = parts[:plain_count] or [strings.define_length()]
         if len(parts) > plain_count or plain_count > 1:
-            return self._intersect_parts(parts, plain_parts, len(parts) > plain_count)
-        if texts or (max_length or min_length) <= _MAX_UNCHUNKED_LENGTH:
+            samples = [text for part in parts for text in strings.list_samples(part)]
+            return self._intersect_parts(parts, plain_parts, len(parts) > plain_count, samples)
+        if texts or strings.is_raw or (max_length or min_length) <= _MAX_UNCHUNKED_LENGTH:
             return plain_parts[0]
         return self._long_strings.setdefault((min_length, max_length), self._rules.create_rule_name())
 
-    def _define_pattern(self, pattern: str, max_length: int | None = None) -> str:
+    def _define_pattern(self, strings: StringTerminals, pattern: str, max_length: int | None = None) -> str:
         """The check of a whole pattern follows one short text, which may not reach its expensive groups."""
-        terminal = self._strings.define_pattern(pattern)
-        for group in self._strings.define_repeated_groups(pattern):
-            lengths = [] if max_length is None else [self._strings.define_length(0, max_length)]
+        terminal = strings.define_pattern(pattern)
+        for group in strings.define_repeated_groups(pattern):
+            lengths = [] if max_length is None else [strings.define_length(0, max_length)]
             self._rules.intersect_terminals([*lengths, group], has_pattern=True)
         return terminal
 
-    def _define_format(self, name: str) -> str:
-        if name not in FORMAT_PATTERNS:
-            raise UnsupportedKeywordError(f"the `format` {name!r} is not supported")
-        terminal = self._strings.define_pattern(FORMAT_PATTERNS[name])
-        return f"{terminal} & {self._strings.define_length(0, MAX_HOSTNAME_LENGTH)}" if name == "hostname" else terminal
-
-    def _intersect_parts(self, parts: list[str], plain_parts: list[str], has_pattern: bool) -> str | None:
+    def _intersect_parts(
+        self, parts: list[str], plain_parts: list[str], has_pattern: bool, samples: Sequence[str] = ()
+    ) -> str | None:
         """If the intersection is too expensive and the schema is not strict, only `plain_parts` apply."""
-        samples = [text for part in parts for text in self._strings.list_samples(part)]
         intersect = functools.partial(self._rules.intersect_terminals, has_pattern=has_pattern, samples=samples)
         result = self._try_keyword(intersect, parts)
         return result[0] if result else self._rules.intersect_terminals(plain_parts)
 
-    def _define_key_pattern(self, pattern: str) -> str:
-        terminal = self._define_pattern(pattern)
-        self._rules.intersect_terminals([terminal], has_pattern=True, samples=self._strings.list_samples(terminal))
+    def _define_key_pattern(self, strings: StringTerminals, pattern: str) -> str:
+        terminal = self._define_pattern(strings, pattern)
+        self._rules.intersect_terminals([terminal], has_pattern=True, samples=strings.list_samples(terminal))
         return terminal
 
     def _compile_array(self, branch: Branch) -> str | None:
@@ -256,34 +266,44 @@ class SchemaCompiler:
         min_count = max((node.min_items for node in branch), default=0)
         return self._containers.format_array(items, min_count, _find_minimum(node.max_items for node in branch))
 
-    def _compile_object(self, branch: Branch) -> str | None:
-        strings, members = self._strings, ObjectMembers()
+    def _compile_member(self, key: str, name: str | None, schemas: Iterable[Schema]) -> Member | None:
+        """`key` is the terminal of the key `name`, or of undeclared keys."""
+        return (key, value) if (value := self._compile_value(schemas)) else None
+
+    def _compile_object(
+        self,
+        branch: Branch,
+        strings: StringTerminals,
+        containers: ContainerRules,
+        compile_member: Callable[[str, str | None, Iterable[Schema]], Member | None],
+    ) -> str | None:
+        members = ObjectMembers()
         required = dict.fromkeys(name for node in branch for name in node.required)
         names = dict.fromkeys([*(name for node in branch for name in node.properties), *required])
         patterns = {
             pattern: terminal
             for node in branch
             for pattern in node.pattern_properties
-            for terminal in self._try_keyword(self._define_key_pattern, pattern)
+            for terminal in self._try_keyword(functools.partial(self._define_key_pattern, strings), pattern)
         }
         for name in names:
             key = strings.define_literals([name])
             matches = {
                 pattern: bool(self._rules.intersect_terminals([key, item])) for pattern, item in patterns.items()
             }
-            if value := self._compile_value(_list_member_schemas(branch, name, matches)):
-                (members.required if name in required else members.optional).append((key, value))
+            if member := compile_member(key, name, _list_member_schemas(branch, name, matches)):
+                (members.required if name in required else members.optional).append(member)
             elif name in required:
                 return None
         other_key = [strings.define_length()]
         if names:
             other_key.append(f"~{strings.define_literals(names, has_word_escapes=True)}")
         for key, matches in self._split_keys(other_key, list(patterns.items())):
-            if value := self._compile_value(_list_member_schemas(branch, None, matches)):
-                members.undeclared.append((key, value))
+            if member := compile_member(key, None, _list_member_schemas(branch, None, matches)):
+                members.undeclared.append(member)
         min_count = max((node.min_properties for node in branch), default=0)
         max_count = _find_minimum(node.max_properties for node in branch)
-        expression = self._containers.format_object(members, min_count, max_count)
+        expression = containers.format_object(members, min_count, max_count)
         if expression and min_count > len(members.required) + 1 and members.can_repeat_keys:
             self._document.report_unsupported(
                 UnsupportedKeywordError(
@@ -320,10 +340,17 @@ class SchemaCompiler:
             return []
 
 
-def _allows_type(branch: Branch, *type_names: str) -> bool:
+def allows_type(branch: Branch, *type_names: str) -> bool:
     """Return whether each node allows one of `type_names`."""
     type_lists = ([node.type] if isinstance(node.type, str) else node.type for node in branch if node.type)
     return all(any(name in names for name in type_names) for names in type_lists)
+
+
+def _define_format(strings: StringTerminals, name: str) -> str:
+    if name not in FORMAT_PATTERNS:
+        raise UnsupportedKeywordError(f"the `format` {name!r} is not supported")
+    terminal = strings.define_pattern(FORMAT_PATTERNS[name])
+    return f"{terminal} & {strings.define_length(0, MAX_HOSTNAME_LENGTH)}" if name == "hostname" else terminal
 
 
 def _allows_integer(node: Node, number: int) -> bool:

@@ -28,11 +28,14 @@ class ObjectMembers(msgspec.Struct):
 class ContainerRules:
     """A method returns None if no value satisfies its arguments."""
 
-    def __init__(self, rules: RuleSet) -> None:
+    def __init__(self, rules: RuleSet, closing_tag: str | None = None) -> None:
+        """With a `closing_tag`, an object has no other punctuation than that of its members."""
         self._rules = rules
         self._comma, self._colon = (rules.define_terminal(f"/ ?{text}{_SPACE}/") for text in ",:")
         self._open_array, self._open_object = (rules.define_terminal(rf"/\{text}{_SPACE}/") for text in "[{")
         self._close_array, self._close_object = (rules.define_terminal(rf"/{_SPACE}\{text}/") for text in "]}")
+        if closing_tag is not None:
+            self._open_object, self._colon, self._comma, self._close_object = "", "", "", closing_tag
 
     def format_array(self, items: list[str | None], min_count: int, max_count: int | None) -> str | None:
         """The last of `items` applies to all further items."""

@@ -13,6 +13,7 @@ from stagewire.model.llama.schema.characters import (
     Ranges,
     find_class_ranges,
     format_characters,
+    format_raw_characters,
     is_ascii_class,
 )
 from stagewire.model.llama.schema.rules import RuleSet, UnsupportedKeywordError, format_repetition, join_alternatives
@@ -57,8 +58,10 @@ class _Group(msgspec.Struct):
 
 
 class StringTerminals:
-    def __init__(self, rules: RuleSet) -> None:
+    def __init__(self, rules: RuleSet, *, is_raw: bool = False) -> None:
+        """A raw string has neither quotes nor escapes."""
         self._rules = rules
+        self.is_raw = is_raw
         self._classes: dict[tuple[str, str], str] = {}
         self._patterns: dict[str, str] = {}
         self._pattern_repetitions: dict[str, list[str]] = {}
@@ -125,7 +128,8 @@ class StringTerminals:
             if tokens:
                 raise UnsupportedKeywordError("a `pattern` has an unmatched `)`")
             self._patterns[pattern] = self._define_string(self._format_group(group, True, True))
-            samples = [json.dumps(text, ensure_ascii=False) for text in self._build_samples(group)]
+            samples = self._build_samples(group)
+            samples = samples if self.is_raw else [json.dumps(text, ensure_ascii=False) for text in samples]
             self._pattern_samples[self._patterns[pattern]] = samples
         return self._patterns[pattern]
 
@@ -143,10 +147,10 @@ class StringTerminals:
         return list(map(self._define_string, self._pattern_repetitions[pattern]))
 
     def _define_string(self, expression: str) -> str:
-        return self._rules.define_terminal(rf'"\"" {expression} "\""')
+        return self._rules.define_terminal(expression if self.is_raw else rf'"\"" {expression} "\""')
 
     def _define_characters(self, ranges: Ranges) -> str:
-        name = self._rules.define_terminal(format_characters(ranges))
+        name = self._rules.define_terminal((format_raw_characters if self.is_raw else format_characters)(ranges))
         self._samples[name] = [select_character(ranges)]
         return name
 

@@ -1,0 +1,98 @@
+"""Compiles a tool's schema for arguments that have a tag for each key and value, as `TaggedArguments` reads them."""
+
+import json
+import re
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import astuple
+
+from stagewire.model.call_tags import CONTAINER_OPENINGS, PYTHON_LITERALS, SCALAR_PATTERNS
+from stagewire.model.chat import ArgumentTypes, JsonObject, TagFormat
+from stagewire.model.llama.schema.argument_types import ALL_TYPES
+from stagewire.model.llama.schema.compiler import Branch, SchemaCompiler, allows_type
+from stagewire.model.llama.schema.containers import ContainerRules, Member
+from stagewire.model.llama.schema.document import Node, Schema
+from stagewire.model.llama.schema.rules import RuleSet, join_alternatives
+from stagewire.model.llama.schema.strings import StringTerminals
+
+_PARAMETER_END = r"/\n?<\/parameter>/"
+_UNCONSTRAINED = astuple(Node())
+
+
+class TaggedCompiler(SchemaCompiler):
+    """`markers` are the symbols for the start and the end of a key, those of a value, and the end of a call."""
+
+    def __init__(self, rules: RuleSet, tag_format: TagFormat, markers: Sequence[str]) -> None:
+        super().__init__(rules)
+        self._raw_strings = StringTerminals(rules, is_raw=True)
+        self._markers = markers if tag_format == "arg_key" else None
+        self._space = rules.define_terminal(r"/[ \n]{1,3}/") + "?"
+        closing = rules.define_choice([f"{self._space} {markers[-1] if self._markers else json.dumps('</function>')}"])
+        self._tags = ContainerRules(rules, closing)
+        self._types = ArgumentTypes()
+
+    def compile_arguments(self, schema: JsonObject, is_strict: bool, types: ArgumentTypes) -> str:
+        """Return the name of a rule for the members and the closing tag. Raises `SchemaError`."""
+        self._types = types
+        return self.compile_schema(schema, is_strict=is_strict, is_object=True, compile_root=self._compile_members)
+
+    def _compile_members(self, schemas: Iterable[Schema]) -> str | None:
+        branches = self._combine_branches(map(self._expand_schema, schemas))
+        objects = (item for item in branches if allows_type(item, "object") and all(node.enum is None for node in item))
+        expressions = (
+            self._compile_object(item, self._raw_strings, self._tags, self._compile_tags) for item in objects
+        )
+        return self._rules.define_choice(symbols) if (symbols := list(filter(None, expressions))) else None
+
+    def _compile_tags(self, key: str, name: str | None, schemas: Iterable[Schema]) -> Member | None:
+        branches = self._combine_branches(map(self._expand_schema, schemas))
+        if not (values := self._list_values(branches, self._types.get_types(name))):
+            return None
+        if name is None:  # The parser reads a key that another alternative declares with that one's types.
+            declared = [f"~{self._raw_strings.define_literals(self._types.declared)}"] if self._types.declared else []
+            key = self._rules.define_terminal(" & ".join([key, r"/[^<>\n]+/", *declared]))
+        if self._markers:
+            key_start, key_end, value_start, *_ = self._markers
+            opening = f"{key_start} {self._rules.define_terminal(key)} {key_end} {self._space} {value_start}"
+        else:
+            opening = self._rules.define_terminal(rf'"<parameter=" {key} ">\n"')
+        return self._rules.define_choice([f"{self._space} {opening}"]), self._rules.define_choice(values)
+
+    def _list_values(self, branches: list[Branch], types: tuple[str, ...]) -> list[str]:
+        """Each includes its closing tag. The parser takes text for one of the other `types` if it can."""
+        is_free = any(all(astuple(node) == _UNCONSTRAINED for node in branch) for branch in branches)
+        if is_free and ALL_TYPES.issubset(types):
+            return self._close_string(self._raw_strings.define_length())
+        scalar_patterns = [pattern for name, pattern in SCALAR_PATTERNS.items() if name in types]
+        openings = [re.escape(text) + "(?s:.*)" for name, text in CONTAINER_OPENINGS.items() if name in types]
+        values = []
+        for branch in branches:
+            if "string" in types and allows_type(branch, "string"):
+                string = self._compile_string(branch, self._raw_strings)
+                if string and (patterns := scalar_patterns + openings):
+                    string = self._rules.intersect_terminals([string, f"~/{'|'.join(patterns)}/"])
+                values += self._close_string(string) if string else []
+            for scalar in filter(None, self._list_scalars(branch) if scalar_patterns else ()):
+                literal = PYTHON_LITERALS.get(scalar.strip('"'))
+                spellings = join_alternatives([scalar, f'"{literal}"']) if literal else scalar
+                if terminal := self._rules.intersect_terminals([spellings, f"/{'|'.join(scalar_patterns)}/"]):
+                    values.append(self._close_terminal(terminal))
+        if container_types := [name for name in CONTAINER_OPENINGS if name in types]:
+            restriction = Node(type=container_types)  # type: ignore[arg-type]
+            containers = [(*branch, restriction) for branch in branches if allows_type(branch, *container_types)]
+            if symbol := self._compile_branches(containers):
+                values.append(f"{symbol} {self._markers[3] if self._markers else _PARAMETER_END}")
+        return list(dict.fromkeys(values))
+
+    def _close_terminal(self, terminal: str) -> str:
+        """A closing tag that is text belongs to the lexeme, or else a string that continues would displace it."""
+        if self._markers:
+            return f"{terminal} {self._markers[3]}"
+        return self._rules.define_terminal(f"{terminal} {_PARAMETER_END}")
+
+    def _close_string(self, terminal: str) -> list[str]:
+        if self._markers:
+            return [self._close_terminal(terminal)]
+        if not (text := self._rules.intersect_terminals([terminal, r"~/(?s:.*)<\/parameter>(?s:.*)/"])):
+            return []
+        return [self._rules.define_terminal(rf'({text} "\n" | ({text} & ~/(?s:.*)\n/)) "</parameter>"')]
