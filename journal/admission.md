@@ -9,7 +9,7 @@ idle, and refuses the busiest Zipf user under normal load.
 
 Admit everyone up to 90% of the capacity. Above that, admit only callers below their max-min fair share, first among API
 keys and then among a key's users. Each entry node applies the shares to its own part of the load, so they exchange no
-per-user counts.
+per-user counts. (Superseded: they now report them once a second.)
 
 Measured with the Poisson model in `tests/entry/test_admission.py`: 3 times overload, 256 streams, 3 entry nodes.
 
@@ -27,3 +27,13 @@ no tokens/s, because 15 streams already saturate a pipeline.
 
 The heavy user was expected to hold under 5% at any size. With 32 streams the reserve is 3, the load often dips below
 it, and the heavy user holds 13%, or 4 streams. Preventing that would need refusals while capacity is free.
+
+## A key's quota reserved a whole context
+
+Once a request without a limit could use the rest of the context, charging `max_tokens` in advance blocked a key of
+6,000 tokens a minute while one request of 100,000 ran. Since d003813 a stream is charged its tokens so far
+and the same sliding reserve of 1,024 as its KV blocks. In a simulated hour of 5,000-token answers, the key's usage stays
+within six answers of its rate (`test_token_rate_holds_when_answers_are_longer_than_their_reserve`).
+
+Rejected without a measurement: no reserve, because a key could then start hundreds of short prompts in one second;
+and slowing a key's running streams, because that would break the promised gap between tokens.

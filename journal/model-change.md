@@ -21,3 +21,10 @@ is that quick. The choice now falls back on member records, and the longest wait
 in random order under 12 `chat` streams, at a load average of 48 on 32 cores. All 120 requests completed, 88 of them on
 the old model. The longest token gap was 0.28 s. The longest first token was 4.25 s, and 3.7 s before the first restart.
 A second run, at a load average of 76, completed all 115 requests, with a longest wait of 5.1 s.
+
+## One model's load counted against the other
+
+An entry node had one usage table, one prefix index and one backend for outage estimates. With a limit of four streams,
+four of the old model made the new model's idle pipeline refuse every request. A prefix cached for one model counted as
+cached for the other, and an unmeasured previous model was priced with the new model's activations. 8fb4d70 gives each
+fingerprint a `ModelPool`. `tests/scheduler/test_model_pools.py` shows all three.
