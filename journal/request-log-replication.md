@@ -1,5 +1,7 @@
 # Replicating and repairing the request log
 
+This is the design up to release 0.4.3. [request-log-groups.md](request-log-groups.md) replaced it.
+
 ## Problem
 
 A request has three holders among any number of entry nodes. Copies must return after a lost, old or full disk, with a

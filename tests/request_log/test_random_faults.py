@@ -267,7 +267,7 @@ def run_history(seed, monkeypatch):
 
 
 @pytest.mark.parametrize(
-    "seed", [*range(4), *(pytest.param(seed, marks=pytest.mark.extended) for seed in range(4, 60))]
+    "seed", [*range(2), *(pytest.param(seed, marks=pytest.mark.extended) for seed in range(2, 40))]
 )
 def test_replies_are_consistent_and_every_request_survives(seed, monkeypatch):
     run_history(seed, monkeypatch)

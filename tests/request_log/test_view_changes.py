@@ -7,6 +7,7 @@ import pytest
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.request_log import tables, view_change
 from stagewire.entry.request_log.ids import format_request_id
+from stagewire.entry.request_log.log_messages import Publish
 from stagewire.entry.request_log.registers import RowState
 from stagewire.errors import UsageError
 from stagewire.testing.simulation.disk import SimulatedDisk
@@ -201,17 +202,21 @@ def test_group_of_a_minority_accepts_requests_and_later_retires(monkeypatch):
         assert nodes[0].read_request(old_request).status == "running"
 
 
-def test_old_backup_revives_nothing_after_the_tombstones_are_dropped(monkeypatch):
+@pytest.mark.parametrize("must_all_vote", [False, True])
+def test_old_backup_revives_nothing_after_the_tombstones_are_dropped(monkeypatch, must_all_vote):
     for name in ("MAX_VIEW_AGE_S", "TOMBSTONE_MARGIN_S"):
         monkeypatch.setattr(view_change, name, 10.0)
     with LogCluster(retention_s=10) as cluster:
-        first, second, _ = cluster.start().nodes
+        first, second, third = cluster.start().nodes
         keys = generate_keys(0)
         running, decided = first.create_request(next(keys)), first.complete_request(next(keys), 10)
         cluster.world.run_for(1)
         backup = second.disk.create_snapshot()
         first.decide_request(running, lifetime_s=10)
         cluster.wait_until(lambda: not first.list_row_states(running), 120)
+        if must_all_vote:
+            third.lose_power()
+            cluster.restart_node(third)
         second = cluster.restart_node(second, backup)
         cluster.wait_until_stable()
         for request in (running, decided):
@@ -317,3 +322,25 @@ def test_members_with_equal_private_addresses_do_not_replace_each_other(cluster)
     cluster.start_node()
     cluster.world.run_for(30)
     assert first.get_view(request).epoch == 0
+
+
+def test_tombstone_that_the_proposer_missed_after_its_first_copy_reaches_every_new_member(cluster, monkeypatch):
+    monkeypatch.setattr(view_change, "MAX_SEALED_COUNT", 0)  # Each proposer waits between that copy and the seal.
+    request = cluster.start().nodes[0].complete_request("key")
+    proposer, other, _ = cluster.list_members(request)
+    rows = proposer.log.context.rows
+
+    async def refuse_publications(operations, run_operations=rows.run_operations):
+        return [None] * len(operations) if isinstance(operations[0], Publish) else await run_operations(operations)
+
+    for _ in range(2):
+        cluster.start_node()
+    cluster.world.run_for(4)
+    monkeypatch.setattr(rows, "run_operations", refuse_publications)
+    other.run(other.log.erase_request(request))
+    assert proposer.list_row_states(request) == [RowState.DECIDED]
+    proposer.process.run(proposer.log._actor.view_changer._seal_semaphore.release)
+    cluster.wait_until(lambda: proposer.get_view(request).epoch == 1, 1)
+    assert [node.list_row_states(request) for node in cluster.list_members(request, proposer)] == [
+        [RowState.ERASED]
+    ] * 5

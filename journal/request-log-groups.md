@@ -1,0 +1,101 @@
+# Replicating the request log in groups with agreed views
+
+## Problem
+
+Release 0.4.3 ([request-log-replication.md](request-log-replication.md)) lost accepted requests with their site, reverted
+acknowledged cancels (13 of 113 beside connection resets) and served deleted answers (17 of 60). Four passes of fixes left
+18 known issues, with three causes:
+
+| Cause | Consequence |
+|---|---|
+| Any two stores could decide, and repair added holders without agreement | Quorums need not intersect. |
+| Any store could hold any id | A 404 needed every store that ever existed, and a keyed prompt cost 264 messages on 64 nodes. |
+| A restored disk voted, and tombstones expired on each store's timer | Backups erased or revived answers. |
+
+## Options
+
+Only the last was built, so the others have no numbers.
+
+| Option | Verdict |
+|---|---|
+| Holders in the id, reconfigured for each request | Our clients send a key with every prompt, which still needs a lookup on every store. A replaced machine needs one agreement for each retained request. |
+| Raft for each shard | Prompts in a log complicate erasure. It needs elections, snapshots and a unique first configuration, and still trusts a restored disk. |
+| Repair the old design | A third of the work, but two sides still decide, and lookups still reach every store. |
+| Fixed shards, views chosen by Paxos, one CASPaxos register for each request | Chosen. It has no leader and no log. docs/request-log.md has the rules. |
+
+## Rules that differ from the first design
+
+A randomized model of one shard checked the first design. These changes came from the implementation.
+
+- **A first view needs no messages.** The design staged it on every member. Its id is now a hash of its members, so nodes
+  that know the same stores derive the same group, and a member installs it when it first hears of it. Groups are created
+  at a shard's first request. Nine nodes that submit one key to a new shard at once create one request.
+- **Empty stores replace only a minority.** The design let an empty store answer for any member at its address. A crashed
+  disk that returned beside two empty nodes was then a whole quorum, and would have served a request that was deleted after
+  its crash. A missing majority now needs `forget`.
+- **`forget` names a view.** A permanent list of forgotten stores would have to be saved, and undone when a store returns.
+  A pair of a view and a store lives in memory, and ends with that view.
+- **A group with a silent member shrinks after 60 s.** The design shrank only after a drain or `forget`, because sizing by
+  the stores that answer had blocked 23% of the model's groups. But every new member must fsync before a change, so a view
+  with a dead member can never be renewed, and would keep its tombstones for ever.
+- **Drains shrink a group to one member.** Otherwise two spot machines that get SIGTERM in turn leave the third blocked. The
+  price is that this store decides alone. Three rules limit it, each after a failing seed:
+  - The drained store keeps its rows, and a recovery without a majority asks every store for unfinished rows. The last
+    store was destroyed, and its unfinished requests were gone although the drained disk had them.
+  - A row that a majority provably never had is dropped at a view change. It had become accepted with one copy.
+  - An unproven single member waits for a second store. Its backup had chosen its own successor, and forked the group.
+- **All rows of a view change pass through its proposer.** If new members copied from each voter, one blocked link between
+  two members would prevent every change. The price is one or two more round trips while the view is sealed.
+- **Group time travels with every view.** Each value is a lower bound, so a node keeps the highest of the same view. With
+  the design's fixed `floor`, a member that learned a first view late would lag for the life of that view.
+- **All damage has one rule:** a new incarnation, after which the view change restores the rows. Overwriting a damaged row
+  from a peer can replace a tombstone with the content.
+- **Digests are kept by triggers.** A scan every 10 s would read 10 million rows on three nodes at 1,000 prompts/s. A cache
+  in memory goes wrong when a transaction is repeated, or commits after its timeout.
+- **Promises are fsynced.** Keeping them in memory needs a saved bound on all ballots, which the fast path for random ids
+  would have to exceed. A keyed prompt therefore costs two fsyncs.
+
+## Wrong guesses
+
+- **Equal digests mean equal rows.** They cover keys and expiry times, so a drain of one of two nodes left a damaged row as
+  the only copy. The members of a view that shrinks below three now verify their rows first.
+- **A group whose missing members are a minority will recover.** After two deaths and three reboots, reads were 503 while
+  `status` reported nothing. The estimate now applies the quorum rule of a view change.
+- **Saving the clock every 10 s is enough.** That write is also the only probe of an idle disk, so a hung one counted as
+  writable for 15 s.
+- **A batch may wait 10 ms while another is in flight.** A majority answers before the last member, so one always was, and
+  sequential reads took 10.3 ms. Flushing when the last batch ends gives 1.5 ms.
+- **The new code would be smaller.** The estimate was 1,600 new lines for 2,500 old ones. Without the migration, the log
+  has about 4,400 lines against 4,340, and the drivers have 2,130 against 1,550.
+
+## Checks
+
+`tests/request_log/test_random_faults.py` compares every reply with the earlier ones, on 2 to 9 nodes. Removing one rule at
+a time, with 60 seeds:
+
+| Removed rule | Failing seeds | Other tests that fail |
+|---|---|---|
+| A sealed member stops serving | 36 | 0 |
+| A member keeps its promise | 60 | 3 |
+| A missing marker gives a new incarnation | 0 | 9 |
+| Unproven voters need every member | 2 | 3 |
+| Rows are copied again after the seal | 0 | 1, written after this run |
+| Unfinished rows come from the newest view only | 0 | 1, written after this run |
+
+So random faults rarely reach the rules for old disks, and the directed tests are needed.
+
+## Cost
+
+`benchmarks/request_log.py`, three processes on four cores of a loaded host, one run each:
+
+| | 0.4.3 | Groups |
+|---|---|---|
+| Accepted/s, and CPU µs for each | 1,472, 717 | 1,690, 599 |
+| The same with a key | 1,037, 1,019 | 1,370, 749 |
+
+Before the change to batching, groups gave 1,313 and 1,113, so the difference from 0.4.3 may be noise. Copying 100,000
+retained requests to two empty stores took 6.1 s, and each takes 778 bytes without its prompt.
+
+With 100,000 retained requests, an idle simulated node among 64 uses 0.8% of a core. Among 9 it uses 8.9%, and among 3,
+18%, presumably because a simulated disk copies its whole database at each commit. A real idle node among 3, with 20,000
+requests, uses 1.1%.
