@@ -66,7 +66,7 @@ A randomized model of one shard checked the first design. These changes came fro
 - **A batch may wait 10 ms while another is in flight.** A majority answers before the last member, so one always was, and
   sequential reads took 10.3 ms. Flushing when the last batch ends gives 1.5 ms.
 - **The new code would be smaller.** The estimate was 1,600 new lines for 2,500 old ones. Without the migration, the log
-  has about 4,400 lines against 4,340, and the drivers have 2,130 against 1,550.
+  has about 4,490 lines against 4,340, and the drivers have 2,130 against 1,550.
 
 ## Checks
 
