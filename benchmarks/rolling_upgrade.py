@@ -1,6 +1,6 @@
-"""Upgrade a local cluster from another release, one node at a time, under `chat` load.
+"""Upgrade a local cluster from a release with a compatible protocol, one node at a time, under `chat` load.
 
-    python benchmarks/rolling_upgrade.py --old-source ../stagewire-0.3.0 --order stages-first
+    python benchmarks/rolling_upgrade.py --old-source ../previous-release --order stages-first
 
 An entry node drains, and restarts on its disk and address. A stage's replacement starts before that stage drains.
 Prints one JSON line. Exits with 1 if a request failed, a node exited by itself or a promise was broken.
