@@ -203,6 +203,17 @@ def test_answer_keeps_its_remaining_retention_after_a_long_downtime(short_cluste
         assert [read_status(node, key) for key in ("older", "newer")] == expected
 
 
+def test_long_downtime_that_format_3_counted_does_not_age_an_answer(short_cluster):
+    rows = [create_row(age_s=10_000.0 + 10.0)]
+    short_cluster.create_disks(rows, rows, rows, resumed_at=UNIX_TIME - 5.0, long_downtime_s=10_000.0)
+    short_cluster.start_stores(0)
+    short_cluster.world.run_for(3)
+    node = short_cluster.start_stores(1, 2)[0]
+    assert read_status(node) == "completed"
+    short_cluster.world.run_for(7)
+    assert read_status(node) == "erased"
+
+
 def test_old_row_is_erased_at_its_expiry_while_the_import_waits(short_cluster):
     short_cluster.create_disks([create_row(age_s=10.0)], [], [])
     (node,) = short_cluster.start_stores(0)
