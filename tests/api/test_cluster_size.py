@@ -129,6 +129,22 @@ def test_group_without_a_majority_is_reported_until_its_stores_are_forgotten(clu
     assert survivor.process.run_until_complete(call).texts == client.stream.texts
 
 
+def test_rebooted_last_store_is_reported_without_a_forget_command(cluster):
+    start_cluster(cluster, 1)
+    last, *others = cluster.entries
+    cluster.submit_request()
+    cluster.verify_completion()
+    for entry in others:
+        entry.drain()
+        cluster.wait_until(lambda entry=entry: entry.has_drained)
+    last.lose_power()
+    cluster.start_entry(last.disk, host=last.host)
+    cluster.world.run_for(5)
+    problem = cluster.wait_for_problem("of the request log get 503")
+    assert ("only store has rebooted" in problem.message, problem.remedy) == (True, "Start a second entry node.")
+    assert not problem.command
+
+
 def test_waiting_drain_of_an_entry_node_is_reported_with_its_remedy(cluster):
     start_cluster(cluster, 1)
     cluster.entries[0].node.service.drain_delay_reason = "it stores only tombstones; restart the others"

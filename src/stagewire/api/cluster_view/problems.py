@@ -217,6 +217,11 @@ def _find_blocked_groups(snapshot: ClusterSnapshot) -> Iterator[Problem]:
             message = f"{subject}, because they have forked between this side and {', '.join(addresses)}."
             yield Problem("critical", message, "Restart the entry nodes of one side with empty data directories.")
             continue
+        if not addresses:
+            yield Problem(
+                "critical", f"{subject}, because their only store has rebooted.", "Start a second entry node."
+            )
+            continue
         arguments = shlex.join(addresses + _build_seed_option(snapshot))
         cause = "they have no majority without"
         if all(group.group_id == OLD_REQUESTS_GROUP_ID for group in groups):
