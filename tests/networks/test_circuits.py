@@ -10,20 +10,9 @@ from stagewire.membership.routing.stream import WINDOW_BYTES
 from stagewire.testing.simulation.links import LinkConditions
 from stagewire.testing.simulation.world import World
 from stagewire.transport.interface import CloseReason
-from tests.support.networks import hide_hosts
+from tests.support.networks import FrameRecorder, hide_hosts
 
 SEEDS = ["relay-0:7000", "relay-1:7000", "relay-2:7000"]
-
-
-class Recorder:
-    def __init__(self):
-        self.frames, self.close_reason = [], None
-
-    def handle_frame(self, header, payload):
-        self.frames.append((bytes(header), None if payload is None else bytes(payload)))
-
-    def handle_close(self, reason):
-        self.close_reason = reason
 
 
 class RelayedPair:
@@ -42,11 +31,11 @@ class RelayedPair:
         world.run_for(10)
 
     def accept_connection(self, connection):
-        self.recorders.append(Recorder())
+        self.recorders.append(FrameRecorder())
         return self.recorders[-1]
 
     def connect(self, service="test"):
-        peer, recorder = self.members["receiver"].local_record, Recorder()
+        peer, recorder = self.members["receiver"].local_record, FrameRecorder()
         return self.members["sender"].router.connect(peer.address, peer.node_id, service, recorder), recorder
 
     def list_relay_statistics(self, name):
@@ -123,6 +112,20 @@ def test_idle_circuit_reports_the_end_of_its_peer(world, fault, expected_reason,
         pair.processes["receiver"].kill(silent=fault == "silent_loss")
     world.run_for(timeout_s)
     assert recorder.close_reason is expected_reason
+
+
+def test_idle_direct_circuit_reports_a_killed_peer_at_once(world):
+    pair = RelayedPair(world)
+    peer, recorder = pair.members["receiver"].local_record, FrameRecorder()
+    relay_ids = peer.routes.relay_ids
+    caller = next(
+        each for host, each in pair.members.items() if "relay" in host and each.environment.node_id not in relay_ids
+    )
+    caller.router.connect(peer.address, peer.node_id, "test", recorder)
+    world.run_for(1)
+    assert caller.get_statistics()["network_relayed_circuits_open"] == 0
+    pair.processes["receiver"].kill()
+    assert world.run_until(lambda: recorder.close_reason is CloseReason.RESET, 0.02)
 
 
 def test_relay_buffers_are_bounded_while_the_receiver_is_paused(world, monkeypatch):

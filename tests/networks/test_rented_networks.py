@@ -1,5 +1,7 @@
 """Each network serves prompts with no configuration, on the most direct routes that it has."""
 
+import itertools
+
 import pytest
 
 from stagewire.membership.records import Routes
@@ -129,3 +131,64 @@ def test_running_node_stays_alive_when_its_datagrams_begin_to_be_dropped(cluster
     cluster.world.run_for(30)
     assert [get_routes(stage).accepts_datagrams for stage in cluster.stages] == [True, False, True]
     assert deaths == []
+
+
+def test_spare_whose_port_closes_later_still_takes_a_name(cluster):
+    router = create_router()
+    cluster.network.routers.add_host(router, "stage-3", 31000, has_udp=True)
+    cluster.start(placement="free")
+    spare = cluster.start_stage()
+    cluster.world.run_for(10)
+    routers, translate_address = cluster.network.routers, cluster.network.routers.translate_address
+    routers.translate_address = lambda address, host, is_datagram: (
+        translate_address(address, host, is_datagram) if is_datagram or address != spare.process.address else None
+    )
+    cluster.find_holder(0, 1).process.kill()
+    cluster.world.run_for(5)
+    cluster.wait_until(lambda: cluster.is_ready(1), timeout_s=30)
+    assert cluster.find_holder(0, 1) is spare and not get_routes(spare).accepts_connections
+
+
+def test_load_balancer_as_the_seed_gets_no_member_declared_dead(cluster):
+    cluster.seeds, resolve_address = ["entry-0:7000"], cluster.network.resolve_address
+    for _ in range(3):
+        cluster.start_entry()
+    backends = itertools.cycle(entry.process.address for entry in cluster.entries)
+    cluster.network.resolve_address = lambda address, *arguments, **options: resolve_address(
+        next(backends) if address == "192.0.2.250:7000" else address, *arguments, **options
+    )
+    cluster.seeds, deaths = ["192.0.2.250:7000"], record_false_deaths(cluster)
+    hide_hosts(cluster.network, STAGE_HOSTS)
+    cluster.start(entry_count=0)
+    count_relayed_bytes(cluster)
+    assert deaths == []
+
+
+def test_private_address_is_given_up_once_a_member_outside_cannot_reach_it(cluster):
+    private_router = create_router()
+    for index, host in enumerate(["entry-0", "entry-1"]):
+        cluster.network.routers.add_host(private_router, host, 31000 + index, has_udp=True)
+    private_router.has_hairpin = True
+    cluster.seeds = [f"{private_router.public_host}:{port}" for port in (31000, 31001)]
+    cluster.network.routers.add_host(private_router, "stage-0")
+    for host in STAGE_HOSTS[1:]:
+        cluster.network.routers.add_host(create_router(), host, 31000, has_udp=True)
+    cluster.start(entry_count=2)
+    count_relayed_bytes(cluster)
+    assert [get_routes(stage).accepts_connections for stage in cluster.stages] == [False, True, True]
+
+
+def test_seed_that_is_dialed_at_another_address_checks_its_advertised_one(cluster):
+    cluster.seeds, routers = ["forwarder:7000"], cluster.network.routers
+    hide_hosts(cluster.network, ["stage-0"])
+    translate_address = routers.translate_address
+    routers.translate_address = lambda address, host, is_datagram: (
+        "stage-0:7000"
+        if address in cluster.seeds and not is_datagram
+        else translate_address(address, host, is_datagram)
+    )
+    stage = cluster.start_stage()
+    cluster.world.run_for(1)
+    cluster.start_entry()
+    cluster.wait_until(lambda: get_routes(stage).relay_ids, timeout_s=5)
+    assert not get_routes(stage).accepts_connections

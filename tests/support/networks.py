@@ -54,3 +54,14 @@ def start_relay(cluster, host):
     node = process.run(RelayNode, process.environment, seeds=cluster.seeds)
     process.spawn(node.start())
     return process, node
+
+
+class FrameRecorder:
+    def __init__(self):
+        self.frames, self.close_reason = [], None
+
+    def handle_frame(self, header, payload):
+        self.frames.append((bytes(header), None if payload is None else bytes(payload)))
+
+    def handle_close(self, reason):
+        self.close_reason = reason

@@ -83,7 +83,11 @@ class Gossip(_Tagged, frozen=True, tag=8):
     updates: list[msgspec.Raw]  # Each is decoded by itself, so that an unknown type does not discard the others.
 
 
-Body = Ping | Ack | PingRequest | IndirectAck | Nack | WrongRecipient | Gossip
+class ConnectionTimeout(_Tagged, frozen=True, tag=9):
+    """A connection of the sender to the recipient has timed out."""
+
+
+Body = Ping | Ack | PingRequest | IndirectAck | Nack | WrongRecipient | Gossip | ConnectionTimeout
 
 
 class Datagram(msgspec.Struct, frozen=True, array_like=True):

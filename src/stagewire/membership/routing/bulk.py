@@ -17,6 +17,7 @@ class BulkConnections:
 
     def __init__(self, handle_frame: FrameHandler, handle_loss: Callable[[], None]) -> None:
         self.established: list[Connection] = []
+        self.has_failed_dial = False  # Since the last that succeeded.
         self.handle_frame = handle_frame
         self._handle_loss = handle_loss
         self._connecting: list[Connection] = []
@@ -50,10 +51,12 @@ class BulkConnections:
         if connection in self._connecting:
             self._connecting.remove(connection)
             self.established.append(connection)
+            self.has_failed_dial = False
 
     def remove_connection(self, connection: Connection) -> None:
         if connection in self._connecting:
             self._connecting.remove(connection)
+            self.has_failed_dial = True
         else:
             self.established.remove(connection)
             self._handle_loss()

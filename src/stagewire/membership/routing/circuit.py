@@ -181,6 +181,8 @@ class CircuitTable:
                 circuit.stream.fail(CloseReason.RESET)
             elif circuit.peer_id == node_id or circuit.stream.hop_id in (None, node_id):
                 circuit.stream.review_path(node_id if has_loss else None)
+                if has_loss and circuit.peer_id == node_id:  # Its relays then report whether the peer has exited.
+                    circuit.stream.probe_peer()
 
     def handle_missing_route(self, peer_id: NodeId, hop_id: NodeId, was_reset: bool) -> None:
         """Only a relay's first report causes a retransmission, because each retransmission causes another report."""

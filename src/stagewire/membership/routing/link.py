@@ -27,6 +27,7 @@ MIN_BULK_BYTES = 4096
 ACTIVE_TIME_S = 5.0  # For this long after a circuit's data, a link is pinged at every tick.
 PING_INTERVAL_S = 5.0  # Of any other link that is needed.
 BULK_DIAL_INTERVAL_S = 0.5
+BULK_REDIAL_INTERVAL_S = 5.0  # After a failure.
 IDLE_TIMEOUT_S = 3 * PING_INTERVAL_S
 SILENCE_TIMEOUT_S = 0.3  # Plus one round trip. A mistake costs only a retransmission through another relay.
 DEFAULT_ROUND_TRIP_S = 0.4
@@ -108,7 +109,8 @@ class Link:
             self._send_ping()
             self._send_probe(LinkPing(is_bulk=True))  # So that one lost packet does not make the link silent.
         if (self.is_used or self.bulk.required_count > 1) and self._age_s >= self._next_bulk_dial_s:
-            self._next_bulk_dial_s = self._age_s + BULK_DIAL_INTERVAL_S
+            interval_s = BULK_REDIAL_INTERVAL_S if self.bulk.has_failed_dial else BULK_DIAL_INTERVAL_S
+            self._next_bulk_dial_s = self._age_s + interval_s
             self._open_bulk_connections(self.bulk.required_count)
 
     def close(self) -> None:
@@ -128,7 +130,7 @@ class Link:
         match message:
             case LinkPing():
                 self._send_probe(LinkPong(message.is_bulk))
-            case RequestBulk():
+            case RequestBulk() if not self.bulk.has_failed_dial:
                 self._open_bulk_connections(message.connection_count)
             case LinkPong() if self._pings and not message.is_bulk:
                 sample_s = self.received_at - self._pings.popleft()[1]

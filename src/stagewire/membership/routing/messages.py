@@ -47,6 +47,7 @@ class CheckRequest(_Tagged, tag=5):
     """Asks the recipient to send datagrams and to open a connection to the sender's advertised address."""
 
     timeout_s: float
+    address: Address  # The recipient may have dialed the link at another one.
 
 
 class CheckResult(_Tagged, tag=6):

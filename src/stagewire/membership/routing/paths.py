@@ -1,6 +1,7 @@
 """Ranks the links that lead to a peer: a direct one, then those to the relays of either end."""
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import xxhash
@@ -12,7 +13,8 @@ from stagewire.transport.interface import Clock, NodeId
 
 FAILURE_PENALTY_S = 3.0
 RETENTION_S = 30.0
-ROUND_TRIP_STEP_S = 0.1  # Relays whose distances differ by less share the load.
+DISTANT_FACTOR = 1.5
+DISTANT_MARGIN_S = 0.1
 
 
 @dataclass(slots=True)
@@ -41,8 +43,11 @@ class PathTable:
         """Nodes that only relay come first, and seed nodes, which serve the clients, last."""
         return {RELAY_ROLE: 0, self._seed_role: 2}.get(relay.role if relay else "", 1)
 
-    def get_distance(self, relay_id: NodeId) -> int:
-        return int((self._links.get_history(relay_id).min_round_trip_s or 0) / ROUND_TRIP_STEP_S)
+    def find_distant_relays(self, relay_ids: Iterable[NodeId]) -> set[NodeId]:
+        """Return those that are clearly farther than the nearest. The others share the load."""
+        samples = {each: sample_s for each in relay_ids if (sample_s := self._links.get_history(each).min_round_trip_s)}
+        limit_s = DISTANT_FACTOR * min(samples.values(), default=0.0) + DISTANT_MARGIN_S
+        return {each for each, sample_s in samples.items() if sample_s > limit_s}
 
     def list_relay_ids(self, peer_id: NodeId) -> list[NodeId]:
         """Return the relays that the peer and this node have published."""
@@ -55,15 +60,17 @@ class PathTable:
         paths, relay_ids = self._paths.get(peer_id, {}), self.list_relay_ids(peer_id)
         # A relay that has delivered the peer's packets bridges the time in which the records change.
         hop_ids = dict.fromkeys((peer_id, *relay_ids, *(each for each, path in paths.items() if path.has_delivered)))
-        ranks = {}
+        peer_relay_ids = record.routes.relay_ids if (record := self._table.records.get(peer_id)) else ()
+        ranks, distant_ids = {}, self.find_distant_relays(relay_ids)
         for hop_id in hop_ids:
             if link := self._links.get_link(hop_id):
                 ranks[hop_id] = (
                     not link.is_responsive,
                     paths[hop_id].failed_at if self.is_failing(peer_id, hop_id) else -math.inf,
                     hop_id != peer_id,
+                    hop_id not in peer_relay_ids,  # The peer may have no link yet to a new relay of this node.
                     hop_id not in relay_ids,
-                    self.get_distance(hop_id),
+                    hop_id in distant_ids,
                     self.get_relay_cost(self._table.records.get(hop_id)),
                     compute_pair_hash(self._table.local_record.node_id + peer_id, hop_id),
                 )

@@ -109,7 +109,9 @@ class ReachabilityChecker:
         is_due = self._check is None and self.is_pending and self._environment.clock.now() >= self._next_check_at
         if is_due and (link := self._find_checker_link()):
             self._check, self._checker_id = _Check(link), None
-            link.send_message(CheckRequest(CONNECT_TIMEOUT_S + 2 * link.round_trip_s))
+            link.send_message(
+                CheckRequest(CONNECT_TIMEOUT_S + 2 * link.round_trip_s, self._environment.network.address)
+            )
 
     def handle_result(self, link: Link, result: CheckResult) -> None:
         if (check := self._check) and check.link is link:
@@ -201,7 +203,7 @@ class PeerCheck:
     def __init__(self, environment: Environment, link: Link, request: CheckRequest) -> None:
         self._environment = environment
         self._link = link
-        self._address = link.connection.peer_address
+        self._address = request.address
         self._is_port_open = False
         self._connection = environment.network.connect(self._address, link.peer_id, CHECK_SERVICE, self)
         self._timers: list[Timer] = [environment.clock.call_later(TICK_S, self._check_port, request.timeout_s)]

@@ -52,10 +52,11 @@ class RelayChooser:
         candidates = [peer for peer in candidates if self._can_relay(peer)]
         candidates.sort(key=lambda peer: (paths.get_relay_cost(peer), peer.site != local_record.site, peer.node_id))
         pool = candidates[: max(MIN_POOL_SIZE, math.ceil(self.user_counts.total() / USERS_PER_RELAY))]
+        distant_ids = paths.find_distant_relays(peer.node_id for peer in pool)
         pool.sort(
             key=lambda peer: (
                 paths.get_relay_cost(peer),
-                paths.get_distance(peer.node_id),
+                peer.node_id in distant_ids,
                 compute_pair_hash(local_record.node_id, peer.node_id),
             )
         )

@@ -91,7 +91,9 @@ class Router:
         """Like `Network.connect`. `address` is the peer's advertised address."""
         peer, link = self._table.records.get(node_id), self.links.get_link(node_id)
         self._try_direct_link(node_id)
-        if link is not None and link.dial_address is not None and link.is_responsive:
+        # The address of a seed may stand for several nodes.
+        own_addresses = (address, *peer.routes.alternative_addresses) if peer else (address,)
+        if link is not None and link.dial_address in own_addresses and link.is_responsive:
             return self._network.connect(link.dial_address, node_id, service, handler)
         if can_dial(self._table.local_record, peer) if peer else not self._paths.list_hops(node_id):
             return self._network.connect(address, node_id, service, handler)
@@ -127,8 +129,8 @@ class Router:
         # Each datagram passes through two relays, so that the failure of one loses no probe.
         self._send_on_links(links[: 1 if is_direct else RELAY_COUNT], node_id, payload)
 
-    def handle_isolation(self) -> None:
-        """No datagram has arrived for a while, so the network may have begun to drop them."""
+    def repeat_check(self) -> None:
+        """Check this node's address again, because the network may have begun to drop datagrams or connections."""
         self.checker.repeat_check()
         self._schedule_tick()
 

@@ -65,6 +65,10 @@ class ReliableStream:
         for offset in range(0, len(view), MAX_SEGMENT_BYTES):
             self._queue_segment(SegmentKind.DATA, view[offset : offset + MAX_SEGMENT_BYTES])
 
+    def probe_peer(self) -> None:
+        if not self._unacknowledged:
+            self._queue_segment(SegmentKind.KEEPALIVE, b"")
+
     def finish(self) -> None:
         """The peer receives the queued data, and then resets the stream."""
         self._queue_segment(SegmentKind.FINISH, b"")
@@ -95,7 +99,7 @@ class ReliableStream:
         if self._unacknowledged:
             self._stalled_s += TICK_S
         elif self._silence_s >= KEEPALIVE_INTERVAL_S:
-            self._queue_segment(SegmentKind.KEEPALIVE, b"")
+            self.probe_peer()
         if self._stalled_s > ACKNOWLEDGEMENT_TIMEOUT_S:
             self.fail(CloseReason.TIMEOUT)
             return
