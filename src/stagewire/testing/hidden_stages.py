@@ -1,5 +1,7 @@
 """Keeps a share of a local cluster's stages behind a slow link with no inbound port, replacements included."""
 
+from msgspec.structs import replace
+
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.launcher.node_process import Host, NodeProcess, NodeSpec
 from stagewire.pipeline.names import STAGE_ROLE
@@ -8,10 +10,11 @@ from stagewire.testing.namespace_network import NamespaceNetwork
 
 
 class HiddenStages:
-    def __init__(self, cluster: LocalCluster, network: NamespaceNetwork, share: float) -> None:
+    def __init__(self, cluster: LocalCluster, network: NamespaceNetwork, share: float, link: LinkConditions) -> None:
         self._cluster = cluster
         self._network = network
         self._share = share
+        self._link = link
         self._is_hidden: dict[Host, bool] = {}
         cluster.prepare_node = self._prepare_node
 
@@ -24,4 +27,4 @@ class HiddenStages:
             self._is_hidden[spec.host] = len(self.list_nodes()) < expected_count
             if self._is_hidden[spec.host]:
                 self._network.block_inbound(spec.host)
-                self._network.delay_hosts([spec.host], LinkConditions(seed=len(self._is_hidden)))
+                self._network.delay_hosts([spec.host], replace(self._link, seed=len(self._is_hidden)))

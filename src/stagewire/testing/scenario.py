@@ -12,11 +12,12 @@ from stagewire.errors import UsageError
 from stagewire.launcher.event_logs import Event, load_event_logs
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.testing.backend_faults import BackendFaults
+from stagewire.testing.delay_relay import LinkConditions
 from stagewire.testing.faults import FaultInjector
 from stagewire.testing.hidden_stages import HiddenStages
 from stagewire.testing.history import HISTORY_FILE_NAME, Hardware, History, ResourceSample, load_history
 from stagewire.testing.load import LoadRun
-from stagewire.testing.namespace_network import NamespaceNetwork
+from stagewire.testing.namespace_network import RELAY_LINK, NamespaceNetwork
 from stagewire.testing.roofline import measure_local_hardware
 from stagewire.testing.workloads import WorkloadSpec
 
@@ -69,6 +70,7 @@ def open_scenario(
     has_network: bool = False,
     has_faulty_backend: bool = False,
     outbound_only_share: float = 0.0,
+    outbound_only_link: LinkConditions = RELAY_LINK,
     **cluster_options: Any,
 ) -> Iterator[Scenario]:
     """Start a `LocalCluster`.
@@ -86,7 +88,9 @@ def open_scenario(
         cluster = LocalCluster(config, directory=output_directory, **cluster_options)
         backend_faults = BackendFaults(cluster) if has_faulty_backend else None
         injector = FaultInjector(cluster, network, backend_faults)
-        hidden_stages = HiddenStages(cluster, injector.network, outbound_only_share) if outbound_only_share else None
+        hidden_stages = None
+        if outbound_only_share:
+            hidden_stages = HiddenStages(cluster, injector.network, outbound_only_share, outbound_only_link)
         stack.enter_context(cluster)
         if hidden_stages:
             injector.record_fault("delay", hidden_stages.list_nodes())
