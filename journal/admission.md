@@ -37,3 +37,10 @@ within six answers of its rate (`test_token_rate_holds_when_answers_are_longer_t
 
 Rejected without a measurement: no reserve, because a key could then start hundreds of short prompts in one second;
 and slowing a key's running streams, because that would break the promised gap between tokens.
+
+## Open: a burst on a cold cluster is near the limit of the rate check
+
+`test_120_chat_prompts_at_once_on_8_idle_pipelines_are_not_refused` with nine entry nodes gets one 429 on some seeds, for
+a predicted wait of 11 or 12 s against the limit of 10 s. That was seed 9 of seeds 2 to 9 at 8974683, and seed 1 of 1 to 5
+at 2a807e4, where the rules of before 131934e refuse too. An untested guess: the confirmed rate is an exponential mean
+over 2.5 s that starts at zero, so it is still 14% too low when the 5 s of admission end.
