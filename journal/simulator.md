@@ -128,7 +128,7 @@ neither firewall resets nor a third site. Seeds from 1000000 add these. Lower se
 | Version of the seeds | Log | Result |
 |---|---|---|
 | First, 69f6267 | 0.4.3 | 141 of 200 fail: 132 by a token count, 3 by a reverted cancel, 2 by a deleted request that is served, and others by the end of a stream. Of 37 seeds with distant sites and rare faults, 13 accept a request at one site. |
-| The same | Groups, at its first run | 9 of 400 fail, from four bugs: a resume from a proposal's record, which has no prompt; a blocked group that `status` did not list; a running stream that a majority's refusal ended; and an acceptance with one copy during a drain. |
+| The same | Groups, at its first run | 10 of 400 fail, from four bugs: a resume from a proposal's record, which has no prompt; a blocked group that `status` did not list; a running stream that a majority's refusal ended; and an acceptance with one copy during a drain. |
 | The same | Groups, with any two members as a quorum | 0 of 16 seeds with five nodes and partitions report a changed status. |
 | Final | The same mutation | 8 of 16 do. |
 
