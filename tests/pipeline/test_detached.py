@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from stagewire.config import ComputeConfig, StageConfig
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from tests.support.entry import EntryCluster
 
 DETACHED_LIMIT = 128
 SLOW_CONFIG = replace(SMALL_CONFIG, compute=ComputeConfig(delay_ms=100))
@@ -44,7 +45,7 @@ def test_submission_past_the_limit_abandons_the_oldest_request_of_its_own_user()
 @pytest.mark.extended
 def test_requests_that_lost_their_entry_node_are_not_abandoned_within_120_s():
     config = replace(SLOW_CONFIG, compute=ComputeConfig(delay_ms=300))
-    with SimulatedCluster(config=config).start() as cluster:
+    with EntryCluster(config=config).start() as cluster:
         first, second, third = cluster.entries
         clients = [client for entry in (first, second) for client in submit_and_leave(cluster, 70, entry=entry)]
         first.process.kill()
@@ -52,8 +53,10 @@ def test_requests_that_lost_their_entry_node_are_not_abandoned_within_120_s():
         cluster.world.run_for(10)
         second.process.kill()
         cluster.world.run_for(10)
-        cluster.entries[1].process.kill()
-        cluster.world.run_for(10)
+        (fourth := cluster.entries[1]).process.kill()
+        cluster.world.run_for(5)
+        cluster.forget_stores(third, [second, fourth])
+        cluster.world.run_for(5)
         cluster.start_entry()
         cluster.world.run_for(5)
         assert len(third.node.dispatcher.streams) > DETACHED_LIMIT
