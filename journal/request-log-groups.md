@@ -99,3 +99,26 @@ retained requests to two empty stores took 6.1 s, and each takes 778 bytes witho
 With 100,000 retained requests, an idle simulated node among 64 uses 0.8% of a core. Among 9 it uses 8.9%, and among 3,
 18%, presumably because a simulated disk copies its whole database at each commit. A real idle node among 3, with 20,000
 requests, uses 1.1%.
+
+## A crash during a restart needed an operator
+
+With three nodes, SIGTERM shrank every view to two members. If one of those crashed before the restarted node had rejoined,
+14 of 44 requests got 503 although two intact stores ran. Release 0.4.3 served them.
+
+| Option | Result |
+|---|---|
+| SIGTERM never changes a view | Not built: two spot terminations in turn would need `forget`. |
+| The store stays a member whenever the others are a majority | Not built: a view of five with two absent members survives no crash, and one of three survives one. |
+| It stays only if no store can replace it and all other members can write | Chosen. It survives every loss that the smaller view survives. |
+
+Two nodes that stop together could each count on the other, so each first asks the members for their status again. With two nodes,
+SIGTERM still leaves a view of one, and the loss of that disk needs `forget`.
+
+## A DELETE missed its key's run in another group
+
+A key ran once on each side of a partition, and the client deleted the id that it knew. After the heal, its retry got the other
+run's answer in 12 of 12 cases, and that run stayed on five disks. The DELETE had reached only the groups that answered.
+
+A deleted tombstone now wins a key's lookup, and members erase the other run in the background. They start from their deleted
+keys, which are rare, and only in shards with several groups. Starting from the rows of the newer group would repeat a read of
+every request of the partition until it expires.

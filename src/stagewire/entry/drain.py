@@ -28,7 +28,7 @@ class EntryDrain:
             has_successor = any(peer is not stores.local_peer for peer in stores.list_writable_stores())
             reason = await self._log.describe_handover() or self._describe_pending_work()
             if has_successor or self._log.can_hand_over() or not reason or self._actor.is_draining:
-                self._advance_drain()
+                self._advance_drain(may_return=False)
             if not reason:
                 return
             if self._clock.now() >= report_at:
@@ -43,7 +43,7 @@ class EntryDrain:
         """
         actor, deadline = self._actor, self._clock.now() + DRAIN_TIMEOUT_S
         while True:
-            self._advance_drain()
+            self._advance_drain(may_return=True)
             reason = await self._log.describe_handover()
             is_waiting = self._describe_pending_work() or (reason and self._log.can_hand_over())
             if not is_waiting or self._clock.now() >= deadline:
@@ -57,10 +57,10 @@ class EntryDrain:
                 await actor.save_progress()
         return reason
 
-    def _advance_drain(self) -> None:
+    def _advance_drain(self, *, may_return: bool) -> None:
         if not self._actor.is_draining:
             self._actor.is_draining, self._started_at = True, self._clock.now()
-            self._log.begin_drain()
+            self._log.begin_drain(may_return=may_return)
         self._actor.driver_table.release_requests(keep_streaming=self._may_streams_continue())
 
     def _may_streams_continue(self) -> bool:
@@ -70,7 +70,8 @@ class EntryDrain:
         table, follower_table = self._actor.driver_table, self._actor.follower_table
         if table.drivers or table.finish_reporter.has_recent_claims:
             return "its streams have not ended yet"
-        followers = filter(None, map(follower_table.followers.get, self._log.unfinished_ids))
+        request_ids = filter(self._log.is_needed_by_request, self._log.unfinished_ids)
+        followers = filter(None, map(follower_table.followers.get, request_ids))
         reports = (report for follower in followers for report in follower_table.list_reports(follower))
         if self._may_streams_continue() and any(is_advancing(each) and each.driver.has_client for each in reports):
             return "another entry node needs it to record the outcome of a stream"

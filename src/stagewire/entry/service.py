@@ -1,7 +1,9 @@
 """The operations that an entry node offers to its API: submit, resume, find, cancel and delete."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import nullcontext, suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -29,6 +31,8 @@ from stagewire.entry.scheduler import Dispatcher, ServedModel
 from stagewire.entry.tenancy.attached_clients import AttachedClients
 from stagewire.entry.tenancy.request_service import RecordBuilder
 
+DUPLICATE_CHECK_INTERVAL_S = 1.0
+
 
 class EntryService:
     def __init__(
@@ -53,6 +57,7 @@ class EntryService:
     async def start(self) -> None:
         await self.log.start()
         self.actor.start()
+        self.actor.spawn_task(self._erase_duplicates())
 
     def subscribe_finished(self, callback: Callable[[FinishedRequest], None]) -> None:
         """`callback` runs on one entry node for each decided request."""
@@ -209,17 +214,29 @@ class EntryService:
         self, request_id: str, owner: str, prepare_erasure: Callable[[RequestRecord], Awaitable[None]] | None = None
     ) -> None:
         """Cancel the request and erase its content. Return once a majority has fsynced the tombstone."""
-
-        async def erase_request(stored: StoredRequest, record: RequestRecord) -> None:
-            if (decided := await self._end_request(stored, record)) is not None:
-                if prepare_erasure is not None:
-                    await prepare_erasure(record)
-                if decided.status != "erased":
-                    await self.log.erase_request(decided)
-
+        erase_request = partial(self._erase_request, prepare_erasure=prepare_erasure)
         stored, record = open_request(request_id, await self._table.read_request(request_id), owner)
         await self._end_other_runs(stored, record, erase_request)
         await erase_request(stored, record)
+
+    async def _erase_request(
+        self,
+        stored: StoredRequest,
+        record: RequestRecord,
+        prepare_erasure: Callable[[RequestRecord], Awaitable[None]] | None = None,
+    ) -> None:
+        if (decided := await self._end_request(stored, record)) is not None:
+            if prepare_erasure is not None:
+                await prepare_erasure(record)
+            if decided.status != "erased":
+                await self.log.erase_request(decided)
+
+    async def _erase_duplicates(self) -> None:
+        while True:
+            await asyncio.sleep(DUPLICATE_CHECK_INTERVAL_S)
+            for stored in await self.log.duplicate_finder.list_duplicates():
+                with suppress(UnavailableError):
+                    await self._erase_request(stored, load_record(stored.content.record))
 
     async def _end_request(self, stored: StoredRequest, record: RequestRecord) -> StoredRequest | None:
         return await self.actor.canceller.cancel_request(stored, record) if stored.status == "running" else stored

@@ -1,6 +1,7 @@
 """This node's knowledge of the other entry nodes and their stores. Asking for a status also exchanges the views."""
 
 import asyncio
+import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -49,6 +50,7 @@ class Peer:
     site: str
     status: StoreStatus = field(default_factory=lambda: StoreStatus("", 0, False, False, ""))
     round_trip_s: float = MAX_ROUND_TRIP_S
+    status_asked_at: float = 0.0  # `status` is no older than this.
     is_new: bool = True  # No call for its status has ended yet.
     status_requested: asyncio.Event = field(default_factory=asyncio.Event)
 
@@ -89,7 +91,8 @@ class StoreDirectory:
         self._clock = actor.system.environment.clock
         self._started_at = self._clock.now()
         self._started_unix_time = self._clock.get_unix_time()
-        self._is_draining = False
+        self.drain_started_at = math.inf
+        self._may_return = False
         self._ticked_at = self._stalled_at = self._started_at
         self._failure_times: dict[StoreId, float] = {}  # When each store stopped answering or writing.
         self._chosen_members: dict[int, tuple[Member, ...]] = {}
@@ -118,9 +121,11 @@ class StoreDirectory:
         for record in list(self._membership.get_members()):
             self._handle_member_change(None, record)
 
-    def begin_drain(self) -> None:
-        self._is_draining = True
+    def begin_drain(self, may_return: bool) -> None:
+        self.drain_started_at, self._may_return = self._clock.now(), may_return
         self._update_local_status()
+        for peer in self.peers.values():
+            peer.status_requested.set()
 
     def get_peer(self, store_id: StoreId) -> Peer | None:
         """Return the store's process if it answers. It may be this one."""
@@ -233,9 +238,9 @@ class StoreDirectory:
         self._notify_subscribers()
 
     def _update_local_status(self) -> None:
-        store = self._store
+        store, is_draining = self._store, self.drain_started_at < math.inf
         status = StoreStatus(
-            store.store_id, store.incarnation, store.is_writable, self._is_draining, store.first_address
+            store.store_id, store.incarnation, store.is_writable, is_draining, store.first_address, self._may_return
         )
         if status != self.local_peer.status:
             self._set_status(self.local_peer, status)
@@ -290,7 +295,7 @@ class StoreDirectory:
             self.responsive_peers[store_id] = peer
             self.forgotten_members = {each for each in self.forgotten_members if each[1] != store_id}
             self._set_status(peer, reply.status)
-        peer.status = reply.status
+        peer.status, peer.status_asked_at = reply.status, sent_at
 
     def _check_copy(self, peer: Peer, reply: StatusReply, sent_at: float) -> None:
         """Of two processes of one store, the later one exits. Wall clocks decide if the uptimes are too close."""

@@ -57,6 +57,10 @@ class StoredRequest:
             return "running"
         return "decided" if self.content.outcome.erasure_reason is None else "erased"
 
+    @property
+    def is_deleted(self) -> bool:
+        return self.content.outcome is not None and self.content.outcome.erasure_reason == "deleted"
+
 
 @dataclass(slots=True, eq=False)
 class Location:
@@ -72,7 +76,7 @@ class Location:
 
 @dataclass(slots=True)
 class KeyLookup:
-    requests: list[StoredRequest] = field(default_factory=list)  # At most one for each group, the preferred first.
+    requests: list[StoredRequest] = field(default_factory=list)  # One for each group: deleted, then preferred first.
     error_message: str | None = None  # Why another group of the shard may have one too, with the remedy.
 
 

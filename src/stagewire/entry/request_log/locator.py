@@ -65,6 +65,7 @@ class Locator:
         ]:
             group_ids.update(view.group_id for view in views)
             lookup.requests += filter(None, await asyncio.gather(*map(read_request, views)))
+        lookup.requests.sort(key=lambda request: not request.is_deleted)
         return lookup
 
     async def locate_request(self, key: str, is_idempotent: bool) -> Location:
@@ -86,11 +87,10 @@ class Locator:
 
     async def _prepare_key(self, key: str, group_id: str) -> Location:
         result = await self._proposer.update_register(group_id, key, lambda value: value, is_creation=True)
-        if request := decode_result(result, key, group_id):
-            return Location(request.request_id, request)
         lookup = await self.look_up_key(key, group_id)
-        if lookup.requests:
-            return Location(lookup.requests[0].request_id, lookup.requests[0])
+        if requests := [*filter(None, [decode_result(result, key, group_id)]), *lookup.requests]:
+            request = max(requests, key=lambda each: each.is_deleted)
+            return Location(request.request_id, request)
         location = Location(format_request_id(key, group_id), None, True, group_id, result.owned_ballot)
         with suppress(UnavailableError):
             self.check_absence(group_id)

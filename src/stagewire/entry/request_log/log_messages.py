@@ -182,6 +182,7 @@ class StoreStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_writable: bool
     is_draining: bool
     first_address: str  # Where the store was created.
+    may_return: bool = False  # It drains after a signal, as for a restart.
 
 
 class StatusRequest(Message, tag="log_status_request"):

@@ -11,6 +11,7 @@ from stagewire.actor import ActorAddress, ActorSystem, Message
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.request_log.directory import Peer
 from stagewire.entry.request_log.disk import Disk, DiskError
+from stagewire.entry.request_log.duplicates import DuplicateFinder
 from stagewire.entry.request_log.ids import get_shard, parse_request_id
 from stagewire.entry.request_log.interface import (
     MIN_STORE_COUNT,
@@ -93,6 +94,8 @@ class RequestLog:
         self._locator = Locator(context, self._proposer)
         self._importer = Importer(context, self._locator, self._proposer)
         self._maintenance = Maintenance(context, self._actor.transfer)
+        self.duplicate_finder = DuplicateFinder(context, self._locator)
+        self.subscribe(self.duplicate_finder.handle_row_change)
         self._has_joined = False
 
     @property
@@ -273,9 +276,15 @@ class RequestLog:
             await asyncio.sleep(POLL_INTERVAL_S)
         return len(missing) or old_store_count
 
-    def begin_drain(self) -> None:
-        """Leave every group that has another store to continue it. Until then, this store serves as before."""
-        self.stores.begin_drain()
+    def begin_drain(self, *, may_return: bool = False) -> None:
+        """Leave every group that has another store to continue it. Until then, this store serves as before.
+
+        If it `may_return`, it stays in the groups that would otherwise shrink, and that have a majority without it.
+        """
+        self.stores.begin_drain(may_return)
+
+    def is_needed_by_request(self, request_id: str) -> bool:
+        return (view := self._find_view(request_id)) is not None and self._is_needed(view)
 
     async def describe_handover(self) -> str | None:
         """Return why this store is still needed, with the remedy, or None. It may be called before `begin_drain`."""
@@ -342,7 +351,12 @@ class RequestLog:
         return is_chosen and member not in view.members and self._groups.can_change_view(view)
 
     def _is_needed(self, view: View) -> bool:
-        return view.get_member(self.store_id) is not None or self._maintenance.has_rows_to_offer(view)
+        if view.get_member(self.store_id) is None:
+            return self._maintenance.has_rows_to_offer(view)
+        # Of two members that start to drain together, at least one learns of the other's drain.
+        peers = filter(None, (self.stores.responsive_peers.get(member.store_id) for member in view.members))
+        is_confirmed = all(peer.status_asked_at >= self.stores.drain_started_at for peer in peers)
+        return not (is_confirmed and self._actor.view_changer.stays_member(view, self.stores.local_peer))
 
     def _can_leave(self, view: View) -> bool:
         if view.get_member(self.store_id) is None:

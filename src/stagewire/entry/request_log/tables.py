@@ -240,6 +240,12 @@ def list_expired_keys(connection: sqlite3.Connection, times_ms: dict[str, int]) 
     return [(group_id, key) for group_id, key in items]
 
 
+def list_deleted_keys(connection: sqlite3.Connection, group_id: str) -> list[str]:
+    """Return the keys of the tombstones whose header has the `erasure_reason` of a DELETE."""
+    query = f"SELECT key FROM {_BY_KEY} WHERE group_id = ? AND state = {RowState.ERASED} AND instr(header, ?)"
+    return [key for (key,) in connection.execute(query, (group_id, msgspec.msgpack.encode("deleted")))]
+
+
 def list_groups_with_rows(connection: sqlite3.Connection, states: Iterable[RowState]) -> set[str]:
     query = (
         f"SELECT json_group_array(group_id) FROM groups WHERE EXISTS (SELECT 1 FROM {_BY_EXPIRY} "

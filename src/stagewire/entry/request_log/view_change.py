@@ -75,6 +75,19 @@ class ViewChanger:
             peers += [peer for peer in self._list_peers(view.members) if not (peer.is_writable or peer.is_draining)]
         return choose_members(view.shard, (peer.create_member() for peer in peers if peer.store_id not in excluded))
 
+    def stays_member(self, view: View, peer: Peer) -> bool:
+        """Return whether `view` keeps the draining `peer`, because no store can replace it and it may return.
+
+        The others serve without it, and a smaller view would survive fewer losses after its return.
+        """
+        others = [each for each in self._list_peers(view.members) if each.is_writable and not each.is_draining]
+        return (
+            peer.status.may_return
+            and len(others) == len(view.members) - 1 >= view.majority
+            and len(self.choose_successor_members(view)) < len(view.members)
+            and not self._is_broken(view)
+        )
+
     def _handle_store_change(self) -> None:
         for change in self._changes.values():
             change.retry_at = min(change.retry_at, self._context.clock.now() + CHECK_INTERVAL_S)
@@ -115,6 +128,8 @@ class ViewChanger:
         is_due = True
         for member in view.members:
             peer = stores.get_peer(member.store_id)
+            if peer and self.stays_member(view, peer):
+                return ()
             if peer.is_draining if peer else self._groups.is_forgotten(view, member):
                 return members
             if member.store_id in excluded or (peer is None and stores.is_reported_alive(member)):
