@@ -4,11 +4,15 @@ import asyncio
 import contextlib
 import os
 import socket
+import sys
+
+import pytest
 
 from stagewire.membership import Membership
 from stagewire.transport.address import format_address
 from stagewire.transport.environment import open_environment
 from stagewire.transport.keys import generate_cluster_key, parse_cluster_keys
+from stagewire.transport.sockets import connect_with_large_window
 from tests.support.networks import FrameRecorder
 from tests.support.transport import wait_until
 
@@ -43,3 +47,14 @@ async def test_frames_pass_through_relays_and_survive_the_loss_of_one():
         await wait_until(lambda: len(recorder.frames) == len(frames))
         assert recorder.frames == frames and recorder.close_reason is None
         assert all(relay.get_statistics()["relay_forwarded_bytes_total"] for relay in relays)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux enlarges the buffer for a low-water mark")
+async def test_bulk_connection_starts_with_a_large_receive_buffer():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as plain,
+        await connect_with_large_window(*listener.getsockname()) as bulk,
+    ):
+        sizes = [each.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) for each in (plain, bulk)]
+    assert sizes[1] > sizes[0]

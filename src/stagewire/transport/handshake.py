@@ -15,6 +15,7 @@ from stagewire.transport.connection import HANDSHAKE_TIMEOUT_S, StreamConnection
 from stagewire.transport.interface import Address, CloseReason, ConnectionHandler, NodeId
 from stagewire.transport.protocol import ProtocolError, RejectionReason
 from stagewire.transport.resolver import Resolver
+from stagewire.transport.sockets import connect_with_large_window
 
 MAX_UNAUTHENTICATED_CONNECTIONS = 2048
 
@@ -51,11 +52,13 @@ class OutboundConnection(StreamConnection):
         address: Address,
         hello: Hello,
         handler: ConnectionHandler,
+        has_large_window: bool,
     ) -> None:
         super().__init__(endpoint, tls_context)
         self.peer_id = hello.recipient_id
         self.peer_address = address
         self._hello = hello
+        self._has_large_window = has_large_window
         self._handler = handler
         self._dial_task = self._loop.create_task(self._dial_peer(resolver))
 
@@ -86,7 +89,11 @@ class OutboundConnection(StreamConnection):
         else:
             for ip_address in await resolver.resolve_host(host):
                 try:
-                    await self._loop.create_connection(lambda: self, ip_address, port)
+                    if self._has_large_window:
+                        stream_socket = await connect_with_large_window(ip_address, port)
+                        await self._loop.create_connection(lambda: self, sock=stream_socket)
+                    else:
+                        await self._loop.create_connection(lambda: self, ip_address, port)
                     return
                 except ConnectionError:
                     reason = CloseReason.REFUSED

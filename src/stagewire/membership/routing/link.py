@@ -157,7 +157,8 @@ class Link:
         if self.welcome is None or not self.is_open:
             return
         if self.dial_address is not None:
-            dial = partial(self._owner.environment.network.connect, self.dial_address, self.peer_id, BULK_SERVICE)
+            connect = partial(self._owner.environment.network.connect, has_large_window=True)
+            dial = partial(connect, self.dial_address, self.peer_id, BULK_SERVICE)
             self.bulk.dial_connections(count, self.welcome.link_number, dial)
         elif count > len(self.bulk.established):
             self.send_message(RequestBulk(count))
