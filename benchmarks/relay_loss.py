@@ -31,7 +31,7 @@ def main():
                 for relay in cluster.relays:  # Each hop uses one of the two.
                     cluster.wait_until(lambda: set(cluster.list_used_relays()) == set(cluster.relays), "both relays")
                     fault_times.append(("no fault", time.time()))
-                    time.sleep(WINDOW_S)
+                    time.sleep(1.5 * WINDOW_S)  # The last token of this window arrives before the fault.
                     fault = inject(relay)
                     fault_times.append((fault.record.kind, fault.record.time))
                     time.sleep(WINDOW_S)

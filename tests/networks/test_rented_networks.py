@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from stagewire.membership import MembershipSettings
 from stagewire.membership.records import Routes
 from stagewire.membership.routing.link import IDLE_TIMEOUT_S
 from stagewire.testing.simulation.links import LinkConditions
@@ -192,3 +193,26 @@ def test_seed_that_is_dialed_at_another_address_checks_its_advertised_one(cluste
     cluster.start_entry()
     cluster.wait_until(lambda: get_routes(stage).relay_ids, timeout_s=5)
     assert not get_routes(stage).accepts_connections
+
+
+def test_unreachable_private_address_of_a_relay_delays_no_link_to_it(cluster):
+    """Entry nodes behind one-to-one NAT advertise a private address too, which the other nodes try in vain."""
+    routers = [create_router() for _ in range(3)]
+    for index, router in enumerate(routers):
+        cluster.network.routers.add_host(router, f"unused-{index}")
+        cluster.network.routers.add_host(router, f"entry-{index}", 7000, has_udp=True)
+    cluster.seeds = [f"{router.public_host}:7000" for router in routers]
+    for host in STAGE_HOSTS:
+        cluster.network.routers.add_host(create_router(), host, 31000, has_udp=True)
+    cluster.membership_settings, entry_settings = MembershipSettings(is_relay=False), cluster.membership_settings
+    for stage_index in range(3):
+        cluster.start_stage(stage_index, 0)
+    cluster.membership_settings = entry_settings
+    cluster.start(pipeline_count=0)
+    hide_hosts(cluster.network, ["stage-3"])
+    spare = cluster.start_stage()
+    cluster.wait_until(lambda: len(get_routes(spare).relay_ids) == 2, timeout_s=4)
+    cluster.world.run_for(1)
+    for machine in cluster.machines:
+        relay_ids = set(get_routes(spare).relay_ids) - {machine.node_id}
+        assert all(map(machine.node.membership.router.links.get_link, relay_ids))

@@ -52,7 +52,7 @@ class LinkTable:
         self._is_relay = is_relay
         self._handle_change = handle_change
         self._links: dict[NodeId, list[Link]] = {}  # Established. Two nodes may dial each other at the same time.
-        self._dials: dict[Link, str] = {}  # Not yet established, with the dialed node id or seed address.
+        self._dials: dict[Link, str] = {}  # Not yet established, with the key of the dial's history.
         self._histories: dict[str, PeerHistory] = {}
         self._link_numbers = itertools.count()
 
@@ -78,6 +78,10 @@ class LinkTable:
         """Return a link, which may still be connecting. All `addresses` are dialed, and the first to answer is kept."""
         return self.get_link(node_id) or self._dial_addresses(node_id, node_id, addresses, max_interval_s)
 
+    def try_addresses(self, node_id: NodeId, addresses: Iterable[Address], max_interval_s: float) -> None:
+        """Dial addresses that often fail. That neither delays `dial_peer`, nor counts as a failure of the peer."""
+        self._dial_addresses(f"{node_id} alternatives", node_id, addresses, max_interval_s)
+
     def dial_seed(self, address: Address) -> Link | None:
         link = next((link for link in self.list_links() if link.dial_address == address), None)
         return link or self._dial_addresses(address, None, [address], MAX_SEED_REDIAL_INTERVAL_S)
@@ -90,10 +94,12 @@ class LinkTable:
         key = self._dials.pop(link)
         for other in [other for other, other_key in self._dials.items() if other_key == key]:
             other.close()
-        self._store_history(key).failure = None
+        history = self._store_history(key)
+        history.failure = None
         if link.peer_id == self.environment.node_id:  # A seed address may be an alias of this node.
             link.close()
             return
+        history.redial_interval_s = MIN_REDIAL_INTERVAL_S
         self.record_round_trip(link.peer_id, link.round_trip_s)
         self._add_link(link)
 

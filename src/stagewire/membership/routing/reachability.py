@@ -69,7 +69,7 @@ class ReachabilityChecker:
         self._is_confirming = self._has_joined = False
         self._next_check_at = float("-inf")
         self._interval_s = MIN_CHECK_INTERVAL_S
-        self._unasked_outsider_ids: dict[NodeId, None] = {}
+        self._requested_checker_ids: dict[NodeId, None] = {}
 
     @property
     def is_checking(self) -> bool:
@@ -80,7 +80,7 @@ class ReachabilityChecker:
         """Whether a further check is needed."""
         if self.verdict is None or not self._verdicts:
             return len(self._table.live_ids) > 1 or bool(self._links)
-        return not self.verdict.is_reachable or self._is_confirming or bool(self._unasked_outsider_ids)
+        return not self.verdict.is_reachable or self._is_confirming or bool(self._requested_checker_ids)
 
     def start(self) -> None:
         self._environment.network.register_service(CHECK_SERVICE, _ConnectionAnswer)
@@ -89,10 +89,12 @@ class ReachabilityChecker:
         """Peers in one private network reach an address that peers outside of it do not."""
         self._has_joined = True
         if self._has_private_address and is_public_address(record.address):
-            self._unasked_outsider_ids[record.node_id] = None
+            self._requested_checker_ids[record.node_id] = None
 
-    def repeat_check(self) -> None:
-        if self.verdict is not None and self.verdict.is_reachable:
+    def repeat_check(self, checker_id: NodeId | None) -> None:
+        if checker_id is not None and self._table.local_record.routes.accepts_connections:
+            self._requested_checker_ids[checker_id] = None
+        elif self.verdict is not None and self.verdict.is_reachable:
             self._verdicts = {}
 
     def run_tick(self) -> None:
@@ -146,9 +148,9 @@ class ReachabilityChecker:
             if (peer := self._table.get_live_peer(node_id)) and not is_behind_same_router(local_record, peer)
             if peer.routes.accepts_connections or self._links.get_link(node_id)
         }
-        self._unasked_outsider_ids = {
+        self._requested_checker_ids = {
             each: None
-            for each in self._unasked_outsider_ids
+            for each in self._requested_checker_ids
             if each in peers and not self._links.get_history(each).failure
         }
 
@@ -157,7 +159,7 @@ class ReachabilityChecker:
             return (
                 history.next_dial_at if history.failure else float("-inf"),
                 not (verdict and verdict.connection_failure),
-                self.verdict is not None and peer.node_id not in self._unasked_outsider_ids,
+                self.verdict is not None and peer.node_id not in self._requested_checker_ids,
                 verdict is not None,
                 peer.role != self._seed_role,
                 compute_pair_hash(local_record.node_id, peer.node_id),
@@ -178,7 +180,7 @@ class ReachabilityChecker:
         if self._is_confirming:
             self._checker_id = checker_id
             return
-        self._unasked_outsider_ids.pop(checker_id, None)
+        self._requested_checker_ids.pop(checker_id, None)
         self._verdicts, self.verdict = verdicts, verdict
         self._next_check_at = self._environment.clock.now() + self._interval_s
         self._interval_s = min(2 * self._interval_s, MAX_CHECK_INTERVAL_S)

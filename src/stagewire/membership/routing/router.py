@@ -129,9 +129,9 @@ class Router:
         # Each datagram passes through two relays, so that the failure of one loses no probe.
         self._send_on_links(links[: 1 if is_direct else RELAY_COUNT], node_id, payload)
 
-    def repeat_check(self) -> None:
+    def repeat_check(self, checker_id: NodeId | None = None) -> None:
         """Check this node's address again, because the network may have begun to drop datagrams or connections."""
-        self.checker.repeat_check()
+        self.checker.repeat_check(checker_id)
         self._schedule_tick()
 
     def get_datagram_wait_s(self) -> float:
@@ -212,7 +212,7 @@ class Router:
         if link := self.links.get_link(peer.node_id):
             link.keep_open()
         elif addresses := list_candidate_addresses(self._table.local_record, peer):
-            self.links.dial_peer(peer.node_id, addresses, MAX_DIRECT_REDIAL_INTERVAL_S)
+            self.links.try_addresses(peer.node_id, addresses, MAX_DIRECT_REDIAL_INTERVAL_S)
 
     def _review_direct_links(self) -> None:
         self._direct_peer_ids = {each: None for each in self._direct_peer_ids if self.links.get_link(each)}
