@@ -8,7 +8,8 @@ from stagewire.testing.simulation.run import SeededRun
 from tests.support.networks import create_router
 
 
-@pytest.mark.parametrize("seed", [pytest.param(seed, marks=[pytest.mark.extended] * (seed > 1)) for seed in range(40)])
+@pytest.mark.extended
+@pytest.mark.parametrize("seed", range(40))
 def test_seed_keeps_every_invariant_on_rented_networks(seed):
     run, random, shared_router = SeededRun(seed), Random(seed), create_router()
     allocate_host, routers = run.cluster.allocate_host, run.cluster.network.routers

@@ -57,6 +57,7 @@ def test_losing_a_relay_pauses_a_stream_briefly_and_harms_no_node(cluster, relay
             assert len(routes.relay_ids) == 2 and relays[0].node_id not in routes.relay_ids
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("fault", ["kill", "silent_loss", "pause"])
 def test_losing_both_relays_causes_no_false_death(cluster, relays, fault):
     deaths = record_false_deaths(cluster)
@@ -81,6 +82,7 @@ def test_stage_behind_relays_is_declared_dead_and_replaced(cluster, relays, faul
     cluster.verify_completion()
 
 
+@pytest.mark.extended
 def test_stages_return_after_a_long_partition(cluster, relays):
     cluster.network.cut_links(get_stage_hosts(3))
     cluster.world.run_for(90)
