@@ -128,3 +128,22 @@ def test_unread_request_is_refused_after_membership_has_forgotten_its_first_driv
         cluster.find_holder(0, 1).process.kill()
         cluster.world.run_for(10)
         assert [event["error_code"] for event in cluster.world.get_events("request_finished")] == ["stage_unavailable"]
+
+
+@pytest.mark.parametrize("entry_count", [2, 3])
+def test_cut_off_member_with_only_tombstones_drains_once_its_group_can_replace_it(entry_count):
+    with EntryCluster().start(entry_count=entry_count) as cluster:
+        (request_id,), (*others, entry) = cluster.complete_requests(1), cluster.entries
+        cluster.delete_request(entry, request_id)
+        cluster.isolate_machines(entry)
+        cluster.world.run_for(5)
+        entry.drain(is_command=True)
+        cluster.world.run_for(3)
+        assert entry.process.is_alive
+        assert "no majority" in entry.node.service.drain_delay_reason
+        cluster.network.heal()
+        cluster.wait_until(lambda: not entry.process.is_alive, 10)
+        cluster.world.run_for(3)
+        for other in others:
+            with pytest.raises(RequestNotFoundError):
+                cluster.find_request(other, request_id)

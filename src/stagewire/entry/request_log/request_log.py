@@ -297,10 +297,13 @@ class RequestLog:
         views = self._views.active_views.values()
         if self.can_hand_over():
             return "other entry nodes have not copied all of its stored requests yet"
-        for view in (view for view in views if view.group_id in content_groups):
-            if self._is_needed(view) and not self._groups.can_change_view(view):
+        for view in views:
+            has_content = view.group_id in content_groups
+            # A member's vote is needed even without content. If it left, the others might need `forget`.
+            is_awaited = self._is_needed(view) and (has_content or view.get_member(self.store_id) is not None)
+            if is_awaited and not self._groups.can_change_view(view):
                 return self._groups.describe_group(view).message
-            if self._is_needed(view) or self._groups.awaits_space(view):
+            if has_content and (is_awaited or self._groups.awaits_space(view)):
                 return "too few other entry nodes can store its requests; start one, or free space on their disks"
         return None
 
