@@ -40,6 +40,9 @@ timers, because one long timer expires in a busy event loop before it has read i
 - It carries the cache namespace. Otherwise the rebuilt request finds none of its KV blocks.
 - A local row saves the tokenization, but a proposed outcome has already dropped its prompt. The first version ran that
   empty prompt, which a simulator seed found. A driver now refuses such a record.
+- A non-streaming call gets no digest before its end, so at first a lone node refused its retries for a whole partition.
+  Heartbeats now name the stores that recorded the request, and a follower that has seen one continues a retry. Its own
+  row would not do: that may belong to a write that never reached a second store.
 - Without a digest, one side of a partition joined its tokens to those of the other side's prompt, because it had never
   heard of the other's group. If the prompt can differ, such a resume is refused while two entry nodes are silent.
 

@@ -5,6 +5,7 @@ import pytest
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.request_log.registers import RowState
 from stagewire.model.interface import SamplingParams
+from stagewire.testing.simulation.client import capture_response
 from tests.support.entry import MEMBER_DEATH_S, EntryCluster, list_hosts
 
 ENTRY_COUNTS = [3, 5, pytest.param(9, marks=pytest.mark.extended)]
@@ -89,3 +90,29 @@ def test_member_with_a_proposed_outcome_resumes_with_the_right_tokens():
         resumed.subscribe(lambda: None)
         cluster.wait_until(lambda: resumed.outcome, 10)
         assert resumed.texts == cluster.generate_reference("request").texts
+
+
+@pytest.mark.parametrize("is_driver", [False, True])
+def test_retry_without_a_digest_continues_on_a_lone_node_that_saw_the_acceptance(is_driver):
+    with EntryCluster().start() as cluster:
+        entries, record = cluster.entries, cluster.create_record("request", max_tokens=400)
+        request_id = cluster.submit_record(entries[0], record).record.request_id
+        cluster.world.run_for(0.5)
+        lone_entry = entries[0 if is_driver else 1]
+        cluster.isolate_machines(*(entry for entry in entries if entry is not lone_entry))
+        (state := cluster.submit_record(lone_entry, record)).subscribe(lambda: None)
+        assert state.record.request_id == request_id and len(state.recorded_on) >= 2
+        cluster.wait_until(lambda: state.outcome)
+        assert state.is_provisional and state.texts == cluster.generate_reference("request").texts
+
+
+def test_retry_on_a_lone_node_is_refused_if_only_that_node_has_written_the_request():
+    with EntryCluster().start() as cluster:
+        (entry, *others), record = cluster.entries, cluster.create_record("request")
+        cluster.create_groups(entry, ["request"])
+        call = entry.process.spawn(capture_response(entry.node.service.submit_request(record, is_idempotent=True)))
+        assert cluster.world.run_until(lambda: entry.node.service.list_active_states(), 5, interval_s=0)
+        cluster.isolate_machines(*others)
+        cluster.wait_until(call.done)
+        with pytest.raises(UnavailableError):
+            cluster.submit_record(entry, record)

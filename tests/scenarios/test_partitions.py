@@ -68,7 +68,10 @@ def test_cluster_merges_after_a_5_minute_split(tmp_path, placement):
         wait_for_tokens(cluster, load, 2000)
     error_codes = ["stage_unavailable"] if placement == "pinned" else []
     history, events = verify_scenario(scenario, error_codes=error_codes)
-    assert all(stream.stored_text is not None for stream in history.streams if stream.outcome == "completed")
+    # A group's majority on the side without a pipeline refuses what the other side completes provisionally.
+    unstored = [stream for stream in history.streams if stream.outcome == "completed" and stream.stored_text is None]
+    expected = {(True, "failed")} if placement == "pinned" else set()
+    assert {(stream.is_provisional, stream.final_status) for stream in unstored} <= expected
     deaths = [event for event in select_events(events, "member_dead") if event["time"] < history.ends[0].time]
     assert fault.record.time < deaths[0]["time"] <= deaths[-1]["time"] < fault.record.ended_at
     print_measurement(f"{len(history.accepted_streams)} requests, longest wait {get_longest_wait(history):.2f} s")

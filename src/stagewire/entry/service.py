@@ -90,12 +90,16 @@ class EntryService:
         `requires_client` is as in `resume_request`.
         """
         self.actor.check_serving()
+        resume = Resume(record.principal, requires_client=requires_client)
         try:
             location = await self.log.locate_request(record.request_id, is_idempotent=is_idempotent)
         except UnavailableError as error:
             error.may_exist = is_idempotent
+            with suppress(UnavailableError):
+                if is_idempotent and (state := await self._resumer.resume_accepted(record, resume)):
+                    return state
             raise
-        request_id, resume = location.request_id, Resume(record.principal, requires_client=requires_client)
+        request_id = location.request_id
         stored = self._table.observe_request(location.existing)
         if stored is None:
             record = replace(record, request_id=request_id, min_retention_s=self._retention_s)

@@ -211,9 +211,8 @@ class Driver:
     def get_status(self) -> DriverStatus:
         is_stalled = self.is_node_stalled or self.has_ended.is_set() or self._is_refusing()
         status = "running" if self.state.outcome else self.state.status
-        return DriverStatus(
-            self._context.node_id, status, is_stalled, self._has_local_client, self.state.record.fingerprint
-        )
+        fingerprint, recorded_on = self.state.record.fingerprint, tuple(self.state.recorded_on)
+        return DriverStatus(self._context.node_id, status, is_stalled, self._has_local_client, fingerprint, recorded_on)
 
     def schedule_heartbeat(self, *, resend_tokens: bool = False) -> None:
         if resend_tokens:

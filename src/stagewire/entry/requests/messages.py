@@ -70,6 +70,7 @@ class DriverStatus(msgspec.Struct, array_like=True, gc=False):
     is_stalled: bool  # Its node can neither advance nor end the request, so another node may help.
     has_client: bool
     fingerprint: str  # Empty if the driver's node lacks the request's model.
+    recorded_on: tuple[str, ...] = ()  # Empty unless the driver knows that a majority has recorded the request.
 
 
 class Progress(msgspec.Struct, array_like=True, gc=False):

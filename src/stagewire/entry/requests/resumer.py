@@ -1,7 +1,10 @@
 """Attaches a client to a request that another node may have run, with or without a majority of its group."""
 
 import asyncio
+import dataclasses
 from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from stagewire import VERSION_TAG
 from stagewire.entry.errors import (
@@ -63,6 +66,38 @@ class Resumer:
             return await self.resume_stored(
                 request_id, stored or await self._table.read_request(request_id), query, resume
             )
+
+    async def resume_accepted(self, record: RequestRecord, resume: Resume) -> RequestState | None:
+        """Continue an idempotent retry without a majority, if this node has seen that its key was accepted.
+
+        `record.request_id` is the key. A client that got no response, as in a non-streaming call, has no digest.
+        """
+        if (acceptance := self._find_acceptance(record.request_id)) is None:
+            return None
+        request_id, digest, recorded_on = acceptance
+
+        async def rebuild_record() -> RequestRecord:
+            return replace(record, request_id=request_id)
+
+        state = await self.resume_request(
+            request_id, dataclasses.replace(resume, digest=digest or None), rebuild_record
+        )
+        state.recorded_on = state.recorded_on or list(recorded_on)
+        return state
+
+    def _find_acceptance(self, key: str) -> tuple[str, str, tuple[str, ...]] | None:
+        """Return the id, digest and stores of an unfinished request. A row alone may belong to a failed write."""
+        followers = self._actor.follower_table.followers
+        for request_id in (*self._drivers, *followers):
+            if not (request_id.startswith(key) and parse_request_id(request_id)[0] == key):
+                continue
+            if (driver := self._drivers.get(request_id)) and driver.state.recorded_on:
+                return request_id, driver.state.digest, tuple(driver.state.recorded_on)
+            if follower := followers.get(request_id):
+                for known in follower.drivers.values():
+                    if known.status.recorded_on:
+                        return request_id, follower.tokens.digest, known.status.recorded_on
+        return None
 
     async def resume_stored(
         self,
