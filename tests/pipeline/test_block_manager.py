@@ -106,6 +106,12 @@ def test_expendable_copy_does_not_displace_the_prefix_that_it_shares():
     assert set(manager.blocks) == {b"shared", b"first", b"second"}
 
 
+def test_block_that_is_computed_again_is_in_memory_once():
+    manager, _ = create_manager(2)
+    manager.retain_blocks("request", [(b"key", bytearray(4))])
+    assert manager.pin_block(b"key", data := bytearray(4)).data is data
+
+
 def test_idle_copy_displaces_no_copy_of_a_live_request():
     manager, _ = create_manager(2)
     manager.retain_blocks("live", [(b"live", b"")])

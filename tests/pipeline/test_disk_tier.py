@@ -2,12 +2,14 @@
 
 import contextlib
 import os
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
-from stagewire.config import EntryConfig
-from stagewire.pipeline.host import SystemHost
+from stagewire.config import EntryConfig, StageConfig
+from stagewire.launcher.local_cluster import LocalCluster
+from stagewire.pipeline.host import SystemHost, SystemScratchFile
 from stagewire.pipeline.kv_cache.block_sender import MAX_FETCH_LAG_S
 from stagewire.pipeline.kv_cache.disk_tier import SPACE_CHECK_INTERVAL_S
 from stagewire.testing.simulation.cluster import SimulatedCluster
@@ -145,6 +147,15 @@ def test_disk_that_fills_suddenly_costs_only_a_miss():
         assert host.scratch_file.file_bytes <= 1.1 * CONVERSATION_BYTES
 
 
+def test_closed_sequence_keeps_no_block_in_memory():
+    with start_cluster() as cluster:
+        start_streams(cluster, 1, max_tokens=40)
+        (sequence,) = cluster.stages[0].node.stage.worker.sequences.values()
+        assert sequence.chain.blocks
+        cluster.verify_completion()
+        assert (sequence.chain.blocks, sequence.cache) == ([], None)
+
+
 def test_file_shrinks_when_other_files_fill_the_disk():
     with start_cluster() as cluster:
         conversation, file = spill_conversation(cluster)
@@ -169,8 +180,15 @@ async def test_scratch_file_has_no_name_and_reports_errors(tmp_path):
     file = SystemHost(str(tmp_path)).scratch_file
     assert await file.run_job(lambda opened: (opened.write(b"data"), os.fstat(opened.fileno()).st_nlink)) == (4, 0)
     assert await file.read_free_bytes() > 0 and not list(tmp_path.iterdir())
-    await file.run_job(lambda opened: opened.close())
-    file = SystemHost(str(tmp_path)).scratch_file
-    tmp_path.rmdir()
     with pytest.raises(FileNotFoundError):
-        await file.run_job(lambda opened: opened.write(b"data"))
+        await SystemScratchFile(str(tmp_path / "missing")).run_job(lambda opened: opened.write(b"data"))
+
+
+@pytest.mark.extended
+def test_scratch_file_of_a_stage_is_closed_after_its_sockets(tmp_path):
+    config = replace(ONE_STAGE_CONFIG, stage=StageConfig(kv_disk_directory=str(tmp_path)))
+    with LocalCluster(config, pipeline_count=1, entry_count=2, spare_count=0) as cluster:
+        paths = {int(path.name): path for path in Path(f"/proc/{cluster.stages[0].process.pid}/fd").iterdir()}
+        targets = [os.path.realpath(paths[descriptor]) for descriptor in sorted(paths) if descriptor > 2]
+    first_socket_index = next(index for index, target in enumerate(targets) if "socket:" in target)
+    assert any(target.startswith(str(tmp_path)) for target in targets[:first_socket_index])

@@ -9,6 +9,7 @@ from stagewire.errors import UsageError
 from stagewire.membership import MembershipSettings
 from stagewire.model.backends import create_backend
 from stagewire.node.stage_node import StageNode
+from stagewire.pipeline.host import SystemHost
 from stagewire.placement.claimant import check_constraints
 from stagewire.transport.environment import open_environment
 from stagewire.transport.keys import CLUSTER_KEY_VARIABLE, load_cluster_keys
@@ -26,6 +27,7 @@ def run_stage(arguments: list[str]) -> None:
     config = load_config(options.config)
     check_constraints(options.stage, options.pipeline, config.model.stage_count)
     keys = load_cluster_keys()
+    host = SystemHost(config.stage.kv_disk_directory)
     backend = create_backend(config.model)
 
     async def serve_stage() -> int:
@@ -40,6 +42,7 @@ def run_stage(arguments: list[str]) -> None:
                 pipeline=options.pipeline,
                 membership_settings=MembershipSettings(is_relay=not options.no_relay),
                 backend=backend,
+                host=host,
             )
             node.remember_seeds(options.state_dir)
             await start_node(node, options.metrics, cleanup)

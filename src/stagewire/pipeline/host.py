@@ -10,6 +10,7 @@ import re
 import shutil
 import tempfile
 import threading
+import weakref
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from pathlib import Path
@@ -54,11 +55,17 @@ class Host(Protocol):
 
 
 class SystemScratchFile:
-    """The file has no name, so the kernel frees it even after SIGKILL. The first job creates it, and the thread."""
+    """The file has no name, so the kernel frees it even after SIGKILL.
+
+    Create it before any socket. Linux closes a killed process's descriptors from the highest down, and freeing the file
+    takes about 0.1 s for each GiB, by which it would delay the resets that start a failover.
+    """
 
     def __init__(self, directory: str) -> None:
         self._directory = directory
         self._file: IO[bytes] | None = None
+        with contextlib.suppress(OSError):  # Each job tries again, and reports the error.
+            self._open_file()
         self._jobs: queue.SimpleQueue[tuple[Callable[[IO[bytes]], Any], Future[Any]]] = queue.SimpleQueue()
         # An executor's thread would keep the process from exiting while the disk hangs.
         self._thread = threading.Thread(target=self._run_jobs, name="kv-disk", daemon=True)
@@ -73,6 +80,12 @@ class SystemScratchFile:
     async def read_free_bytes(self) -> int:
         return await self.run_job(lambda _: shutil.disk_usage(self._directory).free)
 
+    def _open_file(self) -> IO[bytes]:
+        if self._file is None:
+            self._file = tempfile.TemporaryFile(buffering=0, dir=self._directory)  # noqa: SIM115
+            weakref.finalize(self, self._file.close).atexit = False  # A job may still hang in it.
+        return self._file
+
     def _run_jobs(self) -> None:
         while True:
             self._run_job(*self._jobs.get())
@@ -80,8 +93,7 @@ class SystemScratchFile:
     def _run_job(self, job: Callable[[IO[bytes]], T], future: Future[T]) -> None:
         if future.set_running_or_notify_cancel():
             try:
-                self._file = self._file or tempfile.TemporaryFile(buffering=0, dir=self._directory)  # noqa: SIM115
-                future.set_result(job(self._file))
+                future.set_result(job(self._open_file()))
             except Exception as error:
                 future.set_exception(error)
 

@@ -300,7 +300,10 @@ class Worker:
 
     def _free_caches(self) -> None:
         while self._closed_sequences:
-            if (cache := self._closed_sequences.pop().cache) is not None:
+            sequence = self._closed_sequences.pop()
+            # Timers and unanswered queries may still refer to the sequence, which would keep evicted blocks in memory.
+            cache, sequence.cache, sequence.chain.blocks = sequence.cache, None, []
+            if cache is not None:
                 try:
                     cache.free()
                 except Exception as error:  # A failed pass may have left the cache in any state.

@@ -30,7 +30,7 @@ def compute_block_key(previous_key: bytes, packed_token_ids: bytes) -> bytes:
 
 class Block(msgspec.Struct, eq=False, gc=False):
     key: bytes
-    data: KvBlock  # It never changes. A block that moves between memory and disk gets a new object.
+    data: KvBlock  # Its bytes never change. A block that moves between memory and disk gets a new object.
     pin_count: int = 0
     request_id: str | None = None  # The live request for which the block is retained.
     expires_at: float = -math.inf  # Then only a request that retains the block finds it, unless it is pinned.
@@ -89,6 +89,7 @@ class BlockManager:
 
     def pin_block(self, key: bytes, data: KvBlock) -> Block:
         block = self.blocks.get(key) or self._insert_block(key, data)
+        block.data = data  # The bytes are equal, but the sequence's cache keeps this buffer in memory anyway.
         self._add_pin(block)
         self._evict_blocks()
         return block
