@@ -63,6 +63,19 @@ def test_copy_is_restored_after_any_kind_of_loss(fault):
 
 
 @pytest.mark.extended
+def test_new_entry_node_finds_an_idle_conversation():
+    with SimulatedCluster(config=CONFIG).start(2) as cluster:
+        conversation, entry = start_conversation(cluster), cluster.start_entry()
+        for stage_index in range(2):  # A pipeline that has no block is then the only one that is ready.
+            cluster.start_stage(stage_index, 2)
+        cluster.wait_until(lambda: cluster.is_ready(3))
+        for pipeline in range(2):
+            cluster.find_holder(pipeline, pipeline).process.kill()
+        cluster.world.run_for(0.2)
+        assert conversation.run_turn(entry) == 0
+
+
+@pytest.mark.extended
 def test_survivors_of_broken_pipelines_supply_their_blocks_after_they_are_regrouped():
     with SimulatedCluster(config=CONFIG).start(2, placement="free") as cluster:
         conversation = start_conversation(cluster)

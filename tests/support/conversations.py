@@ -39,11 +39,11 @@ class Conversation:
         self.cluster, self.user, self.prompt_ids = cluster, user, list(range(prompt_count))
         self.pipeline = None
 
-    def run_turn(self):
+    def run_turn(self, entry=None):
         """Return the positions of the previous prompt that were computed again. The output must be right."""
         cluster, previous_count = self.cluster, len(self.prompt_ids)
         self.prompt_ids += range(40)
-        entry = cluster.entries[len(cluster.clients) % len(cluster.entries)]
+        entry = entry or cluster.entries[len(cluster.clients) % len(cluster.entries)]
         sampling = SamplingParams(max_tokens=4, ignore_eos=True)
         client = cluster.submit_request(self.prompt_ids, sampling, entry=entry, user=self.user)
         cluster.wait_until(lambda: client.is_finished, 120)

@@ -1,6 +1,7 @@
 """The duties of a pipeline's first stage: it paces heartbeats, and reports their results to entry nodes."""
 
 import math
+from collections import deque
 
 import msgspec
 
@@ -14,6 +15,7 @@ from stagewire.pipeline.head.batcher import MicroBatcher
 from stagewire.pipeline.head.cost_tracker import CostTracker
 from stagewire.pipeline.messages import (
     AttemptEnded,
+    CachedPrefix,
     CloseAttempt,
     EndReason,
     FindTokens,
@@ -31,6 +33,7 @@ from stagewire.transport.interface import NodeId, Timer
 
 BUSY_INTERVAL_S = NOTICEABLE_DELAY_S
 IDLE_INTERVAL_S = 0.5
+MAX_KEPT_PREFIXES = 1024
 MIN_INTERVAL_S = 0.005  # Between the first heartbeats of an epoch.
 
 
@@ -52,6 +55,8 @@ class PipelineHead:
         self._dispatchers = dispatchers
         self._announcement: WiringAnnouncement | None = None
         self._announced: set[NodeId] = set()
+        self._kept_prefixes: deque[tuple[float, CachedPrefix]] = deque(maxlen=MAX_KEPT_PREFIXES)  # With their times.
+        self._informed: set[NodeId] = set()  # The entry nodes that have been sent those.
         self._attempt_numbers: dict[NodeId, int] = {}
         self._status = PipelineStatus(pipeline, 0)
         self._is_status_scheduled = False
@@ -102,6 +107,7 @@ class PipelineHead:
 
     def remove_entry(self, node_id: NodeId) -> None:
         self._attempt_numbers.pop(node_id, None)
+        self._informed.discard(node_id)
         self._announced.discard(node_id)
 
     def handle_stage_failure(self, sender: ActorAddress, message: StageFailed) -> None:
@@ -223,6 +229,7 @@ class PipelineHead:
             status.prefills, status.free_block_count = table.list_prefills(), table.count_free_blocks()
             status.idle_attempt_ids = table.list_idle_attempts()
             status.prefixes, table.prefixes = table.prefixes, []
+            self._kept_prefixes += ((self._clock.now(), prefix) for prefix in status.prefixes if prefix.standbys)
         for node_id, dispatcher in self._dispatchers.items():
             if node_id not in self._announced and self._announcement is not None:
                 self._announced.add(node_id)
@@ -231,4 +238,15 @@ class PipelineHead:
             status.attempt_number = self._attempt_numbers.get(node_id, -1)
             if table is not None:
                 status.other_sequence_count = len(table.attempts) - table.outbox.attempt_counts[dispatcher]
-            actor.send(dispatcher, status)
+            if node_id in self._announced and node_id not in self._informed:
+                self._informed.add(node_id)
+                prefixes = self._list_kept_prefixes() + status.prefixes
+                actor.send(dispatcher, msgspec.structs.replace(status, prefixes=prefixes))
+            else:
+                actor.send(dispatcher, status)
+
+    def _list_kept_prefixes(self) -> list[CachedPrefix]:
+        """An entry node that has just started also gets the conversations of the past."""
+        now = self._clock.now()
+        lifetimes = ((prefix, prefix.lifetime_s - (now - time)) for time, prefix in self._kept_prefixes)
+        return [msgspec.structs.replace(prefix, lifetime_s=time_s) for prefix, time_s in lifetimes if time_s > 0]
