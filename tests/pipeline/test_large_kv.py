@@ -65,9 +65,10 @@ def test_large_copies_wait_while_an_interrupted_stream_is_replayed(cluster):
     cluster.network.add_conditions(LinkConditions(delay_s=0.45), *hosts, one_way=True)
     cluster.find_holder(0, 2).process.kill()
     copied_bytes = table.sender.copied_bytes
-    cluster.world.run_for(0.4)
+    killed_at = cluster.world.now
+    cluster.wait_until(table.copies.list_uncopied_requests, 0.4)
+    cluster.world.run_for(killed_at + 0.4 - cluster.world.now)
     assert len(table.sequences) == len(clients)
-    assert table.copies.list_uncopied_requests()
     with expect_symptom():
         assert table.sender.copied_bytes == copied_bytes
     cluster.verify_completion()

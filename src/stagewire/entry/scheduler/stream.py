@@ -142,8 +142,12 @@ class Attempt:
         self.has_queried_tokens = True
 
     def record_site_check(self, is_wrong: bool, now: float) -> bool:
-        """Return True once for each `REBALANCE_DELAY_S` in which its copy was always at the wrong site."""
-        is_due = is_wrong and now - self.wrong_site_since >= settings.REBALANCE_DELAY_S
+        """Return True once for each `REBALANCE_DELAY_S` in which its copy was always at the wrong site.
+
+        A site that lacks the room is left at once, because the copies there evict each other, and nothing resends them.
+        """
+        is_remote = any(view.wiring.site != self.view.wiring.site for view in self.standbys)
+        is_due = is_wrong and (is_remote or now - self.wrong_site_since >= settings.REBALANCE_DELAY_S)
         self.wrong_site_since = min(self.wrong_site_since, now) if is_wrong and not is_due else math.inf
         return is_due
 
