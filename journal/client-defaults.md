@@ -11,7 +11,17 @@ doubled the smallest valid budget, so the term is gone. The default of 16 contex
 largest limit of 512 streams, within the same share of the memory. The prefix cache, which does fill, did not grow.
 
 Where memory binds, a large limit still holds room that it may not use: 8 GiB at 100 KB a position are 16 such requests.
-Reservations that grow with the output would remove that, but need a preemption when they cannot grow. That was not built.
+Reservations that grow with the output would remove that, but need a preemption when they cannot grow. That was built later,
+because the 512 also cut off answers and reasoning without any error, and opencode's `max_tokens: 32000` got 400:
+
+- A missing limit is the rest of the context, and a larger one is lowered. So is one above `model.max_output_tokens`, since
+  a 400 would stop opencode in the same way.
+- A reservation stays 1,024 tokens ahead of its stream, and a smaller limit is reserved whole, as before. Reserving the limit
+  would have admitted one request for each context of the budget. Reserving nothing, as vLLM does, lets admission fill the
+  budget, so that every further block preempts.
+- Reservations only gate starts. Stage 0 preempts when the filled blocks exceed the budget, so at least one reserve is
+  decoded between two such preemptions. Five streams of 4,096 tokens on two pipelines that each hold one computed 2.1 times
+  their positions, because they then take turns (`test_streams_that_outgrow_the_budget_finish_in_time_within_it`).
 
 ## Item references
 

@@ -10,3 +10,6 @@
 - **Cost:** Such a conversation is prefilled anew at each turn. `stagewire chat` now sends a random salt.
 - **Rejected:** Taking the previous answer in the next prompt as proof of identity. Greedy decoding lets anyone compute
   the answer to a guessed prompt.
+- **Later:** That left coding agents without a cache. Their conversation headers and fields now act as `prompt_cache_key`,
+  and a key can be declared personal. All ids of a request count together, and not the first that is present, because one
+  of them may be a placeholder that many users send. `X-Client-Request-Id` is left out: some clients change it with each request.

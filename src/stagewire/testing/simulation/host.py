@@ -6,6 +6,7 @@ import io
 import os
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from random import Random
 from typing import IO, TYPE_CHECKING, TypeVar
 
 from stagewire.pipeline.host import MemoryPool
@@ -70,3 +71,10 @@ class SimulatedHost:
 
     def read_spare_memory(self) -> float:
         return self.spare_bytes
+
+
+def create_random_host(random: Random) -> SimulatedHost:
+    """Its disk may be too small or too slow for the blocks of a seeded run, and may fail or hang."""
+    file = SimulatedScratchFile(random.choice((2**12, 2**30)), random.choice((1e4, 1e6, 1e9)))
+    file.is_failing, file.is_hung = random.random() < 0.1, random.random() < 0.1
+    return SimulatedHost(scratch_file=file)

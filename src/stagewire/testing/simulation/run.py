@@ -1,9 +1,11 @@
 """One seeded run: a safety phase under faults, then a liveness phase after every fault is undone."""
 
+import functools
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from random import Random
 
 from stagewire.config import ComputeConfig
 from stagewire.entry.requests.request_state import RequestState
@@ -15,6 +17,7 @@ from stagewire.testing.simulation.clock import START_UNIX_TIME
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.compute_checks import ComputeChecker
 from stagewire.testing.simulation.fault_injector import FaultInjector
+from stagewire.testing.simulation.host import create_random_host
 from stagewire.testing.simulation.lane_probe import LaneProbe
 from stagewire.testing.simulation.leak_checks import find_leaks
 from stagewire.testing.simulation.livelock_checks import find_livelocks
@@ -59,6 +62,8 @@ class SeededRun:
         self.cluster = cluster = SimulatedCluster(seed, shape.config)
         if shape.has_short_suspicions:
             cluster.membership_settings = SHORT_SUSPICION_SETTINGS
+        if seed % 2:
+            cluster.create_host = functools.partial(create_random_host, Random(f"hosts {seed}"))
         self._world = cluster.world
         self._random = cluster.world.create_random()
         self._violations: list[str] = []

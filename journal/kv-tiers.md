@@ -1,0 +1,53 @@
+# Memory and disk for KV blocks
+
+The prefix cache had 256 MiB, and a conversation of 110,000 tokens with rows of 8 KiB has 900 MB on each stage. So no turn
+was cached. The synthetic default of 256 bytes hid that. All real runs below are single runs on 4 cores of a shared host, whose
+load average was between 20 and 115, so their times are upper bounds.
+
+## The memory budget
+
+| Option | Result |
+|---|---|
+| Half of the machine for each stage | 480 stages on one host would claim 240 times its memory. |
+| Grow until the available memory is low | N stages converge on N/(N+1) of it, and free slabs return to the kernel 10 to 20 s late. |
+| Count the stages by their address | Wrong behind NAT, and for containers. |
+| **Divide half among the stages with the same boot id or cgroup, and shrink under pressure** | Chosen. The ids travel in the member record. |
+
+Stages of another cluster are not counted, and only the pressure rule covers them. The separate limit of the prefix cache is gone.
+
+## Memory against disk
+
+Simulated `agent`, 2 pipelines, 8 conversations and a budget of one context, so about four times as much state as memory,
+with a loss every 15 s. Seeds 1 to 3:
+
+| | Reusable tokens that were reused |
+|---|---|
+| Memory only | 11%, 5%, 3% |
+| With the disk | 99.9%, 98.9%, 99.9% |
+
+On real processes, with 6 conversations of 100,000 tokens and 1,100 MiB for each stage (4.3 times), three runs reused 98.6%,
+99.7% and 85.7%, with a median first token of 2.2 to 5.0 s. The first two had the same seed. In the last, both holders of one
+stage index were killed 16 s apart, and the later misses fit a restoration of 4.9 GB that had not finished. A budget
+of one context also admits one such turn at a time, so 81 to 85% of the attempts got 429. Without faults, 400 MB came back
+from the file in 0.7 to 1.5 s, probably from the page cache. With SmolLM2-135M, a turn from disk took 0.6 to 1.0 s against 5.6
+to 7.0 s, and its text equalled the uncached one.
+
+## Design
+
+- **The disk is one more source of a fetch.** A stage asks itself as it asks a peer, so checksums, timeouts and the change of
+  source exist once. It costs two more copies of each block in memory.
+- **Writes run ahead of eviction,** from half of the budget on. A fetch evicts at the link's rate, which a disk may not follow.
+  Writing only while the unwritten and pinned blocks exceed half was rejected on paper: clean conversations that cycle through
+  the memory then push out an unwritten one.
+- **An eviction also writes,** within 16 MiB of queue. Without that, a stage whose own blocks fill its budget dropped each
+  block of a copy on arrival, and a failover replayed 2,000 of 4,300 positions.
+- **Each block has its own key,** so erasure is the deletion of an index entry, even while the disk hangs.
+
+## What failed
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A killed stage was declared dead after 1.4 to 7 s, and hedges noticed it before any reset. | Linux closed the file before the sockets, and freeing 3 GiB took 0.2 to 0.5 s. `O_DIRECT` (0.4 to 0.5 s, at a third of the write rate) and `POSIX_FADV_DONTNEED` did not help. | The file is opened before any socket: 1 ms in the same experiment, and deaths after 1.0 s again. This relies on the kernel's order of closing. |
+| 2,060 MiB resident under a budget of 1,100 | A replay beside surviving blocks held each block twice. The first guess, references from closed sequences, changed nothing. | The block store adopts the new buffer: 1,281 MiB. |
+| After one damaged block, the next turn missed again. | The later damaged blocks still counted as written. | A failed read erases the rest of its fetch. |
+| The first tests spilled almost nothing. | With rows of 256 bytes, an index entry is a seventh of its block, and the index is limited. | None. A disk gains little for such rows. |
