@@ -112,6 +112,16 @@ def test_block_that_is_computed_again_is_in_memory_once():
     assert manager.pin_block(b"key", data := bytearray(4)).data is data
 
 
+def test_retentions_time_out_while_pinned_blocks_exceed_a_lowered_budget():
+    manager, clock = create_manager(1)
+    manager.pin_block(b"pinned", b"")
+    for request_id in ("first", "second"):
+        manager.retain_blocks(request_id, [])
+    manager.capacity, clock.now = 0, lambda: RETENTION_S + 1
+    manager.expire_blocks()
+    assert manager.count_retained_blocks(-1) == []
+
+
 def test_idle_copy_displaces_no_copy_of_a_live_request():
     manager, _ = create_manager(2)
     manager.retain_blocks("live", [(b"live", b"")])

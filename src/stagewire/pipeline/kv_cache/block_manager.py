@@ -180,7 +180,9 @@ class BlockManager:
     def expire_blocks(self) -> None:
         """End the retentions that have timed out, and free the blocks that no request can find. Call it each second."""
         now = self._clock.now()
-        for request_id, retention in list(self._retentions.items()):
+        for request_id in list(self._retentions):
+            if (retention := self._retentions.get(request_id)) is None:  # An earlier one's release has evicted it.
+                continue
             if now - retention.renewed_at > RETENTION_S:
                 self._expire_retention(request_id)
             elif now - retention.renewed_at > DISK_RETENTION_S and not retention.is_erased:
