@@ -44,7 +44,8 @@ timers, because one long timer expires in a busy event loop before it has read i
   Heartbeats now name the stores that recorded the request, and a follower that has seen one continues a retry. Its own
   row would not do: that may belong to a write that never reached a second store.
 - Without a digest, one side of a partition joined its tokens to those of the other side's prompt, because it had never
-  heard of the other's group. If the prompt can differ, such a resume is refused while two entry nodes are silent.
+  heard of the other's group. Refusing while two known entry nodes were silent failed once membership had
+  forgotten them. If the prompt can differ, such a resume is now always refused.
 
 **A cancel stops every driver first.** Asking only the known drivers left a race: 1 of 192 requests in a history without
 faults had a second client that resumed during the cancel, and got 12 tokens of 5. Resumes and cancels now both leave a

@@ -39,6 +39,20 @@ def test_resume_is_refused_while_the_other_side_may_have_another_prompt(cause, h
             resume_without_digest(first)
 
 
+def test_resume_is_refused_if_the_other_side_is_unknown():
+    with EntryCluster().start(entry_count=2) as cluster:
+        first, hosts = cluster.entries[0], [machine.host for machine in cluster.machines]
+        cluster.network.partition(hosts, ["entry-2", "entry-3"])
+        cluster.seeds = ["entry-2:7000"]
+        second, _ = (cluster.start_entry(host=f"entry-{index}") for index in (2, 3))
+        cluster.world.run_for(4)
+        for entry, prompt_length in ((first, 20), (second, 21)):
+            record = cluster.create_record("request", prompt_length=prompt_length, max_tokens=400)
+            cluster.submit_record(entry, replace(record, has_date=True))
+        with pytest.raises(UnavailableError, match="X-Request-Digest"):
+            resume_without_digest(first)
+
+
 def test_last_of_three_entry_nodes_resumes_a_prompt_with_a_date():
     with EntryCluster().start() as cluster:
         first, second, last = cluster.entries

@@ -1,7 +1,11 @@
 """Each finished request has one `request_finished` event."""
 
+import pytest
+
 from stagewire.entry.request_log.registers import RowState
+from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import EntryCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
 def test_request_is_counted_although_the_creator_of_its_outcome_dies():
@@ -14,3 +18,19 @@ def test_request_is_counted_although_the_creator_of_its_outcome_dies():
         cluster.world.run_for(5)
         cluster.verify_request(holder, "request")
         assert len(cluster.world.get_events("request_finished")) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a node that dies just after a decision reports nothing")
+def test_request_is_counted_although_its_node_dies_just_after_the_decision():
+    with EntryCluster().start() as cluster:
+        entry, holder, _ = cluster.entries
+        cluster.accept_request(entry, "request")
+        hosts = [each.host for each in cluster.entries[1:]]
+        assert cluster.world.run_until(lambda: not entry.node.service.list_active_states(), 5, interval_s=0)
+        cluster.network.add_conditions(LinkConditions(delay_s=0.1), hosts, [entry.host], one_way=True)  # The grants.
+        cluster.world.run_for(0.05)
+        entry.process.kill()
+        cluster.world.run_for(5)
+        cluster.verify_request(holder, "request")
+        with expect_symptom():
+            assert len(cluster.world.get_events("request_finished")) == 1

@@ -33,14 +33,6 @@ def test_distant_seed_that_shares_its_name_joins(world, cluster, share_seed_name
     cluster.wait_until_converged(5)
 
 
-def test_own_ack_to_a_shared_seed_name_confirms_no_view(world, cluster, share_seed_name):
-    world.network.add_conditions(LinkConditions(delay_s=0.015, blocks_tcp=True), get_host(1))
-    node, _ = (cluster.start_node(index, seeds=[SHARED_NAME]) for index in range(2))
-    task = node.process.spawn(node.membership.confirm_view(max_silence_s=60))
-    cluster.wait_until(task.done, 2)
-    assert task.result() is False
-
-
 @pytest.mark.parametrize(("blocked_count", "timeout_s"), [(1, 3), (4, 15)])
 def test_near_seeds_that_answer_only_pings_do_not_prevent_a_join(world, cluster, blocked_count, timeout_s):
     *blocked_seeds, far_seed = seeds = cluster.start_nodes(blocked_count + 1)

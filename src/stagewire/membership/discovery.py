@@ -1,8 +1,6 @@
 """Pings seeds and dead peers for as long as the node runs, so that separated parts of a cluster merge again."""
 
-import asyncio
 from collections.abc import Sequence
-from contextlib import suppress
 from functools import partial
 
 from stagewire.membership.anti_entropy import AntiEntropy
@@ -15,10 +13,6 @@ from stagewire.transport.interface import Address, Environment, NodeId
 MAX_DEAD_PEER_COUNT = 256
 MAX_SEED_PING_COUNT = 8
 MAX_LEARNED_SEED_COUNT = 32
-CONFIRMATION_PING_COUNT = 4
-CONFIRMATION_INTERVAL_S = 0.3
-RESTARTED_SEED_TIMEOUT_S = 0.05  # Plus one round trip.
-SHARED_NAME_TIMEOUT_S = 0.5  # After this node's own ack to a seed name, the other nodes of that name answer within it.
 
 
 class Discovery:
@@ -40,11 +34,9 @@ class Discovery:
         self._seed_ids: dict[
             Address, NodeId
         ] = {}  # The node that last answered at each seed address, if possible a peer.
-        self._own_ack_times: dict[Address, float] = {}  # When this node first answered its own ping to each.
         self._seed_role = seed_role
         self._learned_seeds: dict[Address, NodeId] = {}  # The last member with `seed_role` at each. Oldest first.
         self._seed_alive_times = dict.fromkeys(self._seeds, environment.clock.now())
-        self._exited_seeds: set[Address] = set()
         self._dead_peers: dict[NodeId, Address] = {}  # Oldest first. Entries outlive the tombstones.
         table.subscribe(self._handle_change)
 
@@ -80,51 +72,6 @@ class Discovery:
             for address in random.sample(group, min(len(group), MAX_SEED_PING_COUNT)):
                 self._ping_seed(address)
 
-    async def confirm_view(self, max_silence_s: float) -> bool:
-        oldest_time = self._environment.clock.now() - max_silence_s
-        pending = {
-            address: None
-            for address, time in self._seed_alive_times.items()
-            if time >= oldest_time or self._is_seed_alive(address)
-        }
-        # A seed that has left admits no node unless it has restarted, so it gets one ping to show that.
-        silent_seeds = {
-            address for address in pending if address in self._exited_seeds and not self._is_seed_alive(address)
-        }
-        confirmed = asyncio.Event()
-
-        def handle_ack(address: Address, sender_id: NodeId, sender_address: Address, ack: Ack) -> None:
-            self._record_seed_ack(address, sender_id)
-            silent_seeds.discard(address)
-            if sender_id == self._environment.node_id:
-                if self._is_own_alias(address):
-                    pending.pop(address, None)
-            elif ack.digest == self._table.digest:
-                pending.pop(address, None)
-            else:
-                self._anti_entropy.start_sync(sender_address, sender_id)
-            if not pending:
-                confirmed.set()
-
-        async def wait_for_acks(timeout_s: float) -> None:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(timeout_s):
-                    await confirmed.wait()
-
-        for _ in range(CONFIRMATION_PING_COUNT):
-            if not pending:
-                break
-            for address in list(pending):
-                self._channel.ping_seed(address, partial(handle_ack, address))
-            if silent_seeds:
-                node_ids = (self._seed_ids.get(address, "") for address in silent_seeds)
-                await wait_for_acks(RESTARTED_SEED_TIMEOUT_S + max(map(self._channel.get_round_trip_bound_s, node_ids)))
-                while silent_seeds:
-                    del pending[silent_seeds.pop()]
-            if pending:
-                await wait_for_acks(CONFIRMATION_INTERVAL_S)
-        return not pending
-
     def ping_dead_peer(self) -> None:
         """Ping one dead peer, preferably a recent one. The ping names it, so a recycled address joins nothing."""
         if self._dead_peers:
@@ -146,16 +93,9 @@ class Discovery:
 
     def _record_seed_ack(self, address: Address, sender_id: NodeId) -> None:
         if sender_id == self._environment.node_id:
-            self._own_ack_times.setdefault(address, self._environment.clock.now())
             self._seed_ids.setdefault(address, sender_id)
         else:
             self._seed_ids[address] = sender_id
-            if sender_id not in self._table.records:
-                self._exited_seeds.discard(address)
-
-    def _is_own_alias(self, address: Address) -> bool:
-        age_s = self._environment.clock.now() - self._own_ack_times[address]
-        return self._seed_ids[address] == self._environment.node_id and age_s >= SHARED_NAME_TIMEOUT_S
 
     def _is_seed_alive(self, address: Address) -> bool:
         record = self._table.records.get(self._seed_ids.get(address, ""))
@@ -188,10 +128,6 @@ class Discovery:
         for address in self._seeds:
             if address == new.address or self._seed_ids.get(address) == new.node_id:
                 self._seed_alive_times[address] = self._environment.clock.now()
-                if new.status is MemberStatus.LEFT:
-                    self._exited_seeds.add(address)
-                else:
-                    self._exited_seeds.discard(address)
         if new.status is MemberStatus.DEAD:
             self._dead_peers[new.node_id] = new.address
             if len(self._dead_peers) > MAX_DEAD_PEER_COUNT:

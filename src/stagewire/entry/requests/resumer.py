@@ -193,12 +193,14 @@ class Resumer:
             raise UnavailableError("insufficient_entry_nodes", message)
         if digest is not None:
             return next((stored for stored, record in records if record.compute_digest() == digest), records[0][0])
-        message = f"cannot tell which model and prompt the client's tokens came from; {remedy}"
-        if len({record.compute_digest() for _, record in records}) > 1:
+        (stored, record), digests = records[0], {record.compute_digest() for _, record in records}
+        # Any two entry nodes may have created a group that this one has never heard of. Only a migrated request's
+        # client can know it by its key alone, and continues with the run of that id.
+        may_have_other_run = stored.request_id != key or lookup.error_message is not None
+        if len(digests) > 1 or (may_have_other_run and self._may_content_differ(record)):
+            message = f"cannot tell which model and prompt the client's tokens came from; {remedy}"
             raise UnavailableError("request_conflict", message)
-        if self._may_content_differ(records[0][1]) and (lookup.error_message or self.list_silent_addresses()):
-            raise UnavailableError("insufficient_entry_nodes", f"too few entry nodes answer, so this one {message}")
-        return records[0][0]
+        return stored
 
     def _may_content_differ(self, record: RequestRecord) -> bool:
         """Return whether one body may give another record. Releases differ in their grammars and prompts."""
