@@ -45,7 +45,8 @@ timers, because one long timer expires in a busy event loop before it has read i
   row would not do: that may belong to a write that never reached a second store.
 - Without a digest, one side of a partition joined its tokens to those of the other side's prompt, because it had never
   heard of the other's group. Refusing while two known entry nodes were silent failed once membership had
-  forgotten them. If the prompt can differ, such a resume is now always refused.
+  forgotten them. Always refusing broke plain resumes during a healthy model change. So a node remembers every entry
+  address until it drains, and always refuses only a prompt with a date.
 
 **A cancel stops every driver first.** Asking only the known drivers left a race: 1 of 192 requests in a history without
 faults had a second client that resumed during the cancel, and got 12 tokens of 5. Resumes and cancels now both leave a

@@ -7,6 +7,7 @@ from stagewire import VERSION_TAG
 from stagewire.api.health import publish_tag
 from stagewire.entry.errors import UnavailableError
 from tests.support.entry import MEMBER_DEATH_S, PRINCIPAL, EntryCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 
 def resume_without_digest(entry):
@@ -39,7 +40,26 @@ def test_resume_is_refused_while_the_other_side_may_have_another_prompt(cause, h
             resume_without_digest(first)
 
 
-def test_resume_is_refused_if_the_other_side_is_unknown():
+@pytest.mark.extended
+def test_resume_is_refused_after_membership_has_forgotten_the_other_side():
+    with EntryCluster().start(entry_count=4) as cluster:
+        first, peer, *others = cluster.entries
+        cluster.world.run_for(2)
+        peer.process.run(publish_tag, peer.node.membership, VERSION_TAG, "0.0.1")
+        cluster.isolate_machines(*others)
+        members = first.node.membership
+        assert cluster.world.run_until(lambda: not any(members.get_member(each.node_id) for each in others), 1500, 5)
+        for entry, prompt_length in ((first, 20), (others[0], 21)):
+            cluster.submit_record(entry, cluster.create_record("request", prompt_length=prompt_length, max_tokens=400))
+        with pytest.raises(UnavailableError, match="X-Request-Digest"):
+            resume_without_digest(first)
+
+
+UNKNOWN_RELEASE = pytest.mark.xfail(strict=True, raises=KnownBugError, reason="unknown nodes may run another release")
+
+
+@pytest.mark.parametrize("has_date", [True, pytest.param(False, marks=UNKNOWN_RELEASE)])
+def test_resume_is_refused_if_the_other_side_is_unknown(has_date):
     with EntryCluster().start(entry_count=2) as cluster:
         first, hosts = cluster.entries[0], [machine.host for machine in cluster.machines]
         cluster.network.partition(hosts, ["entry-2", "entry-3"])
@@ -48,8 +68,8 @@ def test_resume_is_refused_if_the_other_side_is_unknown():
         cluster.world.run_for(4)
         for entry, prompt_length in ((first, 20), (second, 21)):
             record = cluster.create_record("request", prompt_length=prompt_length, max_tokens=400)
-            cluster.submit_record(entry, replace(record, has_date=True))
-        with pytest.raises(UnavailableError, match="X-Request-Digest"):
+            cluster.submit_record(entry, replace(record, has_date=has_date))
+        with expect_symptom(pytest.fail.Exception), pytest.raises(UnavailableError, match="X-Request-Digest"):
             resume_without_digest(first)
 
 

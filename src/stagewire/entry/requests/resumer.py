@@ -47,6 +47,8 @@ class Resumer:
         self._state_factory = state_factory
         self._attached_clients = attached_clients
         self._membership = actor.system.membership
+        self._entry_addresses: set[str] = set()  # Also of the dead nodes that membership has forgotten.
+        self._membership.subscribe(self._handle_member_change)
         self._takeover_slice = TimeSlice(actor.context.clock)
 
     async def resume_request(
@@ -194,10 +196,13 @@ class Resumer:
         if digest is not None:
             return next((stored for stored, record in records if record.compute_digest() == digest), records[0][0])
         (stored, record), digests = records[0], {record.compute_digest() for _, record in records}
-        # Any two entry nodes may have created a group that this one has never heard of. Only a migrated request's
-        # client can know it by its key alone, and continues with the run of that id.
-        may_have_other_run = stored.request_id != key or lookup.error_message is not None
-        if len(digests) > 1 or (may_have_other_run and self._may_content_differ(record)):
+        may_have_other_run = lookup.error_message is not None or bool(
+            self._select_silent_addresses(self._entry_addresses)
+        )
+        # A date needs no sign of another run, because nodes that this one has never met may have accepted the key.
+        # Only the client of a migrated request knows it by its key alone.
+        may_have_other_date = record.has_date and not record.has_random_id and stored.request_id != key
+        if len(digests) > 1 or may_have_other_date or (may_have_other_run and self._may_content_differ(record)):
             message = f"cannot tell which model and prompt the client's tokens came from; {remedy}"
             raise UnavailableError("request_conflict", message)
         return stored
@@ -210,10 +215,22 @@ class Resumer:
 
     def list_silent_addresses(self) -> list[str]:
         """Return the addresses of the silent entry nodes, if they are enough to have created an unknown group."""
+        entries = self._list_entry_records()
+        return self._select_silent_addresses(
+            {entry.address for entry in entries if entry.status is not MemberStatus.LEFT}
+        )
+
+    def _select_silent_addresses(self, addresses: set[str]) -> list[str]:
         stores = self._log.stores
-        addresses = {entry.address for entry in self._list_entry_records() if entry.status is not MemberStatus.LEFT}
-        addresses -= {peer.address for peer in (stores.local_peer, *stores.responsive_peers.values())}
+        addresses = addresses - {peer.address for peer in (stores.local_peer, *stores.responsive_peers.values())}
         return sorted(addresses) if len(addresses) >= MIN_STORE_COUNT else []
+
+    def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
+        if new is not None and new.role == ENTRY_ROLE:
+            if new.status is MemberStatus.LEFT:
+                self._entry_addresses.discard(new.address)
+            else:
+                self._entry_addresses.add(new.address)
 
     def _list_entry_records(self) -> list[MemberRecord]:
         return [member for member in self._membership.get_members() if member.role == ENTRY_ROLE]
