@@ -34,6 +34,7 @@ from stagewire.testing.simulation.storage_checks import (
     count_durable_copies,
     find_contradictions,
     find_lookup_violations,
+    find_surviving_duplicates,
     find_unrepaired_requests,
 )
 from stagewire.testing.simulation.view_checks import ViewChecker
@@ -262,6 +263,7 @@ class SeededRun:
 
     def _find_unsettled_state(self) -> list[str]:
         messages = find_unrepaired_requests(self.cluster) + self._injector.find_damaged_copies()
+        messages += find_surviving_duplicates(self.cluster)
         return messages + self._views.find_divergence() + find_leaks(self.cluster) + self._find_missing_pipelines()
 
 

@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from stagewire.entry.errors import RequestNotFoundError
-from stagewire.entry.request_log.ids import format_request_id
+from stagewire.entry.request_log.ids import format_request_id, parse_request_id
 from stagewire.entry.request_log.registers import RowState
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.model.reference import ReferenceOutput
@@ -82,6 +82,16 @@ def find_unrepaired_requests(cluster: SimulatedCluster) -> list[str]:
         elif not is_repaired and (sites or not client.is_delete_requested):
             messages.append(f"I7: {client.request_id} was not repaired, and has fsynced copies at {sites}")
     return messages
+
+
+def find_surviving_duplicates(cluster: SimulatedCluster) -> list[str]:
+    """A key may have run once in each group of its shard. Its delete must finally reach all of those runs."""
+    deleted_keys = {client.record.request_id for client in cluster.clients if client.reports.deletion}
+    return [
+        f"I7: {request_id} has {count} fsynced copies, although a request with its key was deleted"
+        for request_id, count in count_durable_copies(entry.disk for entry in cluster.entries).items()
+        if parse_request_id(request_id)[0] in deleted_keys
+    ]
 
 
 def find_contradictions(cluster: SimulatedCluster) -> list[str]:
