@@ -2,11 +2,12 @@
 
 import pytest
 
-from stagewire.entry.errors import RequestNotFoundError
+from stagewire.entry.errors import RequestNotFoundError, UnavailableError
 from stagewire.membership import MembershipSettings
 from tests.entry.test_acknowledgements import assert_never_served
 from tests.entry.test_store_handover import add_entries, fill_disks
 from tests.support.entry import MEMBER_DEATH_S, EntryCluster, create_key_in_shard, list_missing_addresses
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 pytestmark = pytest.mark.extended
 
@@ -147,3 +148,32 @@ def test_cut_off_member_with_only_tombstones_drains_once_its_group_can_replace_i
         for other in others:
             with pytest.raises(RequestNotFoundError):
                 cluster.find_request(other, request_id)
+
+
+@pytest.mark.parametrize(
+    "is_forgotten",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=KnownBugError,
+                reason="if one of two entry nodes loses its disk while the other is stopped, requests need forget",
+            ),
+        ),
+    ],
+)
+def test_answer_survives_the_loss_of_one_of_two_disks_while_the_other_node_is_stopped(is_forgotten):
+    with EntryCluster().start(entry_count=2) as cluster:
+        (request_id,), (stopped, lost) = cluster.complete_requests(1), cluster.entries
+        cluster.world.run_for(1)
+        stopped.drain()
+        cluster.wait_until(lambda: not stopped.process.is_alive, 2)
+        cluster.restart_entry(lost, cluster.create_disk())
+        entry = cluster.restart_entry(stopped)
+        cluster.world.run_for(MEMBER_DEATH_S)
+        if is_forgotten:
+            cluster.assert_unavailable_until_forgotten(entry, request_id, [lost])
+        with expect_symptom(UnavailableError, match="forget"):
+            cluster.verify_request(entry, request_id)
