@@ -55,3 +55,12 @@ parser would read as another of those types. Reading every value as JSON where p
 No weights of these families were available. The prompts equal transformers' for 60 random histories with each of 18
 templates of Qwen, GLM, Llama, Mistral and Nemotron, as the trl package has them, on small test tokenizers. The tests
 have their own templates.
+
+## A Granite call after text on its line
+
+- **Symptom:** After two earlier turns with "Let me check." and a call, Granite 3.1 1B wrote
+  `Let me check.<tool_call>[…]`, and the client got all of it as content.
+- **Cause:** A history has calls directly after the content, but the opening counted only at the start of a line.
+- **Fix:** The grammar and the parser accept `<tool_call>[` after any text.
+- **Test:** `test_granite_call_may_follow_text_on_its_line`
+- **Rejected:** A newline in the history. It would not help where the model chooses this form by itself.

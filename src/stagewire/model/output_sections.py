@@ -12,7 +12,9 @@ from stagewire.model.call_text import PUNCTUATION, WHITESPACE, CallFormat, JsonA
 from stagewire.model.chat import Marker, OutputSyntax
 from stagewire.model.output_items import ItemList
 
-_LINE = re.compile(r"[^\n]*(\s*\n)?")  # With the blank lines that follow it.
+# A header may begin after a line and its blank lines. The text that opens a list of calls may begin at any "<".
+_LINE, _LINE_END = re.compile(r"[^\n]*(\s*\n)?"), re.compile(r"\n")
+_LIST_LINE, _LIST_LINE_END = re.compile(r".?[^\n<]*(\s*\n|(?=<))?"), re.compile(r"\n|(?=<)")
 _CALL_PUNCTUATION = re.compile(rf"\A[{WHITESPACE}{PUNCTUATION}]*[{PUNCTUATION}]")
 
 
@@ -30,6 +32,7 @@ class SectionParser:
         self.is_reasoning = bool(syntax.reasoning_end and not syntax.reasoning_start)
         self._syntax, self._output = syntax, output
         self._format = CallFormat(syntax)
+        self._line, self._line_end = (_LIST_LINE, _LIST_LINE_END) if syntax.is_call_list else (_LINE, _LINE_END)
         self._parse_text: Callable[[str], None] = self._parse_line_start
         self._end = 0  # Of the current piece.
         self._held_text = ""  # A possible header.
@@ -158,7 +161,7 @@ class SectionParser:
             return
         text = self._take_held_text() + text
         while (is_header := self._match_line(text)) is False:
-            line = _LINE.match(text) if self._has_line_calls else None
+            line = self._line.match(text) if self._has_line_calls else None
             length = line.end() if line else len(text)
             self._append_text(text[:length], self._end - len(text) + length)
             text = text[length:]
@@ -171,11 +174,12 @@ class SectionParser:
             self._held_text = text
 
     def _parse_line(self, text: str) -> None:
-        line, newline, rest = text.partition("\n") if self._has_line_calls else (text, "", "")
-        self._append_text(line + newline, self._end - len(rest))
-        if newline:
+        line_end = self._line_end.search(text) if self._has_line_calls else None
+        length = line_end.end() if line_end else len(text)
+        self._append_text(text[:length], self._end - len(text) + length)
+        if line_end:
             self._parse_text = self._parse_line_start
-            self._parse_line_start(rest)
+            self._parse_line_start(text[length:])
 
     def _parse_marked_text(self, text: str) -> None:
         if self._hold_whitespace(text):

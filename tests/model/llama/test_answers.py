@@ -192,6 +192,23 @@ def test_every_parsed_call_is_valid_whatever_the_model_writes(models, family):
             assert answer or not fields, (seed, text)
 
 
+@pytest.mark.parametrize("text", ["Let me check.", "Checking: ", "1 < 2 <<", "a\n<tool_call> b}", "<tool_call>", "波"])
+@pytest.mark.parametrize("opening", ["", "<think>"])
+def test_granite_call_may_follow_text_on_its_line(models, text, opening):
+    """A history has its calls in this form, so the model repeats it."""
+    call = '<tool_call>[{"name": "get", "arguments": {"city": "Lima"}}]'
+    items = [("reasoning" if opening else "content", text.strip()), ("get", {"city": "Lima"})]
+    assert generate_items(models["granite"], opening + text + call, tools=TOOLS) == items
+    if not opening:
+        assert generate_items(models["granite"], (text + call) * 2, tools=TOOLS) == items * 2
+        assert generate_items(models["granite"], (text + call) * 2, tools=TOOLS, parallel_tool_calls=False) == [
+            *items,
+            items[0],
+        ]
+    request = models["granite"].parse_request(messages=MESSAGES, tools=TOOLS, max_tokens=200)
+    assert "town" not in models["granite"].generate(request, opening + text + call.replace("city", "town")).text
+
+
 STRING, INTEGER = {"type": "string"}, {"type": "integer"}
 TEXT_VALUES = ["", "5", "null", "True", " a\n", "\n\n", '"a"', "[1]", "{a", "a\\n</param> 波😀", "</function>"]
 TAGGED_VALUES = [

@@ -151,7 +151,7 @@ class AnswerRules:
         openings = [self._call_start]
         if texts := self._tool_syntax.list_openings:
             rules["OPENING"] = join_alternatives(map(json.dumps, texts))
-            rules |= {"text_opening[lazy]": "LINE_START OPENING", "next_opening[lazy]": "GAP? OPENING"}
+            rules |= {"text_opening[lazy]": "TEXT? OPENING", "next_opening[lazy]": "GAP? OPENING"}
             openings.append("text_opening" if self._is_free else "next_opening")
             rules["opening"] += f" | {openings[-1]}"
             rules["first_opening"] += " | OPENING"

@@ -19,7 +19,7 @@ class ToolSyntax(msgspec.Struct, frozen=True):
     arguments_key: str = "arguments"
     is_list: bool = False  # The first control token begins a JSON array of calls.
     is_marker_optional: bool = False  # A line may begin directly with a call.
-    list_openings: tuple[str, ...] = ()  # At the start of a line, each of these texts begins the array too.
+    list_openings: tuple[str, ...] = ()  # Each of these texts begins the array too. They begin with "<".
     call_id_length: int | None = None
     tag_format: TagFormat | None = None
 
