@@ -50,3 +50,13 @@
 
 - **Cost:** SmolLM2-135M gets fewer calls with an open schema right. `/v1/completions` has no
   message for the hint. `additionalProperties: false` avoids both.
+
+## A digit replaced a masked decimal point
+
+- **Symptom:** Asked to copy 19.99 into an `integer`, SmolLM2-135M wrote 1999.
+- **Cause:** The mask excluded the point, and the next likeliest token was the first decimal.
+- **Fix:** If the likeliest token is a masked point or line break, and the number may end, the sampler ends it.
+- **Test:** `test_digit_does_not_replace_the_masked_end_of_a_number`
+- **Rejected:** The same for a comma. Granite 3.1 1B copies `1,250` as 1250 because a digit replaces the masked comma.
+- **Open:** A bound still adds or removes digits. SmolLM2-135M writes 30 for 3 under `minimum: 10`, and 15 for 150 under
+  `maximum: 100`.

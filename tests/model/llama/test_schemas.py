@@ -8,12 +8,13 @@ from fractions import Fraction
 from types import SimpleNamespace
 
 import jsonschema
+import numpy as np
 import pytest
 from hypothesis import assume, example, given, settings
 from hypothesis import strategies as st
 
 from stagewire.api.errors import ApiError
-from stagewire.model.interface import SamplingParams
+from stagewire.model.interface import SamplingParams, SamplingState
 from tests.support.known_bugs import KnownBugError, expect_symptom
 
 tiny_models = pytest.importorskip("tests.support.tiny_models")
@@ -302,6 +303,44 @@ def test_number_that_only_scaling_would_make_a_multiple_is_an_error(model, keywo
     ):
         with pytest.raises(RuntimeError, match="`multipleOf`"):
             model.generate(request, text)
+
+
+def generate_with_second_choice(model, schema, text, second_choice):
+    """Prefer the characters of `text` in order. Where one is masked, prefer `second_choice`, and then an ending."""
+    request = parse_schema(model, {"properties": {"a": schema}, "additionalProperties": False})
+    state = SamplingState(request.sampling, list(request.prompt_ids), len(request.prompt_ids))
+    for character in text:
+        logits = np.zeros(model.encoder.get_vocab_size(), np.float32)
+        for logit, candidate in enumerate(['"', "}", second_choice, character], 1):
+            logits[model.encoder.encode(candidate, add_special_tokens=False).ids] = logit
+        if (token_id := model.sampler.sample_token(state, logits).token_id) is None:
+            break
+        state.token_ids.append(token_id)
+    return json.loads(model.encoder.decode(state.token_ids[state.prompt_count :]))["a"]
+
+
+@pytest.mark.parametrize(
+    ("schema", "text", "second_choice", "expected"),
+    [
+        (INTEGER, "19.99", "9", 19),
+        (INTEGER, "5.0", "0", 5),
+        (INTEGER, "5.2", "e", 5),
+        ({"enum": [2, 25], **INTEGER}, "2.5", "5", 2),
+        ({"type": "number"}, "42\n", "0", 42),
+        (INTEGER, "1,50", "2", 1250),  # A thousands separator.
+        ({"pattern": r"^\d+$"}, '"1.2"', "0", "102"),
+    ],
+)
+def test_digit_does_not_replace_the_masked_end_of_a_number(model, schema, text, second_choice, expected):
+    assert generate_with_second_choice(model, schema, f'{{"a": {text}}}', second_choice) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="A bound adds a digit to a number, or removes one.")
+@pytest.mark.parametrize(("bound", "number", "scaled"), [({"minimum": 10}, 3, 30), ({"maximum": 100}, 150, 15)])
+def test_number_outside_a_bound_is_not_scaled(model, bound, number, scaled):
+    value = generate_with_second_choice(model, INTEGER | bound, f'{{"a": {number}}}}}', "0")
+    with expect_symptom():
+        assert value != scaled
 
 
 def test_digits_that_a_pattern_forces_beside_a_multiple_are_no_error(model):

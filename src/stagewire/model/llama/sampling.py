@@ -12,7 +12,7 @@ from stagewire.model.llama.files import TOKENIZER_FILE, ModelFiles
 from stagewire.model.llama.grammar_vocabulary import create_grammar_tokenizer, get_token_bytes
 from stagewire.model.llama.masks import MaskScheduler, SequenceMasks
 from stagewire.model.llama.matcher import unpack_mask
-from stagewire.model.llama.number_scaling import would_scale_number
+from stagewire.model.llama.number_scaling import exclude_further_digits, would_scale_number
 from stagewire.model.llama.token_weights import (
     MAX_WEIGHT,
     Logits,
@@ -128,6 +128,7 @@ class TokenSampler:
             is_allowed[list(sampling.end_token_ids)] = is_allowed[tokenizer.eos_token]
         if sampling.scaling_token_id is not None and would_scale_number(tokenizer, state, logits, is_allowed):
             return False
+        exclude_further_digits(tokenizer, state, logits, is_allowed)
         np.putmask(logits, is_allowed == 0, -np.inf)
         return True
 
