@@ -13,3 +13,11 @@
 - **Later:** That left coding agents without a cache. Their conversation headers and fields now act as `prompt_cache_key`,
   and a key can be declared personal. All ids of a request count together, and not the first that is present, because one
   of them may be a placeholder that many users send. `X-Client-Request-Id` is left out: some clients change it with each request.
+
+## Equal conversation ids under different names
+
+- **Symptom:** A caller with `session_id: 2, chat_id: 1` got `cached_tokens` from the prompt of one with
+  `session_id: 1, chat_id: 2`. So did `chat_id: 1` from `session_id: 1`.
+- **Cause:** The namespace had the set of the values, without their names.
+- **Fix:** Each id includes the name of its header or field.
+- **Test:** `test_equal_ids_under_different_names_share_nothing`

@@ -17,10 +17,21 @@ async def get_namespace(api, headers=None, **fields):
     return (await api.service.submissions.get()).record.cache_namespace
 
 
-async def test_each_header_names_a_namespace_as_the_prompt_cache_key_does(api):
-    expected = await get_namespace(api, prompt_cache_key="a")
+async def test_each_header_names_a_namespace(api):
     for name in CONVERSATION_HEADERS:
+        expected = await get_namespace(api, {name: "a"})
         assert await get_namespace(api, {name.lower(): "a"}) == expected != await get_namespace(api, {name: "b"})
+
+
+async def test_equal_ids_under_different_names_share_nothing(api):
+    """Applications that count their sessions and their chats from 1 send such ids for different people."""
+    variants = [
+        *({"headers": {name: "1"}} for name in CONVERSATION_HEADERS),
+        *({name: "1"} for name in (*CONVERSATION_FIELDS, "prompt_cache_key")),
+        *({"session_id": first, "chat_id": second} for first, second in [(1, 1), (1, 2), (2, 1)]),
+        *({"headers": {"X-Session-Id": first, "X-Conversation-Id": second}} for first, second in ["12", "21"]),
+    ]
+    assert len({await get_namespace(api, **variant) for variant in variants}) == len(variants)
 
 
 @pytest.mark.parametrize("name", CONVERSATION_FIELDS)

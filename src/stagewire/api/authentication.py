@@ -47,7 +47,7 @@ class Caller:
             if parsed.prompt_cache_key:
                 scope += ["prompt_cache_key", parsed.prompt_cache_key]
             elif conversation_ids := self.conversation_ids | parsed.conversation_ids:
-                scope += ["prompt_cache_key", *sorted(conversation_ids)]
+                scope += ["conversation_ids", *sorted(conversation_ids)]
             elif not (parsed.cache_salt or parsed.user):  # Nothing tells its user from the others.
                 return request_id
         return hashlib.sha256(msgspec.json.encode((self.principal, *scope))).digest()[:16].hex()

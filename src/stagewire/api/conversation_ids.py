@@ -1,6 +1,9 @@
-"""The headers and fields in which agents and chat applications identify a conversation."""
+"""The headers and fields in which agents and chat applications identify a conversation.
 
-from collections.abc import Iterable, Mapping
+An id has the form `NAME=VALUE`, because equal values of different headers or fields identify different conversations.
+"""
+
+from collections.abc import Mapping
 
 import msgspec
 
@@ -15,16 +18,17 @@ _ID_DECODER = msgspec.json.Decoder(str | int)
 
 def read_conversation_headers(headers: Mapping[str, str]) -> frozenset[str]:
     """Bytes that are not UTF-8 are escaped, so that different values stay different."""
-    values = (headers.get(name, "").encode(errors="backslashreplace").decode() for name in CONVERSATION_HEADERS)
-    return frozenset(filter(None, values))
+    conversation_ids = (f"{name}={headers[name]}" for name in CONVERSATION_HEADERS if headers.get(name))
+    return frozenset(text.encode(errors="backslashreplace").decode() for text in conversation_ids)
 
 
-def decode_conversation_ids(raw_values: Iterable[msgspec.Raw]) -> frozenset[str]:
+def decode_conversation_ids(fields: Mapping[str, msgspec.Raw]) -> frozenset[str]:
     """A value that is neither a string nor an integer identifies nothing, and is no error."""
     conversation_ids = set()
-    for raw_value in raw_values:
+    for name in fields.keys() & CONVERSATION_FIELDS:
         try:
-            conversation_ids.add(str(_ID_DECODER.decode(raw_value)))
+            if (value := _ID_DECODER.decode(fields[name])) != "":
+                conversation_ids.add(f"{name}={value}")
         except (UnicodeError, msgspec.DecodeError):
             continue
-    return frozenset(conversation_ids - {""})
+    return frozenset(conversation_ids)

@@ -151,7 +151,7 @@ class RequestFields:
         return self._decode_value(name, _JSON_DECODER)
 
     def read_conversation_ids(self) -> frozenset[str]:
-        return decode_conversation_ids(self._values[name] for name in CONVERSATION_FIELDS if name in self._values)
+        return decode_conversation_ids(self._values)
 
     def read_items(self, name: str) -> list[field_types.InputItem]:
         """Return `messages` or `input` as a list, and refuse an item with a field that is not supported."""
