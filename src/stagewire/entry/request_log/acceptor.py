@@ -216,20 +216,27 @@ class Acceptor:
         if vote.successor is not None:
             state.ballot, state.successor = vote.ballot, vote.successor
         else:
-            self._write_registers()
-            rows = tables.read_undecided_rows(self.connection, vote.group_id)
-            rows += tables.read_cleared_rows(self.connection, vote.group_id)
-            registers = [each for row in rows if (each := row.decode_register()).value or each.ballot != NO_BALLOT]
+            registers = self._list_undecided_registers(state)
         return VoteReply(
             registers,
             self._context.incarnation,
             self._is_proven(state),
             state.is_installed and not state.has_lost_rows,
-            state.installed_epoch,
+            state.view.epoch if state.staged_offsets else state.installed_epoch,
             state.ballot,
             state.successor,
             bool(tables.read_digests(self.connection, state.view)),
         )
+
+    def _list_undecided_registers(self, state: GroupState) -> list[Register]:
+        """Staged rows are a copy of the sealed view, and may be the last one. They outrank the rows of older views."""
+        connection, group_id = self.connection, state.view.group_id
+        self._write_registers()
+        rows = [row for each in state.staged_offsets for row in tables.read_undecided_rows(connection, group_id, each)]
+        if state.is_installed or not state.staged_offsets:
+            rows += tables.read_undecided_rows(connection, group_id) + tables.read_cleared_rows(connection, group_id)
+        registers = map(tables.Row.decode_register, rows)
+        return list({each.key: each for each in registers if each.value or each.ballot != NO_BALLOT}.values())
 
     def _stage_rows(self, state: GroupState, stage: StageRows) -> AnyReply | None:
         successor = stage.successor

@@ -11,7 +11,7 @@ from stagewire.entry.request_log.acceptor import Acceptor, AcceptorContext, Regi
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION
 from stagewire.entry.request_log.interface import RowChange
-from stagewire.entry.request_log.log_messages import AnyOperation, AnyReply
+from stagewire.entry.request_log.log_messages import AnyOperation, AnyReply, RegisterReply
 from stagewire.entry.request_log.registers import Register
 from stagewire.entry.request_log.store import Store
 from stagewire.entry.request_log.tables import GroupState
@@ -76,6 +76,7 @@ class LocalRows:
         """Operations with different claims on the reserve fail separately."""
         replies: list[AnyReply | None] = [None] * len(operations)
         index_lists: dict[float, list[int]] = {}
+        store_id = self._store.store_id
         for index, operation in enumerate(operations):
             if operation.group_id in self._views.views and not self._views.list_rival_views(operation.group_id):
                 index_lists.setdefault(operation.reserve_fraction, []).append(index)
@@ -88,7 +89,10 @@ class LocalRows:
                     group_ids, lambda each: each.run_operations(part), reserve_fraction
                 )
                 for index, result in zip(indexes, results, strict=True):
-                    replies[index] = result
+                    # In a view of two, one reply with a decided row suffices.
+                    is_decided = isinstance(result, RegisterReply) and result.register.is_decided
+                    if not (is_decided and self._views.may_be_superseded(operations[index].group_id, store_id)):
+                        replies[index] = result
 
         if len(index_lists) == 1:
             await run_part(*index_lists.popitem())

@@ -204,17 +204,21 @@ class ViewChanger:
         ballot = change.promise = (change.ballot_counter, context.create_random_id(), 0)
         change.ballot_counter += 1
         incarnation = context.store.incarnation
-        votes = await self._collect_votes(view, Vote(view.group_id, view.view_id, ballot))
+        votes = await self._collect_votes(view, Vote(view.group_id, view.view_id, ballot), members)
         accepted = max(votes.values(), key=lambda vote: vote.ballot, default=None)
         if (successor := accepted.successor if accepted else None) is None:
             if _has_lost_majority(view, votes):
                 votes |= await self._ask_former_members(Vote(view.group_id, view.view_id, ballot), votes)
             registers = _merge_undecided_rows(view, votes.values())
             successor = self._create_successor(view, members, votes, bool(registers))
+            # An outcome that was proposed before a long outage may be below the horizon, where no store can decide it.
+            registers = [
+                each for each in registers if each.value and not 0 < each.value.expires_at_ms < successor.horizon_ms
+            ]
             await self._stage_successor(
                 view, StageRows(view.group_id, view.view_id, successor, registers), votes, incarnation
             )
-        await self._collect_votes(view, Vote(view.group_id, view.view_id, ballot, successor))
+        await self._collect_votes(view, Vote(view.group_id, view.view_id, ballot, successor), members)
         timed_view = TimedView(successor, successor.floor_s)
         context.views.learn_views([timed_view])
         context.stores.announce(Announcement((timed_view,)))
@@ -227,15 +231,21 @@ class ViewChanger:
             may_have_lost_requests=successor.doubt_until_s > view.doubt_until_s,
         )
 
-    async def _collect_votes(self, view: View, vote: Vote) -> dict[StoreId, VoteReply]:
+    async def _collect_votes(self, view: View, vote: Vote, members: tuple[Member, ...]) -> dict[StoreId, VoteReply]:
+        """If every member of `view` is forgotten, all the planned `members` vote instead, so that proposers agree."""
+        is_vacant = self._groups.is_change_quorum(view, (), 0)
+
         def get_votes(replies: dict[StoreId, AnyReply]) -> dict[StoreId, VoteReply]:
             return {store_id: reply for store_id, reply in replies.items() if isinstance(reply, VoteReply)}
 
         def get_delay_s(replies: dict[StoreId, AnyReply]) -> float:
+            if is_vacant:
+                return 0.0 if len(get_votes(replies)) == len(members) else math.inf
             proven_count = sum(reply.is_proven for reply in get_votes(replies).values())
             return 0.0 if self._groups.is_change_quorum(view, replies, proven_count) else math.inf
 
-        return get_votes(await self._context.calls.call_members(view, vote, get_delay_s))
+        voting_view = replace(view, members=members) if is_vacant else view
+        return get_votes(await self._context.calls.call_members(voting_view, vote, get_delay_s))
 
     async def _ask_former_members(self, vote: Vote, voters: Collection[StoreId]) -> dict[StoreId, VoteReply]:
         """Return the rows of the other stores that have any, as the last store that a drain left does."""

@@ -24,6 +24,7 @@ class ViewTable:
         self._shard_views: list[list[View]] = [[] for _ in range(SHARD_COUNT)]
         self._generations = [0] * SHARD_COUNT
         self._rivals: dict[str, dict[StoreId, View]] = {}  # The members of unrelated views.
+        self._senders: set[StoreId] = set()  # The stores whose views this process has received.
 
     def get_time_s(self, group_id: str) -> float:
         return self._clock.now() + self._offsets_s[group_id]
@@ -64,7 +65,13 @@ class ViewTable:
         rivals = self._rivals.get(group_id)
         return [view for store_id, view in rivals.items() if self.is_responsive(store_id)] if rivals else []
 
+    def may_be_superseded(self, group_id: str, store_id: StoreId) -> bool:
+        """Return whether the other member of a view of two may have replaced `store_id` before this process started."""
+        members = self.views[group_id].members
+        return len(members) == 2 and self._senders.isdisjoint({each.store_id for each in members} - {store_id})
+
     def learn_views(self, timed_views: Iterable[TimedView], sender: StoreId = "") -> None:
+        self._senders.add(sender)
         for timed_view in timed_views:
             view, offset_s = timed_view.view, timed_view.time_s - self._clock.now()
             known = self.views.get(view.group_id)
