@@ -122,3 +122,19 @@ run's answer in 12 of 12 cases, and that run stayed on five disks. The DELETE ha
 A deleted tombstone now wins a key's lookup, and members erase the other run in the background. They start from their deleted
 keys, which are rare, and only in shards with several groups. Starting from the rows of the newer group would repeat a read of
 every request of the partition until it expires.
+
+## Faults found in a review
+
+Each has a test in `tests/request_log/test_long_outages.py` that failed before its fix.
+
+- **A replaced member of two served a deleted answer.** One decided reply sufficed in a view of two, because both members
+  take part in its change. An empty store at a member's address breaks that premise: the member can return with its
+  marker, unsealed. It now withholds decided rows until its process has received the other member's views. The cost is a
+  503 for a survivor that restarts alone, which cannot tell the two cases apart.
+- **A proposed outcome fell below the horizon.** After an outage longer than its lifetime, `retention_s` and the margin,
+  the next view staged a value that no store would record as decided. The row kept its content and stayed unfinished. A
+  view change now omits it, as it does a decided row of that age.
+- **Forgetting every member forked the group.** The quorum was empty, so only the delay between proposers kept them
+  apart. At 300 ms round trips, three nodes reported 19 to 31 forked groups in total, with the same addresses on both
+  sides. All planned members now vote instead.
+- **A recovery ignored staged rows.** See [the model](request-log-model.md#the-request-that-disaster-lost).
