@@ -132,7 +132,7 @@ def test_the_installation_steps_and_unit_commands_start_an_https_cluster(tmp_pat
     """
     network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}."
     replacements = {"/(opt|etc|usr/local)/": rf"{tmp_path}/\1/", r"192\.0\.2\.": network}
-    page = replace_patterns((ROOT / "docs/operations.md").read_text(), replacements)
+    page = replace_patterns((ROOT / "docs/operations.md").read_text().partition("## Size")[0], replacements)
     install, create_secrets, configure, use_cluster = map(
         textwrap.dedent, re.findall(r"```sh\n(.*?)```", page, re.DOTALL)
     )
