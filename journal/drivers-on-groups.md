@@ -77,3 +77,13 @@ setting in the cluster can no longer apply, and the namespaces need not contain 
 
 With a round trip of 300 ms, two drivers and a reader took 3 s to decide a refusal: the backoff started at 10 ms, so each
 loser's prepare overtook the winner's accept. A loser now first waits 1.5 round trips.
+
+## Pauses at the loss of an entry node
+
+`stagewire chaos --pipelines 2 --spares 0 --faults entry-kill --count 3`, with 2 stages, 30 streams and seeds 1 to 3, alternately,
+on 4 cores of a loaded host. The difference is within the noise between runs.
+
+| Fault gap in ms | 0.4.3 | With groups |
+|---|---|---|
+| Median | 87, 56, 71 | 68, 73, 73 |
+| Longest | 152, 76, 92 | 92, 192, 104 |
