@@ -31,6 +31,8 @@ pipeline discover a silent relay one after another, as the token reaches them.
   after a silent loss from 1.84 s to 1.00 s, and the timeouts of a run from over 30 to 0.
 - **An immediate answer to a port check.** The relays' report of a reset arrives a round trip later, so a killed stage was
   declared dead after 7.8 s, as if it were frozen. The check now waits for that report.
+- Five of 60 further seeds never became ready. Each limited payloads to under 30 kB/s, for activations of 16 bytes, and in a
+  circuit the heartbeats are payloads too. All five pass without that limit, so the seeds on rented networks now omit it.
 - A wrong guess: pauses of 1.5 s with no fault looked like packet loss. The window of that measurement included the token
   that the next fault delayed.
 

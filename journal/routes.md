@@ -62,3 +62,10 @@ node with near ones would slow two pipelines instead of one.
 | 64 B frame | 7, 8, 7 | 7, 7, 7 |
 | 64 KiB frame | 29, 30, 29 | 30, 30, 30 |
 | Connection | 1,974, 1,957, 1,944 | 1,951, 2,072, 1,943 |
+
+`stagewire chaos --faults none --pipelines 2 --streams 30 --prompt-tokens 50 --output-tokens 40` on 4 cores, alternating:
+
+| | 0.4.3 | Before 11238e1 | At 0aeff6d |
+|---|---|---|---|
+| Tokens/s | 351, 374, 361 | 370, 364, 375 | 386, 377, 374 |
+| CPU per hop, microseconds | 333, 339, 325 | 295, 346, 313 | 291, 338, 314 |
