@@ -65,6 +65,8 @@ def test_status_shows_how_each_node_is_reached(cluster):
     assert hidden.gateway_host.startswith("192.0.2.")
     assert set(hidden.relay_ids) == {stage.node_id for stage in cluster.stages[1:]}
     assert view.health == "healthy"
+    reasons = {event["node_id"]: event["reason"] for event in cluster.world.get_events("advertise_unreachable")}
+    assert [reasons.get(stage.node_id) for stage in cluster.stages] == ["timeout", "udp_blocked", None]
 
 
 def test_restarted_stage_rejoins_after_every_seed_has_gone(cluster, tmp_path):
