@@ -46,7 +46,8 @@ timers, because one long timer expires in a busy event loop before it has read i
 - Without a digest, one side of a partition joined its tokens to those of the other side's prompt, because it had never
   heard of the other's group. Refusing while two known entry nodes were silent failed once membership had
   forgotten them. Always refusing broke plain resumes during a healthy model change. So a node remembers every entry
-  address until it drains, and always refuses only a prompt with a date.
+  address until it drains. Always refusing a prompt with a date (7a644e8) was undone too: with Llama 3's or Granite's
+  template, every resume without a digest failed on a healthy cluster. Nodes that were never met remain a known issue.
 
 **A cancel stops every driver first.** Asking only the known drivers left a race: 1 of 192 requests in a history without
 faults had a second client that resumed during the cancel, and got 12 tokens of 5. Resumes and cancels now both leave a

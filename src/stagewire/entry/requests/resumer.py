@@ -199,10 +199,7 @@ class Resumer:
         may_have_other_run = lookup.error_message is not None or bool(
             self._select_silent_addresses(self._entry_addresses)
         )
-        # A date needs no sign of another run, because nodes that this one has never met may have accepted the key.
-        # Only the client of a migrated request knows it by its key alone.
-        may_have_other_date = record.has_date and not record.has_random_id and stored.request_id != key
-        if len(digests) > 1 or may_have_other_date or (may_have_other_run and self._may_content_differ(record)):
+        if len(digests) > 1 or (may_have_other_run and self._may_content_differ(record)):
             message = f"cannot tell which model and prompt the client's tokens came from; {remedy}"
             raise UnavailableError("request_conflict", message)
         return stored
