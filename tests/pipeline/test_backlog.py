@@ -66,6 +66,20 @@ def test_burst_on_fast_links_is_not_refused(cluster):
     assert not any(client.error_codes for client in clients)
 
 
+def test_prompt_that_is_late_at_the_confirmed_rate_of_the_cheapest_pipeline_takes_another(cluster):
+    """It would overtake the long prompt on the faster pipeline, but sharing that link equally would take 12 s."""
+    start_cluster(cluster, [300, 220])
+    submit_prompts(cluster, [600, 600])  # Measures both links.
+    cluster.verify_completion()
+    submit_prompts(cluster, [9000])
+    cluster.world.run_for(8)
+    (client,) = submit_prompts(cluster, [1800])
+    cluster.wait_until(lambda: client.is_finished or client.error_codes)
+    assert client.error_codes == []
+    assert [event["pipeline"] for event in cluster.world.get_events("attempt_started")[2:]] == [0, 1]
+    assert max(list_first_token_waits([client])) < 10
+
+
 def test_prompt_that_would_miss_the_promise_is_admitted_only_after_the_backlog(cluster):
     start_cluster(cluster, [300])
     submit_prompts(cluster, [3000])

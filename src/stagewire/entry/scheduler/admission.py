@@ -9,7 +9,14 @@ from typing import NamedTuple
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.pipeline_view import PipelineView
-from stagewire.entry.scheduler.routing import Estimate, Route, estimate_next_token, measure_shared_load, rank_pipelines
+from stagewire.entry.scheduler.routing import (
+    Estimate,
+    Route,
+    SharedLoad,
+    estimate_next_token,
+    measure_shared_load,
+    rank_pipelines,
+)
 from stagewire.entry.scheduler.stream import Stream
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S, can_admit_blocks
 
@@ -53,11 +60,28 @@ class Arrival:
         return self.stream.admission_deadline - self.now
 
     @cached_property
+    def shared_load(self) -> SharedLoad:
+        return measure_shared_load(self.stream, self.views[0].status.cost.get_assumed_rate(), self.now)
+
+    def estimate_shared_wait(self, view: PipelineView) -> float:
+        """Return the prompt's wait on `view` at the rate that recently finished work confirms."""
+        # A starved node learns late what the others admit. It keeps a margin, which grows with the prompt's wait.
+        margin_s = MAX_QUEUE_TIME_S / 4 + self.waited_s if self.stream.pool.node.is_starved else 0.0
+        return max(self.shared_load.cluster_wait_s + margin_s, self.shared_load.estimate_pipeline_wait(view))
+
+    def count_free_positions(self, view: PipelineView) -> float:
+        """Return the further backlog that `view` may have at that rate. It is negative if the prompt would be late."""
+        device_s = self.stream.uncached_count * view.status.cost.slowest.position_s
+        free_s = max(MAX_QUEUE_TIME_S, 2 * device_s) - self.estimate_shared_wait(view)
+        return free_s * self.shared_load.get_pipeline_rate(view)
+
+    @cached_property
     def choice(self) -> tuple[Route, float] | None:
         """The best pipeline that has the KV blocks, and its headroom: the further queue that it may have.
 
         A longer queue would make the prompt late, or another pipeline better by a token time. If none is in time, the
-        headroom is negative. A prompt that only a much slower pipeline could start at once is better refused.
+        headroom or `count_free_positions` is negative. A prompt that only a much slower pipeline could start at once is
+        better refused.
         """
         stream, routes = self.stream, rank_pipelines(self.stream, self.views, self.now)
         max_s = max(MAX_TOKEN_WAIT_S, (1 + settings.MIN_QUEUE_SHARE) * min(item.estimate.service_s for item in routes))
@@ -67,8 +91,9 @@ class Arrival:
             if route.estimate.service_s <= max_s
             and can_admit_blocks(route.view.status.cost, route.view.status.free_block_count, stream.block_count)
         ]
-        if len(feasible := [item for item in headrooms if item[1] >= 0]) < 2:
-            return max(headrooms, key=itemgetter(1), default=None)
+        feasible = [item for item in headrooms if item[1] >= 0 and self.count_free_positions(item[0].view) >= 0]
+        if len(feasible) < 2:
+            return max(feasible or headrooms, key=itemgetter(1), default=None)
         (best, headroom_s), (second, _), *_ = feasible
         return best, min(headroom_s, max(0.0, second.cost_s - best.cost_s) + best.view.token_time_s)
 
@@ -139,14 +164,10 @@ def check_queue(arrival: Arrival) -> Admit | Wait | Refuse:
     if headroom_s < min(-arrival.remaining_s / 2, 0.0):
         reason = f"the queue is full: the prompt would wait {estimate.queue_s:.1f} s, or make earlier prompts late"
         return Refuse(reason, -headroom_s)
-    shared = measure_shared_load(view, stream, arrival.now)
-    # A starved node learns late what the others admit. It keeps a margin, which grows with the prompt's wait.
-    margin_s = MAX_QUEUE_TIME_S / 4 + arrival.waited_s if stream.pool.node.is_starved else 0.0
-    shared_s = max(shared.cluster_wait_s + margin_s, shared.pipeline_wait_s)
     if arrival.remaining_s <= 0:
+        shared_s = arrival.estimate_shared_wait(view)
         return Refuse(f"at the cluster's recent rate, the prompt would wait {shared_s:.1f} s for others")
-    device_s = stream.uncached_count * view.status.cost.slowest.position_s
-    free_count = (max(MAX_QUEUE_TIME_S, 2 * device_s) - shared_s) * shared.pipeline_rate
+    free_count = arrival.count_free_positions(view)
     if min(free_count, headroom_s) < 0:  # Finished work may yet make room, or confirm a higher rate.
         return Wait(max(min(arrival.waited_s, arrival.remaining_s) / 2, settings.CHECK_INTERVAL_S, -headroom_s))
     min_stored_count = 0.0

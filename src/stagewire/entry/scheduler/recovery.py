@@ -158,7 +158,8 @@ def _is_too_slow(attempt: Attempt, median: PipelineView, now: float) -> bool:
     estimate = estimate_next_token(median, stream, now)
     if not is_much_slower(own.total_s, estimate.total_s + estimate.imposed_s):
         return False
-    return is_much_slower(own.total_s, measure_shared_load(median, stream, now).pipeline_wait_s)
+    shared = measure_shared_load(stream, median.status.cost.get_assumed_rate(), now)
+    return is_much_slower(own.total_s, shared.estimate_pipeline_wait(median))
 
 
 def _decide_input_move(attempt: Attempt, min_gain_s: float, now: float) -> Decision:

@@ -31,9 +31,25 @@ class Estimate(NamedTuple):
 
 
 class SharedLoad(NamedTuple):
-    cluster_wait_s: float  # For the other positions that finish with the request's input.
-    pipeline_wait_s: float  # For those on the target, and for the input itself.
-    pipeline_rate: float  # In positions per second.
+    """What an input of `input_count` positions would meet, if the busy pipelines shared one resource equally."""
+
+    input_count: int
+    cluster_count: int  # The other positions that finish with the input, on all pipelines.
+    cluster_rate: float  # In positions per second.
+    busy_count: int  # Pipelines with an unfinished input.
+
+    @property
+    def cluster_wait_s(self) -> float:
+        return self.cluster_count / self.cluster_rate
+
+    def get_pipeline_rate(self, target: PipelineView) -> float:
+        return self.cluster_rate / (self.busy_count + (not target.status.prefills))
+
+    def estimate_pipeline_wait(self, target: PipelineView) -> float:
+        """Return the time for the other positions on `target` that finish with the input, and for the input itself."""
+        rate = self.get_pipeline_rate(target)
+        target_count = sum(min(item.position_count, self.input_count) for item in target.status.prefills)
+        return target_count / rate + min(self.input_count / rate, MAX_SHARED_OWN_TIME_S)
 
 
 def estimate_next_token(
@@ -68,22 +84,17 @@ def estimate_next_token(
     return Estimate(queue_s, restore_s + own_s + pass_s, imposed_s, slack_s, position_time_s)
 
 
-def measure_shared_load(target: PipelineView, stream: Stream, now: float) -> SharedLoad:
-    """Return what the stream's input would meet on `target`, if the busy pipelines shared one resource equally.
+def measure_shared_load(stream: Stream, assumed_rate: float, now: float) -> SharedLoad:
+    """Pipelines may share cores or links, which none of them can measure while it is idle.
 
-    Pipelines may share cores or links, which none of them can measure while it is idle. So together they count as no
-    faster than they have recently been, or than one link that has no measurement.
+    So together they count as no faster than they have recently been, or than `assumed_rate`, of one unmeasured link.
     """
     ready, max_count = [view for view in stream.pool.node.views.values() if view.is_ready], stream.uncached_count
-    busy = [view for view in ready if view.status.prefills or view is target]
-    rate = max(sum(view.get_prefill_rate(now) for view in ready), target.status.cost.get_assumed_rate())
+    rate = max(sum(view.get_prefill_rate(now) for view in ready), assumed_rate)
     # An input that has started counts whole, because under a steady load another like it takes its share afterwards.
-    inputs = (prefill for view in busy for prefill in view.status.prefills)
+    inputs = (prefill for view in ready for prefill in view.status.prefills)
     cluster_count = sum(min(max(item.total_count, item.position_count), max_count) for item in inputs)
-    target_count = sum(min(item.position_count, max_count) for item in target.status.prefills)
-    pipeline_rate = rate / len(busy)
-    own_s = min(max_count / pipeline_rate, MAX_SHARED_OWN_TIME_S)
-    return SharedLoad(cluster_count / rate, target_count / pipeline_rate + own_s, pipeline_rate)
+    return SharedLoad(max_count, cluster_count, rate, sum(bool(view.status.prefills) for view in ready))
 
 
 def _compute_allowed_wait(own_s: float) -> float:
