@@ -38,9 +38,24 @@ within six answers of its rate (`test_token_rate_holds_when_answers_are_longer_t
 Rejected without a measurement: no reserve, because a key could then start hundreds of short prompts in one second;
 and slowing a key's running streams, because that would break the promised gap between tokens.
 
-## Open: a burst on a cold cluster is near the limit of the rate check
+## The confirmed rate was checked on one pipeline only
 
-`test_120_chat_prompts_at_once_on_8_idle_pipelines_are_not_refused` with nine entry nodes gets one 429 on some seeds, for
-a predicted wait of 11 or 12 s against the limit of 10 s. That was seed 9 of seeds 2 to 9 at 8974683, and seed 1 of 1 to 5
-at 2a807e4, where the rules of before 131934e refuse too. An untested guess: the confirmed rate is an exponential mean
-over 2.5 s that starts at zero, so it is still 14% too low when the 5 s of admission end.
+`test_120_chat_prompts_at_once_on_8_idle_pipelines_are_not_refused` with nine entry nodes got a 429 on some seeds, as in
+0.4.3. Admission chose the cheapest pipeline by its own estimate, and only then checked the confirmed rate. A prompt that
+overtakes others makes the longest backlog cheap, but that check counts the overtaken inputs too. On seed 5, three prompts
+of 4,100 tokens chose a backlog of 12,000 positions until their 5 s ended, and were refused for a wait of 10.6 s. Another
+pipeline had 4,800 positions. Now the choice is among the pipelines that pass both checks, and no limit has changed.
+
+| Simulated case | 3631990 | Fixed |
+|---|---|---|
+| That test, seeds 1 to 12: seeds with a 429 | 2 | 0 |
+| Its longest admission, of the allowed 4.9 s | 4.9 | 4.2 |
+| 50 `chat` prompts on five unequal links: longest first token (s), seeds 1 to 3 | 18.8, 18.3, 22.8 | 18.9, 19.8, 23.0 |
+| The same on six links that share 900 positions/s: mean and maximum of that over 42 seeds | 24.0, 30.2 | 23.9, 30.2 |
+
+The last row emulates shared cores, for which the check exists: every 0.1 s, the rate is divided among the busy pipelines.
+One seed of each version misses 30 s by 0.2 s there, which was not traced.
+
+The first guess was that the confirmed rate, an exponential mean over 2.5 s, is still 14% too low after 5 s. It is low, but
+was left so: a higher rate would admit more on shared cores, and would leave the choice wrong in a warm cluster.
+`test_prompt_that_is_late_at_the_confirmed_rate_of_the_cheapest_pipeline_takes_another` has that case.
