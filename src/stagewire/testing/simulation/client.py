@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from stagewire.config import MAX_STAGE_COUNT
 from stagewire.entry.errors import EntryError, RequestNotFoundError
 from stagewire.entry.records import RequestRecord
+from stagewire.entry.requests.driver import Phase
 from stagewire.entry.requests.request_state import RequestState, StreamCursor
 from stagewire.testing.history import StreamRecord
 from stagewire.testing.simulation.backend import FIRST_FAILING_TOKEN_ID
@@ -131,8 +132,11 @@ class SimulatedClient:
         expected = self.reports.get_final_report()
         response = await self._call_service(entry, method)
         if isinstance(response, RequestState):
-            # A retry has another id if another group accepted its key.
-            if response.record.request_id == self.request_id and not response.is_provisional:
+            # A retry has another id if another group accepted its key. Without a majority, it starts a stream that
+            # reports no status, as a resume with the prompt does.
+            driver = entry.node.service.actor.driver_table.drivers.get(self.request_id)
+            is_unconfirmed = driver is not None and driver.state is response and driver.phase is Phase.UNCONFIRMED
+            if response.record.request_id == self.request_id and not (response.is_provisional or is_unconfirmed):
                 self.reports.add_state(response, f"a read at {entry.host} at {self._world.now:.3f} s", expected)
         elif isinstance(response, RequestNotFoundError) and self.is_delete_requested:
             self.reports.add_deletion(f"a read at {entry.host}")
