@@ -177,3 +177,23 @@ def test_answer_survives_the_loss_of_one_of_two_disks_while_the_other_node_is_st
             cluster.assert_unavailable_until_forgotten(entry, request_id, [lost])
         with expect_symptom(UnavailableError, match="forget"):
             cluster.verify_request(entry, request_id)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="a group that its other members drained without hearing of needs forget"
+)
+def test_drains_leave_no_blocked_group_after_a_cut_off_node_refused_a_prompt():
+    with EntryCluster().start() as cluster:
+        *drained, entry = cluster.entries
+        cluster.isolate_machines(entry)
+        with pytest.raises(UnavailableError):
+            cluster.accept_request(entry, "request")
+        for other in drained:
+            other.drain(is_command=True)
+        cluster.wait_until(lambda: cluster.entries == [entry], 5)
+        cluster.network.heal()
+        for other in drained:
+            cluster.start_entry(host=other.host)
+        cluster.world.run_for(MEMBER_DEATH_S)
+        with expect_symptom():
+            assert not list_missing_addresses(entry)

@@ -5,6 +5,7 @@ import pytest
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.links import LinkConditions
 from tests.support.entry import EntryCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 
 LONG_OUTPUT = SamplingParams(max_tokens=4000, ignore_eos=True)
 
@@ -108,3 +109,22 @@ def test_slow_disks_stop_adding_holders_to_each_write():
             cluster.accept_request(cluster.entries[0], str(index), max_tokens=1)
         cluster.world.run_for(10)
         assert [cluster.count_copies()[str(index)] for index in range(6, 12)] == [5] * 6
+
+
+@pytest.mark.extended
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a cancel waits for a silent driver that had stalled")
+def test_cancel_does_not_wait_long_for_a_silent_driver_that_had_stalled():
+    with EntryCluster().start() as cluster:
+        driver, other, _ = cluster.entries
+        for _ in range(4):
+            driver.process.pause()
+            cluster.world.run_for(8)
+            driver.process.resume()
+            cluster.world.run_for(2)
+        cluster.accept_request(driver, "request", max_tokens=4000).subscribe(lambda: None)
+        cluster.world.run_for(1)
+        cluster.isolate_machines(driver)
+        started_at = cluster.world.now
+        assert cluster.cancel_request(other, "request").status == "cancelled"
+        with expect_symptom():
+            assert cluster.world.now - started_at < 5
