@@ -1,6 +1,7 @@
 """Any two connected stores accept prompts, and a client with its prompt continues on any node with a pipeline."""
 
 import pytest
+from msgspec.structs import replace
 
 from stagewire.entry.errors import UnavailableError
 from stagewire.entry.request_log.registers import RowState
@@ -104,6 +105,17 @@ def test_retry_without_a_digest_continues_on_a_lone_node_that_saw_the_acceptance
         assert state.record.request_id == request_id and len(state.recorded_on) >= 2
         cluster.wait_until(lambda: state.outcome)
         assert state.is_provisional and state.texts == cluster.generate_reference("request").texts
+
+
+def test_background_retry_on_a_lone_node_reports_no_status():
+    with EntryCluster().start() as cluster:
+        (entry, other, lone_entry), record = cluster.entries, cluster.create_record("request", max_tokens=400)
+        cluster.submit_record(entry, record := replace(record, is_background=True))
+        cluster.world.run_for(0.5)
+        cluster.isolate_machines(entry, other)
+        cluster.cancel_request(entry, "request")
+        with pytest.raises(UnavailableError):
+            cluster.submit_record(lone_entry, record)
 
 
 def test_retry_on_a_lone_node_is_refused_if_only_that_node_has_written_the_request():

@@ -73,8 +73,9 @@ class Resumer:
         """Continue an idempotent retry without a majority, if this node has seen that its key was accepted.
 
         `record.request_id` is the key. A client that got no response, as in a non-streaming call, has no digest.
+        The response to a background request is its status, which only a majority knows.
         """
-        if (acceptance := self._find_acceptance(record.request_id)) is None:
+        if record.is_background or (acceptance := self._find_acceptance(record.request_id)) is None:
             return None
         request_id, digest, recorded_on = acceptance
 
