@@ -110,7 +110,7 @@ def measure_recovery(cluster, partition):
 LATE_REPLAY = pytest.mark.xfail(
     strict=True, raises=KnownBugError, reason="after most machines are lost, the replays need over 30 s of the links"
 )
-LATE_CASES = {("replays", 2), ("with_prompts", 1), ("with_prompts", 2)}
+LATE_CASES = {("replays", 2), ("with_prompts", 2)}
 
 
 @pytest.mark.extended
