@@ -60,3 +60,7 @@ which the stages could dial each other.
 | Hidden | None | 10.3 s, 25 s | Passes |
 | Hidden, 3 relay nodes | 8 of relays | 8.0 s, 20 s | Passes |
 | Hidden, stages relay | 8 of relays, each of which also breaks one of 3 pipelines | 36 s, 83 s | Passes |
+
+With the default load and `--faults relay --seed 3`, there was no false death and no wrong token, but `verify` failed: a
+prompt of 4,086 tokens waited 42 s for its first token. After 17 s of prefill it was moved to another pipeline with the
+reason `rebalance`, and its prefill took 25 s more. That is not fixed.

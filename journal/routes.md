@@ -43,6 +43,8 @@ suspicion. The silent loss of the three busiest relays at once raised 8, and no 
   there would count as proof of a death.
 - One backoff for all dials of a node. Its unreachable private address then delayed the link to it as a relay, and
   excluded it as a checker. One seed of four showed that.
+- Any linked peer as a checker. Once their checkers had died, two nodes of one private network confirmed each other's
+  addresses, gave up their relays, and never rejoined.
 - Distance classes of 100 ms. Links of 200 to 400 ms straddle a boundary, so nodes changed relays two to four times at the
   start and crowded on one. A relay is now distant only relative to the nearest.
 

@@ -216,3 +216,13 @@ def test_unreachable_private_address_of_a_relay_delays_no_link_to_it(cluster):
     for machine in cluster.machines:
         relay_ids = set(get_routes(spare).relay_ids) - {machine.node_id}
         assert all(map(machine.node.membership.router.links.get_link, relay_ids))
+
+
+def test_nodes_of_one_private_network_do_not_vouch_for_each_other_while_cut_off(cluster):
+    share_private_network(cluster.network)
+    cluster.start()
+    cluster.network.partition(STAGE_HOSTS, [entry.host for entry in cluster.entries])
+    cluster.world.run_for(90)
+    assert not any(get_routes(stage).accepts_connections for stage in cluster.stages)
+    cluster.network.heal()
+    cluster.wait_until(lambda: cluster.is_ready(1), timeout_s=20)

@@ -129,7 +129,7 @@ class ReachabilityChecker:
 
     def _find_checker_link(self) -> Link | None:
         if len(self._table.live_ids) == 1:
-            return next(iter(self._links.list_links()), None)
+            return next((link for link in self._links.list_links() if self._can_check(link.peer_id)), None)
         checker = self._table.get_live_peer(self._checker_id or "")
         if checker is None or self._links.get_history(checker.node_id).failure:
             checker = self._choose_checker()
@@ -140,13 +140,18 @@ class ReachabilityChecker:
         self._links.dial_peer(checker.node_id, [checker.address], MAX_REDIAL_INTERVAL_S)
         return self._links.get_link(checker.node_id)
 
+    def _can_check(self, node_id: NodeId) -> bool:
+        """Two nodes that others cannot dial may share a private network, so one's success proves nothing."""
+        peer = self._table.records.get(node_id)
+        return peer is None or peer.routes.accepts_connections or self._table.local_record.routes.accepts_connections
+
     def _choose_checker(self) -> MemberRecord | None:
         local_record = self._table.local_record
         peers = {
             node_id: peer
             for node_id in self._table.live_ids
             if (peer := self._table.get_live_peer(node_id)) and not is_behind_same_router(local_record, peer)
-            if peer.routes.accepts_connections or self._links.get_link(node_id)
+            if (peer.routes.accepts_connections or self._links.get_link(node_id)) and self._can_check(node_id)
         }
         self._requested_checker_ids = {
             each: None
