@@ -138,3 +138,20 @@ Each has a test in `tests/request_log/test_long_outages.py` that failed before i
   apart. At 300 ms round trips, three nodes reported 19 to 31 forked groups in total, with the same addresses on both
   sides. All planned members now vote instead.
 - **A recovery ignored staged rows.** See [the model](request-log-model.md#the-request-that-disaster-lost).
+
+## Fault gaps against 0.4.3, and a second loss before the repair
+
+`benchmarks/targets.py entry-kill kill --seed 4711` on 32 cores, alternating 1249c53 and 42d8894. The host stole much CPU time in
+the first pair.
+
+| p99 gap in ms | 0.4.3 | Groups |
+|---|---|---|
+| `entry-kill` | 1,077; 470; 334 | 2,849; 431; 366 |
+| `kill` | 449; 235; 177 | 522; 281; 222 |
+
+The `kill` gap was longer in every pair, and has not been traced. The ranges overlap.
+
+In the first `entry-kill` run, `durability` did not pass. On 7 cores that recurred, with no violation: 81 of 243 requests were 503
+at the end. The first replacement took 4.7 s to start, and the next kill came 1.7 s later, when 32 groups had changed their view.
+The others had then lost two of three disks, which needs `forget`. Release 0.4.3 passes there, because one disk may answer. A
+shorter repair would narrow this window, and five entry nodes close it.
