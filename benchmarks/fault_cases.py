@@ -45,7 +45,7 @@ def open_cluster(trial, kinds, pipeline_count, model=DEFAULT_CONFIG.model, **opt
 
 
 def measure_faults(trial, kinds, pipeline_count=8, timing=SINGLE_FAULT_TIMING, workload_options=None, **options):
-    """Inject each kind in turn. A gap also counts under a stream's previous fault, so list the slowest kind first."""
+    """Inject each kind in turn."""
     plan = [
         fault
         for index, kind in enumerate(kinds)

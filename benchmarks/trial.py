@@ -96,6 +96,7 @@ class Trial:
             "accepted_count": len(self.history.accepted_streams),
             "token_time_ms": round_percentiles(report.token_time, 50, 99),
             "longest_gap_ms": round_percentiles(report.longest_gap, 50, 99, 100),
+            "other_gap_ms": round_percentiles(report.other_gap, 50, 99, 100),
             "cpu_us_per_hop": report.cpu_us_per_hop and round(report.cpu_us_per_hop),
             "peak_rss_mib": round(max(report.max_stage_rss_mib, report.max_entry_rss_mib)),
             "rewiring_count": report.events.rewiring_count,

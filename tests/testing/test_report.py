@@ -58,16 +58,30 @@ def test_entry_fault_touches_the_streams_connected_to_it():
     assert build_report(history).faults["entry-kill"].touched_count == 1
 
 
-def test_each_gap_counts_under_the_fault_that_last_touched_the_stream():
-    stream = build_stream(token_times=(1.0, 1.9, 2.1, 3.0, 3.4, 6.0))
+@pytest.mark.parametrize(
+    ("token_times", "expected_ms"),
+    [
+        ((1.0, 1.9, 2.1, 3.0, 3.4, 6.0), (900, 2600)),
+        ((1.0, 1.9, 2.1, 2.2, 6.0), (1300, 3800)),  # It had already waited for 1.3 s at the pause.
+        ((1.0, 1.9, 6.0), (4100, 4100)),  # It had not recovered from the kill.
+    ],
+)
+def test_gap_counts_under_an_earlier_fault_only_until_the_stream_has_recovered(token_times, expected_ms):
+    stream = build_stream(token_times=token_times)
     history = build_history(stream, faults=[FaultRecord(2.0, "kill", "b", 2.5), FaultRecord(3.5, "pause", "c", 5.0)])
     events = [*WIRING_EVENTS, build_attempt_event(), build_attempt_event(time=2.01, pipeline=1)]
     faults = build_report(history, events).faults
-    assert faults["pause"].gap.max_ms == pytest.approx(2600)
-    assert faults["kill"].gap.max_ms == pytest.approx(2600)  # This gap began before the pause.
-    stream.token_times[4] = 3.6
-    faults = build_report(history, events).faults
-    assert (faults["kill"].gap.max_ms, faults["pause"].gap.max_ms) == pytest.approx((900, 2400))
+    assert (faults["kill"].gap.max_ms, faults["pause"].gap.max_ms) == pytest.approx(expected_ms)
+
+
+@pytest.mark.parametrize(
+    ("token_times", "expected_ms"),
+    [((1, 9.9, 10.1), (200, 8900)), ((9.9, 10.1, 13, 16.1, 26), (3100, 9900)), ((9.8, 9.9, 15.9, 26), (10_100, 100))],
+)
+def test_gap_before_a_fault_or_after_its_recovery_is_reported_separately(token_times, expected_ms):
+    history = build_history(build_stream(token_times=token_times), faults=[FaultRecord(10.0, "kill", "b", 11.0)])
+    report = build_report(history, [*WIRING_EVENTS, build_attempt_event(), build_attempt_event(time=10.01, pipeline=1)])
+    assert (report.faults["kill"].gap.max_ms, report.other_gap.max_ms) == pytest.approx(expected_ms)
 
 
 def test_stream_that_a_joiner_interrupts_is_touched():

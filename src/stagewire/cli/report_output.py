@@ -148,6 +148,8 @@ def _build_latency_table(report: Report) -> Table:
         rows[f"Fault gap, {summary.fault_count} x {kind}{rewired}{failures}"] = summary.gap
         if summary.time_to_first_token:
             rows[f"  first token, {kind}"] = summary.time_to_first_token
+    if report.other_gap:
+        rows["Longest other gap of a touched stream"] = report.other_gap
     if report.events and report.events.death_detection:
         rows["Death declared"] = report.events.death_detection
     table = Table("Milliseconds", box=box.SIMPLE)

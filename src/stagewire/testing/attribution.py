@@ -23,6 +23,7 @@ class Dependency(NamedTuple):
 
 class Touch(NamedTuple):
     time: float  # From which the stream relied on a faulty node.
+    ended_at: float  # Until which it did.
     fault: FaultRecord
     is_rewiring: bool = False  # The stream's own wiring was intact, but the repair of `fault` replaced it.
 
@@ -75,35 +76,38 @@ class FaultAttribution:
         }
         return node_ids.union(by_address.values())
 
-    def find_touched_streams(self, fault: FaultRecord) -> list[tuple[StreamRecord, float]]:
-        """Return each stream that relied on a faulty node during `fault`, and the time from which it did."""
+    def find_touched_streams(self, fault: FaultRecord) -> list[tuple[StreamRecord, Touch]]:
+        """Return each stream that relied on a faulty node during `fault`."""
         labels = self.resolve_node_ids(fault).union(fault.nodes)
         ended_at = math.inf if fault.ended_at is None else fault.ended_at
         touched = []
         for stream, dependencies in self._dependencies:
-            times = [
-                max(dependency.started_at, fault.time)
+            faulty = [
+                dependency
                 for dependency in dependencies
                 if dependency.started_at <= ended_at
                 and fault.time < dependency.ended_at
                 and not labels.isdisjoint(dependency.node_labels)
             ]
-            if times:
-                touched.append((stream, min(times)))
+            if faulty:
+                touched_at = max(fault.time, min(dependency.started_at for dependency in faulty))
+                left_at = min(ended_at, max(dependency.ended_at for dependency in faulty))
+                touched.append((stream, Touch(touched_at, left_at, fault)))
         return touched
 
     def find_touches(self) -> list[tuple[StreamRecord, list[Touch]]]:
         """Return each touched stream with its touches in time order."""
         touches: dict[int, list[Touch]] = defaultdict(list)
         for fault in self._faults:
-            for stream, touched_at in self.find_touched_streams(fault):
-                touches[id(stream)].append(Touch(touched_at, fault))
+            for stream, touch in self.find_touched_streams(fault):
+                touches[id(stream)].append(touch)
         rewirings = self._find_unforced_rewirings()
         for stream, dependencies in self._dependencies:
             for dependency in dependencies:
-                touch = rewirings.get(dependency.wiring) if dependency.wiring else None
-                if touch and touch.time < dependency.ended_at:
-                    touches[id(stream)].append(touch._replace(time=max(touch.time, dependency.started_at)))
+                rewiring = rewirings.get(dependency.wiring) if dependency.wiring else None
+                if rewiring and rewiring.time < dependency.ended_at:
+                    touched_at = max(rewiring.time, dependency.started_at)
+                    touches[id(stream)].append(rewiring._replace(time=touched_at, ended_at=dependency.ended_at))
         return [
             (stream, sorted(touches[id(stream)], key=lambda touch: touch.time))
             for stream, _ in self._dependencies
@@ -116,7 +120,9 @@ class FaultAttribution:
         Each is charged to the fault that last began or ended before it.
         """
         victims = [(fault, self.resolve_node_ids(fault)) for fault in self._faults]
-        changes = [Touch(time, fault, True) for fault in self._faults for time in (fault.time, fault.ended_at) if time]
+        changes = [
+            Touch(time, time, fault, True) for fault in self._faults for time in (fault.time, fault.ended_at) if time
+        ]
         rewirings = {}
         for wiring, replaced_at in self._replaced_at.items():
             is_forced = any(

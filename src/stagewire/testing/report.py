@@ -46,7 +46,8 @@ class FaultSummary(msgspec.Struct):
     touched_count: int
     rewired_count: int  # Touched streams whose own wiring was intact, but was replaced, for example by a joiner.
     failed_count: int
-    gap: Distribution | None  # The longest wait between two tokens of each touched stream; infinite if it failed.
+    # Each touched stream's longest wait between two tokens, during the fault and its recovery. Infinite if it failed.
+    gap: Distribution | None
     time_to_first_token: Distribution | None  # Of the streams that were touched before their first token.
     # Tokens in the second `RECOVERY_S` after a fault, divided by those in the last before it. The mean over faults.
     recovered_rate_share: float | None
@@ -79,6 +80,7 @@ class Report(msgspec.Struct, kw_only=True):
     token_gap: Distribution | None
     longest_gap: Distribution | None  # Of each stream.
     faults: dict[str, FaultSummary]
+    other_gap: Distribution | None  # Each touched stream's longest gap that counts under no fault.
     ready_pipelines: float
     bounds_tokens_per_s: dict[str, float]
     binding_bound: str | None
@@ -165,6 +167,7 @@ def build_report(history: History, events: Sequence[Event] = ()) -> Report:
         token_gap=summarize_durations(np.concatenate([np.empty(0), *gap_arrays])),
         longest_gap=summarize_durations(gaps.max() for gaps in gap_arrays),
         faults=_summarize_faults(history, touched),
+        other_gap=summarize_durations(max(other_gaps) for item in touched if (other_gaps := _select_other_gaps(*item))),
         ready_pipelines=ready_pipelines,
         bounds_tokens_per_s=bounds,
         binding_bound=min(bounds, key=bounds.__getitem__, default=None),
@@ -251,20 +254,37 @@ def _compute_recovered_rate(token_times: NDArray[np.float64], fault_times: Seque
     return float(np.mean(shares)) if shares else None
 
 
-def _select_gaps_of_kind(stream: StreamRecord, touches: Sequence[Touch], kind: str) -> list[float]:
-    """Each touch answers for the gaps that overlap the time until the next touch, and the first also for earlier ones.
-
-    Every gap thus counts under some kind, and all of them do if a single kind touched the stream.
-    """
-    bounds = [-math.inf, *(touch.time for touch in touches[1:]), math.inf]
-    periods = [
-        period for touch, period in zip(touches, itertools.pairwise(bounds), strict=True) if touch.fault.kind == kind
-    ]
+def _list_fault_periods(touches: Sequence[Touch]) -> list[tuple[float, float]]:
+    """A touch lasts until `RECOVERY_S` after its fault has ended, or until the next touch."""
+    next_times = [*(touch.time for touch in touches[1:]), math.inf]
     return [
-        later - earlier
-        for start, end in periods
+        (touch.time, min(max(touch.ended_at, touch.fault.ended_at or 0.0) + RECOVERY_S, next_time))
+        for touch, next_time in zip(touches, next_times, strict=True)
+    ]
+
+
+def _select_gaps_of_kind(stream: StreamRecord, touches: Sequence[Touch], kind: str) -> list[float]:
+    """Return the gaps that overlap the periods of the touches of `kind`.
+
+    A gap that spans two touches counts whole under both, unless the stream had already recovered from the first. Then
+    the first is charged only the part before the second.
+    """
+    next_times = [*(touch.time for touch in touches[1:]), math.inf]
+    return [
+        (min(later, next_time) if earlier > touch.ended_at else later) - earlier
+        for touch, (start, end), next_time in zip(touches, _list_fault_periods(touches), next_times, strict=True)
+        if touch.fault.kind == kind
         for earlier, later in itertools.pairwise(stream.token_times)
         if start < later and earlier < end
+    ]
+
+
+def _select_other_gaps(stream: StreamRecord, touches: Sequence[Touch]) -> list[float]:
+    periods = _list_fault_periods(touches)
+    return [
+        later - earlier
+        for earlier, later in itertools.pairwise(stream.token_times)
+        if not any(start < later and earlier < end for start, end in periods)
     ]
 
 
