@@ -159,7 +159,7 @@ def test_requests_survive_a_power_loss_of_all_entry_nodes(run_time_s):
 def test_holder_finishes_the_request_of_a_driver_that_reaches_no_pipeline(has_client):
     with EntryCluster().start() as cluster:
         entry = cluster.entries[0]
-        state = cluster.accept_request(entry, "request", max_tokens=200)
+        state = cluster.accept_request(entry, "request", max_tokens=400)
         if has_client:
             state.subscribe(lambda: None)
         cluster.world.run_for(0.5)

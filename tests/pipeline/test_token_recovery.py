@@ -96,7 +96,7 @@ def test_stage_keeps_no_tokens_of_a_closed_attempt(cluster):
 def test_archive_answers_only_for_the_same_input_and_with_logprobs():
     sampling, clock = SamplingParams(max_tokens=9, top_logprobs=0), SimpleNamespace(now=lambda: 0.0)
     spec = SequenceSpec("request", "old", pack_token_ids([1, 2, 3]), 2, sampling, "")
-    attempt, archive = HeadAttempt(spec, None, None, 0, 0.0, 0.0, has_token=True), TokenArchive(clock)
+    attempt, archive = HeadAttempt(spec, None, 0, 0.0, 0.0, has_token=True), TokenArchive(clock)
     attempt.token_ids.extend([4, 5])
     attempt.logprobs += [b"4", b"5"]
     archive.add_attempt(attempt)

@@ -22,3 +22,4 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     is_stalled: bool = False  # `stalled_s` is increasing.
     delivered_count: int = 0  # The most tokens that any client has received.
     attempts: AttemptSummary | None = None
+    epoch: int | None = None  # Of `pipeline`, while an attempt runs there.

@@ -206,6 +206,7 @@ class SetStandbys(Message, tag="set_standbys"):
 class CloseAttempt(Message, tag="close_attempt"):
     attempt_id: str
     is_finished: bool  # The request will have no further attempt.
+    is_handover: bool = False  # Another entry node will take the request over, so the attempt keeps running.
 
 
 class PrefixReused(Message, tag="prefix_reused"):
@@ -222,6 +223,16 @@ class Tokens(Message, tag="tokens", gc=False):
     """Proves that the pipeline has just finished a micro-batch, even if it holds no token."""
 
     tokens: list[Token]
+
+
+class AttemptAttached(Message, tag="attempt_attached"):
+    """Answers an `OpenAttempt` whose request was already running. The sender now gets that attempt's tokens too."""
+
+    attempt_id: str
+    running_id: str  # Under which statuses list it.
+    start_position: int | None  # None if a `PrefixReused` follows.
+    copy_targets: list[Location]
+    tokens: list[Token]  # That the `OpenAttempt` lacked.
 
 
 class FindTokens(Message, tag="find_tokens"):

@@ -184,6 +184,11 @@ class Driver:
             self._remove_driver()
             self.state.detach_clients()
 
+    def hand_over_request(self) -> None:
+        """Release the request, and leave its attempt running for the next driver."""
+        self._stream.hand_over()
+        self.release_request()
+
     @contextmanager
     def expect_client(self) -> Iterator[None]:
         """A client counts as attached while it waits for its response, however slow the other stores are."""

@@ -99,7 +99,7 @@ class DriverTable:
                 drivers.append(driver)
         self._send_progress(drivers, is_heartbeat=True, is_release=True)
         for driver in drivers:
-            driver.release_request()
+            driver.hand_over_request()
 
     def schedule_progress(self, driver: Driver) -> None:
         if not self._pending_drivers:

@@ -26,7 +26,8 @@ from stagewire.entry.stall_timer import advance_checkpoint
 from stagewire.transport.interface import NodeId
 
 SILENT_DRIVER_TIMEOUT_S = 2.0
-LOST_DRIVER_TIMEOUT_S = 0.5  # Plus up to one tick. It lets the client resume first, so that the request moves once.
+# A lost driver that had a client counts as silent, so the client resumes first and the request is taken over once.
+LOST_DRIVER_TIMEOUT_S = 0.5  # Of one without a client. Plus up to one tick.
 STALLED_DRIVER_TIMEOUT_S = 3.0  # The driver's node receives no token, and this node is not stalled.
 ANNOUNCEMENT_LIFETIME_S = 2.0  # Of a resume or a cancel.
 FOLLOWER_RETENTION_S = 10.0  # Without a row in this store.
@@ -162,7 +163,9 @@ class FollowerTable:
         if overdue_s > 0:  # The driver may only be slow.
             overdue_s -= self._context.get_stall_allowance_s(drivers or self._context.list_members(follower.request_id))
         if drivers:
-            overdue_s = max(overdue_s, now - max(driver.lost_at for driver in drivers.values()) - LOST_DRIVER_TIMEOUT_S)
+            has_client = any(driver.status.has_client for driver in drivers.values())
+            timeout_s = SILENT_DRIVER_TIMEOUT_S if has_client else LOST_DRIVER_TIMEOUT_S
+            overdue_s = max(overdue_s, now - max(driver.lost_at for driver in drivers.values()) - timeout_s)
         return overdue_s > 0 and overdue_s > self._get_rank(follower.request_id, drivers) * RANK_DELAY_S
 
     def is_obsolete(self, follower: Follower) -> bool:

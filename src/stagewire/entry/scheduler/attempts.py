@@ -20,6 +20,7 @@ from stagewire.entry.scheduler.standbys import (
 from stagewire.entry.scheduler.stream import Attempt, AttemptReason, Stream, StreamState
 from stagewire.pipeline.messages import (
     MAX_SEQUENCE_POSITIONS,
+    AttemptAttached,
     CloseAttempt,
     Credits,
     Deadline,
@@ -83,7 +84,7 @@ class AttemptTable:
         """Give an attempt to each of `streams` that waits for one, replays first."""
         waiting = (stream for stream in streams if stream.state in (StreamState.WAITING, StreamState.DEFERRED))
         for stream in sorted(dict.fromkeys(waiting), key=lambda stream: (not stream.is_replay, stream.due_at)):
-            self.apply_decision(stream, decide_start(stream, self._clock.now(), target))
+            self.apply_decision(stream, decide_start(stream, self._clock.now(), target or stream.find_running_view()))
 
     def replace_attempts(
         self, attempts: list[Attempt], reason: AttemptReason, target: PipelineView | None = None
@@ -104,6 +105,11 @@ class AttemptTable:
         self._log_placement("attempt_started", attempt, reason=attempt.reason.value)
         self.counters["attempts_total"] += 1
 
+    def record_attachment(self, message: AttemptAttached) -> None:
+        if attempt := self.attempts.get(message.attempt_id):
+            attempt.stream.record_attachment(attempt, message, self._clock.now())
+            self._log_placement("attempt_attached", attempt, token_count=len(message.tokens))
+
     def close_attempt(self, attempt: Attempt) -> None:
         if self.attempts.pop(attempt.attempt_id, None) is None:
             return
@@ -112,7 +118,8 @@ class AttemptTable:
             self._log_placement("hedge_abandoned", stream.attempt)
         attempt.view.remove_attempt(attempt.attempt_id)
         stream.remove_attempt(attempt)
-        self._actor.send(attempt.view.head, CloseAttempt(attempt.attempt_id, stream.state is StreamState.FINISHED))
+        is_finished = stream.state is StreamState.FINISHED
+        self._actor.send(attempt.view.head, CloseAttempt(attempt.attempt_id, is_finished, stream.is_handed_over))
 
     def close_attempts(self, stream: Stream) -> None:
         for attempt in filter(None, (stream.attempt, stream.hedge)):
@@ -145,7 +152,7 @@ class AttemptTable:
         """Ask for the tokens that only a lost entry node had. It may have moved the request to any pipeline."""
         stream = attempt.stream
         regeneration_s = stream.missing_token_count * attempt.view.token_time_s
-        if regeneration_s > MAX_REGENERATION_TIME_S and not attempt.has_queried_tokens:
+        if regeneration_s > MAX_REGENERATION_TIME_S and attempt.is_received and not attempt.has_queried_tokens:
             attempt.record_query()
             digest = compute_input_digest(stream.packed_prompt, stream.record.sampling)
             query = FindTokens(stream.record.request_id, attempt.attempt_id, digest, len(stream.token_ids))
@@ -176,7 +183,7 @@ class AttemptTable:
         record, status, config = stream.record, view.status, stream.pool.node.config
         number, now = next(self._attempt_numbers), self._clock.now()
         attempt_id, count = f"{self._environment.node_id}:{number}", stream.uncached_count
-        attempt = self.attempts[attempt_id] = Attempt(attempt_id, number, stream, view, reason, now, now)
+        attempt = self.attempts[attempt_id] = Attempt(attempt_id, number, stream, view, reason, now, now, attempt_id)
         position_time_s = status.cost.estimate_position_time(view.sequence_count + 1)
         offset_s = compute_queue_offset(count * position_time_s, stream.is_replay)
         due_in_s, waited_s = stream.due_at + offset_s - view.received_at, now - stream.waiting_since

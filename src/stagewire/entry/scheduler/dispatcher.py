@@ -28,6 +28,7 @@ from stagewire.entry.stall_timer import StallTimer
 from stagewire.entry.tenancy.fair_share import KeyStreams, UsageTable
 from stagewire.entry.tenancy.peer_exchange import PeerExchange, Topic
 from stagewire.pipeline.messages import (
+    AttemptAttached,
     AttemptEnded,
     EndReason,
     PipelineStatus,
@@ -56,6 +57,7 @@ class Dispatcher(Actor):
         PipelineStatus,
         WiringAnnouncement,
         PrefixReused,
+        AttemptAttached,
         AttemptEnded,
         CountWaitingPrompts,
     )
@@ -171,6 +173,9 @@ class Dispatcher(Actor):
             case PrefixReused():
                 if attempt := self.attempts.get(message.attempt_id):
                     attempt.stream.record_start(attempt, message.position_count)
+            case AttemptAttached():
+                self._table.record_attachment(message)
+                self._handle_tokens(message.tokens)
             case AttemptEnded():
                 self._handle_attempt_end(message)
 

@@ -69,7 +69,7 @@ def estimate_next_token(
             own_count, restore_s = own.position_count, 0.0
     own_s, queue_s, finish_s, imposed_s, slack_s = own_count * position_time_s, 0.0, 0.0, 0.0, math.inf
     for prefill in sorted(status.prefills, key=attrgetter("due_in_s")):
-        if attempt and prefill.attempt_id == attempt.attempt_id:
+        if attempt and prefill.attempt_id == attempt.running_id:
             continue
         finish_s += prefill.position_count * position_time_s
         if prefill.due_in_s <= due_in_s:

@@ -27,6 +27,7 @@ from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.messages import (
     MAX_SEQUENCE_POSITIONS,
     MAX_TOKEN_WAIT_S,
+    AttemptAttached,
     EndReason,
     Location,
     PositionRange,
@@ -86,6 +87,7 @@ class Attempt:
     reason: AttemptReason
     opened_at: float
     slow_since: float  # Another pipeline has seemed much faster for it at every check since then.
+    running_id: str  # In statuses. It differs from `attempt_id` if another entry node opened the attempt.
     token_limit: int = 0
     standbys: dict[PipelineView, Location] = field(default_factory=dict)
     copy_targets: list[Location] = field(default_factory=list)  # Empty until its standbys are chosen.
@@ -99,7 +101,7 @@ class Attempt:
 
     @property
     def prefill(self) -> Prefill | None:
-        return next((item for item in self.view.status.prefills if item.attempt_id == self.attempt_id), None)
+        return next((item for item in self.view.status.prefills if item.attempt_id == self.running_id), None)
 
     @property
     def is_received(self) -> bool:
@@ -109,7 +111,7 @@ class Attempt:
     def is_idle(self) -> bool:
         """Whether its pipeline works neither on it nor on what precedes it."""
         is_unknown = self.start_position is None and self.prefill is None
-        return is_unknown or self.attempt_id in self.view.status.idle_attempt_ids
+        return is_unknown or self.running_id in self.view.status.idle_attempt_ids
 
     @property
     def is_advancing(self) -> bool:
@@ -200,6 +202,7 @@ class Stream:
         self.history = AttemptHistory.from_summary(checkpoint.attempts, len(token_ids))
         self.hedge_count = self.move_count = self._bypass_count = 0
         self.detached_since = math.inf  # Since when it has had no client.
+        self.is_handed_over = False  # It was released for another entry node, which may attach to its attempt.
         self.is_preemptible = False  # It has no client, and yields its KV capacity.
         self._orphaned_at = now if self.is_taken_over else -math.inf  # A fault may have cost it its client.
         self._early_tokens: list[Token] = []  # Received before the listener could take them.
@@ -298,10 +301,18 @@ class Stream:
         current = self.attempt.view if self.attempt else None
         return [view for view in self.pool.list_usable(self.sampling_fields) if view is not current]
 
+    def find_running_view(self) -> PipelineView | None:
+        """Return the pipeline on which the previous driver's attempt may still run, until this stream has had one."""
+        if (epoch := self._checkpoint.epoch) is None:
+            return None
+        wiring = self._checkpoint.pipeline, epoch
+        return next((view for view in self.pool.views if (view.status.pipeline, view.status.epoch) == wiring), None)
+
     def get_checkpoint(self) -> Checkpoint:
         return msgspec.structs.replace(
             self._checkpoint,
             pipeline=self.pipeline,
+            epoch=self.attempt.view.status.epoch if self.attempt else self._checkpoint.epoch,
             stalled_s=self.stall_timer.stalled_s,
             waited_s=max(0.0, self._checked_at - self.waiting_since),
             attempts=self.history.create_summary(len(self.token_ids)),
@@ -320,6 +331,8 @@ class Stream:
         self.hedge_count -= attempt is self.hedge  # Only a hedge that was not needed uses the budget.
         self.attempt, self.hedge, self.pipeline = attempt, None, attempt.view.status.pipeline
         self._add_location(attempt.view.location)
+        if self._checkpoint.epoch is not None:
+            self._checkpoint = msgspec.structs.replace(self._checkpoint, epoch=None)
 
     def set_hedge(self, hedge: Attempt) -> None:
         self.hedge, self.hedge_count = hedge, self.hedge_count + 1
@@ -338,6 +351,10 @@ class Stream:
 
     def resume(self, now: float) -> None:
         self.state, self.waiting_since = StreamState.WAITING, now
+
+    def hand_over(self) -> None:
+        self.is_handed_over = not self.is_stopped
+        self.stop(is_finished=False)
 
     def stop(self, *, is_finished: bool = True) -> None:
         if not self.is_stopped:
@@ -446,6 +463,14 @@ class Stream:
                     history.attempt_s, settings.MAX_LOST_ATTEMPT_SHARE * self.stall_timer.timeout_s
                 )
             history.start_position, history.attempt_s = position, 0.0
+
+    def record_attachment(self, attempt: Attempt, message: AttemptAttached, now: float) -> None:
+        """No work was lost, and the copies stay where they are."""
+        attempt.running_id, attempt.start_position = message.running_id, message.start_position
+        views = {view.location: view for view in self.pool.views if view is not attempt.view}
+        self.record_standbys(attempt, [views[item] for item in message.copy_targets if item in views], now)
+        if attempt.copy_targets != message.copy_targets:  # The next check of its standbys then sends them.
+            attempt.copy_targets = []
 
     def record_failure(self, view: PipelineView, reason: EndReason, positions: PositionRange) -> None:
         """The next attempt shares no pass, so that its result shows whether this request was the cause."""

@@ -10,16 +10,28 @@ from stagewire.pipeline.messages import OpenAttempt, SequenceSpec, compute_queue
 
 
 @dataclass(slots=True, eq=False)
+class Reader:
+    """An entry node that receives the tokens of `attempt`, under an attempt id of its own."""
+
+    attempt_id: str
+    entry: ActorAddress
+    attempt: "HeadAttempt"
+    renewed_at: float
+    is_preemptible: bool
+
+
+@dataclass(slots=True, eq=False)
 class HeadAttempt:
     spec: SequenceSpec
     request: OpenAttempt
-    entry: ActorAddress
     token_limit: int
     opened_at: float
-    renewed_at: float
+    renewed_at: float  # By any reader, or else when it lost its last one.
     is_preemptible: bool = False
+    readers: list[Reader] = field(default_factory=list)
     is_closed: bool = False
     has_token: bool = False
+    has_end_token: bool = False
     unopened_count: int | None = None  # Stages that have not opened the sequence. None while it waits for KV.
     stored_prefix: tuple[int, int] | None = None  # The blocks, then the rows, that each of the other stages has.
     start_position: int = 0
@@ -33,6 +45,11 @@ class HeadAttempt:
     first_token_at: float = math.inf
     token_ids: "array[int]" = field(default_factory=lambda: array("I"))  # That it has produced.
     logprobs: list[bytes] = field(default_factory=list)  # Of those tokens, if the request asks for them.
+
+    def merge_credits(self, now: float) -> None:
+        """Call it after each change of `readers`. An attempt without a reader yields its KV capacity."""
+        self.renewed_at = max((reader.renewed_at for reader in self.readers), default=now)
+        self.is_preemptible = all(reader.is_preemptible for reader in self.readers)
 
     @property
     def position_count(self) -> int:

@@ -5,8 +5,9 @@ import msgspec
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.head.attempt import HeadAttempt
+from stagewire.pipeline.head.attempt import HeadAttempt, Reader
 from stagewire.pipeline.head.batcher import DECODE_WINDOW_BYTES, MicroBatcher
+from stagewire.pipeline.head.readers import ReaderTable, build_attachment
 from stagewire.pipeline.head.token_outbox import TokenOutbox
 from stagewire.pipeline.kv_cache.block_fetcher import MAX_FETCH_SILENCE_S
 from stagewire.pipeline.messages import (
@@ -42,7 +43,9 @@ from stagewire.pipeline.stage_messages import (
 from stagewire.pipeline.token_archive import TokenArchive, record_token
 from stagewire.pipeline.wiring.fence import Wiring
 
-CREDIT_TIMEOUT_S = 5.0  # An attempt without credits then pauses. It ends later, as its entry node may only be slow.
+# An attempt runs for this long without credits, so that another entry node can attach to it. It then ends if it has no
+# reader, and otherwise pauses, as its entry node may only be slow.
+CREDIT_TIMEOUT_S = 5.0
 LOST_BATCH_FACTOR = 20  # Multiples of the time that all work in flight needs, after which a micro-batch is lost.
 MIN_DECODE_FACTOR = 2  # An attempt decodes for this multiple of its `setup_s` before another may preempt it.
 MIN_DUE_DECODE_FACTOR = 1 / 2  # Of its measured setup, if only that gives the other a token within `PROMISED_WAIT_S`.
@@ -61,6 +64,7 @@ class HeadAttemptTable:
         self.attempts: dict[str, HeadAttempt] = {}
         self.batcher = batcher
         self.outbox = TokenOutbox(context.actor)
+        self.reader_table = ReaderTable(self.outbox)
         self.prefixes: list[CachedPrefix] = []  # For the next status.
         self._actor = context.actor
         self._clock = context.environment.clock
@@ -71,7 +75,14 @@ class HeadAttemptTable:
 
     def open_attempt(self, entry: ActorAddress, request: OpenAttempt) -> None:
         spec, now = request.spec, self._clock.now()
-        attempt = HeadAttempt(spec, request, entry, request.token_limit, now, now, request.is_preemptible)
+        if (running := self.reader_table.find_attempt(request)) and (reply := build_attachment(running, request)):
+            self._actor.send(entry, reply)
+            reader = self.reader_table.add_reader(running, entry, request, now)
+            self._renew_reader(reader, request.token_limit, request.is_preemptible)
+            self._start_waiting_attempts()
+            self.batcher.send_batches()
+            return
+        attempt = HeadAttempt(spec, request, request.token_limit, now, now, request.is_preemptible)
         if request.max_backlog_count is not None and (
             sum(prefill.position_count for prefill in self.list_prefills()) > request.max_backlog_count
             or not can_admit_blocks(self.batcher.cost, self.count_free_blocks(), attempt.reserved_block_count)
@@ -79,7 +90,8 @@ class HeadAttemptTable:
             self.report_end(entry, spec.attempt_id, EndReason.DECLINED)
             return
         self.attempts[spec.attempt_id] = attempt
-        self.outbox.add_attempt(entry)
+        self.reader_table.add_attempt(attempt)
+        self.reader_table.add_reader(attempt, entry, request, now)
         self._waiting.append(attempt)
         self._start_waiting_attempts()
 
@@ -116,33 +128,37 @@ class HeadAttemptTable:
         return [attempt_id for attempt_id, attempt in self.attempts.items() if attempt not in active]
 
     def grant_credits(self, entry: ActorAddress, credits: Credits) -> None:
-        now, preemptible_ids = self._clock.now(), set(credits.preemptible_ids)
+        preemptible_ids = set(credits.preemptible_ids)
         for attempt_id, token_limit in credits.token_limits.items():
-            attempt = self.attempts.get(attempt_id)
-            if attempt is None:
+            if reader := self.reader_table.readers.get(attempt_id):
+                self._renew_reader(reader, token_limit, attempt_id in preemptible_ids)
+            else:
                 self.report_end(entry, attempt_id, EndReason.EXPIRED)
-                continue
-            attempt.renewed_at, attempt.is_preemptible = now, attempt_id in preemptible_ids
-            if token_limit > attempt.token_limit:
-                attempt.token_limit = token_limit
-                if attempt.is_held:
-                    attempt.is_held = False
-                    self.batcher.add_token(attempt)
         self._start_waiting_attempts()
         self.batcher.send_batches()
 
     def close_attempt(self, entry: ActorAddress, message: CloseAttempt) -> None:
-        if attempt := self.attempts.get(message.attempt_id):
-            self._remove_attempt(attempt, is_finished=message.is_finished)
-            self._start_waiting_attempts()
+        """The attempt continues if it has another reader, or if it awaits one."""
+        attempt_id = message.attempt_id
+        if reader := self.reader_table.readers.get(attempt_id):
+            attempt, attempt_id = reader.attempt, reader.attempt.spec.attempt_id
+            self.reader_table.remove_reader(reader, self._clock.now())
+            if not attempt.is_closed and (attempt.readers or message.is_handover):
+                return
+            if not attempt.is_closed:
+                self._remove_attempt(attempt, is_finished=message.is_finished)
+                self._start_waiting_attempts()
+            self.reader_table.forget_attempt(attempt)
+        self._archive.remove_attempt(attempt_id)
         if message.is_finished:  # A repeated `CloseSequence` makes the last stage discard the attempt's tokens.
             wiring = self._wiring
-            self._actor.send(wiring.members[-1], CloseSequence(wiring.pipeline, wiring.epoch, message.attempt_id, True))
+            self._actor.send(wiring.members[-1], CloseSequence(wiring.pipeline, wiring.epoch, attempt_id, True))
 
     def set_standbys(self, entry: ActorAddress, message: SetStandbys) -> None:
-        if attempt := self.attempts.get(message.attempt_id):
-            wiring, attempt.spec.copy_targets = self._wiring, message.copy_targets
-            self._broadcast(SetCopyTargets(wiring.pipeline, wiring.epoch, message.attempt_id, message.copy_targets))
+        if (reader := self.reader_table.readers.get(message.attempt_id)) and not reader.attempt.is_closed:
+            wiring, spec = self._wiring, reader.attempt.spec
+            spec.copy_targets = message.copy_targets
+            self._broadcast(SetCopyTargets(wiring.pipeline, wiring.epoch, spec.attempt_id, message.copy_targets))
 
     def handle_opened(self, sender: ActorAddress, message: SequenceOpened) -> None:
         attempt = self.attempts.get(message.attempt_id)
@@ -157,7 +173,8 @@ class HeadAttemptTable:
             attempt.start_position = attempt.sent_position = attempt.processed_position = position
             input_s = attempt.remaining_count * self.batcher.position_time_s
             attempt.setup_s = self._clock.now() - attempt.started_at + input_s
-            self._actor.send(attempt.entry, PrefixReused(message.attempt_id, position))
+            for reader in attempt.readers:
+                self._actor.send(reader.entry, PrefixReused(reader.attempt_id, position))
             self.batcher.add_input(attempt)
             self.batcher.send_batches()
 
@@ -176,16 +193,17 @@ class HeadAttemptTable:
         batcher, now = self.batcher, self._clock.now()
         batcher.finish_batch(message.number, now)
         has_new_block = False
-        for token in message.tokens:
-            attempt_id, index, token_id, logprobs = token
+        for attempt_id, index, token_id, logprobs in message.tokens:
             if (attempt := self.attempts.get(attempt_id)) is None:
                 continue
-            self.outbox.add_token(attempt.entry, token)
+            for reader in attempt.readers:
+                self.outbox.add_token(reader.entry, (reader.attempt_id, index, token_id, logprobs))
             record_token(attempt, token_id, logprobs)
             if not attempt.has_token:
                 attempt.has_token, attempt.first_token_at = True, now
                 self._announce_prefix(attempt)
             if token_id is None or index + 1 >= attempt.spec.sampling.max_tokens:
+                attempt.has_end_token = token_id is None
                 self._remove_attempt(attempt, is_finished=True)
                 self._start_waiting_attempts()
                 continue
@@ -202,8 +220,13 @@ class HeadAttemptTable:
         now, batcher = self._clock.now(), self.batcher
         for attempt in [item for item in self.attempts.values() if now - item.renewed_at > CREDIT_TIMEOUT_S]:
             attempt.token_limit, attempt.is_preemptible = 0, True
-            if now - attempt.renewed_at > MAX_TOKEN_WAIT_S:
+            if now - attempt.renewed_at > MAX_TOKEN_WAIT_S or not attempt.readers:
                 self._end_attempt(attempt, EndReason.EXPIRED)
+        for reader in list(self.reader_table.readers.values()):
+            if reader.attempt.renewed_at - reader.renewed_at > CREDIT_TIMEOUT_S:  # Another reader has replaced it.
+                self.reader_table.remove_reader(reader, now)
+                self.report_end(reader.entry, reader.attempt_id, EndReason.EXPIRED)
+        self.reader_table.forget_finished_attempts(now - CREDIT_TIMEOUT_S)
         if batcher.in_flight:
             number, oldest = next(iter(batcher.in_flight.items()))
             position_count = sum(sent.position_count for sent in batcher.in_flight.values())
@@ -215,11 +238,16 @@ class HeadAttemptTable:
         self._preempt_for_copies()
         self._start_waiting_attempts()
 
-    def end_attempts(self, entry: ActorAddress | None = None) -> None:
-        """Forget the attempts of `entry`, or all. The entry node learns of it from the loss or the next status."""
+    def end_attempts(self) -> None:
+        """The entry nodes learn of it from the next status."""
         self.outbox.flush_tokens()
-        for attempt in [item for item in self.attempts.values() if entry in (None, item.entry)]:
+        for attempt in list(self.attempts.values()):
             self._remove_attempt(attempt)
+
+    def remove_entry(self, entry: ActorAddress) -> None:
+        """The attempts of a lost entry node continue, for the nodes that take its requests over."""
+        for reader in [reader for reader in self.reader_table.readers.values() if reader.entry == entry]:
+            self.reader_table.remove_reader(reader, self._clock.now())
         self._start_waiting_attempts()
 
     def report_end(
@@ -227,6 +255,16 @@ class HeadAttemptTable:
     ) -> None:
         self.outbox.flush_tokens()
         self._actor.send(entry, AttemptEnded(attempt_id, reason, positions))
+
+    def _renew_reader(self, reader: Reader, token_limit: int, is_preemptible: bool) -> None:
+        attempt, now = reader.attempt, self._clock.now()
+        reader.renewed_at, reader.is_preemptible = now, is_preemptible
+        attempt.merge_credits(now)
+        if token_limit > attempt.token_limit and not attempt.is_closed:
+            attempt.token_limit = token_limit
+            if attempt.is_held:
+                attempt.is_held = False
+                self.batcher.add_token(attempt)
 
     def _start_waiting_attempts(self) -> None:
         while self._waiting:
@@ -312,9 +350,10 @@ class HeadAttemptTable:
 
     def _end_attempt(self, attempt: HeadAttempt, reason: EndReason, positions: PositionRange | None = None) -> None:
         if not attempt.is_closed:
-            self._remove_attempt(attempt)
             positions = positions or (attempt.processed_position, attempt.processed_position + 1)
-            self.report_end(attempt.entry, attempt.spec.attempt_id, reason, positions)
+            for reader in attempt.readers:
+                self.report_end(reader.entry, reader.attempt_id, reason, positions)
+            self._remove_attempt(attempt)
 
     def _remove_attempt(self, attempt: HeadAttempt, *, is_finished: bool = False) -> None:
         spec, wiring, attempt.is_closed = attempt.spec, self._wiring, True
@@ -322,7 +361,7 @@ class HeadAttemptTable:
         if is_finished and attempt.has_token:  # Its lifetime starts now, and its standbys may have changed.
             self._announce_prefix(attempt)
         self._archive.add_attempt(attempt)
-        self.outbox.remove_attempt(attempt.entry)
+        self.reader_table.close_attempt(attempt, self._clock.now(), is_finished=is_finished)
         self.batcher.remove_attempt(attempt)
         if attempt.unopened_count is None:
             self._waiting.remove(attempt)

@@ -83,12 +83,13 @@ class PipelineHead:
             self._handle_timer()
 
     def close_attempt(self, entry: ActorAddress, message: CloseAttempt) -> None:
-        if self.table is not None:
-            was_open = message.attempt_id in self.table.attempts
-            self.table.close_attempt(entry, message)
-            if was_open and not self.table.attempts:
-                self.schedule_status()
-        self.archive.remove_attempt(message.attempt_id)
+        if self.table is None:
+            self.archive.remove_attempt(message.attempt_id)
+            return
+        was_busy = bool(self.table.attempts)
+        self.table.close_attempt(entry, message)
+        if was_busy and not self.table.attempts:
+            self.schedule_status()
 
     def find_tokens(self, entry: ActorAddress, query: FindTokens) -> None:
         if answer := self.archive.find_tokens(query, self.table.attempts.values() if self.table else ()):
@@ -103,7 +104,7 @@ class PipelineHead:
     def handle_loss(self, address: ActorAddress) -> None:
         self._announced.discard(address.node_id)
         if self.table is not None:
-            self.table.end_attempts(address)
+            self.table.remove_entry(address)
 
     def remove_entry(self, node_id: NodeId) -> None:
         self._attempt_numbers.pop(node_id, None)
