@@ -150,7 +150,7 @@ def read_stage_metric(cluster, node, name):
 async def measure_faults(session, cluster, options):
     conversation, entry = AgentConversation(options.tokens, options.seed), cluster.entries[0]
     await send_turn(session, entry, conversation.create_body())
-    for index in range(options.turns):
+    for _ in range(options.turns):
         await asyncio.sleep(8)
         conversation.add_turn()
         body = json.loads(conversation.create_body(2000)) | {"tool_choice": "auto"}

@@ -69,6 +69,25 @@ class ScriptedLog:
         self._tombstones[request_id] = StoredRequest(request_id, Content())
 
 
+class ScriptedSegmentStore:
+    """Ignores the namespace of a lookup, so that only the keys separate callers."""
+
+    def __init__(self):
+        self.segments, self.found_counts, self.lifetimes_s, self.erased_namespaces = {}, [], [], []
+
+    async def find_segments(self, namespace, keys, timeout_s):
+        found = {key: self.segments[key] for key in keys if key in self.segments}
+        self.found_counts.append(len(found))
+        return found
+
+    def store_segments(self, namespace, segments, lifetime_s):
+        self.segments |= {key: packed_ids for key, packed_ids in segments.items() if packed_ids is not None}
+        self.lifetimes_s.append(lifetime_s)
+
+    def erase_namespace(self, namespace):
+        self.erased_namespaces.append(namespace)
+
+
 class ScriptedService:
     """Accepts every request. With `is_automatic` it also completes it, and otherwise the test appends the tokens."""
 
@@ -84,6 +103,7 @@ class ScriptedService:
         self.has_majority = True
         self.cluster_keys = ClusterKeys((b"first",))
         self.log = ScriptedLog()
+        self.segment_store = ScriptedSegmentStore()
         self.attached_clients = AttachedClients()
         self._finish_callbacks = []
 
@@ -189,6 +209,7 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
         config=CONFIG,
         authenticator=Authenticator([ApiKey(key) if isinstance(key, str) else key for key in api_keys]),
         exchange=SimpleNamespace(register_topic=lambda *arguments: topic),
+        segment_store=service.segment_store,
         get_cluster_keys=lambda: service.cluster_keys,
         get_statistics=lambda: {"num_requests_running": 3, "requests_accepted_total": 7},
     )

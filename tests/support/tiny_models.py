@@ -146,10 +146,12 @@ class TinyModel:
         files = open_model_files(str(self.directory), None)
         self.tokenizer, self.sampler = TransformersTokenizer(files), load_sampler(files)
 
-    def parse_request(self, created_at=None, **body):
+    def parse_request(self, created_at=None, segment_cache=None, **body):
         backend = SimpleNamespace(model_id="tiny", max_context_tokens=4096)
         encoded = json.dumps(body).encode()
-        return parse_generation_request(encoded, None, backend, self.tokenizer, Config(), created_at=created_at)
+        return parse_generation_request(
+            encoded, None, backend, self.tokenizer, Config(), created_at=created_at, segment_cache=segment_cache
+        )
 
     def decode_prompt(self, **body):
         return self.encoder.decode(self.parse_request(**body).prompt_ids, skip_special_tokens=False)

@@ -14,7 +14,7 @@ from aiohttp import web
 from stagewire.api.api_keys import UNNAMED_KEY_NAME, ApiKey
 from stagewire.api.conversation_ids import read_conversation_headers
 from stagewire.api.errors import ApiError
-from stagewire.api.parsing import Endpoint, ParsedRequest
+from stagewire.api.parsing import CacheFields, Endpoint
 from stagewire.entry.records import format_owner
 from stagewire.errors import UsageError
 
@@ -36,7 +36,7 @@ class Caller:
         self.conversation_ids: frozenset[str] = frozenset()  # From the headers of one request.
         self._is_personal = api_key.is_personal
 
-    def create_cache_namespace(self, parsed: ParsedRequest, request_id: str) -> str:
+    def create_cache_namespace(self, parsed: CacheFields, request_id: str) -> str:
         """Requests of this key share cached prefixes if their salts, or else their users, are equal.
 
         Unless the key is personal, so must be their cache keys, or else all of their conversation ids: one of those may

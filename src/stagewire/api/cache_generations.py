@@ -38,13 +38,15 @@ class CacheGenerations:
 
     async def assign_namespace(self, record: RequestRecord) -> RequestRecord:
         """Return `record`, whose `cache_namespace` is its scope, with the current namespace of that scope."""
-        if (scope := record.cache_namespace) == record.request_id:  # No other request has this scope.
-            return record
-        namespace = record.request_id
-        with suppress(UnavailableError, TimeoutError):
-            async with asyncio.timeout(CONFIRMATION_TIMEOUT_S + self._log.stores.get_stall_allowance_s()):
-                namespace = await self._find_namespace(scope)
-        return replace(record, cache_namespace=namespace)
+        return replace(record, cache_namespace=await self.resolve_scope(record.cache_namespace, record.request_id))
+
+    async def resolve_scope(self, scope: str, request_id: str) -> str:
+        """Return the current namespace of `scope`, or `request_id` for a private one."""
+        if scope != request_id:  # Otherwise no other request has this scope.
+            with suppress(UnavailableError, TimeoutError):
+                async with asyncio.timeout(CONFIRMATION_TIMEOUT_S + self._log.stores.get_stall_allowance_s()):
+                    return await self._find_namespace(scope)
+        return request_id
 
     async def retire_namespace(self, record: RequestRecord) -> None:
         """Return once no new request can get the namespace of `record`. Raises `UnavailableError`."""

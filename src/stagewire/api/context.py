@@ -7,6 +7,7 @@ from pathlib import Path
 from stagewire.api.authentication import Authenticator
 from stagewire.config import Config
 from stagewire.entry.scheduler import Dispatcher, ServedModel
+from stagewire.entry.segment_store import SegmentStore
 from stagewire.entry.service import EntryService
 from stagewire.entry.tenancy.peer_exchange import PeerExchange
 from stagewire.membership import Membership
@@ -25,6 +26,7 @@ class ApiContext:
     config: Config
     authenticator: Authenticator
     exchange: PeerExchange
+    segment_store: SegmentStore
     get_statistics: Callable[[], dict[str, float]]
     get_cluster_keys: Callable[[], ClusterKeys]
     config_path: Path | None = None

@@ -123,7 +123,8 @@ class RequestFields:
     """
 
     def __init__(self, body: bytes) -> None:
-        if len(body) > 2 * MAX_JSON_STRINGS and body.count(b'"') - body.count(b'\\"') > 2 * MAX_JSON_STRINGS:
+        quote_count = body.count(b'"') if len(body) > 2 * MAX_JSON_STRINGS else 0
+        if quote_count > 2 * MAX_JSON_STRINGS and quote_count - body.count(b'\\"') > 2 * MAX_JSON_STRINGS:
             raise InvalidRequestError(None, f"The body has more than {MAX_JSON_STRINGS} strings.", "invalid_json")
         try:
             values = _OBJECT_DECODER.decode(body.decode("utf-8-sig"))

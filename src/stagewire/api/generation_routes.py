@@ -27,7 +27,8 @@ from stagewire.api.fields import RequestFields, may_have_schema
 from stagewire.api.formats.interface import OutputFormat, get_error, get_provisional_fields
 from stagewire.api.item_references import resolve_references
 from stagewire.api.latency import LatencyMetrics, RequestTimer
-from stagewire.api.parsing import Endpoint, ParsedRequest
+from stagewire.api.parsing import Endpoint, ParsedRequest, read_cache_fields
+from stagewire.api.prompt_segments import PromptSegments
 from stagewire.api.render_queue import RenderQueue
 from stagewire.api.rendering import create_format, describe_request, find_last_event_id, is_event_unknown
 from stagewire.api.request_digest import DigestCodec, RequestOrigin
@@ -37,10 +38,12 @@ from stagewire.api.submission import create_record
 from stagewire.entry.errors import EntryError, OverloadedError, UnavailableError
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.ids import parse_request_id
+from stagewire.entry.request_log.interface import get_lifetime_s
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.scheduler import ServedModel
 from stagewire.entry.tenancy.quotas import Quotas
 from stagewire.entry.tenancy.request_service import RecordBuilder
+from stagewire.pipeline.messages import is_private_namespace
 
 _KEY_PATTERN = re.compile(f"({'|'.join(REQUEST_ID_PREFIXES.values())})[0-9a-f]{{{2 * REQUEST_ID_BYTES}}}")
 _BYTES_PER_TOKEN = 4  # Estimates the length of a prompt before its model, and so its tokenizer, is chosen.
@@ -64,6 +67,7 @@ class _Submission(NamedTuple):
     is_background: bool
     record: RequestRecord | None  # None for a resume.
     rebuild_record: RecordBuilder | None = None
+    segments: PromptSegments | None = None  # If set, it has the request's namespace.
 
 
 class GenerationRoutes:
@@ -111,7 +115,7 @@ class GenerationRoutes:
         if last_event_id is not None and not is_idempotent:
             raise InvalidRequestError("Last-Event-ID", "A POST with `Last-Event-ID` requires `Idempotency-Key`.")
         is_resume = is_idempotent and (last_event_id is not None or bool(request.headers.get(DIGEST_HEADER)))
-        request_id, is_streaming, is_background, record, rebuild_record = await self._read_submission(
+        request_id, is_streaming, is_background, record, rebuild_record, segments = await self._read_submission(
             request, endpoint, caller, is_resume
         )
         if is_streaming:
@@ -120,8 +124,8 @@ class GenerationRoutes:
             if record is None:
                 state = await self._resume_request(request, request_id, caller.owner, last_event_id, rebuild_record)
             else:
-                state = await _shield_call(self._accept_request(record, is_idempotent))
-        del record, rebuild_record  # They hold the prompt and the body.
+                state = await _shield_call(self._accept_request(record, is_idempotent, segments))
+        del record, rebuild_record, segments  # They hold the prompt and the body.
         request_id = state.record.request_id
         with self._quotas.attach_client(request_id, caller.owner):
             timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
@@ -136,9 +140,17 @@ class GenerationRoutes:
                     )
             return _create_response(state, await self._build_result(state))
 
-    async def _accept_request(self, record: RequestRecord, is_idempotent: bool) -> RequestState:
-        record = await self._cache_generations.assign_namespace(record)
-        return await self._quotas.submit_request(record, is_idempotent=is_idempotent)
+    async def _accept_request(
+        self, record: RequestRecord, is_idempotent: bool, segments: PromptSegments | None
+    ) -> RequestState:
+        if segments is None:
+            record = await self._cache_generations.assign_namespace(record)
+        else:
+            record = replace(record, cache_namespace=segments.namespace)
+        state = await self._quotas.submit_request(record, is_idempotent=is_idempotent)
+        if segments is not None and state.record.created_at == record.created_at:  # Otherwise it was a retry.
+            segments.store_segments(get_lifetime_s(self._context.config.entry.retention_s, record.is_stored))
+        return state
 
     async def _read_submission(
         self, request: web.Request, endpoint: Endpoint, caller: Caller, is_resume: bool
@@ -153,8 +165,9 @@ class GenerationRoutes:
                 is_retry = functools.partial(self._service.has_request, key)
                 await self._context.wait_for_stage_nodes(is_retry if idempotency_key else None)
                 try:
-                    parsed, record = await self._parse_body(source)
-                    return _Submission(key, parsed.is_streaming, parsed.presentation.background, record)
+                    segments = await self._open_segments(source)
+                    parsed, record = await self._parse_body(source, segments)
+                    return _Submission(key, parsed.is_streaming, parsed.presentation.background, record, None, segments)
                 except (ApiError, OverloadedError) as error:
                     if isinstance(error, OverloadedError):
                         error.may_exist = bool(idempotency_key)  # `has_request` is also false if a group is silent.
@@ -169,22 +182,35 @@ class GenerationRoutes:
         rebuild_record = functools.partial(self._rebuild_record, source, origin, digest)
         return _Submission(origin.request_id, is_streaming, is_background, None, rebuild_record)
 
-    async def _parse_body(self, source: _Source) -> tuple[ParsedRequest, RequestRecord]:
+    async def _open_segments(self, source: _Source) -> PromptSegments | None:
+        """A large body gets its namespace before it is tokenized, because the cached tokens belong to that."""
+        if len(source.body) <= SMALL_BODY_BYTES:
+            return None
+        fields = await self._run_parser(source.caller, lambda: read_cache_fields(RequestFields(source.body)))
+        scope = source.caller.create_cache_namespace(fields, source.key)
+        namespace = await self._cache_generations.resolve_scope(scope, source.key)
+        return PromptSegments(self._context.segment_store, namespace)
+
+    async def _parse_body(
+        self, source: _Source, segments: PromptSegments | None
+    ) -> tuple[ParsedRequest, RequestRecord]:
         source = await self._resolve_references(source)
         position_count, result = len(source.body) // _BYTES_PER_TOKEN, None
         while True:  # The chosen model may retire while its record waits for the parser or the compiler.
             models = self._context.rank_models(position_count)
             if result and any(model.backend.fingerprint == result[1].fingerprint for model in models):
                 return result
-            result = await self._create_record(source, models)
+            result = await self._create_record(source, models, None, segments)
 
     async def _rebuild_record(self, source: _Source, origin: RequestOrigin, digest: str) -> RequestRecord:
         """Return the record with `digest` that another node made of the same body."""
+        is_large = len(source.body) > SMALL_BODY_BYTES
+        segments = PromptSegments(self._context.segment_store, origin.cache_namespace) if is_large else None
         for model in self._context.models:
             with suppress(ApiError):
                 try:
                     _, record = await self._create_record(
-                        await self._resolve_references(source), [model], origin.created_at
+                        await self._resolve_references(source), [model], origin.created_at, segments
                     )
                 except OverloadedError as error:
                     raise UnavailableError("schema_compiler_unavailable", error.message) from error
@@ -205,9 +231,11 @@ class GenerationRoutes:
         return source._replace(body=body)
 
     async def _create_record(
-        self, source: _Source, models: Sequence[ServedModel], created_at: float | None = None
+        self, source: _Source, models: Sequence[ServedModel], created_at: float | None, segments: PromptSegments | None
     ) -> tuple[ParsedRequest, RequestRecord]:
-        parse_body = functools.partial(create_record, self._context, *source, models, created_at)
+        if segments is not None and is_private_namespace(segments.namespace, source.key):
+            segments = None
+        parse_body = functools.partial(create_record, self._context, *source, models, created_at, segments)
         if len(source.body) <= SMALL_BODY_BYTES and not may_have_schema(source.body):
             parsed, record = parse_body()
         else:
@@ -233,8 +261,13 @@ class GenerationRoutes:
 
     async def _delete_request(self, object_name: str, request: web.Request) -> web.Response:
         request_id, owner = self._identify_request(request)
-        await _shield_call(self._service.delete_request(request_id, owner, self._cache_generations.retire_namespace))
+        await _shield_call(self._service.delete_request(request_id, owner, self._retire_namespace))
         return web.json_response({"id": request_id, "object": object_name, "deleted": True})
+
+    async def _retire_namespace(self, record: RequestRecord) -> None:
+        await self._cache_generations.retire_namespace(record)
+        if not is_private_namespace(record.cache_namespace, record.request_id):
+            self._context.segment_store.erase_namespace(record.cache_namespace)
 
     async def _get_response(self, request: web.Request) -> web.StreamResponse:
         if request.query.get("stream", "").lower() in ("true", "1"):

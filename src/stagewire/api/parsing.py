@@ -10,17 +10,26 @@ from stagewire.api.fields import MAX_STRUCTURED_FIELD_BYTES, Endpoint, RequestFi
 from stagewire.api.json_depth import MAX_JSON_DEPTH, exceeds_depth
 from stagewire.api.prompts import PROMPT_FIELDS, UNSUPPORTED_BY_MODEL, encode_prompt
 from stagewire.config import Config, ModelConfig
-from stagewire.model.chat import GrammarCompilation, OutputSyntax, Prompt, find_special_tokens, is_chat_tokenizer
+from stagewire.model.chat import (
+    GrammarCompilation,
+    OutputSyntax,
+    Prompt,
+    SegmentCache,
+    find_special_tokens,
+    is_chat_tokenizer,
+)
 from stagewire.model.interface import ModelBackend, SamplingParams, Tokenizer
 from stagewire.model.synthetic_tokenizer import SyntheticTokenizer
 
 __all__ = [
+    "CacheFields",
     "Endpoint",
     "ParsedRequest",
     "Presentation",
     "check_model_id",
     "decode_presentation",
     "parse_generation_request",
+    "read_cache_fields",
 ]
 
 _LIMIT_FIELDS = ("max_output_tokens", "max_completion_tokens", "max_tokens")  # In order of precedence.
@@ -46,15 +55,20 @@ class Presentation(msgspec.Struct, frozen=True, omit_defaults=True):
     echoed_fields: dict[str, object] = {}  # Of the request, for the Responses API's response object.
 
 
-class ParsedRequest(msgspec.Struct, frozen=True):
-    prompt_ids: list[int]
-    sampling: SamplingParams
-    presentation: Presentation
-    is_streaming: bool
+class CacheFields(msgspec.Struct, frozen=True):
+    """The fields that select a request's cache namespace."""
+
     user: str
     cache_salt: str
     prompt_cache_key: str
     conversation_ids: frozenset[str]
+
+
+class ParsedRequest(CacheFields, frozen=True):
+    prompt_ids: list[int]
+    sampling: SamplingParams
+    presentation: Presentation
+    is_streaming: bool
     is_stored: bool
     has_date: bool
     compile_grammar: GrammarCompilation | None = None  # If set, its result must replace `sampling.grammar`.
@@ -70,6 +84,7 @@ def parse_generation_request(
     request_id: str = "",
     created_at: float | None = None,
     is_compilation_deferred: bool = False,
+    segment_cache: SegmentCache | None = None,
 ) -> ParsedRequest:
     """Parse `body`, or raise `ApiError`. If `endpoint` is None, the prompt field that is present selects it.
 
@@ -80,7 +95,9 @@ def parse_generation_request(
     endpoint = _select_endpoint(fields, endpoint)
     check_model_id(fields.read_value("model") or backend.model_id, backend, config.model.aliases)
     fields.check_supported()
-    prompt = encode_prompt(fields, endpoint, tokenizer, backend.max_context_tokens, created_at, is_compilation_deferred)
+    prompt = encode_prompt(
+        fields, endpoint, tokenizer, backend.max_context_tokens, created_at, is_compilation_deferred, segment_cache
+    )
     max_tokens = _read_max_tokens(fields, len(prompt.token_ids), backend.max_context_tokens, config.model)
     if endpoint == "responses":
         _check_instruction_length(fields, len(prompt.token_ids))
@@ -92,13 +109,19 @@ def parse_generation_request(
         sampling=sampling,
         presentation=_read_presentation(fields, endpoint, backend.model_id, syntax),
         is_streaming=fields.read_value("stream", False),
+        **msgspec.structs.asdict(read_cache_fields(fields)),
+        is_stored=fields.read_value("store", True),
+        has_date=prompt.has_date,
+        compile_grammar=prompt.compile_grammar,
+    )
+
+
+def read_cache_fields(fields: RequestFields) -> CacheFields:
+    return CacheFields(
         user=fields.read_value("user") or fields.read_value("safety_identifier", ""),
         cache_salt=fields.read_value("cache_salt", ""),
         prompt_cache_key=fields.read_value("prompt_cache_key", ""),
         conversation_ids=fields.read_conversation_ids(),
-        is_stored=fields.read_value("store", True),
-        has_date=prompt.has_date,
-        compile_grammar=prompt.compile_grammar,
     )
 
 

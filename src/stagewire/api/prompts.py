@@ -5,11 +5,14 @@ import functools
 import itertools
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from stagewire.api.conversation import read_conversation, read_response_schema
 from stagewire.api.errors import RETRY_HEADERS, ApiError, InvalidRequestError
 from stagewire.api.fields import Endpoint, RequestFields, create_unsupported_error
-from stagewire.model.chat import Conversation, GrammarCompilation, InputError, Prompt, is_chat_tokenizer
+from stagewire.model.chat import Conversation, GrammarCompilation, InputError, Prompt, SegmentCache, is_chat_tokenizer
 from stagewire.model.interface import Tokenizer
+from stagewire.model.synthetic_tokenizer import SyntheticTokenizer
 
 PROMPT_FIELDS: dict[Endpoint, str] = {"chat": "messages", "responses": "input", "completions": "prompt"}
 UNSUPPORTED_BY_MODEL = "by this model"
@@ -32,6 +35,7 @@ def encode_prompt(
     context_tokens: int,
     created_at: float | None,
     is_compilation_deferred: bool = False,
+    segment_cache: SegmentCache | None = None,
 ) -> Prompt:
     """The result has a `compile_grammar` only if `is_compilation_deferred`. Both functions raise `ApiError`."""
     name = PROMPT_FIELDS[endpoint]
@@ -39,7 +43,7 @@ def encode_prompt(
         if endpoint == "completions":
             prompt = _encode_text(fields, tokenizer, context_tokens)
         else:
-            conversation = read_conversation(fields, name, created_at)
+            conversation = replace(read_conversation(fields, name, created_at), segment_cache=segment_cache)
             _check_prompt_text(name, _join_conversation(conversation), tokenizer, context_tokens)
             prompt = _encode_conversation(conversation, tokenizer)
     if not prompt.token_ids:
@@ -115,7 +119,10 @@ def _encode_conversation(conversation: Conversation, tokenizer: Tokenizer) -> Pr
         raise InputError("chat_template_kwargs", "it has no chat template")
     if any(message.tool_calls or message.role == "tool" for message in conversation.messages):
         raise InputError("messages", "it reads neither tool calls nor their results")
-    return Prompt(tokenizer.encode_chat([message.flatten() for message in conversation.messages]))
+    messages = [message.flatten() for message in conversation.messages]
+    if isinstance(tokenizer, SyntheticTokenizer):
+        return Prompt(tokenizer.encode_chat(messages, conversation.segment_cache))
+    return Prompt(tokenizer.encode_chat(messages))
 
 
 def _join_conversation(conversation: Conversation) -> str:

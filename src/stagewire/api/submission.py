@@ -1,14 +1,15 @@
 """Builds the record of a generation request from its body."""
 
-import functools
 from collections.abc import Callable, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from stagewire.api.authentication import Caller
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import RETRY_HEADERS, ApiError, InvalidRequestError
 from stagewire.api.parsing import Endpoint, ParsedRequest, decode_presentation, parse_generation_request
+from stagewire.api.prompt_segments import PromptSegments
 from stagewire.entry.records import RequestRecord, encode_record
 from stagewire.entry.scheduler import ServedModel
 
@@ -22,6 +23,7 @@ def create_record(
     body: bytes,
     ranked_models: Sequence[ServedModel],
     created_at: float | None = None,
+    segments: PromptSegments | None = None,
 ) -> tuple[ParsedRequest, RequestRecord]:
     """Use the first of `ranked_models` that accepts `body`. Raises `ApiError`.
 
@@ -30,14 +32,22 @@ def create_record(
     """
     if created_at is None:
         created_at = context.membership.environment.clock.get_unix_time()
-    parse_body = functools.partial(
-        parse_generation_request,
-        body,
-        endpoint,
-        request_id=request_id,
-        created_at=created_at,
-        is_compilation_deferred=True,
-    )
+
+    def parse_body(model: ServedModel) -> ParsedRequest:
+        if segments is not None:
+            segments.fingerprint = model.backend.fingerprint
+        return parse_generation_request(
+            body,
+            endpoint,
+            model.backend,
+            model.tokenizer,
+            model.config,
+            request_id=request_id,
+            created_at=created_at,
+            is_compilation_deferred=True,
+            segment_cache=segments,
+        )
+
     retiring_models = [model for model in context.models if model not in ranked_models]
     model, parsed = _choose_model([*ranked_models, *retiring_models], parse_body)
     if model in retiring_models:
@@ -67,20 +77,20 @@ def create_record(
 def _check_decodable(record: RequestRecord) -> None:
     """Constructors validate no type, but every node that reads `record` or its sampling parameters does."""
     try:
-        msgspec.msgpack.decode(encode_record(record), type=RequestRecord)
+        msgspec.msgpack.decode(encode_record(replace(record, prompt_ids=record.prompt_ids[:1])), type=RequestRecord)
         decode_presentation(record.presentation)
     except (msgspec.DecodeError, ValueError, TypeError, OverflowError) as error:
         raise InvalidRequestError(None, f"The request has a value that cannot be stored: {error}.") from None
 
 
 def _choose_model(
-    models: Sequence[ServedModel], parse_body: Callable[..., ParsedRequest]
+    models: Sequence[ServedModel], parse_body: Callable[[ServedModel], ParsedRequest]
 ) -> tuple[ServedModel, ParsedRequest]:
     """If every model refuses, raise the error of one that has the requested id, if any."""
     errors = []
     for model in models:
         try:
-            return model, parse_body(model.backend, model.tokenizer, model.config)
+            return model, parse_body(model)
         except ApiError as error:
             errors.append(error)
     raise min(errors, key=lambda error: error.code == "model_not_found")

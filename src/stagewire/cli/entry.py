@@ -92,6 +92,7 @@ def _create_api_context(
         config=node.config,
         authenticator=authenticator,
         exchange=node.exchange,
+        segment_store=node.segment_store,
         get_statistics=node.get_statistics,
         get_cluster_keys=lambda: get_cluster_keys(node.environment),
         config_path=config_path.absolute() if config_path else None,

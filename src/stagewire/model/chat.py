@@ -1,6 +1,6 @@
 """A conversation with tools, and the optional part of a tokenizer that turns it into a prompt."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any, Literal, Protocol, TypeGuard
 
 import msgspec
@@ -18,6 +18,16 @@ class GrammarCompilation(Protocol):
 
         Raises `InputError`, `TrialAbortedError`, or `OSError` if the input is not the cause.
         """
+
+
+class SegmentCache(Protocol):
+    """The token ids of parts of earlier prompts. The bytes of a segment must determine its ids, on every node."""
+
+    def find_segments(self, segments: Sequence[bytes]) -> list[bytes | None]:
+        """Return the ids of each as packed 32-bit integers, or None. The call may block."""
+
+    def add_segment(self, index: int, packed_ids: bytes) -> None:
+        """`index` refers to the `segments` of the latest `find_segments`."""
 
 
 class TrialAbortedError(Exception):
@@ -85,6 +95,7 @@ class Conversation(msgspec.Struct, frozen=True):
     template_variables: JsonObject = {}
     reasoning_effort: str | None = None
     created_at: float | None = None  # Unix seconds, for templates that print the date. None is now.
+    segment_cache: SegmentCache | None = None  # A tokenizer may ignore it.
 
 
 class Marker(msgspec.Struct, frozen=True, array_like=True):

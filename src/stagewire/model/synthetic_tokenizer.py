@@ -1,8 +1,11 @@
 """The vocabulary and the chat format of the synthetic model."""
 
+from array import array
 from collections.abc import Mapping, Sequence
 
 from xxhash import xxh3_64_intdigest
+
+from stagewire.model.chat import SegmentCache
 
 _SYLLABLES = ("ba", "de", "fi", "go", "hu", "ka", "le", "mi", "no", "pu", "ra", "se", "ti", "vo", "zé", "波")
 VOCABULARY_SIZE = len(_SYLLABLES) ** 3
@@ -32,9 +35,16 @@ class SyntheticTokenizer:
             for piece in pieces
         ]
 
-    def encode_chat(self, messages: Sequence[Mapping[str, str]]) -> list[int]:
-        transcript = "".join(f"{message['role']}: {message['content']} " for message in messages)
-        return self.encode_text(transcript + "assistant:")
+    def encode_chat(self, messages: Sequence[Mapping[str, str]], cache: SegmentCache | None = None) -> list[int]:
+        segments = [*(f"{message['role']}: {message['content']} " for message in messages), "assistant:"]
+        if cache is None:
+            return self.encode_text("".join(segments))
+        token_ids = array("I")
+        for index, packed_ids in enumerate(cache.find_segments(list(map(str.encode, segments)))):
+            if packed_ids is None:
+                cache.add_segment(index, packed_ids := array("I", self.encode_text(segments[index])).tobytes())
+            token_ids.frombytes(packed_ids)
+        return token_ids.tolist()
 
     def create_detokenizer(self) -> "SyntheticTokenizer":
         return self  # Every token is a whole word, so decoding needs no state.

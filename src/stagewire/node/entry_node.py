@@ -8,6 +8,7 @@ from stagewire.config import Config
 from stagewire.entry.drain import EntryDrain
 from stagewire.entry.request_log.disk import Disk
 from stagewire.entry.scheduler import Dispatcher, ModelSelector, load_models
+from stagewire.entry.segment_store import SegmentStore
 from stagewire.entry.service import EntryService
 from stagewire.entry.tenancy.peer_exchange import PeerExchange
 from stagewire.errors import UsageError
@@ -49,6 +50,7 @@ class EntryNode(Node):
         self._drain = EntryDrain(self.service.actor)
         self.control.forget_stores = self.forget_stores
         self.exchange = PeerExchange(self.system)
+        self.segment_store = SegmentStore(self.system)
         self.planner = Planner(
             self.system,
             self.registry,

@@ -11,6 +11,8 @@ from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.messages import REWRITTEN_BLOCKS, TOKEN_ID_BYTES, CachedPrefix, Location
 
 MissCause = Literal["new", "no_namespace", "deleted", "not_stored", "expired", "evicted", "lost"]
+_BLOCK_BYTES = BLOCK_POSITIONS * TOKEN_ID_BYTES
+_STRIDE_BYTES = 64 * _BLOCK_BYTES
 
 
 class PrefixMatch(NamedTuple):
@@ -28,9 +30,10 @@ class _Entry(NamedTuple):
 
 def describe_prefix(cache_namespace: str, packed_prompt: bytes, lifetime_s: float, *, is_stored: bool) -> CachedPrefix:
     """Its hashes of 1, 2, 4, ... blocks find a shared beginning, and the last ones find the next turn."""
-    hashes = _hash_prefixes(cache_namespace, packed_prompt)
-    selected = [hashes[2**exponent - 1] for exponent in range(len(hashes).bit_length())]
-    selected += hashes[:-REWRITTEN_BLOCKS][-1:] + hashes[-1:]
+    hasher = _PrefixHasher(cache_namespace, packed_prompt)
+    counts = [2**exponent for exponent in range(hasher.block_count.bit_length())]
+    counts += (count for count in (hasher.block_count - REWRITTEN_BLOCKS, hasher.block_count) if count > 0)
+    selected = list(map(hasher.hash_prefix, counts))
     return CachedPrefix(selected, *_hash_namespace(cache_namespace), lifetime_s, is_stored)
 
 
@@ -63,9 +66,9 @@ class PrefixIndex:
             cause = "deleted"
         elif latest.expires_at <= now:
             cause = "expired" if latest.is_stored else "not_stored"
-        hashes = _hash_prefixes(cache_namespace, packed_prompt)
-        for block_count in range(len(hashes), 0, -1):
-            if (entry := self._prefixes.get(hashes[block_count - 1])) and now < entry.expires_at:
+        hasher = _PrefixHasher(cache_namespace, packed_prompt)
+        for block_count in range(hasher.block_count, 0, -1):
+            if (entry := self._prefixes.get(hasher.hash_prefix(block_count))) and now < entry.expires_at:
                 return PrefixMatch(block_count * BLOCK_POSITIONS, entry.locations, cause)
         return PrefixMatch(unmatched_cause=cause)
 
@@ -90,12 +93,18 @@ class CacheStatistics:
             self.counters[f"prefix_cache_{name}_total"] += count
 
 
-def _hash_prefixes(cache_namespace: str, packed_prompt: bytes) -> list[int]:
-    """Return a hash of each prefix of whole blocks that the prompt could reuse."""
-    value, hashes, block_bytes = xxh3_64_intdigest(cache_namespace.encode()), [], BLOCK_POSITIONS * TOKEN_ID_BYTES
-    for end in range(block_bytes, len(packed_prompt), block_bytes):
-        hashes.append(value := xxh3_64_intdigest(packed_prompt[end - block_bytes : end], value))
-    return hashes
+class _PrefixHasher:
+    """Hashes any prefix of whole blocks in one call, after one pass over the prompt in large strides."""
+
+    def __init__(self, cache_namespace: str, packed_prompt: bytes) -> None:
+        self.block_count = max(0, len(packed_prompt) - 1) // _BLOCK_BYTES  # That the prompt could reuse.
+        self._prompt, self._seeds = packed_prompt, [xxh3_64_intdigest(cache_namespace.encode())]
+        for end in range(_STRIDE_BYTES, len(packed_prompt), _STRIDE_BYTES):
+            self._seeds.append(xxh3_64_intdigest(packed_prompt[end - _STRIDE_BYTES : end], self._seeds[-1]))
+
+    def hash_prefix(self, block_count: int) -> int:
+        index = (end := block_count * _BLOCK_BYTES) // _STRIDE_BYTES
+        return xxh3_64_intdigest(self._prompt[index * _STRIDE_BYTES : end], self._seeds[index])
 
 
 def _hash_namespace(cache_namespace: str) -> tuple[int, int]:

@@ -111,7 +111,7 @@ class ChatFormat:
             list(map(describe_tool, tools)) or None,
             self._select_variables(conversation),
         )
-        token_ids = self._chat_encoder.encode_text(text)
+        token_ids = self._chat_encoder.encode_text(text, conversation.segment_cache)
         syntax = self._select_syntax(conversation, text.rstrip())
         has_date = "strftime_now" in self._template.variable_names
         prompt = Prompt(
