@@ -39,7 +39,7 @@ class ModelConfig(msgspec.Struct, frozen=True):
     max_output_tokens: Count | None = None
     revision: Name | None = None  # A commit, tag or branch of the Hugging Face repository `name`.
     aliases: tuple[Name, ...] = ()  # Further ids of the model in the HTTP API.
-    weight_format: Literal["checkpoint", "int8"] = "checkpoint"  # For `transformers`.
+    weight_format: Literal["checkpoint", "int8", "int4"] = "checkpoint"  # For `transformers`.
 
     def get_output_limit(self, context_tokens: int) -> int:
         """Return the largest and default output limit of a model with a context of `context_tokens`."""

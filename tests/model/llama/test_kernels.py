@@ -16,7 +16,7 @@ from stagewire.errors import UsageError
 from stagewire.model.llama import self_test
 from stagewire.model.llama.families import parse_architecture
 from stagewire.model.llama.kernels import compiler
-from stagewire.model.llama.kernels.intrinsics import TARGET
+from stagewire.model.llama.kernels.emitters import TARGET
 from stagewire.model.llama.stage import LlamaStage
 from tests.support.models import CONFIG_JSON, EXPERT_CHANGES
 

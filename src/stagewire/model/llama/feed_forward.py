@@ -12,6 +12,7 @@ class StoredMatrix(NamedTuple):
     first_row: int = 0
     stack_index: tuple[int, ...] = ()
     bias_name: str | None = None
+    is_sensitive: bool = False  # Its rounding errors change the output more than those of other matrices.
 
     @classmethod
     def from_module(cls, name: str, output_size: int, input_size: int, has_bias: bool = False) -> "StoredMatrix":

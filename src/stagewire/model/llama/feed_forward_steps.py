@@ -101,7 +101,11 @@ def _add_expert_products(
         calls = []
         for expert, matrix in enumerate(matrices):
             arguments = network.create_multiplication(inputs, matrix, outputs, routes.first_slots[expert:])
-            calls.append(experts.ExpertCall(compile_function(matrix.kernel), network.program.pack_arguments(arguments)))
+            calls.append(
+                experts.ExpertCall(
+                    compile_function(matrix.matrix_format.kernel), network.program.pack_arguments(arguments)
+                )
+            )
         panel_count = len(matrices[0].panels)
         network.active_bytes += routes.active_count * matrices[0].panels.nbytes
         network.program.add_step(

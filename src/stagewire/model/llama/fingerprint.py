@@ -8,11 +8,18 @@ from stagewire.model.llama.files import FINGERPRINTED_FILES, ModelFiles
 from stagewire.model.llama.stage_division import divide_evenly
 
 # The results of the self-test for each weight format, so a change to the arithmetic separates old nodes from new ones.
-ARITHMETIC_DIGESTS = {"checkpoint": "71c58acbdfe26874", "int8": "fbd42028058b54fd"}
+ARITHMETIC_DIGESTS = {"checkpoint": "71c58acbdfe26874", "int8": "fbd42028058b54fd", "int4": "b3a02063e495cd72"}
 # The same for arithmetic that only some models use, so that a change to it leaves the other fingerprints as they are.
 FEATURE_DIGESTS = {
-    "experts": {"checkpoint": "3b5025125391282c", "int8": "ae7f09b520fc39a4"},
-    "yarn": {"checkpoint": "47d91b65e0d2302f", "int8": "3d93562b5b2ef592"},
+    "experts": {"checkpoint": "3b5025125391282c", "int8": "ae7f09b520fc39a4", "int4": "65fb417e49681f2f"},
+    "yarn": {"checkpoint": "47d91b65e0d2302f", "int8": "3d93562b5b2ef592", "int4": "f5b02bf876413c2e"},
+    # The products with the blocks of a quantized checkpoint, for each key of `BLOCK_LAYOUTS`.
+    "Q8_0": dict.fromkeys(ARITHMETIC_DIGESTS, "3eb3d34ff90b0e07"),
+    "Q5_0": dict.fromkeys(ARITHMETIC_DIGESTS, "8642e5fed5b58026"),
+    "Q4_0": dict.fromkeys(ARITHMETIC_DIGESTS, "fc0cde27d5a02f2e"),
+    "Q6_K": dict.fromkeys(ARITHMETIC_DIGESTS, "0e2a9338ac18e0c9"),
+    "Q5_K": dict.fromkeys(ARITHMETIC_DIGESTS, "eed91d0ee4c727c0"),
+    "Q4_K": dict.fromkeys(ARITHMETIC_DIGESTS, "fb2c003f3255253d"),
 }
 # Raise the number when the sampler selects other tokens. The masks of llguidance select tokens too.
 _SAMPLER_VERSION = f"2/{version('llguidance')}"

@@ -51,6 +51,7 @@ class Decoder(Network):
         products = []
         for module_name, size in sizes.items():
             stored = StoredMatrix.from_module(f"{name}.{module_name}", size, hidden_size, options.has_qkv_bias)
+            stored = stored._replace(is_sensitive=module_name == "v_proj")
             products.append((self.loader.load_matrix(stored), self.get_buffer(module_name, size)))
         self.add_products(self.normalized, *products)
         queries, keys, values = (outputs for _, outputs in products)
@@ -96,6 +97,7 @@ class OutputHead(Network):
         self._logits = self.get_buffer("logits", architecture.vocab_size)
         self.add_normalization("model.norm")
         stored = StoredMatrix.from_module(matrix_name, architecture.vocab_size, architecture.hidden_size)
+        stored = stored._replace(is_sensitive=True)
         self.add_products(self.normalized, (loader.load_matrix(stored, architecture.multipliers.logits), self._logits))
 
     def compute_logits(self, hidden: Array) -> Array:

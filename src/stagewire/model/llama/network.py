@@ -9,21 +9,30 @@ import numpy as np
 
 from stagewire.model.cgroups import limit_core_count
 from stagewire.model.llama.architecture import Architecture, Array
-from stagewire.model.llama.kernels import attention, rows
+from stagewire.model.llama.kernels import attention, integer_matmul, rows
+from stagewire.model.llama.kernels.amx import AMX_ROWS
 from stagewire.model.llama.kernels.matmul import TILE_ROWS, Multiplication
 from stagewire.model.llama.kernels.program import Program
-from stagewire.model.llama.kernels.quantization import GROUP_SIZE, Quantization, QuantizedRows
-from stagewire.model.llama.weights import PackedMatrix, WeightLoader, pad_size
+from stagewire.model.llama.kernels.quantization import (
+    TASK_COLUMNS,
+    InputFormat,
+    Quantization,
+    QuantizedRows,
+    quantize_columns,
+)
+from stagewire.model.llama.weight_formats import pad_size
+from stagewire.model.llama.weights import PackedMatrix, WeightLoader
 
 _MIN_THREAD_BYTES = 2**22  # Reading this many weights takes about ten times as long as waking a thread.
 _ROW_ZERO = np.zeros(1, np.int64)
+_NO_QUANTIZED_ROWS = QuantizedRows(0, 0, 0, 0, 0)
 
 
 class Buffer(NamedTuple):
     """Rows that are padded with zeros."""
 
     values: Array
-    quantized: QuantizedRows  # The same rows, once a weight format has prepared them for a product.
+    quantized: dict[InputFormat | None, QuantizedRows]  # The same rows, as each integer matrix takes them.
     expansion: int  # The number of rows for each row of a batch.
 
     @property
@@ -48,9 +57,11 @@ class Network:
         self._buffers: dict[tuple[str, int, int], Buffer] = {}
         self.hidden = self.get_buffer("hidden", architecture.hidden_size)
         self.normalized = self.get_buffer("normalized", architecture.hidden_size)
-        self.scratch = _create_zeros(
-            self._max_thread_count, attention.compute_scratch_size(architecture.max_context_tokens)
+        scratch_sizes = (
+            attention.compute_scratch_size(architecture.max_context_tokens),
+            integer_matmul.compute_scratch_size(max_rows),
         )
+        self.scratch = _create_zeros(self._max_thread_count, max(scratch_sizes))
 
     def run_program(self, inputs: Array, segment_count: int = 0) -> Array:
         """Return the rows of `hidden` afterwards."""
@@ -68,13 +79,8 @@ class Network:
     def get_buffer(self, name: str, row_size: int, expansion: int = 1) -> Buffer:
         """All layers get the same buffer for the same arguments."""
         if (key := (name, row_size, expansion)) not in self._buffers:
-            row_count, stride = self.max_rows * expansion + TILE_ROWS, pad_size(row_size)
-            quantized = QuantizedRows(
-                integers=_create_zeros(row_count, stride, dtype=np.int16),
-                scales=_create_zeros(row_count, stride // GROUP_SIZE),
-                initial_sums=_create_zeros(row_count, stride // GROUP_SIZE, dtype=np.int32),
-            )
-            self._buffers[key] = Buffer(_create_zeros(row_count, stride), quantized, expansion)
+            values = _create_zeros(self.max_rows * expansion + max(TILE_ROWS, AMX_ROWS), pad_size(row_size))
+            self._buffers[key] = Buffer(values, {None: _NO_QUANTIZED_ROWS}, expansion)
         return self._buffers[key]
 
     def add_normalization(self, name: str) -> None:
@@ -91,25 +97,31 @@ class Network:
         for index, (matrix, outputs) in enumerate(products):
             self.active_bytes += matrix.panels.nbytes
             arguments = self.create_multiplication(inputs, matrix, outputs)
-            self.program.add_step(matrix.kernel, arguments, fixed_tasks=len(matrix.panels), is_independent=index > 0)
+            self.program.add_step(
+                matrix.matrix_format.kernel, arguments, fixed_tasks=len(matrix.panels), is_independent=index > 0
+            )
 
     def add_input_step(self, inputs: Buffer, matrices: list[PackedMatrix]) -> None:
         """Prepare `inputs` for products with `matrices`, if their format needs that."""
-        for kernel in {matrix.input_kernel for matrix in matrices if matrix.input_kernel}:
-            quantization = Quantization(inputs.values, inputs.quantized, inputs.stride)
-            self.program.add_step(kernel, quantization, tasks_per_row=inputs.expansion)
+        input_formats = {input_format for matrix in matrices if (input_format := matrix.matrix_format.input_format)}
+        for index, input_format in enumerate(input_formats):
+            if input_format not in inputs.quantized:
+                inputs.quantized[input_format] = _create_quantized_rows(inputs, input_format)
+            outputs, task_count = inputs.quantized[input_format], -(-inputs.stride // TASK_COLUMNS)
+            quantization = Quantization(inputs.values, inputs.stride, inputs.expansion, input_format, outputs)
+            self.program.add_step(quantize_columns, quantization, fixed_tasks=task_count, is_independent=index > 0)
 
     def create_multiplication(
         self, inputs: Buffer, matrix: PackedMatrix, outputs: Buffer, first_row: Array = _ROW_ZERO
     ) -> Multiplication:
         return Multiplication(
             weights=matrix.panels,
-            panel_size=matrix.panels.shape[1],
+            panel_bytes=matrix.panels.shape[1],
             biases=matrix.biases,
             multiplier=matrix.multiplier,
             first_row=first_row,
             inputs=inputs.values,
-            quantized_inputs=inputs.quantized,
+            quantized_inputs=inputs.quantized[matrix.matrix_format.input_format],
             input_size=inputs.stride,
             outputs=outputs.values,
             output_size=outputs.stride,
@@ -117,6 +129,17 @@ class Network:
             scratch=self.scratch,
             scratch_size=self.scratch.shape[1],
         )
+
+
+def _create_quantized_rows(inputs: Buffer, input_format: InputFormat) -> QuantizedRows:
+    shape = inputs.stride // input_format.group_size, len(inputs.values)
+    return QuantizedRows(
+        integers=_create_zeros(*shape, input_format.group_size * input_format.integer_bytes, dtype=np.int8),
+        scales=_create_zeros(*shape),
+        initial_sums=_create_zeros(*shape, dtype=np.int32),
+        negated_sums=_create_zeros(*shape),
+        row_capacity=len(inputs.values),
+    )
 
 
 def _create_zeros(*shape: int, dtype: Any = np.float32) -> Array:

@@ -7,10 +7,8 @@ import numpy as np
 from stagewire.model.block_pool import map_huge_pages
 from stagewire.model.llama.architecture import Array
 from stagewire.model.llama.feed_forward import StoredMatrix
-from stagewire.model.llama.kernels.matmul import PANEL_LANES
-from stagewire.model.llama.kernels.program import Kernel
-from stagewire.model.llama.kernels.quantization import GROUP_SIZE
-from stagewire.model.llama.weight_formats import WeightFormat
+from stagewire.model.llama.kernels.codes import PANEL_LANES
+from stagewire.model.llama.weight_formats import MatrixFormat, WeightFormat, pad_size
 
 _SLAB_BYTES = 2**28  # Address space. Only the pages that are written use memory.
 _READ_ELEMENTS = 2**22  # Bounds the memory that loading needs beside the packed weights.
@@ -24,15 +22,10 @@ class TensorSource(Protocol):
 
 
 class PackedMatrix(NamedTuple):
-    kernel: Kernel
-    input_kernel: Kernel | None
-    panels: Array  # One row for each panel.
+    matrix_format: MatrixFormat
+    panels: Array  # One row of bytes for each panel.
     biases: Array
     multiplier: float  # Of the product plus the biases.
-
-
-def pad_size(size: int) -> int:
-    return -(-size // GROUP_SIZE) * GROUP_SIZE
 
 
 class WeightLoader:
@@ -61,24 +54,19 @@ class WeightLoader:
         self, stored: StoredMatrix, multiplier: float = 1.0, weight_format: WeightFormat | None = None
     ) -> PackedMatrix:
         """`weight_format` replaces the loader's own for this matrix."""
-        pack_panel, kernels, input_kernel = weight_format or self._weight_format
+        matrix_format = (weight_format or self._weight_format).select_format(
+            stored, self._load_rows(stored, slice(0, 1))
+        )
         output_size, input_size = stored.row_count, stored.tensor_shape[-1]
-        dtype = self._load_rows(stored, slice(0, 1)).dtype
-        if dtype.name not in kernels:
-            dtype = np.dtype(np.float32)
-        zeros = pack_panel(np.zeros((PANEL_LANES, pad_size(input_size)), dtype))
-        panel_count = pad_size(output_size) // PANEL_LANES
-        panels = self._allocate_bytes(panel_count * zeros.nbytes).view(zeros.dtype).reshape(panel_count, -1)
+        panel_count, panel_bytes = pad_size(output_size) // PANEL_LANES, matrix_format.compute_panel_bytes(input_size)
+        panels = self._allocate_bytes(panel_count * panel_bytes).reshape(panel_count, -1)
         for rows in _split_rows(output_size, input_size):
-            weights = self._load_rows(stored, rows)
-            padded = np.zeros((pad_size(len(weights)), pad_size(input_size)), dtype)
-            padded[: len(weights), :input_size] = weights
-            for index, panel in enumerate(padded.reshape(-1, PANEL_LANES, padded.shape[1]), rows.start // PANEL_LANES):
-                panels[index] = pack_panel(panel)
+            indexes = slice(rows.start // PANEL_LANES, pad_size(rows.stop) // PANEL_LANES)
+            matrix_format.pack_panels(self._load_rows(stored, rows), panels[indexes])
         biases = np.zeros(pad_size(output_size), np.float32)
         if stored.bias_name and self._tensors.has_tensor(stored.bias_name):  # The transformers library assumes zeros.
             biases[:output_size] = self.load_vector(stored.bias_name, output_size)
-        return PackedMatrix(kernels[dtype.name], input_kernel, panels, biases, float(multiplier))
+        return PackedMatrix(matrix_format, panels, biases, float(multiplier))
 
     def _load_rows(self, stored: StoredMatrix, rows: slice) -> Array:
         stack_slices = (slice(index, index + 1) for index in stored.stack_index)

@@ -9,6 +9,7 @@ from typing import Annotated, NamedTuple
 
 import numpy as np
 
+from stagewire.model.llama.kernels.codes import PANEL_LANES
 from stagewire.model.llama.kernels.compiler import Float32Pointer, Int16Pointer, inline
 from stagewire.model.llama.kernels.intrinsics import (
     Pointer,
@@ -25,7 +26,7 @@ from stagewire.model.llama.kernels.intrinsics import (
     select_larger,
     store_tile,
 )
-from stagewire.model.llama.kernels.matmul import PANEL_LANES, TILE_ROWS
+from stagewire.model.llama.kernels.matmul import TILE_ROWS
 from stagewire.model.llama.kernels.program import Task
 from stagewire.model.llama.kernels.quantization import quantize_values
 from stagewire.model.llama.kernels.rows import LANES, compute_exp, normalize_values, sum_lanes

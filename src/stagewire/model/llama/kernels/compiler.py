@@ -16,7 +16,9 @@ import llvmlite
 import numba
 from numba import types
 
-from stagewire.model.llama.kernels.intrinsics import TARGET, Pointer
+from stagewire.model.llama.kernels.amx import HAS_AMX
+from stagewire.model.llama.kernels.emitters import TARGET
+from stagewire.model.llama.kernels.intrinsics import Pointer
 
 Float32Pointer = Annotated[Pointer, types.float32]
 Int16Pointer = Annotated[Pointer, types.int16]
@@ -83,7 +85,7 @@ def _lock_cache_directory() -> Iterator[Path]:
 
     numba's own key omits the files of the functions that a kernel calls, and its index is unsafe with two writers.
     """
-    digest = hashlib.sha256(repr((TARGET, sys.version, numba.__version__, llvmlite.__version__)).encode())
+    digest = hashlib.sha256(repr((TARGET, HAS_AMX, sys.version, numba.__version__, llvmlite.__version__)).encode())
     for path in sorted(Path(__file__).parent.glob("*.py")):
         digest.update(path.read_bytes())
     root = os.environ.get("NUMBA_CACHE_DIR") or os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache"

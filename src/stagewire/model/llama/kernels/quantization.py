@@ -1,7 +1,7 @@
-"""Rounds keys and values to int16, and the inputs of int8 matrices to int8.
+"""Rounds keys and values to int16, and the inputs of integer matrices to int8.
 
-An int8 group of `GROUP_SIZE` inputs or weights has one scale, and first goes through a Hadamard transform. That keeps
-the dot product and spreads an outlier over its group, which halves the KL divergence from float32.
+A group of inputs has one scale. For a transformed layout it first goes through a Hadamard transform, as the weights
+did. That keeps the dot product and spreads an outlier over its group, which halves the KL divergence from float32.
 """
 
 from typing import Annotated, NamedTuple
@@ -10,8 +10,8 @@ import numpy as np
 
 from stagewire.model.llama.kernels.compiler import BytePointer, Float32Pointer, Int32Pointer, inline
 from stagewire.model.llama.kernels.intrinsics import (
-    DOT,
     Pointer,
+    Tile,
     cast_pointer,
     find_magnitude_bits,
     load_vector,
@@ -21,46 +21,78 @@ from stagewire.model.llama.kernels.intrinsics import (
     sum_integers,
     transform_hadamard,
 )
+from stagewire.model.llama.kernels.layouts import GROUP_SIZE
 from stagewire.model.llama.kernels.program import Task
 from stagewire.model.llama.kernels.rows import ROUNDING_OFFSET
 
-GROUP_SIZE = 64  # Every dimension is padded to a multiple of this.
-MAX_INT8 = 127
-MIN_MAGNITUDE = np.float32(2.0**-60)  # Of a group, so that its scale has a finite reciprocal.
+TASK_COLUMNS = 4 * GROUP_SIZE
 
-_MIN_MAGNITUDE_BITS = MIN_MAGNITUDE.view(np.int32)
+_MIN_MAGNITUDE_BITS = np.float32(2.0**-60).view(np.int32)  # Of a group, so that its scale has a finite reciprocal.
+_ROUNDING_BITS = ROUNDING_OFFSET.view(np.int32)
+_MAX_INT8 = 127
 _MAX_INT16 = np.float32(32767)
-_INPUT_TYPE = np.int8 if DOT.factor_count == 4 else np.int16
-_WEIGHT_OFFSET = DOT.weight_offset
 
 
 class QuantizedRows(NamedTuple):
-    integers: BytePointer  # Each has the size that `DOT` multiplies.
+    """The arrays have the shape (groups, `row_capacity`), so the rows that a tile multiplies are adjacent."""
+
+    integers: BytePointer
     scales: Float32Pointer
-    initial_sums: Int32Pointer  # They cancel the weights' offset.
+    initial_sums: Int32Pointer  # The bits of `ROUNDING_OFFSET`, plus what cancels the weights' zero point.
+    negated_sums: Float32Pointer  # Of the rounded inputs. They multiply the weights' minimums.
+    row_capacity: int
+
+
+class InputFormat(NamedTuple):
+    group_size: int  # Groups of `GROUP_SIZE` are transformed.
+    integer_bytes: int
+    zero_point: int
 
 
 class Quantization(NamedTuple):
     inputs: Float32Pointer
-    outputs: QuantizedRows
     stride: int
+    expansion: int  # The number of rows for each row of a batch.
+    input_format: InputFormat
+    outputs: QuantizedRows
 
 
-def transform_groups(values: Float32Pointer, size: int) -> None:
-    for start in range(0, size, GROUP_SIZE):
-        store_tile(values + start, transform_hadamard(load_vector(values + start, GROUP_SIZE)))
+@inline
+def find_largest_magnitude(values: Tile) -> np.float32:
+    return np.int32(max(find_magnitude_bits(values), _MIN_MAGNITUDE_BITS)).view(np.float32)
 
 
-def quantize_row(arguments: Annotated[Pointer, Quantization], task: Task) -> None:
+@inline
+def _quantize_group(step: Quantization, index: int, values: Tile, scale_factor: float) -> None:
+    outputs, input_format, largest = step.outputs, step.input_format, find_largest_magnitude(values)
+    rounded = reinterpret_bits(multiply_add(values, np.float32(_MAX_INT8) / largest, ROUNDING_OFFSET))
+    if input_format.integer_bytes == 1:
+        store_tile(outputs.integers + index * input_format.group_size, rounded)
+    else:
+        store_tile(cast_pointer(outputs.integers, np.int16) + index * input_format.group_size, rounded)
+    scale, total = largest * np.float32(scale_factor), np.int16(sum_integers(rounded))
+    outputs.scales[index], outputs.negated_sums[index] = scale, np.float32(-total) * scale
+    outputs.initial_sums[index] = _ROUNDING_BITS - input_format.zero_point * total
+
+
+def quantize_columns(arguments: Annotated[Pointer, Quantization], task: Task) -> None:
+    """Quantize `TASK_COLUMNS` columns of all rows."""
     step = arguments[0]
-    group_count = step.stride // GROUP_SIZE
-    for group in range(task.number * group_count, (task.number + 1) * group_count):
-        values = transform_hadamard(load_vector(step.inputs + group * GROUP_SIZE, GROUP_SIZE))
-        largest = np.int32(max(find_magnitude_bits(values), _MIN_MAGNITUDE_BITS)).view(np.float32)
-        rounded = reinterpret_bits(multiply_add(values, np.float32(MAX_INT8) / largest, ROUNDING_OFFSET))
-        store_tile(cast_pointer(step.outputs.integers, _INPUT_TYPE) + group * GROUP_SIZE, rounded)
-        step.outputs.scales[group] = largest * np.float32(1 / MAX_INT8 / GROUP_SIZE)  # It normalizes both transforms.
-        step.outputs.initial_sums[group] = -_WEIGHT_OFFSET * np.int16(sum_integers(rounded))
+    group_size, start = step.input_format.group_size, task.number * TASK_COLUMNS
+    first_group, group_count = start // group_size, min(TASK_COLUMNS, step.stride - start) // group_size
+    for row in range(task.row_count * step.expansion):
+        for group in range(first_group, first_group + group_count):
+            inputs, index = (
+                step.inputs + (row * step.stride + group * group_size),
+                group * step.outputs.row_capacity + row,
+            )
+            if group_size == GROUP_SIZE:
+                values = transform_hadamard(load_vector(inputs, GROUP_SIZE))
+                _quantize_group(step, index, values, 1 / _MAX_INT8 / GROUP_SIZE)  # It normalizes both transforms.
+            elif group_size == 32:
+                _quantize_group(step, index, load_vector(inputs, 32), 1 / _MAX_INT8)
+            else:
+                _quantize_group(step, index, load_vector(inputs, 16), 1 / _MAX_INT8)
 
 
 @inline

@@ -1,0 +1,204 @@
+"""Multiplies a batch of 8-bit rows by a matrix of integer codes.
+
+A panel has, for each block of its layout, a header and then the runs of `codes`. The header has the block's scales, its
+minimums, the groups' scales and their minimums, each for all lanes. The sum of a group is an exact integer, and the
+groups are scaled and added in order, so the vector instructions and AMX give the same bits.
+"""
+
+from typing import Annotated, Any
+
+import numpy as np
+
+from stagewire.model.llama.kernels import amx, layouts
+from stagewire.model.llama.kernels.amx import AMX_ROWS, HAS_AMX
+from stagewire.model.llama.kernels.codes import PANEL_LANES, add_run_products
+from stagewire.model.llama.kernels.compiler import inline
+from stagewire.model.llama.kernels.intrinsics import (
+    BFLOAT16,
+    CACHE_LINE_BYTES,
+    FLOAT16,
+    Pointer,
+    Tile,
+    cast_pointer,
+    convert_to_float,
+    create_tile,
+    load_column,
+    load_vector,
+    multiply_add,
+    prefetch_elements,
+    reinterpret_bits,
+    store_tile,
+)
+from stagewire.model.llama.kernels.layouts import GROUP_SIZE
+from stagewire.model.llama.kernels.matmul import (
+    PREFETCH_BYTES,
+    Multiplication,
+    Prefetcher,
+    locate_prefetch,
+    multiply_tiles,
+    store_outputs,
+)
+from stagewire.model.llama.kernels.program import Task
+from stagewire.model.llama.kernels.rows import ROUNDING_OFFSET
+
+Layout = Any  # A `BlockLayout`, which `codes.LayoutType` extends.
+
+_MIN_AMX_ROWS = 5  # With fewer rows, the vector instructions keep up with the memory.
+_INTEGER_COUNT = AMX_ROWS * PANEL_LANES
+_OPERAND_BYTES = GROUP_SIZE * PANEL_LANES
+_SUMS_OFFSET = 2 * _INTEGER_COUNT + 2 * _OPERAND_BYTES // 4  # A thread's scratch has two buffers of each, and the sums.
+
+
+def compute_scratch_size(max_rows: int) -> int:
+    return _SUMS_OFFSET + max_rows * PANEL_LANES
+
+
+@inline
+def _locate_header(panel: Pointer, group: int, layout: Layout) -> Pointer:
+    return panel + group // layout.block_groups * layout.block_bytes * PANEL_LANES
+
+
+@inline
+def _locate_codes(panel: Pointer, group: int, layout: Layout) -> Pointer:
+    offset = layout.header_bytes + group % layout.block_groups * layout.group_bytes
+    return _locate_header(panel, group, layout) + offset * PANEL_LANES
+
+
+@inline
+def _load_factors(panel: Pointer, group: int, layout: Layout, field_index: int) -> Tile:
+    """Return the group's scales if `field_index` is 0, and its minimums if it is 1."""
+    header = _locate_header(panel, group, layout)
+    if layout.is_transformed:
+        return convert_to_float(load_vector(cast_pointer(header, BFLOAT16), PANEL_LANES))
+    factors = convert_to_float(load_vector(cast_pointer(header, FLOAT16) + field_index * PANEL_LANES, PANEL_LANES))
+    if layout.block_groups == 1:
+        return factors
+    offset = 2 * (1 + layout.has_minimums) + field_index * layout.block_groups + group % layout.block_groups
+    return factors * convert_to_float(load_vector(header + offset * PANEL_LANES, PANEL_LANES))
+
+
+@inline
+def _add_group(
+    sums: Tile, integers: Tile, scales: Tile, minimums: Tile, step: Multiplication, index: int, layout: Layout
+) -> Tile:
+    """As floats, `integers` are `ROUNDING_OFFSET` plus the group's sums. Its product with a scale is exact."""
+    quantized = step.quantized_inputs
+    products = multiply_add(reinterpret_bits(integers), scales, scales * -ROUNDING_OFFSET)
+    sums = multiply_add(products, load_column(quantized.scales + index, 1, sums), sums)
+    if layout.has_minimums:
+        sums = multiply_add(minimums, load_column(quantized.negated_sums + index, 1, sums), sums)
+    return sums
+
+
+@inline
+def _sum_products(
+    sums: Tile, step: Multiplication, panel: Pointer, row: int, prefetcher: Prefetcher, layout: Layout
+) -> Tile:
+    quantized, input_bytes, offset = step.quantized_inputs, 4 // layout.factor_count, 0
+    for group in range(step.input_size // layout.group_size):
+        index, codes = group * quantized.row_capacity + row, _locate_codes(panel, group, layout)
+        inputs = quantized.integers + index * layout.group_size * input_bytes
+        integers = load_column(quantized.initial_sums + index, 1, sums)
+        prefetch_elements(locate_prefetch(prefetcher, offset), layout.group_header_bytes)
+        offset += layout.group_header_bytes
+        for _ in range(layout.group_size // layout.run_size):
+            prefetch_elements(locate_prefetch(prefetcher, offset), layout.run_bytes)
+            integers = add_run_products(integers, inputs, codes, layout)
+            inputs, codes = inputs + layout.run_size * input_bytes, codes + layout.run_bytes
+            offset += layout.run_bytes
+        scales, minimums = _load_factors(panel, group, layout, 0), _load_factors(panel, group, layout, 1)
+        sums = _add_group(sums, integers, scales, minimums, step, index, layout)
+    return sums
+
+
+@inline
+def _multiply_with_amx(step: Multiplication, task: Task, layout: Layout) -> None:
+    """Unpack each group once for all rows."""
+    quantized, first_row, panel = (
+        step.quantized_inputs,
+        step.first_row[0],
+        step.weights + task.number * step.panel_bytes,
+    )
+    scratch = step.scratch + task.thread_index * step.scratch_size
+    integers, buffers, sums = (
+        cast_pointer(scratch, np.int32),
+        cast_pointer(scratch + 2 * _INTEGER_COUNT, np.int8),
+        scratch + _SUMS_OFFSET,
+    )
+    group_count, tile_count = step.input_size // layout.group_size, -(-task.row_count // AMX_ROWS)
+    tile_rows = -(-task.row_count // tile_count)
+    amx.configure_registers(tile_rows, layout)
+    for row in range(task.row_count):
+        store_tile(sums + row * PANEL_LANES, create_tile(1, PANEL_LANES))
+    prefetched = panel + PREFETCH_BYTES
+    prefetch_bytes = -(-step.panel_bytes // (group_count * task.row_count))
+    next_operands = amx.unpack_group(_locate_codes(panel, 0, layout), buffers, layout)
+    for group in range(group_count):
+        operands, first_index = next_operands, group * quantized.row_capacity + first_row
+        scales, minimums = _load_factors(panel, group, layout, 0), _load_factors(panel, group, layout, 1)
+        for start in range(0, task.row_count, tile_rows):
+            amx.multiply_group(
+                quantized.integers + (first_index + start) * layout.group_size, operands, integers, layout
+            )
+            if start == 0 and group + 1 < group_count:
+                buffer = buffers + (group + 1) % 2 * _OPERAND_BYTES
+                next_operands = amx.unpack_group(_locate_codes(panel, group + 1, layout), buffer, layout)
+            for row in range(start, min(start + tile_rows, task.row_count)):
+                for offset in range(0, prefetch_bytes, CACHE_LINE_BYTES):
+                    prefetch_elements(prefetched + offset, CACHE_LINE_BYTES)
+                prefetched = prefetched + prefetch_bytes
+                index, address = first_index + row, sums + row * PANEL_LANES
+                values = (
+                    load_vector(integers + (row - start) * PANEL_LANES, PANEL_LANES) + quantized.initial_sums[index]
+                )
+                store_tile(
+                    address,
+                    _add_group(load_vector(address, PANEL_LANES), values, scales, minimums, step, index, layout),
+                )
+    amx.release_registers()
+    store_outputs(step, task.number, sums, first_row, task.row_count)
+
+
+@inline
+def _multiply_panel(step: Multiplication, task: Task, layout: Layout) -> None:
+    if HAS_AMX:  # noqa: SIM102, because numba skips the branch only for a condition that is one constant.
+        if task.row_count >= _MIN_AMX_ROWS:
+            _multiply_with_amx(step, task, layout)
+            return
+    multiply_tiles(step, task, _sum_products, layout)
+
+
+def multiply_int8(arguments: Annotated[Pointer, Multiplication], task: Task) -> None:
+    _multiply_panel(arguments[0], task, layouts.INT8)
+
+
+def multiply_int6(arguments: Annotated[Pointer, Multiplication], task: Task) -> None:
+    _multiply_panel(arguments[0], task, layouts.INT6)
+
+
+def multiply_int4(arguments: Annotated[Pointer, Multiplication], task: Task) -> None:
+    _multiply_panel(arguments[0], task, layouts.INT4)
+
+
+def multiply_q8_0(arguments: Annotated[Pointer, Multiplication], task: Task) -> None:
+    _multiply_panel(arguments[0], task, layouts.Q8_0)
+
+
+def multiply_q5_0(arguments: Annotated[Pointer, Multiplication], task: Task) -> None:
+    _multiply_panel(arguments[0], task, layouts.Q5_0)
+
+
+def multiply_q4_0(arguments: Annotated[Pointer, Multiplication], task: Task) -> None:
+    _multiply_panel(arguments[0], task, layouts.Q4_0)
+
+
+def multiply_q6_k(arguments: Annotated[Pointer, Multiplication], task: Task) -> None:
+    _multiply_panel(arguments[0], task, layouts.Q6_K)
+
+
+def multiply_q5_k(arguments: Annotated[Pointer, Multiplication], task: Task) -> None:
+    _multiply_panel(arguments[0], task, layouts.Q5_K)
+
+
+def multiply_q4_k(arguments: Annotated[Pointer, Multiplication], task: Task) -> None:
+    _multiply_panel(arguments[0], task, layouts.Q4_K)
