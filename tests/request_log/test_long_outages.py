@@ -88,7 +88,7 @@ def test_staged_rows_restore_a_request_whose_members_were_all_lost_during_a_view
         request = old_nodes[0].create_request("key")
         node = cluster.start_node()
         cluster.wait_until(lambda: staged_views)
-        assert node.list_row_states(request) == [RowState.RUNNING]
+        assert node.list_row_states(request) == [RowState.RUNNING] * 2  # The body, and the staged row.
         for old_node in old_nodes:
             old_node.lose_power()
         cluster.start_node()

@@ -1,16 +1,18 @@
 """Groups whose stores join, restart, drain, lose their disks or are cut off."""
 
+import asyncio
 import itertools
 
 import pytest
 
 from stagewire.entry.errors import UnavailableError
-from stagewire.entry.request_log import tables, view_change
+from stagewire.entry.request_log import tables, transfer, view_change
 from stagewire.entry.request_log.ids import format_request_id
 from stagewire.entry.request_log.log_messages import Publish
 from stagewire.entry.request_log.registers import RowState
 from stagewire.errors import UsageError
 from stagewire.testing.simulation.disk import SimulatedDisk
+from stagewire.testing.simulation.links import LinkConditions
 from tests.support.request_log import LogCluster, create_content, generate_keys
 
 
@@ -67,6 +69,8 @@ def test_restored_disk_does_not_outvote_a_delete(cluster, keeps_marker):
 def test_requests_move_in_pages_as_every_store_is_replaced(cluster, monkeypatch):
     for name, value in {"SUMMARY_ROW_COUNT": 7, "PAGE_ROW_COUNT": 4, "PAGE_BYTES": 100}.items():
         monkeypatch.setattr(tables, name, value)
+    for name in ("MAX_PAGE_BYTES", "MAX_FETCH_BYTES"):
+        monkeypatch.setattr(transfer, name, 2 * transfer.MIN_ROW_BYTES)
     old_nodes = cluster.start().nodes
     requests = create_requests(old_nodes[0])
     keys = itertools.islice(generate_keys(0, "more"), 30)
@@ -325,7 +329,12 @@ def test_members_with_equal_private_addresses_do_not_replace_each_other(cluster)
 
 
 def test_tombstone_that_the_proposer_missed_after_its_first_copy_reaches_every_new_member(cluster, monkeypatch):
-    monkeypatch.setattr(view_change, "MAX_SEALED_COUNT", 0)  # Each proposer waits between that copy and the seal.
+    async def wait_before_seal(changer, *arguments, change_view=view_change.ViewChanger._change_view):
+        await seal_events.setdefault(changer, asyncio.Event()).wait()
+        await change_view(changer, *arguments)
+
+    seal_events = {}
+    monkeypatch.setattr(view_change.ViewChanger, "_change_view", wait_before_seal)
     request = cluster.start().nodes[0].complete_request("key")
     proposer, other, _ = cluster.list_members(request)
     rows = proposer.log.context.rows
@@ -339,8 +348,35 @@ def test_tombstone_that_the_proposer_missed_after_its_first_copy_reaches_every_n
     monkeypatch.setattr(rows, "run_operations", refuse_publications)
     other.run(other.log.erase_request(request))
     assert proposer.list_row_states(request) == [RowState.DECIDED]
-    proposer.process.run(proposer.log._actor.view_changer._seal_semaphore.release)
+    proposer.process.run(seal_events[proposer.log._actor.view_changer].set)
     cluster.wait_until(lambda: proposer.get_view(request).epoch == 1, 1)
     assert [node.list_row_states(request) for node in cluster.list_members(request, proposer)] == [
         [RowState.ERASED]
     ] * 5
+
+
+def test_all_groups_are_repaired_together_and_only_the_new_member_receives_the_prompts(cluster):
+    first, second, lost = cluster.start().nodes
+    prompt, round_trip_s = b"p" * 50_000, 0.4
+    requests = [first.create_request(next(generate_keys(shard)), record=prompt) for shard in range(40)]
+    for shard in range(40):
+        first.complete_request(next(generate_keys(shard, "ended")))
+    cluster.network.add_conditions(LinkConditions(delay_s=round_trip_s / 2))
+    lost.lose_power()
+    cluster.world.run_for(12)
+    sent_bytes = -sum(node.process.environment.network.sent_bytes for node in (first, second))
+    new = cluster.restart_node(lost, SimulatedDisk(cluster.world))
+    cluster.wait_until(lambda: all(node.log.stores.get_peer(new.log.store_id) for node in (first, second)))
+    cluster.wait_until_stable(12 * round_trip_s)
+    sent_bytes += sum(node.process.environment.network.sent_bytes for node in (first, second))
+    assert sent_bytes < 1.5 * len(requests) * len(prompt)
+    assert all(new.run(new.log.read_local_request(each.request_id)).content.record == prompt for each in requests)
+
+
+def test_delete_erases_the_prompt_that_a_store_copied_for_a_view_that_was_never_chosen(cluster, monkeypatch):
+    monkeypatch.setattr(view_change.ViewChanger, "_change_view", lambda *arguments: asyncio.Event().wait())
+    node = cluster.start(2).nodes[0]
+    request, new = node.create_request("key"), cluster.start_node()
+    cluster.wait_until(lambda: b"secret prompt" in new.disk.image)
+    node.run(node.log.erase_request(node.decide_request(request)))
+    cluster.wait_until(lambda: b"secret prompt" not in new.disk.image, 15)

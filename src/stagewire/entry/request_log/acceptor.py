@@ -27,7 +27,7 @@ from stagewire.entry.request_log.log_messages import (
     Vote,
     VoteReply,
 )
-from stagewire.entry.request_log.registers import NO_BALLOT, Register, Value
+from stagewire.entry.request_log.registers import MIN_BALLOT, NO_BALLOT, BodyId, Register, RowState, Value
 from stagewire.entry.request_log.tables import GroupState
 from stagewire.entry.request_log.views import TimedView, View
 
@@ -85,11 +85,28 @@ class Acceptor:
                 self._merge_decided(row.group_id, row.key, register.value)
         return [self._registers[key] for key in keys]
 
-    def store_decided_rows(self, group_id: str, registers: Sequence[Register]) -> None:
+    def find_missing_rows(self, group_id: str, page: SummariesReply, adds_rows: bool) -> dict[str, int]:
+        """Return the size of each row of `page` that this store should fetch."""
+        sizes = tables.find_outdated_rows(self.connection, group_id, page.summaries, adds_rows)
+        known = tables.read_running_sizes(self.connection, group_id) if page.running_sizes else {}
+        return {body_id[0]: size for body_id, size in page.running_sizes if body_id not in known} | sizes
+
+    def store_rows(self, group_id: str, registers: Sequence[Register]) -> None:
+        """Merge the decided rows of another store, and keep the bodies of its running ones for the next view."""
         self.load_registers((group_id, register.key) for register in registers)
         for register in registers:
             if register.is_decided and register.value:
                 self._merge_decided(group_id, register.key, register.value)
+        state = self.groups[group_id]
+        if running := [each for each in registers if not self._registers[group_id, each.key].is_decided]:
+            known = tables.read_running_sizes(self.connection, group_id)
+            rows = [
+                tables.encode_row(state.view, register, -1 - register.body_id[1])
+                for register in running
+                if register.body_id and register.body_id not in known
+            ]
+            tables.replace_rows(self.connection, [], rows)
+            state.has_copied_bodies, self._changed_groups[group_id] = True, state
 
     def drop_old_rows(self, group_ids: Iterable[str]) -> bool:
         """Delete one page of the rows below their group's horizon. Return whether there was one."""
@@ -138,18 +155,27 @@ class Acceptor:
 
     def _install_staged_rows(self, view: View) -> None:
         group_id = view.group_id
-        staged = {
-            row.key: row.decode_register()
-            for row in tables.read_undecided_rows(self.connection, group_id, view.view_id)
-        }
-        for row in tables.read_undecided_rows(self.connection, group_id):
-            if row.key not in staged:
-                self.changes.append(RegisterChange(group_id, row.decode_register(), Register(row.key)))
+        registers = self._read_undecided_registers(group_id)
+        staged = {register.key: register for staged_for, register in registers if staged_for == view.view_id}
+        for staged_for, register in registers:
+            if staged_for == tables.LIVE and register.key not in staged:
+                self.changes.append(RegisterChange(group_id, register, Register(register.key)))
         tables.delete_undecided_rows(self.connection, group_id, includes_live=True)
         for register in self.load_registers((group_id, key) for key in staged):
             if not register.is_decided:
                 self._put_register(group_id, staged[register.key])
         self._write_registers()
+
+    def _read_undecided_registers(self, group_id: str) -> list[tuple[int, Register]]:
+        """Return each with its `staged_for`. A staged row takes its body from another row, unless that was damaged."""
+        rows = tables.read_undecided_rows(self.connection, group_id, includes_staged=True)
+        registers = [(row.staged_for, row.decode_register()) for row in rows]
+        bodies = {each.body_id: each.value.body for _, each in registers if each.value and each.value.body}
+        return [
+            (staged_for, each.replace_body(bodies[each.body_id]) if each.body_id else each)
+            for staged_for, each in registers
+            if each.body_id is None or each.body_id in bodies
+        ]
 
     def _has_member_incarnation(self, view: View) -> bool:
         member = view.get_member(self._context.store_id)
@@ -170,7 +196,7 @@ class Acceptor:
         is_newer = not known.is_decided or known.value is None or value.precedence > known.value.precedence
         if is_newer and value.expires_at_ms >= state.view.horizon_ms:
             self._put_register(group_id, Register(key, value, is_decided=True))
-            if state.staged_offsets:
+            if state.staged_offsets or state.has_copied_bodies:
                 tables.delete_staged_rows(self.connection, group_id, key)
 
     def _run_operation(self, operation: AnyOperation) -> AnyReply | None:
@@ -186,11 +212,15 @@ class Acceptor:
                 return None
             case ListRows():
                 page = tables.list_summaries(self.connection, state.view, operation.digests, operation.cursor)
-                return SummariesReply(*page)
+                sizes: dict[BodyId, int] = {}
+                if operation.includes_running:
+                    sizes = tables.read_running_sizes(self.connection, operation.group_id)
+                return SummariesReply(*page, list(sizes.items()))
             case FetchRows():
                 keys = [(operation.group_id, key) for key in operation.keys]
-                rows = tables.read_rows(self.connection, keys, tables.PAGE_BYTES)
-                return RowsReply([row.decode_register() for row in rows])
+                rows = tables.read_rows(self.connection, keys, includes_staged=True)
+                registers = (row.decode_register() for row in rows if row.body or row.state == RowState.ERASED)
+                return RowsReply(list({(each.key, each.body_id, each.state): each for each in registers}.values()))
         if isinstance(operation, Publish):  # A store that may not vote still erases at once.
             self._merge_decided(operation.group_id, operation.key, operation.value)
         if state.is_sealed or not self._is_proven(state):
@@ -232,24 +262,33 @@ class Acceptor:
         """Staged rows are a copy of the sealed view, and may be the last one. They outrank the rows of older views."""
         connection, group_id = self.connection, state.view.group_id
         self._write_registers()
-        rows = [row for each in state.staged_offsets for row in tables.read_undecided_rows(connection, group_id, each)]
+        undecided = self._read_undecided_registers(group_id)
+        registers = [
+            each for view_id in state.staged_offsets for staged_for, each in undecided if staged_for == view_id
+        ]
         if state.is_installed or not state.staged_offsets:
-            rows += tables.read_undecided_rows(connection, group_id) + tables.read_cleared_rows(connection, group_id)
-        registers = map(tables.Row.decode_register, rows)
-        return list({each.key: each for each in registers if each.value or each.ballot != NO_BALLOT}.values())
+            registers += (each for staged_for, each in undecided if staged_for == tables.LIVE)
+            registers += map(tables.Row.decode_register, tables.read_cleared_rows(connection, group_id))
+        latest = {each.key: each for each in registers if each.value or each.ballot != NO_BALLOT}
+        return [each.replace_body(b"") if each.body_id else each for each in latest.values()]
 
     def _stage_rows(self, state: GroupState, stage: StageRows) -> AnyReply | None:
         successor = stage.successor
         if not self._has_member_incarnation(successor):
             return None
         if successor.view_id not in state.staged_offsets:
-            known = self.load_registers((stage.group_id, register.key) for register in stage.registers)
-            rows = [
-                tables.encode_row(successor, register, successor.view_id)
-                for register, known_register in zip(stage.registers, known, strict=True)
-                if not known_register.is_decided
-            ]
+            self._write_registers()
+            sizes = tables.read_running_sizes(self.connection, stage.group_id) if stage.registers else {}
+            others = [each for each in stage.registers if each.body_id not in sizes]
+            known = self.load_registers((stage.group_id, register.key) for register in others)
+            decided_keys = {register.key for register in known if register.is_decided}
+            if any(register.body_id and register.key not in decided_keys for register in others):
+                return None
+            registers = (register for register in stage.registers if register.key not in decided_keys)
+            rows = [tables.encode_row(successor, register, successor.view_id) for register in registers]
             tables.replace_rows(self.connection, [], rows)
             state.staged_offsets[successor.view_id] = successor.floor_s - self._context.store_time_s
+            if self._is_proven(state):  # An accepted outcome would replace a body to which the staged rows refer.
+                state.promise = max(state.promise, MIN_BALLOT)
             self._changed_groups[stage.group_id] = state
         return Done()

@@ -1,6 +1,8 @@
 """Combines concurrent operations on one store into one message, one task and one SQL statement."""
 
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
+from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
@@ -17,18 +19,41 @@ Item = TypeVar("Item")
 Reply = TypeVar("Reply")
 
 
-def split_items(items: Iterable[Item], count_bytes: Callable[[Item], int]) -> Iterator[list[Item]]:
-    """Yield at least one list. Each has at most `MAX_MESSAGE_BYTES`, or one item."""
+def split_items(
+    items: Iterable[Item], count_bytes: Callable[[Item], int], max_bytes: int = MAX_MESSAGE_BYTES
+) -> Iterator[list[Item]]:
+    """Yield at least one list. Each has at most `max_bytes`, or one item."""
     part: list[Item] = []
     part_bytes = 0
     for item in items:
         item_bytes = count_bytes(item)
-        if part and part_bytes + item_bytes > MAX_MESSAGE_BYTES:
+        if part and part_bytes + item_bytes > max_bytes:
             yield part
             part, part_bytes = [], 0
         part.append(item)
         part_bytes += item_bytes
     yield part
+
+
+class ByteSemaphore:
+    """Admits its callers in their order of arrival, while fewer than `capacity_bytes` are in use."""
+
+    def __init__(self, capacity_bytes: int) -> None:
+        self._free_bytes = capacity_bytes
+        self._lock, self._released = asyncio.Lock(), asyncio.Event()
+
+    @asynccontextmanager
+    async def reserve_bytes(self, byte_count: int) -> AsyncIterator[None]:
+        async with self._lock:
+            while self._free_bytes <= 0:
+                self._released.clear()
+                await self._released.wait()
+            self._free_bytes -= byte_count
+        try:
+            yield
+        finally:
+            self._free_bytes += byte_count
+            self._released.set()
 
 
 @dataclass(slots=True)

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from stagewire.actor import Actor, ActorAddress, CallError
 from stagewire.entry.request_log.interface import StoreId
+from stagewire.entry.request_log.large_calls import FETCH_LANE
 from stagewire.entry.request_log.log_messages import (
     LOG_ACTOR_ID,
     Announcement,
@@ -260,6 +261,7 @@ class StoreDirectory:
         """Runs until the peer is both silent and dead, so a false death interrupts nothing."""
         self._actor.monitor(peer.log_address)
         self._membership.push_local_record([peer.node_id])
+        self._actor.send(peer.log_address, Announcement(), lane=FETCH_LANE)  # A repair then waits for no handshake.
         try:
             while True:
                 interval_s, sent_at = MIN_STATUS_INTERVAL_S, self._clock.now()

@@ -20,17 +20,8 @@ UPDATE_INTERVAL_S = 1.0
 MAX_RESERVE_BYTES = 4 * 2**20
 RESERVE_FILESYSTEM_FRACTION = 1 / 16
 DECISION_RESERVE_FRACTION = 1 / 2
-ERASURE_RESERVE_FRACTION = 3 / 4  # A tombstone may need a new page. The remainder is for the write-ahead log.
-NEARLY_FULL_FRACTION = 3 / 4
-
-
-def is_nearly_full(connection: sqlite3.Connection) -> bool:
-    """Return whether the rows take `NEARLY_FULL_FRACTION` of the pages that `SizeLimiter` allows."""
-    page_count, free_count, max_count = (
-        int(connection.execute(f"PRAGMA {name}").fetchone()[0])
-        for name in ("page_count", "freelist_count", "max_page_count")
-    )
-    return page_count - free_count > NEARLY_FULL_FRACTION * max_count
+ERASURE_RESERVE_FRACTION = 3 / 4  # A tombstone may need a new page.
+VIEW_CHANGE_RESERVE_FRACTION = 7 / 8  # Only a view change drops tombstones. The remainder is for the write-ahead log.
 
 
 class SizeLimiter:

@@ -1,12 +1,18 @@
 """The messages between stores. An operation that a store refuses or fails has the reply None."""
 
+import enum
+
 import msgspec
 
 from stagewire.actor import Message
-from stagewire.entry.request_log.disk_space import DECISION_RESERVE_FRACTION, ERASURE_RESERVE_FRACTION
+from stagewire.entry.request_log.disk_space import (
+    DECISION_RESERVE_FRACTION,
+    ERASURE_RESERVE_FRACTION,
+    VIEW_CHANGE_RESERVE_FRACTION,
+)
 from stagewire.entry.request_log.interface import Ballot, StoreId
 from stagewire.entry.request_log.old_roster import RosterState
-from stagewire.entry.request_log.registers import Register, Value
+from stagewire.entry.request_log.registers import BodyId, Register, Value
 from stagewire.entry.request_log.views import TimedView, View
 
 LOG_ACTOR_ID = "request-log"
@@ -68,15 +74,21 @@ class Publish(Operation):
         return len(self.value.body)
 
 
-class Vote(Operation):
+class ViewChangeOperation(Operation):
+    @property
+    def reserve_fraction(self) -> float:
+        return VIEW_CHANGE_RESERVE_FRACTION
+
+
+class Vote(ViewChangeOperation):
     """Seal the view and promise `ballot`. Also accept `successor`, if it is set."""
 
     ballot: Ballot
     successor: View | None = None
 
 
-class StageRows(Operation):
-    """Save the undecided rows with which `successor` starts if it is chosen."""
+class StageRows(ViewChangeOperation):
+    """Save the undecided rows with which `successor` starts if it is chosen. The store must have the running bodies."""
 
     successor: View
     registers: list[Register]
@@ -92,11 +104,17 @@ class ListRows(Operation):
     incarnation: int  # Another one may have lost rows since the caller's previous operation.
     digests: Digests
     cursor: RowCursor
+    includes_running: bool
 
 
 class FetchRows(Operation):
     incarnation: int
     keys: list[str]
+    expected_bytes: int  # Of the reply.
+
+    @property
+    def byte_count(self) -> int:
+        return self.expected_bytes
 
 
 class Reply(msgspec.Struct, tag=True, array_like=True, gc=False):
@@ -124,7 +142,7 @@ class RegisterReply(Reply):
 
 
 class RowsReply(Reply):
-    registers: list[Register]  # After `FetchRows`, for a prefix of the keys.
+    registers: list[Register]
 
     @property
     def byte_count(self) -> int:
@@ -132,7 +150,7 @@ class RowsReply(Reply):
 
 
 class VoteReply(RowsReply):
-    """`registers` has the undecided rows of the view with `installed_epoch`."""
+    """`registers` has the undecided rows of the view with `installed_epoch`, the running ones without their bodies."""
 
     incarnation: int
     is_proven: bool
@@ -144,8 +162,9 @@ class VoteReply(RowsReply):
 
 
 class SummariesReply(Reply):
-    summaries: str  # `[[state, expiry time, key]]` in JSON.
+    summaries: str  # `[[state, expiry time, key, body size]]` in JSON.
     cursor: RowCursor | None  # None after the last page.
+    running_sizes: list[tuple[BodyId, int]]
 
     @property
     def byte_count(self) -> int:
@@ -167,11 +186,19 @@ class Replies(Message, tag="log_replies"):
     replies: list[AnyReply | None]  # For a prefix of the operations.
 
 
+class CopyMode(enum.IntEnum):
+    UPDATE = 0  # Only the decided rows of which the receiver has an older state.
+    DECIDED = 1
+    ALL = 2  # Also the bodies of the running rows.
+    SEALED = 3  # The same, ahead of all other copies, because the group's requests wait for it.
+
+
 class PullRows(Message, tag="log_pull_rows"):
-    """Perform `stage`, and copy the sender's decided rows. The reply is `Replies`, with `Done` or None."""
+    """Copy the sender's rows, and then perform `stage`. The reply is `Replies`, with `Done` or None."""
 
     view: TimedView
     incarnation: int
+    mode: CopyMode
     stage: StageRows | None = None
     must_verify: bool = False  # First check the rows that the recipient already has, which the digests do not.
 

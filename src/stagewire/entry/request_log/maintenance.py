@@ -10,8 +10,10 @@ from stagewire.entry.request_log import tables
 from stagewire.entry.request_log.acceptor import Acceptor
 from stagewire.entry.request_log.directory import wait_for_event
 from stagewire.entry.request_log.disk import DiskError
+from stagewire.entry.request_log.disk_space import VIEW_CHANGE_RESERVE_FRACTION
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT, StoreId
 from stagewire.entry.request_log.log_context import LogContext
+from stagewire.entry.request_log.log_messages import CopyMode
 from stagewire.entry.request_log.registers import RowState
 from stagewire.entry.request_log.transfer import RowTransfer
 from stagewire.entry.request_log.views import View
@@ -129,7 +131,7 @@ class Maintenance:
             group_ids, self._unsaved_groups = list(self._unsaved_groups), {}
             try:
                 drop_rows = partial(Acceptor.drop_old_rows, group_ids=group_ids)
-                while await self._rows.run_transaction(group_ids, drop_rows):
+                while await self._rows.run_transaction(group_ids, drop_rows, VIEW_CHANGE_RESERVE_FRACTION):
                     pass
                 self._handover_requested.set()
             except DiskError:
@@ -163,9 +165,8 @@ class Maintenance:
                 peers = [peer for each in view.members if (peer := stores.responsive_peers.get(each.store_id))]
                 for index, peer in enumerate(peers):
                     if peer.store_id in new_stores or (is_due and index == turn % len(peers)):
-                        arguments = view, peer, peer.status.incarnation
-                        adds_rows = is_member and self._store.is_writable
-                        pull_rows = partial(self._transfer.pull_rows, *arguments, adds_rows=adds_rows)
+                        mode = CopyMode.DECIDED if is_member and self._store.is_writable else CopyMode.UPDATE
+                        pull_rows = partial(self._transfer.pull_rows, view, peer, peer.status.incarnation, mode)
                         self._start_task((view.group_id, peer.store_id), pull_rows)
 
     async def _hand_over_rows(self) -> None:
@@ -185,7 +186,8 @@ class Maintenance:
             if view.members:
                 if len(peers) < view.majority:
                     return
-                copies = [self._transfer.push_rows(view, peer, self._store.incarnation) for peer in peers]
+                incarnation = self._store.incarnation
+                copies = [self._transfer.push_rows(view, peer, incarnation, CopyMode.DECIDED) for peer in peers]
                 if sum(await asyncio.gather(*copies)) < view.majority:
                     return
             self._offered_views[group_id] = view.view_id
@@ -196,8 +198,9 @@ class Maintenance:
             may_join = bool(view.members) and stores.local_peer.create_member() in stores.choose_members(view.shard)
             return clock.now() - invited_at > REJOIN_TIME_S and not (is_copy_needed or may_join)
 
+        def drop_rows(acceptor: Acceptor) -> bool:
+            return not self._transfer.invitation_counts[group_id] and acceptor.drop_group_rows(view)
+
         with suppress(DiskError):
-            while may_delete_rows() and await self._rows.run_transaction(
-                [group_id], lambda each: each.drop_group_rows(view)
-            ):
+            while may_delete_rows() and await self._rows.run_transaction([group_id], drop_rows):
                 self._store.has_erased_content = True

@@ -11,6 +11,9 @@ from stagewire.entry.request_log.ids import format_request_id
 from stagewire.entry.request_log.interface import Ballot, Content, StoredRequest, StoreId
 
 NO_BALLOT: Ballot = (-1, 0, 0)
+MIN_BALLOT: Ballot = (0, 0, 0)
+
+BodyId = tuple[str, int]  # Key and nonce.
 
 _decode_content = msgspec.msgpack.Decoder(Content).decode
 
@@ -81,6 +84,14 @@ class Register(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @property
     def byte_count(self) -> int:
         return len(self.key) + (len(self.value.body) if self.value else 0)
+
+    @property
+    def body_id(self) -> BodyId | None:
+        """A running request's body never changes, and has its prompt. A view change therefore only refers to it."""
+        return (self.key, self.value.nonce) if self.value and self.state == RowState.RUNNING else None
+
+    def replace_body(self, body: bytes) -> "Register":
+        return replace(self, value=self.value and replace(self.value, body=body))
 
     def decode_request(self, group_id: str) -> StoredRequest | None:
         """Omit an outcome that is only proposed, since another one may be chosen."""

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from stagewire.entry.request_log.disk import CorruptionError
 from stagewire.entry.request_log.interface import Ballot
 from stagewire.entry.request_log.log_messages import Digests, RowCursor
-from stagewire.entry.request_log.registers import NO_BALLOT, Register, RowState
+from stagewire.entry.request_log.registers import NO_BALLOT, BodyId, Register, RowState
 from stagewire.entry.request_log.views import View, compute_hash
 
 PAGE_ROW_COUNT = 256
@@ -21,16 +21,18 @@ PAGE_BYTES = 2**20
 SUMMARY_ROW_COUNT = 2048
 MAX_DELETE_BYTES = 256 * 1024  # Deleted bytes are overwritten, so they need room in the write-ahead log.
 ROW_HASH_MASK = 2**36 - 1  # The sum of a bucket's hashes fits in an SQLite integer.
-LIVE = 0  # The `staged_for` of a row that is not staged.
+LIVE = 0  # The `staged_for` of a row that is not staged. It is negative if the row only keeps a body for the next view.
 
 _UNDECIDED = f"state < {RowState.DECIDED}"
 _BY_KEY = "registers INDEXED BY registers_by_key"
 _BY_EXPIRY = "registers INDEXED BY registers_by_expiry"
-_LISTED_ROWS = (
+_LISTED_KEYS = (
     f"json_each(?) CROSS JOIN {_BY_KEY} ON group_id = json_extract(value, '$[0]') "
-    f"AND registers.key = json_extract(value, '$[1]') AND staged_for = {LIVE}"
+    "AND registers.key = json_extract(value, '$[1]')"
 )
+_LISTED_ROWS = f"{_LISTED_KEYS} AND staged_for = {LIVE}"
 _decode_register = msgspec.msgpack.Decoder(Register).decode
+_decode_summaries = msgspec.json.Decoder(list[tuple[int, int, str, int]]).decode
 
 
 class DamagedRowError(CorruptionError):
@@ -51,6 +53,7 @@ class GroupState(msgspec.Struct, array_like=True):
     successor: View | None = None
     staged_offsets: dict[int, float] = {}  # For each proposed successor whose rows the store has staged.
     has_lost_rows: bool = False
+    has_copied_bodies: bool = False  # Since it adopted `view`.
 
     @property
     def is_sealed(self) -> bool:
@@ -81,8 +84,7 @@ class Row(NamedTuple):
         return self.checksum == compute_hash(self[1:-1])
 
     def decode_register(self) -> Register:
-        register = _decode_register(self.header)
-        return replace(register, key=self.key, value=register.value and replace(register.value, body=self.body))
+        return replace(_decode_register(self.header), key=self.key).replace_body(self.body)
 
 
 def encode_row(view: View, register: Register, staged_for: int = LIVE) -> Row:
@@ -154,15 +156,34 @@ def _read_rows(
 
 
 def read_rows(
-    connection: sqlite3.Connection, keys: Sequence[tuple[str, str]], max_bytes: int | None = None
+    connection: sqlite3.Connection, keys: Sequence[tuple[str, str]], *, includes_staged: bool = False
 ) -> list[Row]:
-    """Read the live rows of the pairs of a group id and a key, in their order."""
-    return _read_rows(connection, _LISTED_ROWS, [_encode_json(keys)], max_bytes) if keys else []
+    """Read the rows of the pairs of a group id and a key, in their order."""
+    source = _LISTED_KEYS if includes_staged else _LISTED_ROWS
+    return _read_rows(connection, source, [_encode_json(keys)]) if keys else []
 
 
-def read_undecided_rows(connection: sqlite3.Connection, group_id: str, staged_for: int = LIVE) -> list[Row]:
-    source = f"{_BY_EXPIRY} WHERE group_id = ? AND {_UNDECIDED} AND state != {RowState.ABSENT} AND staged_for = ?"
-    return _read_rows(connection, source, (group_id, staged_for))
+def read_undecided_rows(connection: sqlite3.Connection, group_id: str, *, includes_staged: bool = False) -> list[Row]:
+    source = f"{_BY_EXPIRY} WHERE group_id = ? AND {_UNDECIDED} AND state != {RowState.ABSENT}"
+    return _read_rows(connection, f"{source} AND (? OR staged_for = {LIVE})", (group_id, includes_staged))
+
+
+def read_running_sizes(connection: sqlite3.Connection, group_id: str) -> dict[BodyId, int]:
+    """Return the size of each body of a running request that the store has. It reads no body, and no checksum."""
+    query = (
+        f"SELECT json_group_array(json_array(row_id, key, hex(header), length(body))) FROM {_BY_EXPIRY} "
+        f"WHERE group_id = ? AND state = {RowState.RUNNING} AND length(body)"
+    )
+    sizes = {}
+    for row_id, key, header, size in msgspec.json.decode(connection.execute(query, (group_id,)).fetchone()[0]):
+        try:
+            value = _decode_register(bytes.fromhex(header)).value
+        except ValueError:
+            value = None
+        if value is None:
+            raise DamagedRowError([row_id])
+        sizes[key, value.nonce] = size
+    return sizes
 
 
 def read_cleared_rows(connection: sqlite3.Connection, group_id: str) -> list[Row]:
@@ -271,30 +292,32 @@ def list_summaries(
     Tombstones come last, so a row that is erased between two pages is not missed.
     """
     query = (
-        f"SELECT json_group_array(json_array(state, expires_at_ms, key)) FROM (SELECT state, expires_at_ms, key "
+        "SELECT json_group_array(json(item)) FROM (SELECT json_array(state, expires_at_ms, key, length(body)) AS item "
         f"FROM {_BY_EXPIRY} WHERE group_id = ? AND state = ? AND (expires_at_ms, key) > (?, ?) AND expires_at_ms < ? "
         "ORDER BY expires_at_ms, key LIMIT ?)"
     )
-    summaries: list[RowCursor] = []
+    summaries: list[tuple[int, int, str, int]] = []
     for state, bucket_ms, _ in sorted(set(read_digests(connection, view)).difference(other_digests)):
         end_ms = bucket_ms + view.bucket_ms
         if (state, end_ms) > cursor[:2]:
             start = max(cursor, (state, bucket_ms, ""))[1:]
             parameters = view.group_id, state, *start, end_ms, SUMMARY_ROW_COUNT - len(summaries)
-            summaries += msgspec.json.decode(connection.execute(query, parameters).fetchone()[0], type=list[RowCursor])
+            summaries += _decode_summaries(connection.execute(query, parameters).fetchone()[0])
             if len(summaries) == SUMMARY_ROW_COUNT:
-                return _encode_json(summaries), max(summaries)
+                return _encode_json(summaries), max(summaries)[:3]
     return _encode_json(summaries), None
 
 
-def find_outdated_keys(connection: sqlite3.Connection, group_id: str, summaries: str, adds_rows: bool) -> list[str]:
-    """Return the keys of `summaries` whose rows in this store are older, or, with `adds_rows`, missing."""
+def find_outdated_rows(
+    connection: sqlite3.Connection, group_id: str, summaries: str, adds_rows: bool
+) -> dict[str, int]:
+    """Return the sizes of the `summaries` whose rows in this store are older, or, with `adds_rows`, missing."""
     query = (
-        f"SELECT json_group_array(json_extract(value, '$[2]')) FROM json_each(?) LEFT JOIN {_BY_KEY} ON group_id = ? "
-        f"AND registers.key = json_extract(value, '$[2]') AND staged_for = {LIVE} WHERE coalesce({_UNDECIDED} "
-        "OR (expires_at_ms, state) < (json_extract(value, '$[1]'), json_extract(value, '$[0]')), ?)"
+        "SELECT json_group_object(json_extract(value, '$[2]'), json_extract(value, '$[3]')) FROM json_each(?) "
+        f"LEFT JOIN {_BY_KEY} ON group_id = ? AND registers.key = json_extract(value, '$[2]') WHERE coalesce("
+        f"{_UNDECIDED} OR (expires_at_ms, state) < (json_extract(value, '$[1]'), json_extract(value, '$[0]')), ?)"
     )
-    return list(msgspec.json.decode(connection.execute(query, (summaries, group_id, adds_rows)).fetchone()[0]))
+    return dict(msgspec.json.decode(connection.execute(query, (summaries, group_id, adds_rows)).fetchone()[0]))
 
 
 def repair_tables(connection: sqlite3.Connection, damaged_row_ids: Sequence[int]) -> None:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from stagewire.entry.request_log.directory import Peer, wait_for_event
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT, Ballot, StoreId
 from stagewire.entry.request_log.log_context import LogContext
-from stagewire.entry.request_log.log_messages import Announcement, AnyReply, StageRows, Vote, VoteReply
+from stagewire.entry.request_log.log_messages import Announcement, AnyReply, CopyMode, StageRows, Vote, VoteReply
 from stagewire.entry.request_log.registers import NO_BALLOT, Register
 from stagewire.entry.request_log.store_calls import QuorumError
 from stagewire.entry.request_log.transfer import RowTransfer
@@ -22,10 +22,9 @@ MAX_VIEW_AGE_S = 600.0
 TOMBSTONE_MARGIN_S = 3600.0  # A tombstone is kept for `retention_s` plus this time after the expiry.
 REPLACEMENT_DELAY_S = 3.0  # A member that has failed for this long is replaced, if another store can take its seat.
 SHRINK_DELAY_S = 60.0  # Otherwise after this long, since it likely returns, and a larger view tolerates more losses.
-RANK_DELAY_S = 1.0  # Between the attempts of successive members.
+RANK_DELAY_S = 1.0  # Plus the round trips of a view change, between the attempts of successive members.
 SEAL_TIMEOUT_S = 1.0  # Plus the round trips of a view change. Then another member may take it over.
 SEAL_ROUND_TRIPS = 8
-MAX_SEALED_COUNT = 8  # Each has its unfinished requests' prompts in flight.
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
 MAX_OPTIONAL_BACKOFF_S = 30.0
@@ -51,7 +50,6 @@ class ViewChanger:
         self._transfer = transfer
         self._views, self._stores, self._groups = context.views, context.stores, context.groups
         self._changes: dict[str, _Change] = {}
-        self._seal_semaphore = asyncio.Semaphore(MAX_SEALED_COUNT)
         self._stores.subscribers.append(self._handle_store_change)
         self._views.subscribers.append(self._handle_view)
 
@@ -150,7 +148,8 @@ class ViewChanger:
             return
         if change is None:
             rank = sorted(proposers, key=lambda peer: not peer.is_writable).index(self._stores.local_peer)
-            change = self._changes[view.group_id] = _Change(now + rank * RANK_DELAY_S)
+            delay_s = RANK_DELAY_S + SEAL_ROUND_TRIPS * max(peer.round_trip_s for peer in proposers)
+            change = self._changes[view.group_id] = _Change(now + rank * delay_s)
         if not self._defer_to_other_proposer(view, change) and now >= max(change.due_at, change.retry_at):
             change.is_running = True
             self._context.actor.spawn_task(self._run_change(view, change))
@@ -171,11 +170,10 @@ class ViewChanger:
     async def _run_change(self, view: View, change: _Change) -> None:
         try:
             if members := await self._copy_rows_in_advance(view):
-                async with self._seal_semaphore:
-                    is_current = self._views.views[view.group_id].view_id == view.view_id
-                    if is_current and not self._defer_to_other_proposer(view, change):
-                        await self._change_view(view, change, members)
-                    return
+                is_current = self._views.views[view.group_id].view_id == view.view_id
+                if is_current and not self._defer_to_other_proposer(view, change):
+                    await self._change_view(view, change, members)
+                return
         except QuorumError as error:
             change.ballot_counter = max(change.ballot_counter, error.ballot_counter + 1)
         finally:
@@ -189,13 +187,17 @@ class ViewChanger:
         """Return the planned members, without the stores that cannot copy the rows. The seal is then short."""
         transfer, incarnation = self._transfer, self._context.store.incarnation
         sources = self._list_peers(view.members) if self._context.store.is_writable else []
-        await asyncio.gather(*(transfer.pull_rows(view, peer, peer.status.incarnation) for peer in sources))
+        await asyncio.gather(
+            *(transfer.pull_rows(view, peer, peer.status.incarnation, CopyMode.ALL) for peer in sources)
+        )
         results: dict[StoreId, bool] = {}
         while members := self._plan_members(view, [store_id for store_id in results if not results[store_id]]):
             if not (peers := [peer for peer in self._list_peers(members) if peer.store_id not in results]):
                 return members if all(results.get(member.store_id) for member in members) else ()
             must_verify = len(members) < min(len(view.members), 3)  # Few copies remain, and none is new.
-            copies = [transfer.push_rows(view, peer, incarnation, must_verify=must_verify) for peer in peers]
+            copies = [
+                transfer.push_rows(view, peer, incarnation, CopyMode.ALL, must_verify=must_verify) for peer in peers
+            ]
             results |= zip((peer.store_id for peer in peers), await asyncio.gather(*copies), strict=True)
         return ()
 
@@ -291,14 +293,16 @@ class ViewChanger:
         self, view: View, stage: StageRows, votes: dict[StoreId, VoteReply], incarnation: int
     ) -> None:
         """All rows pass through this store, so no other two stores need to reach each other."""
-        transfer, get_peer = self._transfer, self._stores.get_peer
+        transfer, get_peer, mode = self._transfer, self._stores.get_peer, CopyMode.SEALED
         sources = [(peer, vote.incarnation) for store_id, vote in votes.items() if (peer := get_peer(store_id))]
         peers = self._list_peers(stage.successor.members)
         if (
             len(sources) < len(votes)
             or len(peers) < len(stage.successor.members)
-            or not all(await asyncio.gather(*(transfer.pull_rows(view, *source) for source in sources)))
-            or not all(await asyncio.gather(*(transfer.push_rows(view, peer, incarnation, stage) for peer in peers)))
+            or not all(await asyncio.gather(*(transfer.pull_rows(view, *source, mode) for source in sources)))
+            or not all(
+                await asyncio.gather(*(transfer.push_rows(view, each, incarnation, mode, stage) for each in peers))
+            )
             or self._context.store.incarnation != incarnation
         ):
             raise QuorumError

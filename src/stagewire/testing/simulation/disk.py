@@ -15,6 +15,7 @@ from stagewire.entry.request_log.disk import (
     mark_truncation,
     resolve_futures,
 )
+from stagewire.entry.request_log.wal import MAX_PAGE_COUNT
 from stagewire.testing.simulation.world import SimulatedProcess, World
 
 T = TypeVar("T")
@@ -29,6 +30,8 @@ class SimulatedDisk:
 
     def __init__(self, world: World, image: bytes = b"") -> None:
         self.is_full = False  # While true, every transaction that changes the database fails, unless it is an erasure.
+        self.max_page_count = MAX_PAGE_COUNT  # Of 1 KiB. A transaction may add its fraction of `reserve_page_count`.
+        self.reserve_page_count = 0
         self.failing_fsync_count = 0  # This many of the next fsyncs fail with EIO.
         # As on Linux, a failed fsync drops the unsynced pages of earlier commits from the write-ahead log.
         # Recovery stops at them, so no later commit is durable until that log is truncated.
@@ -168,6 +171,9 @@ class _OpenDisk:
         if self._disk.is_unreadable:
             return DiskError("disk I/O error")
         try:
+            if self._disk.reserve_page_count:
+                reserve_count = int(transaction.reserve_fraction * self._disk.reserve_page_count)
+                connection.execute(f"PRAGMA max_page_count = {self._disk.max_page_count + reserve_count}")
             with connection:
                 connection.execute("BEGIN")
                 result = transaction.function(connection)
