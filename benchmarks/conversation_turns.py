@@ -58,10 +58,12 @@ class AgentConversation:
             {"role": "tool", "tool_call_id": call_id, "content": self._text[start : self._offset]},
         ]
 
-    def create_body(self, max_tokens=OUTPUT_TOKENS, task=None):
+    def create_body(self, task=None, **fields):
         messages = [*self.messages, {"role": "user", "content": task}] if task else self.messages
         options = {"stream": True, "stream_options": {"include_usage": True}, "session_id": self.session_id}
-        return json.dumps({"messages": messages, "tools": TOOLS, "max_tokens": max_tokens, **options}).encode()
+        return json.dumps(
+            {"messages": messages, "tools": TOOLS, "max_tokens": OUTPUT_TOKENS, **options, **fields}
+        ).encode()
 
 
 @dataclasses.dataclass
@@ -139,27 +141,16 @@ async def measure_subagents(session, cluster, options):
         await asyncio.sleep(1)
 
 
-def read_stage_metric(cluster, node, name):
-    import urllib.request
-
-    with urllib.request.urlopen(f"http://{node.spec.metrics_address}/metrics") as response:
-        lines = response.read().decode().splitlines()
-    return next(float(line.split()[-1]) for line in lines if line.startswith(f"stagewire_{name}"))
-
-
 async def measure_faults(session, cluster, options):
     conversation, entry = AgentConversation(options.tokens, options.seed), cluster.entries[0]
-    await send_turn(session, entry, conversation.create_body())
+    await send_turn(session, entry, conversation.create_body(tools=None))
     for _ in range(options.turns):
         await asyncio.sleep(8)
         conversation.add_turn()
-        body = json.loads(conversation.create_body(2000)) | {"tool_choice": "auto"}
-        task = asyncio.create_task(send_turn(session, entry, json.dumps(body).encode(), answer := Answer()))
+        body = conversation.create_body(tools=None, max_tokens=200, ignore_eos=True)
+        task = asyncio.create_task(send_turn(session, entry, body, answer := Answer()))
         while len(answer.times) < 60 and not task.done():
             await asyncio.sleep(0.01)
-        if task.done():
-            await task
-            continue
         starts = select_events(entry.read_events(), "attempt_started")
         pipelines = cluster.get_ready_pipelines()
         victims = [pipelines.pop(starts[-1]["pipeline"])[1]]

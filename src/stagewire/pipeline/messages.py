@@ -177,6 +177,13 @@ class CachedPrefix(msgspec.Struct, array_like=True, frozen=True):
     standbys: tuple[Location, ...] = ()  # Only for a conversation that keeps its copy.
 
 
+class RunningPrefix(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Tells entry nodes where a long prompt runs, so that those which start with it share its blocks."""
+
+    namespace_hash: int
+    hashes: dict[int, int]  # By block count, longest first.
+
+
 class OpenAttempt(EpochMessage, tag="open_attempt"):
     fingerprint: str
     spec: SequenceSpec
@@ -189,6 +196,7 @@ class OpenAttempt(EpochMessage, tag="open_attempt"):
     max_backlog_count: int | None = None
     # The request may crash a stage before this position. A pipeline runs one such attempt at a time, until it is past.
     crash_position: int = 0
+    running_prefix: RunningPrefix | None = None
 
 
 class Credits(Message, tag="credits"):
@@ -210,7 +218,10 @@ class CloseAttempt(Message, tag="close_attempt"):
 
 
 class PrefixReused(Message, tag="prefix_reused"):
-    """Every stage has opened the attempt, which starts at `position_count`. It precedes the first pass."""
+    """Every stage has opened the attempt, which starts at `position_count`. It precedes the first pass.
+
+    A new prompt that waits for another attempt to compute its prefix gets an earlier one too.
+    """
 
     attempt_id: str
     position_count: int
@@ -287,6 +298,7 @@ class PipelineStatus(EpochMessage, tag="pipeline_status"):
     prefixes: list[CachedPrefix] = msgspec.field(default_factory=list)  # Stored since the previous status.
     stage_speeds: list[StageSpeed] = msgspec.field(default_factory=list)  # Empty unless every stage reported one.
     idle_attempt_ids: list[str] = msgspec.field(default_factory=list)  # No stage works on these, or ahead of them.
+    running_prefixes: list[RunningPrefix] = msgspec.field(default_factory=list)
 
     @property
     def ring_time_s(self) -> float:

@@ -89,7 +89,9 @@ class Arrival:
             (route, _compute_headroom(stream, route.estimate))
             for route in routes
             if route.estimate.service_s <= max_s
-            and can_admit_blocks(route.view.status.cost, route.view.status.free_block_count, stream.block_count)
+            and can_admit_blocks(
+                route.view.status.cost, route.view.status.free_block_count, stream.count_new_blocks(route.view)
+            )
         ]
         feasible = [item for item in headrooms if item[1] >= 0 and self.count_free_positions(item[0].view) >= 0]
         if len(feasible) < 2:
@@ -171,13 +173,13 @@ def check_queue(arrival: Arrival) -> Admit | Wait | Refuse:
     if min(free_count, headroom_s) < 0:  # Finished work may yet make room, or confirm a higher rate.
         return Wait(max(min(arrival.waited_s, arrival.remaining_s) / 2, settings.CHECK_INTERVAL_S, -headroom_s))
     min_stored_count = 0.0
-    if stream.stored_count:  # The prefix index learns of no eviction, so a prefix is certain only once it is pinned.
+    if stored_count := stream.get_stored_count(view):  # The index learns of no eviction, so only a pin is certain.
         uncached_headroom_s = _compute_headroom(stream, estimate_next_token(view, stream, arrival.now, stored_count=0))
         if uncached_headroom_s >= 0:
             headroom_s = min(headroom_s, uncached_headroom_s)
         else:
             max_missing_count = _compute_headroom(stream, estimate) / estimate.position_time_s
-            min_stored_count = max(1, stream.stored_count - max_missing_count)
+            min_stored_count = max(1, stored_count - max_missing_count)
     free_count = min(free_count, headroom_s / estimate.position_time_s)
     return Admit(view, view.backlog_count + int(free_count), min_stored_count)
 

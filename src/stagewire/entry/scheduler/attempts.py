@@ -8,7 +8,7 @@ from stagewire.actor import Actor
 from stagewire.entry.request_log.interface import get_lifetime_s
 from stagewire.entry.scheduler.locations import list_successors
 from stagewire.entry.scheduler.pipeline_view import PipelineView, UnreportedAttempt
-from stagewire.entry.scheduler.prefix_index import describe_prefix
+from stagewire.entry.scheduler.prefix_index import describe_prefix, describe_running_prefix
 from stagewire.entry.scheduler.recovery import Action, Decision, decide_start
 from stagewire.entry.scheduler.settings import MAX_RECENT_FAILOVERS, MAX_REGENERATION_TIME_S
 from stagewire.entry.scheduler.standbys import (
@@ -188,7 +188,10 @@ class AttemptTable:
         offset_s = compute_queue_offset(count * position_time_s, stream.is_replay)
         due_in_s, waited_s = stream.due_at + offset_s - view.received_at, now - stream.waiting_since
         prefill = Prefill(attempt_id, due_in_s, count, False, waited_s, False, count)
-        view.add_attempt(UnreportedAttempt(number, prefill, stream.block_count), now)
+        running_prefix = None
+        if stream.can_share_prefix:
+            running_prefix = describe_running_prefix(stream.cache_namespace, stream.packed_prompt)
+        view.add_attempt(UnreportedAttempt(number, prefill, stream.count_new_blocks(view), running_prefix), now)
         block_sources = list(stream.locations)
         if stream.is_taken_over and stream.pipeline in (None, status.pipeline):  # Its last copy targets are unknown.
             block_sources.append(list_successors(view.location))
@@ -219,6 +222,7 @@ class AttemptTable:
         )
         request.is_preemptible, request.max_backlog_count = stream.is_preemptible, max_backlog_count
         request.crash_position = stream.history.crashes.positions[1] if stream.history.may_crash_stage else 0
+        request.running_prefix = running_prefix
         self._actor.send(view.head, request)
         if not stream.is_reserving:
             self.record_start(attempt)

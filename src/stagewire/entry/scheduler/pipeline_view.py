@@ -14,7 +14,14 @@ from stagewire.config import EntryConfig
 from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.head_link import HeadLink
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
-from stagewire.pipeline.messages import MAX_RUNNING_ATTEMPTS, Location, PipelineStatus, Prefill, WiringAnnouncement
+from stagewire.pipeline.messages import (
+    MAX_RUNNING_ATTEMPTS,
+    Location,
+    PipelineStatus,
+    Prefill,
+    RunningPrefix,
+    WiringAnnouncement,
+)
 
 
 class UnreportedAttempt(NamedTuple):
@@ -23,6 +30,7 @@ class UnreportedAttempt(NamedTuple):
     number: int
     prefill: Prefill
     block_count: int
+    running_prefix: RunningPrefix | None = None
 
 
 @dataclass(slots=True, eq=False)
@@ -177,6 +185,7 @@ class PipelineView:
         self.unreported.append(attempt)
         self.status.prefills.append(attempt.prefill)
         self.status.free_block_count -= attempt.block_count
+        self.status.running_prefixes += filter(None, [attempt.running_prefix])
         self.backlog_count += attempt.prefill.position_count
 
     def _count_finished_positions(self, status: PipelineStatus, now: float) -> float:

@@ -2,13 +2,14 @@
 
 import functools
 from collections import OrderedDict
+from collections.abc import Iterable
 from typing import Literal, NamedTuple, get_args
 
 from xxhash import xxh3_64_intdigest
 
 from stagewire.entry.scheduler.settings import MAX_PREFIX_COUNT
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.pipeline.messages import REWRITTEN_BLOCKS, TOKEN_ID_BYTES, CachedPrefix, Location
+from stagewire.pipeline.messages import REWRITTEN_BLOCKS, TOKEN_ID_BYTES, CachedPrefix, Location, RunningPrefix
 
 MissCause = Literal["new", "no_namespace", "deleted", "not_stored", "expired", "evicted", "lost"]
 _BLOCK_BYTES = BLOCK_POSITIONS * TOKEN_ID_BYTES
@@ -35,6 +36,33 @@ def describe_prefix(cache_namespace: str, packed_prompt: bytes, lifetime_s: floa
     counts += (count for count in (hasher.block_count - REWRITTEN_BLOCKS, hasher.block_count) if count > 0)
     selected = list(map(hasher.hash_prefix, counts))
     return CachedPrefix(selected, *_hash_namespace(cache_namespace), lifetime_s, is_stored)
+
+
+def describe_running_prefix(cache_namespace: str, packed_prompt: bytes) -> RunningPrefix:
+    """Its hashes omit the last 0, 1, 3, 7, ... blocks, so a match omits at most twice as many as differ."""
+    hasher = _PrefixHasher(cache_namespace, packed_prompt)
+    counts = (hasher.block_count + 1 - 2**exponent for exponent in range(hasher.block_count.bit_length()))
+    return RunningPrefix(_hash_namespace(cache_namespace)[1], {count: hasher.hash_prefix(count) for count in counts})
+
+
+def match_running_prefixes(
+    cache_namespace: str, packed_prompt: bytes, prefixes: Iterable[tuple[RunningPrefix, Location]]
+) -> PrefixMatch:
+    namespace_hash, match = _hash_namespace(cache_namespace)[1], PrefixMatch()
+    if candidates := [item for item in prefixes if item[0].namespace_hash == namespace_hash]:
+        hasher = _PrefixHasher(cache_namespace, packed_prompt)
+        for prefix, location in candidates:
+            counts = (count for count in prefix.hashes if count <= hasher.block_count)
+            block_count = next((count for count in counts if hasher.hash_prefix(count) == prefix.hashes[count]), 0)
+            if block_count * BLOCK_POSITIONS > match.position_count:
+                match = PrefixMatch(block_count * BLOCK_POSITIONS, (location,))
+    return match
+
+
+def select_rendezvous(cache_namespace: str, packed_prompt: bytes, locations: Iterable[Location]) -> Location | None:
+    """Every entry node selects the same one for prompts that begin alike."""
+    seed = xxh3_64_intdigest(packed_prompt[:_STRIDE_BYTES], _hash_namespace(cache_namespace)[1])
+    return max(locations, key=lambda location: xxh3_64_intdigest(location[0].encode(), seed), default=None)
 
 
 class PrefixIndex:

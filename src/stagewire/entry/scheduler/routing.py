@@ -5,7 +5,13 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from stagewire.entry.scheduler.pipeline_view import PipelineView
-from stagewire.entry.scheduler.settings import HORIZON_TOKENS, LONG_WAIT_S, MAX_SHARED_OWN_TIME_S, SAMPLE_SIZE
+from stagewire.entry.scheduler.settings import (
+    HORIZON_TOKENS,
+    LONG_WAIT_S,
+    MAX_SHARED_OWN_TIME_S,
+    PREFERRED_WAIT_FACTOR,
+    SAMPLE_SIZE,
+)
 from stagewire.entry.scheduler.stream import Attempt, Stream
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, SETUP_ROUND_TRIPS
@@ -56,13 +62,13 @@ def estimate_next_token(
     view: PipelineView, stream: Stream, now: float, attempt: Attempt | None = None, stored_count: int | None = None
 ) -> Estimate:
     """`attempt` is the request's attempt on `view`, if it has one. `stored_count` replaces that of `stream`."""
-    stored_count = stream.stored_count if stored_count is None else stored_count
+    stored_count = stream.get_stored_count(view) if stored_count is None else stored_count
     status, cost, own_count = view.status, view.status.cost, stream.position_count - stored_count
     stream_count = max(0, view.sequence_count - len(status.prefills))
     position_time_s = cost.estimate_position_time(stream_count, stream.position_count / 2)
     due_in_s = stream.due_at + compute_queue_offset(own_count * position_time_s, stream.is_replay) - view.received_at
     restore_s = _estimate_restore(view, stream, stored_count, position_time_s)
-    has_capacity = stream.block_count <= status.free_block_count or not view.sequence_count
+    has_capacity = stream.count_new_blocks(view) <= status.free_block_count or not view.sequence_count
     if own := attempt and attempt.prefill:
         due_in_s, has_capacity = own.due_in_s, not own.is_waiting_for_kv
         if own.is_opened:
@@ -130,14 +136,17 @@ def rank_pipelines(stream: Stream, views: list[PipelineView], now: float) -> lis
     random, routes = stream.pool.node.random, []
     if len(views) > SAMPLE_SIZE:
         sample = random.sample(views, SAMPLE_SIZE)
-        views = [view for view in views if view.location in stream.locations or view in sample]
+        views = [
+            view for view in views if view.location in (*stream.locations, stream.preferred_location) or view in sample
+        ]
     horizon = 1 if stream.token_ids else min(HORIZON_TOKENS, stream.record.sampling.max_tokens)
     for view in views:
         estimate, count = estimate_next_token(view, stream, now), view.sequence_count
         token_s = _sum_token_times(view, count + 1) - _sum_token_times(view, count)
         # The random term keeps entry nodes with equal views from all choosing one pipeline.
         noise_s = random.random() * view.status.cost.predict_occupancy(1)
-        wait_s = estimate.total_s * (1.0 if stream.token_ids else max(1.0, estimate.total_s / LONG_WAIT_S))
+        wait_s = estimate.total_s * (PREFERRED_WAIT_FACTOR if view.location == stream.preferred_location else 1.0)
+        wait_s *= 1.0 if stream.token_ids else max(1.0, wait_s / LONG_WAIT_S)
         routes.append(Route(view, estimate, wait_s + estimate.imposed_s + horizon * token_s + noise_s))
     return sorted(routes, key=lambda route: (stream.history.count_failures(route.view), route.cost_s))
 

@@ -35,6 +35,7 @@ MIN_UNMEASURED_BLOCKING_COST = (0.02, 0.1)
 # Routing
 HORIZON_TOKENS = 32  # Later tokens that a choice prices. One wait is noticed more than the same time spread out.
 LONG_WAIT_S = 1.0  # A prompt's longer wait is priced by its square, so long prompts get the fast links.
+PREFERRED_WAIT_FACTOR = 3 / 4  # Outweighs the differences between entry nodes' views, but not another long prompt.
 SAMPLE_SIZE = 12  # As in Sparrow, a choice estimates only a random sample of the pipelines.
 RATE_AVERAGING_TIME_S = 2.5
 

@@ -17,7 +17,7 @@ from stagewire.entry.scheduler.attempt_history import AttemptHistory, PipelineLo
 from stagewire.entry.scheduler.locations import list_successors
 from stagewire.entry.scheduler.model_pool import ModelPool
 from stagewire.entry.scheduler.pipeline_view import PipelineView
-from stagewire.entry.scheduler.prefix_index import PrefixMatch
+from stagewire.entry.scheduler.prefix_index import PrefixMatch, match_running_prefixes, select_rendezvous
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.entry.tenancy.abandonment import FAULT_RECONNECT_TIME_S
 from stagewire.entry.tenancy.fair_share import Usage
@@ -27,6 +27,7 @@ from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.messages import (
     MAX_SEQUENCE_POSITIONS,
     MAX_TOKEN_WAIT_S,
+    MIN_COSTLY_POSITIONS,
     AttemptAttached,
     EndReason,
     Location,
@@ -212,6 +213,8 @@ class Stream:
         self.locations: dict[Location, bool] = {}
         self._stored_count = max(0, self.position_count - BLOCK_POSITIONS) if token_ids else 0
         self.prefix = PrefixMatch(unmatched_cause="no_namespace")  # Of its prompt, at its arrival.
+        self.shared_prefix = PrefixMatch()  # That it has in common with a running request, at its admission.
+        self.preferred_location: Location | None = None  # Where the requests that start with it go too.
         if not token_ids and not is_private_namespace(self.cache_namespace, record.request_id):
             self.prefix = pool.locations.prefixes.find_prefix(self.cache_namespace, self.packed_prompt, now)
             self.locations.update(pool.locations.iterate_prefix_locations(self.prefix))
@@ -291,6 +294,22 @@ class Stream:
     @property
     def needs_priority(self) -> bool:
         return self.record.is_background or (self._listener is not None and self._listener.has_client)
+
+    @property
+    def can_share_prefix(self) -> bool:
+        is_long = len(self.record.prompt_ids) > MIN_COSTLY_POSITIONS
+        return is_long and not is_private_namespace(self.cache_namespace, self.record.request_id)
+
+    def get_stored_count(self, view: PipelineView) -> int:
+        """Return `stored_count`, without the positions that another pipeline than `view` has yet to compute."""
+        shared, count = self.shared_prefix, self.stored_count
+        is_pending = count == shared.position_count and view.location not in shared.locations
+        return min(count, self.prefix.position_count) if is_pending else count
+
+    def count_new_blocks(self, view: PipelineView) -> int:
+        """Return what an attempt would add to the KV blocks that `view` has reserved."""
+        is_shared = self.is_reserving and view.location in self.shared_prefix.locations
+        return self.block_count - is_shared * self.shared_prefix.position_count // BLOCK_POSITIONS
 
     def is_recently_orphaned(self, now: float) -> bool:
         """Return whether a fault may have cost the request its client within `FAULT_RECONNECT_TIME_S`."""
@@ -388,6 +407,22 @@ class Stream:
 
     def set_stored_count(self, stored_count: int) -> None:
         self._stored_count = stored_count
+
+    def find_shared_prefix(self, views: list[PipelineView]) -> None:
+        """Count on a prefix that one of `views` is computing. Without one, expect other requests with this prefix."""
+        if self.shared_prefix.locations or not self.can_share_prefix:
+            return
+        prefixes = ((prefix, view.location) for view in views for prefix in view.status.running_prefixes)
+        match = match_running_prefixes(self.cache_namespace, self.packed_prompt, prefixes)
+        self.preferred_location = None
+        if match.position_count >= MIN_COSTLY_POSITIONS:
+            self.shared_prefix = match
+            self._add_location(match.locations[0], match.position_count >= self._stored_count or None)
+            self._stored_count = max(self._stored_count, match.position_count)
+        elif self.uncached_count > max(self._stored_count, MIN_COSTLY_POSITIONS):
+            local = [view for view in views if view.wiring.site == self.pool.node.site] or views
+            locations = (view.location for view in local)
+            self.preferred_location = select_rendezvous(self.cache_namespace, self.packed_prompt, locations)
 
     def reset_placement(self, locations: dict[Location, bool]) -> None:
         """Forget a reservation that was not confirmed."""

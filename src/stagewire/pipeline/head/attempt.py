@@ -45,6 +45,14 @@ class HeadAttempt:
     first_token_at: float = math.inf
     token_ids: "array[int]" = field(default_factory=lambda: array("I"))  # That it has produced.
     logprobs: list[bytes] = field(default_factory=list)  # Of those tokens, if the request asks for them.
+    base: "HeadAttempt | None" = None  # Another attempt, whose first `shared_count` positions this one reuses.
+    shared_count: int = 0
+
+    def set_base(self, base: "HeadAttempt | None", shared_count: int) -> None:
+        """Until every stage has opened it, its deadline and its reported work assume that it starts after them."""
+        self.base, self.shared_count = base, shared_count if base else 0
+        if self.unopened_count != 0:
+            self.start_position = self.processed_position = self.shared_count
 
     def merge_credits(self, now: float) -> None:
         """Call it after each change of `readers`. An attempt without a reader yields its KV capacity."""

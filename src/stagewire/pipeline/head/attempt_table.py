@@ -8,6 +8,13 @@ from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.head.attempt import HeadAttempt, Reader
 from stagewire.pipeline.head.batcher import DECODE_WINDOW_BYTES, MicroBatcher
 from stagewire.pipeline.head.readers import ReaderTable, build_attachment
+from stagewire.pipeline.head.shared_prefixes import (
+    can_share_prefix,
+    find_base,
+    is_waiting_for_base,
+    remove_base,
+    sum_blocks,
+)
 from stagewire.pipeline.head.token_outbox import TokenOutbox
 from stagewire.pipeline.kv_cache.block_fetcher import MAX_FETCH_SILENCE_S
 from stagewire.pipeline.messages import (
@@ -25,6 +32,7 @@ from stagewire.pipeline.messages import (
     PositionRange,
     Prefill,
     PrefixReused,
+    RunningPrefix,
     SetStandbys,
     can_admit_blocks,
     count_blocks,
@@ -59,6 +67,14 @@ def _has_finished_turn(attempt: HeadAttempt, now: float, is_other_due: bool) -> 
     return decode_s >= MIN_DECODE_FACTOR * attempt.setup_s
 
 
+def _count_reserved_blocks(attempt: HeadAttempt) -> int:
+    return attempt.reserved_block_count
+
+
+def _count_filled_blocks(attempt: HeadAttempt) -> int:
+    return count_blocks(attempt.position_count)
+
+
 class HeadAttemptTable:
     def __init__(self, context: StageContext, wiring: Wiring, batcher: MicroBatcher, archive: TokenArchive) -> None:
         self.attempts: dict[str, HeadAttempt] = {}
@@ -83,22 +99,26 @@ class HeadAttemptTable:
             self.batcher.send_batches()
             return
         attempt = HeadAttempt(spec, request, request.token_limit, now, now, request.is_preemptible)
-        if request.max_backlog_count is not None and (
-            sum(prefill.position_count for prefill in self.list_prefills()) > request.max_backlog_count
-            or not can_admit_blocks(self.batcher.cost, self.count_free_blocks(), attempt.reserved_block_count)
-        ):
+        find_base(attempt, self.attempts.values())
+        if request.max_backlog_count is not None and not self._can_admit(attempt, request.max_backlog_count):
             self.report_end(entry, spec.attempt_id, EndReason.DECLINED)
             return
         self.attempts[spec.attempt_id] = attempt
         self.reader_table.add_attempt(attempt)
         self.reader_table.add_reader(attempt, entry, request, now)
         self._waiting.append(attempt)
+        if request.max_backlog_count is not None and is_waiting_for_base(attempt):  # Admission may wait for this.
+            self._actor.send(entry, PrefixReused(spec.attempt_id, attempt.shared_count))
         self._start_waiting_attempts()
 
     def count_free_blocks(self) -> int:
         """Attempts without a client yield their blocks, so those count as free."""
-        used_count = sum(item.reserved_block_count for item in self.attempts.values() if not item.is_preemptible)
-        return self.batcher.cost.kv_capacity - used_count
+        attempts = {item for item in self.attempts.values() if not item.is_preemptible}
+        return self.batcher.cost.kv_capacity - sum_blocks(attempts, _count_reserved_blocks)
+
+    def list_running_prefixes(self) -> list[RunningPrefix]:
+        attempts = filter(can_share_prefix, self.attempts.values())
+        return [item.request.running_prefix for item in attempts if item.request.running_prefix is not None]
 
     def list_prefills(self) -> list[Prefill]:
         now, position_time_s = self._clock.now(), self.batcher.position_time_s
@@ -108,7 +128,7 @@ class HeadAttemptTable:
                 attempt_id,
                 attempt.compute_deadline(position_time_s) - now,
                 attempt.expected_count,
-                attempt.unopened_count is None,
+                attempt.unopened_count is None and not is_waiting_for_base(attempt),
                 now - attempt.waiting_since,
                 attempt.unopened_count == 0,
                 attempt.spec.input_count - attempt.start_position,
@@ -171,11 +191,13 @@ class HeadAttemptTable:
         if not attempt.unopened_count:
             position = attempt.stored_prefix[0] * BLOCK_POSITIONS + row_count
             attempt.start_position = attempt.sent_position = attempt.processed_position = position
+            attempt.shared_count = min(attempt.shared_count, position)
             input_s = attempt.remaining_count * self.batcher.position_time_s
             attempt.setup_s = self._clock.now() - attempt.started_at + input_s
             for reader in attempt.readers:
                 self._actor.send(reader.entry, PrefixReused(reader.attempt_id, position))
             self.batcher.add_input(attempt)
+            self._start_followers()
             self.batcher.send_batches()
 
     def handle_fetch_progress(self, sender: ActorAddress, message: FetchProgress) -> None:
@@ -213,6 +235,7 @@ class HeadAttemptTable:
             has_new_block |= attempt.position_count % BLOCK_POSITIONS == 1
         if has_new_block:
             self._preempt_for_growth()
+        self._start_followers()
         batcher.send_batches()
         self.outbox.report_progress(now)
 
@@ -266,6 +289,19 @@ class HeadAttemptTable:
                 attempt.is_held = False
                 self.batcher.add_token(attempt)
 
+    def _can_admit(self, attempt: HeadAttempt, max_backlog_count: int) -> bool:
+        """The positions that it shares with its base are its own work, and no backlog."""
+        backlog_count = sum(item.expected_count for item in self.attempts.values() if not item.has_token)
+        if (base := attempt.base) is not None and not base.has_token:
+            backlog_count -= min(base.expected_count, max(0, attempt.shared_count - base.processed_position))
+        block_count = attempt.reserved_block_count - attempt.shared_count // BLOCK_POSITIONS
+        has_blocks = can_admit_blocks(self.batcher.cost, self.count_free_blocks(), block_count)
+        return has_blocks and backlog_count <= max_backlog_count
+
+    def _start_followers(self) -> None:
+        if self._waiting and any(attempt.base is not None for attempt in self._waiting):
+            self._start_waiting_attempts()
+
     def _start_waiting_attempts(self) -> None:
         while self._waiting:
             if (attempt := self._choose_waiting_attempt()) is None:
@@ -284,7 +320,7 @@ class HeadAttemptTable:
 
     def _choose_waiting_attempt(self) -> HeadAttempt | None:
         """Attempts that may crash a stage run one at a time, so that a crash identifies its cause."""
-        candidates = self._waiting
+        candidates = [item for item in self._waiting if not is_waiting_for_base(item)]
         if any(item.may_crash_stage for item in candidates) and any(
             item.may_crash_stage and item.unopened_count is not None for item in self.attempts.values()
         ):
@@ -295,7 +331,7 @@ class HeadAttemptTable:
         """No attempt starts that `_preempt_for_copies` would end (S8)."""
         attempts = [attempt, *self._list_running_attempts()]
         has_blocks = len(attempts) == 1 or (
-            sum(item.reserved_block_count for item in attempts) <= self.batcher.cost.kv_capacity
+            sum_blocks(set(attempts), _count_reserved_blocks) <= self.batcher.cost.kv_capacity
             and not self._evicts_needed_copies(attempts)
         )
         return has_blocks and len(self.attempts) - len(self._waiting) < self._max_running_count
@@ -306,7 +342,7 @@ class HeadAttemptTable:
         Only the blocks that they have filled count, so `_preempt_for_copies` repeats the check as they grow.
         """
         reserved_counts = [item.reserved_block_count for item in attempts if not item.is_preemptible]
-        filled_count = sum(count_blocks(item.position_count) for item in attempts if item.is_preemptible)
+        filled_count = sum(_count_filled_blocks(item) for item in attempts if item.is_preemptible)
         if not (reserved_counts and filled_count):
             return False
         cost, reserved_count = self.batcher.cost, sum(reserved_counts)
@@ -319,10 +355,8 @@ class HeadAttemptTable:
         An attempt starts only if every reservation fits, so a whole reserve is decoded before this recurs.
         """
         running = self._list_running_attempts()
-        excess_count = sum(count_blocks(item.position_count) for item in running) - self.batcher.cost.kv_capacity
-        while excess_count > 0 and len(running) > 1:
+        while len(running) > 1 and sum_blocks(set(running), _count_filled_blocks) > self.batcher.cost.kv_capacity:
             running.remove(victim := max(running, key=lambda item: (item.is_preemptible, item.started_at)))
-            excess_count -= count_blocks(victim.position_count)
             self._end_attempt(victim, EndReason.PREEMPTED)
 
     def _preempt_for_copies(self) -> None:
@@ -358,6 +392,7 @@ class HeadAttemptTable:
     def _remove_attempt(self, attempt: HeadAttempt, *, is_finished: bool = False) -> None:
         spec, wiring, attempt.is_closed = attempt.spec, self._wiring, True
         del self.attempts[spec.attempt_id]
+        remove_base(attempt, self.attempts.values())
         if is_finished and attempt.has_token:  # Its lifetime starts now, and its standbys may have changed.
             self._announce_prefix(attempt)
         self._archive.add_attempt(attempt)

@@ -229,6 +229,7 @@ class PipelineHead:
         if table is not None:
             status.prefills, status.free_block_count = table.list_prefills(), table.count_free_blocks()
             status.idle_attempt_ids = table.list_idle_attempts()
+            status.running_prefixes = table.list_running_prefixes()
             status.prefixes, table.prefixes = table.prefixes, []
             self._kept_prefixes += ((self._clock.now(), prefix) for prefix in status.prefixes if prefix.standbys)
         for node_id, dispatcher in self._dispatchers.items():

@@ -1,0 +1,61 @@
+"""Attempts of one namespace compute a long common prefix once, and reserve its KV blocks once.
+
+Each attempt has at most one `base`, with which it shares `shared_count` positions. So the attempts form a forest.
+"""
+
+from collections.abc import Callable, Collection, Iterable
+
+import numpy as np
+
+from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.pipeline.head.attempt import HeadAttempt
+from stagewire.pipeline.messages import MIN_COSTLY_POSITIONS
+
+
+def can_share_prefix(attempt: HeadAttempt) -> bool:
+    """An attempt that may fail or yield must not hold up another."""
+    is_healthy = not (attempt.spec.is_isolated or attempt.may_crash_stage or attempt.is_preemptible)
+    return is_healthy and attempt.spec.input_count > MIN_COSTLY_POSITIONS
+
+
+def find_base(attempt: HeadAttempt, others: Iterable[HeadAttempt]) -> None:
+    """Choose the oldest of `others` that has the longest prefix of the new `attempt`."""
+    if can_share_prefix(attempt):
+        others = (item for item in others if item.spec.cache_namespace == attempt.spec.cache_namespace)
+        counts = {item: _count_common_positions(attempt, item) for item in others if can_share_prefix(item)}
+        if counts and counts[base := max(counts, key=counts.__getitem__)] >= MIN_COSTLY_POSITIONS:
+            attempt.set_base(base, counts[base])
+
+
+def is_waiting_for_base(attempt: HeadAttempt) -> bool:
+    """A prompt waits if the shared positions are most of its base's work, so that the base's deadline suits it too."""
+    if (base := attempt.base) is None or attempt.unopened_count is not None or attempt.is_replay:
+        return False
+    if base.unopened_count != 0:
+        return not base.is_preemptible
+    is_most = 2 * (attempt.shared_count - base.start_position) >= base.spec.input_count - base.start_position
+    return is_most and base.processed_position < attempt.shared_count and not base.is_preemptible
+
+
+def remove_base(removed: HeadAttempt, attempts: Iterable[HeadAttempt]) -> None:
+    """The attempt that shares the most with `removed` replaces it. The new counts are lower bounds."""
+    if followers := [attempt for attempt in attempts if attempt.base is removed]:
+        successor = max(followers, key=lambda attempt: attempt.shared_count)
+        for attempt in followers:
+            attempt.set_base(successor, attempt.shared_count)
+        successor.set_base(removed.base, min(successor.shared_count, removed.shared_count))
+    removed.base = None
+
+
+def sum_blocks(attempts: Collection[HeadAttempt], count_blocks: Callable[[HeadAttempt], int]) -> int:
+    """Count a block that two of `attempts` share only once."""
+    shared = (item.shared_count for item in attempts if item.base is not None and item.base in attempts)
+    return sum(map(count_blocks, attempts)) - sum(count // BLOCK_POSITIONS for count in shared)
+
+
+def _count_common_positions(attempt: HeadAttempt, other: HeadAttempt) -> int:
+    """Return them in whole blocks, without the last position of `attempt`, whose output it needs."""
+    count = min(attempt.spec.input_count - 1, other.spec.input_count)
+    first, second = (np.frombuffer(item.spec.packed_token_ids, np.uint32, count) for item in (attempt, other))
+    index = int((differences := first != second).argmax())
+    return (index if differences[index] else count) // BLOCK_POSITIONS * BLOCK_POSITIONS
