@@ -12,7 +12,7 @@ def test_holder_that_lost_them_receives_tokens_whose_logprobs_exceed_a_frame():
         state = cluster.accept_request(entry, "request", max_tokens=4000)
         cluster.wait_until(lambda: len(state.token_ids) >= 40)
         state.logprobs[:40] = [bytes(MAX_FRAME_BYTES // 39)] * 40
-        entry.process.run(lambda: cluster.get_driver(entry).schedule_heartbeat(resend_tokens=True))
+        entry.process.run(cluster.get_driver(entry).resend_tokens)
         replica = holder.node.service.actor.follower_table.followers[state.record.request_id].tokens
         replica.token_ids, replica.logprobs = [], []
         cluster.wait_until(lambda: len(replica.token_ids) >= 40, 2)

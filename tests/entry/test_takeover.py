@@ -403,7 +403,7 @@ def test_token_mismatch_between_two_drivers_fails_the_request():
         cluster.world.run_for(0.3)
         states.append(cluster.resume_request(cluster.entries[1], "request"))
         states[1].token_ids[3] += 1
-        cluster.entries[1].process.run(cluster.get_driver(cluster.entries[1]).schedule_heartbeat, resend_tokens=True)
+        cluster.entries[1].process.run(cluster.get_driver(cluster.entries[1]).resend_tokens)
         for state in states:
             state.subscribe(lambda: None)
         cluster.wait_until(lambda: all(state.outcome for state in states))

@@ -75,7 +75,6 @@ class Driver:
         self._stored: StoredRequest | None = None
         self._tokens = TokenRange(state.digest, 0, state.token_ids, state.logprobs)  # Shares the lists.
         self._sent_token_count = len(state.token_ids)
-        self._is_heartbeat_due = True
         self._stall_timer = StallTimer(table.context.clock, table.dispatcher.stall_timeout_s, checkpoint)
         self._stalled_s_at_heartbeat = checkpoint.stalled_s
         self._is_stall_timer_running = False
@@ -116,6 +115,8 @@ class Driver:
     def handle_token(self, token_id: int, logprobs: bytes) -> None:
         state = self.state
         self._table.token_times[state.record.fingerprint] = self._context.clock.now()
+        if state.pipeline != self._stream.pipeline:  # The next driver must know where to attach.
+            self._table.announce_driver(self)
         if state.status != "running":
             self.update_state()
         if not state.token_ids:
@@ -219,11 +220,9 @@ class Driver:
         fingerprint, recorded_on = self.state.record.fingerprint, tuple(self.state.recorded_on)
         return DriverStatus(self._context.node_id, status, is_stalled, self._has_local_client, fingerprint, recorded_on)
 
-    def schedule_heartbeat(self, *, resend_tokens: bool = False) -> None:
-        if resend_tokens:
-            self._sent_token_count = 0
-        self._is_heartbeat_due = True
-        self._table.schedule_progress(self)
+    def resend_tokens(self) -> None:
+        self._sent_token_count = 0
+        self._table.announce_driver(self)
 
     def sample_stall_timer(self) -> None:
         if self.phase is Phase.ACCEPTING:
@@ -242,10 +241,7 @@ class Driver:
         if self.phase is not Phase.ACCEPTING:
             self._sent_token_count = max(start_index, end_index)
             tokens = self._tokens.copy_range(start_index, self._sent_token_count)
-        progress = Progress(self.request_id, tokens, self.update_state())
-        if is_heartbeat or self._is_heartbeat_due:
-            progress.driver, self._is_heartbeat_due = self.get_status(), False
-        return progress
+        return Progress(self.request_id, tokens, self.update_state(), self.get_status() if is_heartbeat else None)
 
     async def poll_log(self) -> None:
         """Read the request until its group answers, or until no client and no proposal needs this driver."""

@@ -19,12 +19,11 @@ from stagewire.entry.requests.messages import Progress, ProgressBatch, TokenRang
 from stagewire.entry.requests.progress_query import QueryTable
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.scheduler import Dispatcher
-from stagewire.transport.interface import NodeId
+from stagewire.transport.interface import NodeId, Timer
 
-# A takeover recomputes the tokens of up to one interval, which adds that much to the client's gap.
-MIN_BATCH_INTERVAL_S = 0.01
-MAX_BATCH_INTERVAL_S = 0.05
-MAX_PROGRESS_PER_S = 4000  # Bounds the CPU time of shorter intervals.
+# Between heartbeats, for all requests together. A takeover gets later tokens from stage 0, and recomputes them only if
+# the pipeline was lost too.
+MAX_PROGRESS_PER_S = 400
 
 
 class DriverTable:
@@ -45,8 +44,9 @@ class DriverTable:
         self._retention_s = retention_s
         self._follower_table = follower_table
         self._pending_drivers: dict[Driver, None] = {}
+        self._progress_timer: Timer | None = None
         self._announced_drivers: dict[Driver, None] = {}
-        context.actor.call_every(HEARTBEAT_INTERVAL_S, self._schedule_heartbeats)
+        context.actor.call_every(HEARTBEAT_INTERVAL_S, self._send_heartbeats)
 
     def start_driver(self, record: RequestRecord, state: RequestState, checkpoint: Checkpoint, phase: Phase) -> Driver:
         if record.dropped_prompt_count:
@@ -103,8 +103,8 @@ class DriverTable:
 
     def schedule_progress(self, driver: Driver) -> None:
         if not self._pending_drivers:
-            interval_s = min(max(len(self.drivers) / MAX_PROGRESS_PER_S, MIN_BATCH_INTERVAL_S), MAX_BATCH_INTERVAL_S)
-            self.context.actor.call_later(interval_s, self._flush_progress)
+            interval_s = len(self.drivers) / MAX_PROGRESS_PER_S
+            self._progress_timer = self.context.actor.call_later(interval_s, self._flush_progress)
         self._pending_drivers[driver] = None
 
     def announce_driver(self, driver: Driver) -> None:
@@ -121,10 +121,13 @@ class DriverTable:
         drivers, self._announced_drivers = self._announced_drivers, {}
         self._send_progress(drivers, is_heartbeat=True)
 
-    def _schedule_heartbeats(self) -> None:
+    def _send_heartbeats(self) -> None:
+        if self._progress_timer is not None:
+            self._progress_timer.cancel()
+        self._pending_drivers = {}
         for driver in self.drivers.values():
             driver.sample_stall_timer()
-            driver.schedule_heartbeat()
+        self._send_progress(self.drivers.values(), is_heartbeat=True)
 
     def _flush_progress(self) -> None:
         drivers, self._pending_drivers = self._pending_drivers, {}

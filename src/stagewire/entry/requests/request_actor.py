@@ -99,7 +99,7 @@ class RequestActor(Actor):
                         driver.handle_progress(progress)
             case ResendTokens():
                 for driver in filter(None, map(self._drivers.get, message.request_ids)):
-                    driver.schedule_heartbeat(resend_tokens=True)
+                    driver.resend_tokens()
             case QueryBatch():
                 self.driver_table.report_locally(query.request_id for query in message.items)
                 replies = (
