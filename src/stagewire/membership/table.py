@@ -39,6 +39,7 @@ class MemberTable:
         self._environment = environment
         self._settings = settings
         self.records: dict[NodeId, MemberRecord] = {}
+        self.records_by_role: dict[str, dict[NodeId, MemberRecord]] = {}
         self.live_ids: list[NodeId] = []  # Sorted. Includes the local node.
         self.digest = 0
         self.bucket_digests = [0] * BUCKET_COUNT
@@ -81,7 +82,7 @@ class MemberTable:
         """Replace the member's record and notify subscribers. The keyword arguments describe a tombstone."""
         node_id = record.node_id
         old = self.records.get(node_id)
-        self.records[node_id] = record
+        self.records[node_id] = self.records_by_role.setdefault(record.role, {})[node_id] = record
         bucket_index = compute_bucket_index(node_id)
         hash_change = compute_record_hash(old) ^ compute_record_hash(record)
         self.digest ^= hash_change
@@ -107,6 +108,8 @@ class MemberTable:
             self._remove_death(node_id)
             index = compute_bucket_index(node_id)
             self._bucket_ids[index] = tuple(other_id for other_id in self._bucket_ids[index] if other_id != node_id)
+            for records in self.records_by_role.values():
+                records.pop(node_id, None)
             self._notify_subscribers(self.records.pop(node_id), None)
 
     def _add_death(self, node_id: NodeId, age_s: float, is_provisional: bool) -> None:

@@ -2,6 +2,7 @@
 
 import enum
 import hashlib
+import math
 import struct
 from collections.abc import Sequence
 
@@ -281,6 +282,19 @@ class Prefill(msgspec.Struct, array_like=True, gc=False):
     preceding_count: int = 0  # Unsent positions of other inputs before its next one. 0 while it has any in flight.
 
 
+class StatusIntervals(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """The shortest times between two statuses that differ only in load and progress."""
+
+    subscribed_s: float = 0.0  # While the recipient has attempts on the pipeline.
+    other_s: float = 0.0
+
+
+class RequestStatus(Message, tag="request_status"):
+    """Asks for a status at once, and for later ones at `intervals`."""
+
+    intervals: StatusIntervals
+
+
 class PipelineStatus(EpochMessage, tag="pipeline_status"):
     is_ready: bool = False
     is_draining: bool = False
@@ -299,6 +313,9 @@ class PipelineStatus(EpochMessage, tag="pipeline_status"):
     stage_speeds: list[StageSpeed] = msgspec.field(default_factory=list)  # Empty unless every stage reported one.
     idle_attempt_ids: list[str] = msgspec.field(default_factory=list)  # No stage works on these, or ahead of them.
     running_prefixes: list[RunningPrefix] = msgspec.field(default_factory=list)
+    finished_count: int = 0  # The input positions that have passed every stage in this epoch.
+    intervals: StatusIntervals = StatusIntervals()  # As the recipient has requested them.
+    progress_age_s: float = math.inf  # Since the last sign of progress. Only for a recipient that may have missed it.
 
     @property
     def ring_time_s(self) -> float:

@@ -59,6 +59,7 @@ class StageActor(Actor):
         messages.OpenAttempt,
         messages.CloseAttempt,
         messages.FindTokens,
+        messages.RequestStatus,
         stage_messages.OpenSequence,
         stage_messages.CloseSequence,
         stage_messages.SetCopyTargets,
@@ -216,6 +217,7 @@ class StageActor(Actor):
                 messages.OpenAttempt: self.head.open_attempt,
                 messages.CloseAttempt: self.head.close_attempt,
                 messages.FindTokens: self.head.find_tokens,
+                messages.RequestStatus: self.head.request_status,
                 stage_messages.StageFailed: self.head.handle_stage_failure,
             }
         return handlers

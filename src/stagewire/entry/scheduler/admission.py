@@ -1,9 +1,10 @@
 """Decides on a new request: the first of `RULES` that applies refuses it, makes it wait or admits it (S3)."""
 
+import heapq
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
-from operator import itemgetter
+from operator import attrgetter, itemgetter
 from typing import NamedTuple
 
 from stagewire.entry.errors import OverloadedError
@@ -83,7 +84,20 @@ class Arrival:
         headroom or `count_free_positions` is negative. A prompt that only a much slower pipeline could start at once is
         better refused.
         """
-        stream, routes = self.stream, rank_pipelines(self.stream, self.views, self.now)
+        choice = self._choose_route(self.views)
+        if len(self.views) <= settings.SAMPLE_SIZE or (choice and self._is_feasible(*choice)):
+            return choice
+        # No prompt waits or is refused for the load of a sample.
+        roomiest = heapq.nlargest(settings.SAMPLE_SIZE // 2, self.views, attrgetter("status.free_block_count"))
+        idlest = heapq.nsmallest(settings.SAMPLE_SIZE // 2, self.views, attrgetter("backlog_count"))
+        choices = choice, self._choose_route(list(dict.fromkeys(roomiest + idlest)))
+        return max(filter(None, choices), key=lambda item: (self._is_feasible(*item), item[1]), default=None)
+
+    def _is_feasible(self, route: Route, headroom_s: float) -> bool:
+        return headroom_s >= 0 and self.count_free_positions(route.view) >= 0
+
+    def _choose_route(self, views: list[PipelineView]) -> tuple[Route, float] | None:
+        stream, routes = self.stream, rank_pipelines(self.stream, views, self.now)
         max_s = max(MAX_TOKEN_WAIT_S, (1 + settings.MIN_QUEUE_SHARE) * min(item.estimate.service_s for item in routes))
         headrooms = [
             (route, _compute_headroom(stream, route.estimate))
@@ -93,7 +107,7 @@ class Arrival:
                 route.view.status.cost, route.view.status.free_block_count, stream.count_new_blocks(route.view)
             )
         ]
-        feasible = [item for item in headrooms if item[1] >= 0 and self.count_free_positions(item[0].view) >= 0]
+        feasible = [item for item in headrooms if self._is_feasible(*item)]
         if len(feasible) < 2:
             return max(feasible or headrooms, key=itemgetter(1), default=None)
         (best, headroom_s), (second, _), *_ = feasible
@@ -134,10 +148,9 @@ def check_outage(arrival: Arrival) -> Admit | Refuse | None:
 
 def check_streams(arrival: Arrival) -> Refuse | None:
     pool = arrival.stream.pool
-    stream_count = sum(view.status.other_sequence_count for view in arrival.views) + pool.usage.total.stream_count
-    if not stream_count:
+    other_count, capacity = pool.sum_streams(arrival.views)
+    if not (stream_count := other_count + pool.usage.total.stream_count):
         return None
-    capacity = sum(view.get_stream_limit(pool.node.config) for view in arrival.views)
     if stream_count >= capacity:
         return Refuse(f"the cluster is at its limit of {capacity} streams")
     if stream_count < capacity - (reserve := round(capacity * settings.RESERVE_FRACTION)):
@@ -154,7 +167,7 @@ def check_streams(arrival: Arrival) -> Refuse | None:
 def check_blocks(arrival: Arrival) -> Wait | Refuse | None:
     if arrival.choice:
         return None
-    is_current = all(view.received_at > arrival.stream.waiting_since for view in arrival.views)
+    is_current = all(view.received_at > arrival.stream.waiting_since for view in arrival.views if view.is_subscribed)
     if is_current or arrival.waited_s >= settings.MAX_RELEASE_WAIT_S:
         return Refuse(f"no pipeline has {arrival.stream.block_count} free KV blocks for the prompt and its output")
     return Wait(settings.CHECK_INTERVAL_S / 2)
@@ -199,9 +212,13 @@ def compute_postponement(stream: Stream, views: list[PipelineView]) -> float:
     usage = stream.pool.usage
     if not views or not (preceding_count := usage.count_preceding_positions(stream.record)):
         return 0.0
-    rate = sum(1 / view.position_time_s for view in views)
+    sample = views[:: -(-len(views) // settings.SAMPLE_SIZE)]
+    rate = sum(1 / view.position_time_s for view in sample) * len(views) / len(sample)
+    backlog_count = sum(
+        view.backlog_count for view in stream.pool.node.index.busy if view.wiring.fingerprint == stream.pool.fingerprint
+    )
     # The user's share of this entry node's waiting positions is taken as their share of the cluster's.
-    scale = max(1.0, sum(view.backlog_count for view in views) / (usage.total.waiting_count + stream.uncached_count))
+    scale = max(1.0, backlog_count / (usage.total.waiting_count + stream.uncached_count))
     return min(2 * preceding_count * scale / rate, MAX_TOKEN_WAIT_S)
 
 

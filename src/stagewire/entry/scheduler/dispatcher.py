@@ -22,8 +22,9 @@ from stagewire.entry.scheduler.pipeline_view import PipelineView
 from stagewire.entry.scheduler.prefix_index import CacheStatistics
 from stagewire.entry.scheduler.recovery import Action, Decision
 from stagewire.entry.scheduler.reservation import CountWaitingPrompts, Reservations, WaitingPromptCount
-from stagewire.entry.scheduler.settings import CHECK_INTERVAL_S, CREDIT_INTERVAL_S, STATUS_TIMEOUT_S
+from stagewire.entry.scheduler.settings import CHECK_INTERVAL_S, CREDIT_INTERVAL_S, SAMPLE_SIZE
 from stagewire.entry.scheduler.stream import AttemptReason, Stream, StreamListener
+from stagewire.entry.scheduler.view_index import Rotation
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.entry.tenancy.fair_share import KeyStreams, UsageTable
 from stagewire.entry.tenancy.peer_exchange import PeerExchange, Topic
@@ -33,12 +34,13 @@ from stagewire.pipeline.messages import (
     EndReason,
     PipelineStatus,
     PrefixReused,
+    RequestStatus,
     Token,
     Tokens,
     TokensFound,
     WiringAnnouncement,
 )
-from stagewire.pipeline.names import DISPATCHER_ACTOR_ID, StageName
+from stagewire.pipeline.names import DISPATCHER_ACTOR_ID, ENTRY_ROLE, StageName
 from stagewire.pipeline.summary import PipelineSummary
 from stagewire.registry import Registry
 from stagewire.transport.event_log import list_error_locations
@@ -78,6 +80,7 @@ class Dispatcher(Actor):
         self._reserved_streams: dict[str, Stream] = {}  # By request id, until `start_stream`.
         self._cache_statistics = CacheStatistics()
         self._reservations = Reservations(self, self._table, self.streams)
+        self._silence_rotation, self._link_rotation = Rotation(self.views.values()), Rotation(self.views.values())
         self._unchecked_s, self._rebalance_at = 0.0, math.inf
         self._ticked_at = self._tick_due_at = self._clock.now()
         self.call_later(0, self._handle_tick)
@@ -168,8 +171,7 @@ class Dispatcher(Actor):
                 view, pool = self._get_view(sender, message.pipeline), self.get_pool(message.fingerprint)
                 view.record_wiring(message)
                 pool.locations.record_wiring(message.pipeline, view.location)
-                if view not in pool.views:  # A stage process keeps its model, so no view changes its pool.
-                    pool.update_views()
+                pool.update_views()  # A stage process keeps its model, so no view changes its pool.
             case PrefixReused():
                 if attempt := self.attempts.get(message.attempt_id):
                     attempt.stream.record_start(attempt, message.position_count)
@@ -194,9 +196,7 @@ class Dispatcher(Actor):
     def _remove_stream(self, stream: Stream) -> None:
         self.streams.pop(stream, None)
         if stream.token_ids and not stream.is_taken_over:
-            is_intact = any(
-                view.is_ready and view.location in stream.prefix.locations[:1] for view in stream.pool.views
-            )
+            is_intact = any(view.is_ready for view in stream.pool.list_located(stream.prefix.locations[:1]))
             counts = len(stream.record.prompt_ids), stream.get_checkpoint().cached_token_count or 0
             self._cache_statistics.record_prompt(*counts, stream.prefix, is_intact=is_intact)
         self._table.close_attempts(stream)
@@ -212,7 +212,7 @@ class Dispatcher(Actor):
         if head not in self.views:
             status, wiring = PipelineStatus(pipeline, 0), WiringAnnouncement(pipeline, -1, "", "", [])
             now, rotation = self._clock.now(), itertools.count(self._rotation_offset + 1)
-            self.views[head] = PipelineView(head, status, wiring, now, now, rotation)
+            self.views[head] = PipelineView(head, status, wiring, now, now, rotation, self._node.index)
             self.monitor(head)
         return self.views[head]
 
@@ -251,18 +251,29 @@ class Dispatcher(Actor):
             self._table.replace_attempts([attempt], AttemptReason.TAKEOVER, next(views, None))
 
     def _handle_status(self, view: PipelineView, status: PipelineStatus) -> None:
-        view.link.start_check(self, view.head.node_id)
+        self._check_link(view)
         status.is_ready &= view.link.is_usable
         was_ready, pool = view.is_ready, self.get_pool(view.wiring.fingerprint)
         if status.epoch != view.status.epoch or not status.is_ready:
             self._abandon_pipeline(view, AttemptReason.PIPELINE_BROKEN)
         view.record_status(status, self._clock.now())
+        if status.intervals != self._node.intervals:
+            self._request_status(view)
         pool.locations.prefixes.record_prefixes(status.prefixes, view.location, view.received_at)
         if view.is_ready:
             pool.outage_costs.record_status(status, view.received_at)
         if view.is_ready and not was_ready:
             self._rebalance_at = view.received_at + settings.REBALANCE_DELAY_S
             self._table.route_streams(self.streams)
+
+    def _request_status(self, view: PipelineView) -> None:
+        if view.record_request(self._clock.now()):
+            self.send(view.head, RequestStatus(self._node.intervals))
+
+    def _check_link(self, view: PipelineView) -> None:
+        view.link.start_check(
+            self, view.head.node_id, lambda: self.send(view.head, RequestStatus(self._node.intervals))
+        )
 
     def _handle_attempt_end(self, message: AttemptEnded) -> None:
         if (attempt := self.attempts.get(message.attempt_id)) is None:
@@ -281,9 +292,10 @@ class Dispatcher(Actor):
         self._ticked_at = now
         self._node.record_tick(late_s)
         try:
-            for view in self.views.values():
-                delay_s = min(delay_s, view.check_silence(now, late_s))
-            for view in [view for view in self.views.values() if view.is_unresponsive and view.is_ready]:
+            views = dict.fromkeys((*self._silence_rotation.pop_views(SAMPLE_SIZE), *self._node.index.used))
+            for view in views:
+                delay_s = min(delay_s, self._check_silence(view, now))
+            for view in [view for view in views if view.is_unresponsive and view.is_ready]:
                 delay_s = min(delay_s, self._handle_silence(view, now))
             if self._unchecked_s >= CHECK_INTERVAL_S * 0.9:
                 elapsed_s, self._unchecked_s = self._unchecked_s, 0.0
@@ -293,9 +305,22 @@ class Dispatcher(Actor):
             self._tick_due_at = self._clock.now() + delay_s
             self.call_later(delay_s, self._handle_tick)
 
+    def _check_silence(self, view: PipelineView, now: float) -> float:
+        """Return when to look at `view` again. Shortly before it counts as silent, ask its standbys for progress."""
+        remaining_s = view.check_silence(now)
+        if not (view.attempt_ids and self._node.intervals.other_s):
+            return remaining_s
+        if not view.is_unresponsive and remaining_s > (lead_s := CHECK_INTERVAL_S / 4) + CHECK_INTERVAL_S / 10:
+            return remaining_s - lead_s
+        for attempt in self._table.list_attempts(view):
+            for other in attempt.stream.pool.list_located(attempt.stream.locations):
+                if not other.is_subscribed:
+                    self._request_status(other)
+        return remaining_s
+
     def _handle_silence(self, view: PipelineView, now: float) -> float:
         """Return when to look at `view` again: soon, while streams that are not yet overdue lack a hedge."""
-        if now - max(view.progress_at, view.received_at) > STATUS_TIMEOUT_S:
+        if view.has_timed_out(now):
             self._abandon_pipeline(view, AttemptReason.SILENCE)
         table, min_progress_at = self._table, recovery.compute_min_progress_time(self._node, view, now)
         for attempt in table.list_attempts(view):
@@ -336,14 +361,21 @@ class Dispatcher(Actor):
             stream.advance_timers(now, elapsed_s)
 
     def _renew_attempts(self) -> None:
-        """Send credits, and forget the first stages that have gone."""
-        for view in list(self.views.values()):
+        """Send credits, follow the entry nodes of this site, and forget the first stages that have gone."""
+        entries = self.system.membership.get_members(ENTRY_ROLE)
+        peer_ids = {item.node_id for item in entries if item.is_live and item.site == self._node.site}
+        self._node.set_rank(
+            sum(node_id < self.address.node_id for node_id in peer_ids), len(peer_ids | {self.address.node_id})
+        )
+        for view in self._node.index.used:
             self._table.send_credits(view)
+        for view in self._link_rotation.pop_views(round(SAMPLE_SIZE * CREDIT_INTERVAL_S / CHECK_INTERVAL_S)):
             if self._registry.resolve_name(str(StageName(view.status.pipeline, 0))) == view.head:
-                view.link.start_check(self, view.head.node_id)
+                self._check_link(view)
             is_member = self.system.membership.get_member(view.head.node_id) is not None
             if view.check_absence(is_member, self._clock.now()):
                 del self.views[view.head]
+                self._node.index.remove_view(view, view.wiring.fingerprint)
                 self.get_pool(view.wiring.fingerprint).update_views()
                 self.demonitor(view.head)
 

@@ -1,6 +1,7 @@
 """Verifies the link from an entry node to a first stage. Statuses arrive on another connection, and prove nothing."""
 
 import asyncio
+from collections.abc import Callable
 from typing import Literal
 
 from stagewire.actor import Actor, ActorAddress, CallError
@@ -29,12 +30,12 @@ class HeadLink:
         if self.is_usable:
             self._state = "lost"
 
-    def start_check(self, actor: Actor, node_id: NodeId) -> None:
+    def start_check(self, actor: Actor, node_id: NodeId, handle_recovery: Callable[[], None]) -> None:
         """Do nothing if the link is verified, or if a check is running."""
         if self._state != "verified" and (self._check is None or self._check.done()):
-            self._check = actor.spawn_task(self._check_link(actor, node_id))
+            self._check = actor.spawn_task(self._check_link(actor, node_id, handle_recovery))
 
-    async def _check_link(self, actor: Actor, node_id: NodeId) -> None:
+    async def _check_link(self, actor: Actor, node_id: NodeId, handle_recovery: Callable[[], None]) -> None:
         membership, prober = actor.system.membership, ActorAddress(node_id, PROBER_ACTOR_ID)
 
         def record_answer() -> None:
@@ -43,7 +44,9 @@ class HeadLink:
 
         try:
             await actor.call(prober, ProbeFrame(FULL_PACKET_PADDING), ProbeFrame, LINK_CHECK_TIMEOUT_S)
-            self._state = "verified"
+            was_usable, self._state = self.is_usable, "verified"
+            if not was_usable:
+                handle_recovery()
         except CallError:
             membership.probe_member(node_id, record_answer)
             await asyncio.sleep(LINK_RETRY_INTERVAL_S)

@@ -1,6 +1,8 @@
 """The state that policies read: each model's pipelines and totals, and what all models share on this entry node."""
 
-from collections.abc import Sequence
+import itertools
+import math
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from random import Random
 from typing import NamedTuple
@@ -14,12 +16,14 @@ from stagewire.entry.scheduler.settings import (
     MIN_UNMEASURED_BLOCKING_COST,
     MIN_UNMEASURED_COST,
     RETIREMENT_TIME_S,
+    SAMPLE_SIZE,
     TICK_DELAY_WEIGHT,
 )
+from stagewire.entry.scheduler.view_index import ViewIndex
 from stagewire.entry.tenancy.fair_share import UsageTable
 from stagewire.model.interface import ModelBackend
 from stagewire.pipeline.cost import PipelineCost
-from stagewire.pipeline.messages import PipelineStatus, can_admit_blocks
+from stagewire.pipeline.messages import Location, PipelineStatus, StatusIntervals, can_admit_blocks
 
 
 class OutageCost(NamedTuple):
@@ -86,6 +90,9 @@ class NodeState:
     # Keyed by first stage, because two chains that cannot reach each other may share a number.
     views: dict[ActorAddress, PipelineView] = field(default_factory=dict)
     usage: UsageTable = field(default_factory=UsageTable)  # Of all models.
+    index: ViewIndex[PipelineView] = field(default_factory=ViewIndex)
+    intervals: StatusIntervals = field(default_factory=StatusIntervals)  # That it requests from every pipeline.
+    rank: tuple[int, int] = (0, 1)  # Its index among the live entry nodes of its site, and their number.
     _tick_delay_s: float = 0.0  # The recent mean time for which this node's timers waited for a core.
 
     @property
@@ -93,9 +100,26 @@ class NodeState:
         """Whether this node is short of CPU time, so that it reads requests and statuses late (S8)."""
         return self._tick_delay_s > CHECK_INTERVAL_S / 2
 
+    def set_rank(self, index: int, count: int) -> None:
+        if (index, count) != self.rank:
+            self.rank = index, count
+            self.index.record_state_change()
+
     def record_tick(self, late_s: float) -> None:
         """The cap keeps a single pause from counting as starvation."""
         self._tick_delay_s += (min(late_s, 2 * CHECK_INTERVAL_S) - self._tick_delay_s) * TICK_DELAY_WEIGHT
+        self.index.record_lateness(late_s)
+        # The pipelines without attempts of this node share `SAMPLE_SIZE` statuses for each tick.
+        round_count = 2 ** math.ceil(math.log2(max(1, len(self.views) / SAMPLE_SIZE)))
+        self.intervals = StatusIntervals(0.0, CHECK_INTERVAL_S * round_count if round_count > 1 else 0.0)
+
+
+class StreamTotals(NamedTuple):
+    other_count: int  # The streams of other entry nodes.
+    limit: int
+
+
+_NO_STREAMS = StreamTotals(0, 0)
 
 
 @dataclass(eq=False)
@@ -107,10 +131,86 @@ class ModelPool:
     locations: LocationIndex
     outage_costs: OutageCostTable
     usage: UsageTable
-    views: Sequence[PipelineView] = ()
+    views: Sequence[PipelineView] = ()  # Of all its pipelines. No path that runs for each request or tick scans them.
+    _by_location: dict[Location, PipelineView] = field(default_factory=dict)
+    _home: dict[PipelineView, None] = field(default_factory=dict)
+    _home_version: int = -1
+    _usable: dict[frozenset[str], list[PipelineView]] = field(default_factory=dict)  # By sampling fields.
+    _usable_version: int = -1
+    _summed_views: Sequence[PipelineView] = ()
+    _terms: dict[PipelineView, StreamTotals] = field(default_factory=dict)  # Of `_totals`.
+    _totals: StreamTotals = _NO_STREAMS
+
+    @property
+    def version(self) -> int:
+        """It changes with the wiring of any pipeline, and with `list_usable`."""
+        return self.node.index.version
 
     def update_views(self) -> None:
         self.views = [view for view in self.node.views.values() if view.wiring.fingerprint == self.fingerprint]
+        self._by_location = {view.location: view for view in self.views}
+        self.node.index.record_state_change()
+
+    def get_view(self, location: Location) -> PipelineView | None:
+        return self._by_location.get(location)
+
+    def list_located(self, locations: Iterable[Location]) -> list[PipelineView]:
+        return [view for location in locations if (view := self._by_location.get(location))]
 
     def list_usable(self, sampling_fields: frozenset[str] = frozenset()) -> list[PipelineView]:
-        return [view for view in self.views if not view.is_unresponsive and view.accepts(sampling_fields)]
+        """The caller must not change the result, which is shared until `version` changes."""
+        if self._usable_version != self.version:
+            self._usable, self._usable_version = {}, self.version
+        if (views := self._usable.get(sampling_fields)) is None:
+            if sampling_fields:
+                views = [view for view in self.list_usable() if view.accepts(sampling_fields)]
+                views = self.list_usable() if len(views) == len(self.list_usable()) else views
+            else:
+                views = [view for view in self.views if not view.is_unresponsive and view.accepts(sampling_fields)]
+            self._usable[sampling_fields] = views
+        return views
+
+    def get_home_views(self) -> Collection[PipelineView]:
+        """Return the pipelines that this node prefers, so that its attempts share few subscriptions.
+
+        The entry nodes of a site cover its pipelines with overlapping ranges, so equal traffic loads them equally.
+        """
+        if self._home_version != self.version:
+            views = [view for view in self.views if view.accepts(frozenset())]
+            if len(views) > SAMPLE_SIZE:
+                views = [view for view in views if view.wiring.site == self.node.site] or views
+                views.sort(key=lambda view: view.status.pipeline)
+                index, count = self.node.rank
+                share_count = min(count, max(2, math.ceil(SAMPLE_SIZE * count / len(views))))
+                views = (2 * views)[index * len(views) // count : (index + share_count) * len(views) // count]
+            self._home, self._home_version = dict.fromkeys(views), self.version
+        return self._home
+
+    def sample_views(self, views: list[PipelineView], locations: Iterable[Location]) -> list[PipelineView]:
+        """Return those of `views` that are at one of `locations`, and `SAMPLE_SIZE` more.
+
+        Half are home pipelines. The others have a recent status: this node uses them, or they have just reported.
+        """
+        if len(views) <= SAMPLE_SIZE:
+            return views
+        index, members, sample = self.node.index, set(views), list[PipelineView]()
+        for group, size in ((self.get_home_views(), SAMPLE_SIZE // 2), (index.used, 3 * SAMPLE_SIZE // 4)):
+            candidates = [view for view in group if view in members and view not in sample]
+            sample += self.node.random.sample(candidates, min(len(candidates), size - len(sample)))
+        others = (view for view in itertools.chain(reversed(index.unused), index.used) if view in members)
+        sample += list(itertools.islice((view for view in others if view not in sample), SAMPLE_SIZE - len(sample)))
+        return list(dict.fromkeys((*filter(members.__contains__, self.list_located(locations)), *sample)))
+
+    def sum_streams(self, views: Sequence[PipelineView]) -> StreamTotals:
+        """If `views` is the same object as in the last call, only the pipelines with a new status are read."""
+        changed = self.node.index.pop_changed(self.fingerprint)
+        if views is not self._summed_views:
+            self._summed_views, self._totals, changed = views, _NO_STREAMS, views
+            self._terms = dict.fromkeys(views, self._totals)
+        other_count, limit = self._totals
+        for view in filter(self._terms.__contains__, changed):
+            new = StreamTotals(view.status.other_sequence_count, view.get_stream_limit(self.node.config))
+            old, self._terms[view] = self._terms[view], new
+            other_count, limit = other_count + new.other_count - old.other_count, limit + new.limit - old.limit
+        self._totals = StreamTotals(other_count, limit)
+        return self._totals

@@ -13,6 +13,7 @@ from stagewire.actor import ActorAddress
 from stagewire.config import EntryConfig
 from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.head_link import HeadLink
+from stagewire.entry.scheduler.view_index import ViewIndex
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.messages import (
     MAX_RUNNING_ATTEMPTS,
@@ -41,6 +42,7 @@ class PipelineView:
     received_at: float  # Of `status`.
     progress_at: float  # Of the last token, finished micro-batch or heartbeat with nothing overdue.
     standby_rotation: Iterator[int] = field(default_factory=itertools.count)
+    index: ViewIndex["PipelineView"] = field(default_factory=ViewIndex)
     location: Location = ()
     link: HeadLink = field(default_factory=HeadLink)
     is_unresponsive: bool = False  # It has been silent for longer than `get_silence_timeout` allows.
@@ -51,7 +53,8 @@ class PipelineView:
     absent_s: float = 0.0  # With neither a status nor a member record. Counted in timer intervals.
     backlog_count: int = 0  # The positions of `status.prefills`.
     status_received: asyncio.Event = field(default_factory=asyncio.Event)
-    _prefill_rate: float = 0.0  # In finished positions per second, at `received_at`.
+    _requested_at: float = -math.inf  # Of the last `RequestStatus`.
+    _late_s: float = 0.0  # `index.late_s` at the last check for silence.
     _peak_silence_s: float = 0.0  # Between two signs of progress, while this entry node had attempts here.
     _peak_at: float = 0.0
     _stream_limit: int | None = None  # For the current costs.
@@ -64,6 +67,15 @@ class PipelineView:
     @property
     def is_responsive(self) -> bool:
         return self.is_ready and not self.is_unresponsive
+
+    @property
+    def is_subscribed(self) -> bool:
+        """Whether this node hears from the pipeline as often as from any. Otherwise its load may be outdated."""
+        return bool(self.attempt_ids) or self.status.intervals.other_s <= self.status.intervals.subscribed_s
+
+    @property
+    def status_interval_s(self) -> float:
+        return self.status.intervals.subscribed_s if self.attempt_ids else self.status.intervals.other_s
 
     @property
     def sequence_count(self) -> int:
@@ -85,7 +97,7 @@ class PipelineView:
     @property
     def heartbeat_time_s(self) -> float:
         """The longest expected time between two heartbeats' statuses."""
-        return self.status.interval_s + self.status.ring_time_s
+        return self.status.interval_s + self.status.ring_time_s + self.status_interval_s
 
     def predict_token_time(self, stream_count: int) -> float:
         if (time_s := self._token_times.get(stream_count)) is None:
@@ -107,9 +119,6 @@ class PipelineView:
             self._stream_limit = max(1, limit)
         return self._stream_limit
 
-    def get_prefill_rate(self, now: float) -> float:
-        return self._prefill_rate * math.exp((self.received_at - now) / settings.RATE_AVERAGING_TIME_S)
-
     def get_silence_timeout(self, now: float) -> float:
         """Return how long after `progress_at` the pipeline counts as silent (S6).
 
@@ -119,34 +128,52 @@ class PipelineView:
         timeout_s = max(NOTICEABLE_DELAY_S, settings.SILENCE_FACTOR * peak_s) + self.status.ring_time_s
         if self.attempt_ids and self.attempts_since <= self.progress_at:
             return timeout_s
-        return timeout_s + self.heartbeat_time_s
+        unheard_s = (
+            min(self.attempts_since - self.progress_at, self.status.intervals.other_s) if self.attempt_ids else 0
+        )
+        return timeout_s + self.heartbeat_time_s + unheard_s
 
     def record_progress(self, now: float) -> None:
         silence_s = now - self.progress_at
-        if self.attempt_ids and self.attempts_since <= self.progress_at and silence_s > self._get_peak_silence(now):
+        is_relevant = settings.SILENCE_FACTOR * silence_s > NOTICEABLE_DELAY_S and bool(self.attempt_ids)
+        if is_relevant and self.attempts_since <= self.progress_at and silence_s > self._get_peak_silence(now):
             # One long pause only doubles the timeout.
             self._peak_silence_s, self._peak_at = min(silence_s, self.get_silence_timeout(now)), now
-        self.progress_at, self.is_unresponsive = now, False
+        self.progress_at = now
+        self._set_unresponsive(False)
 
     def record_status(self, status: PipelineStatus, now: float) -> None:
         is_new = not self.status.is_ready or status.epoch != self.status.epoch
-        finished_count = self._count_finished_positions(status, now)
-        self._prefill_rate = self.get_prefill_rate(now) + finished_count / settings.RATE_AVERAGING_TIME_S
-        self.status, self.received_at = status, now
+        finished_count = 0 if is_new else max(0, status.finished_count - self.status.finished_count)
+        self.index.record_status(self, self.wiring.fingerprint, finished_count, now)
+        old, self.status, self.received_at = self.status, status, now
+        if (old.epoch, old.is_ready, old.is_draining) != (status.epoch, status.is_ready, status.is_draining):
+            self.index.record_state_change()
         self.backlog_count = sum(prefill.position_count for prefill in status.prefills)
         self.status_received.set()
-        if status.is_advancing or is_new:  # Only a heartbeat brings new costs.
+        if is_new or status.cost != old.cost:
             self._token_times.clear()
             self._stream_limit = None
         unreported, self.unreported = self.unreported, []
         for attempt in unreported:
             if attempt.number > status.attempt_number and not is_new:
                 self._add_load(attempt)
+        self._index_load()
         if is_new:
-            self.progress_at, self.is_unresponsive, self._peak_silence_s, self._peak_at = now, False, 0.0, now
-            self.ready_since = now
+            self.progress_at, self.ready_since, self._peak_silence_s, self._peak_at = now, now, 0.0, now
+            self._late_s = self.index.late_s
+            self._set_unresponsive(False)
         elif status.is_advancing:
             self.record_progress(now)
+        elif now - status.progress_age_s > self.progress_at:
+            self.progress_at = now - status.progress_age_s
+            self._set_unresponsive(self.is_unresponsive and status.progress_age_s >= self.get_silence_timeout(now))
+
+    def record_request(self, now: float) -> bool:
+        """Return whether a `RequestStatus` may be sent: an answer to the previous one would be outdated by now."""
+        if is_due := now - self._requested_at >= settings.CHECK_INTERVAL_S + self.status.intervals.subscribed_s:
+            self._requested_at = now
+        return is_due
 
     async def wait_for_status(self) -> None:
         """Return after the next status, or sooner, so that the caller sees other changes too."""
@@ -154,32 +181,52 @@ class PipelineView:
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self.status_received.wait(), settings.CHECK_INTERVAL_S / 2)
 
-    def check_silence(self, now: float, late_s: float) -> float:
-        """Return the time until its attempts may need hedges. For `late_s`, this node could not hear the pipeline."""
+    def check_silence(self, now: float) -> float:
+        """Return the time until its attempts may need hedges. Time in which this node heard nothing does not count."""
+        late_s, self._late_s = self.index.late_s - self._late_s, self.index.late_s
         self.progress_at, self.received_at = min(now, self.progress_at + late_s), min(now, self.received_at + late_s)
         remaining_s = self.progress_at + self.get_silence_timeout(now) - now if self.is_ready else math.inf
-        self.is_unresponsive |= remaining_s <= 0
+        self._set_unresponsive(self.is_unresponsive or remaining_s <= 0)
         return remaining_s if self.attempt_ids and not self.is_unresponsive else math.inf
+
+    def has_timed_out(self, now: float) -> bool:
+        timeout_s = settings.STATUS_TIMEOUT_S + self.status.intervals.other_s
+        return now - max(self.progress_at, self.received_at) > timeout_s
 
     def check_absence(self, is_member: bool, now: float) -> bool:
         """Return whether to forget it. Membership briefly lacks live members after a suspension of this node."""
-        is_absent = not (is_member or self.attempt_ids) and now - self.received_at > settings.STATUS_TIMEOUT_S
+        is_absent = not (is_member or self.attempt_ids) and self.has_timed_out(now)
         self.absent_s = self.absent_s + settings.CREDIT_INTERVAL_S if is_absent else 0.0
         return self.absent_s >= settings.RETIREMENT_TIME_S
 
     def set_unready(self) -> None:
-        self.status.is_ready = False
+        if self.status.is_ready:
+            self.status.is_ready = False
+            self.index.record_state_change()
+            self._index_load()
 
     def add_attempt(self, attempt: UnreportedAttempt, now: float) -> None:
         self.attempts_since = self.attempts_since if self.attempt_ids else now
         self.attempt_ids[attempt.prefill.attempt_id] = None
         self._add_load(attempt)
+        self._index_load()
 
     def remove_attempt(self, attempt_id: str) -> None:
         del self.attempt_ids[attempt_id]
+        self._index_load()
 
     def record_wiring(self, wiring: WiringAnnouncement) -> None:
         self.wiring, self.location = wiring, tuple(member.node_id for member in wiring.members)
+        self.index.record_state_change()
+
+    def _set_unresponsive(self, is_unresponsive: bool) -> None:
+        if is_unresponsive != self.is_unresponsive:
+            self.is_unresponsive = is_unresponsive
+            self.index.record_state_change()
+
+    def _index_load(self) -> None:
+        is_busy = self.status.is_ready and bool(self.status.prefills)
+        self.index.record_load(self, is_used=bool(self.attempt_ids), is_busy=is_busy)
 
     def _add_load(self, attempt: UnreportedAttempt) -> None:
         self.unreported.append(attempt)
@@ -187,17 +234,6 @@ class PipelineView:
         self.status.free_block_count -= attempt.block_count
         self.status.running_prefixes += filter(None, [attempt.running_prefix])
         self.backlog_count += attempt.prefill.position_count
-
-    def _count_finished_positions(self, status: PipelineStatus, now: float) -> float:
-        """An input that `status` no longer lists may have been cancelled, so those count at a cautious rate only."""
-        counts = {prefill.attempt_id: prefill.position_count for prefill in status.prefills}
-        advanced_count = ended_count = 0
-        for prefill in self.status.prefills:
-            if prefill.attempt_id not in counts:
-                ended_count += prefill.position_count
-            elif prefill.is_opened:
-                advanced_count += prefill.position_count - counts[prefill.attempt_id]
-        return advanced_count + min(ended_count, status.cost.get_assumed_rate() * (now - self.received_at))
 
     def _get_peak_silence(self, now: float) -> float:
         """Until a micro-batch or a heartbeat can have gone round the ring, silence proves nothing."""

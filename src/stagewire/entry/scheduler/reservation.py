@@ -71,8 +71,10 @@ class Reservations:
             return reply.position_count
 
         message = CountWaitingPrompts(stream.record.fingerprint, (stream.record.created_at, stream.record.request_id))
-        members = (item for item in self._actor.system.membership.get_members() if item.status is MemberStatus.ALIVE)
-        addresses = [ActorAddress(item.node_id, DISPATCHER_ACTOR_ID) for item in members if item.role == ENTRY_ROLE]
+        members = (
+            item for item in self._actor.system.membership.get_members(ENTRY_ROLE) if item.status is MemberStatus.ALIVE
+        )
+        addresses = [ActorAddress(item.node_id, DISPATCHER_ACTOR_ID) for item in members]
         self._arrivals[stream] = message.arrival
         try:
             return sum(await asyncio.gather(*(ask_node(item) for item in addresses if item != self._actor.address)))

@@ -6,11 +6,11 @@ from typing import NamedTuple
 
 from stagewire.entry.scheduler.pipeline_view import PipelineView
 from stagewire.entry.scheduler.settings import (
+    GUEST_STREAM_COUNT,
     HORIZON_TOKENS,
     LONG_WAIT_S,
     MAX_SHARED_OWN_TIME_S,
     PREFERRED_WAIT_FACTOR,
-    SAMPLE_SIZE,
 )
 from stagewire.entry.scheduler.stream import Attempt, Stream
 from stagewire.model.interface import BLOCK_POSITIONS
@@ -95,12 +95,11 @@ def measure_shared_load(stream: Stream, assumed_rate: float, now: float) -> Shar
 
     So together they count as no faster than they have recently been, or than `assumed_rate`, of one unmeasured link.
     """
-    ready, max_count = [view for view in stream.pool.node.views.values() if view.is_ready], stream.uncached_count
-    rate = max(sum(view.get_prefill_rate(now) for view in ready), assumed_rate)
+    index, max_count = stream.pool.node.index, stream.uncached_count
     # An input that has started counts whole, because under a steady load another like it takes its share afterwards.
-    inputs = (prefill for view in ready for prefill in view.status.prefills)
+    inputs = (prefill for view in index.busy for prefill in view.status.prefills)
     cluster_count = sum(min(max(item.total_count, item.position_count), max_count) for item in inputs)
-    return SharedLoad(max_count, cluster_count, rate, sum(bool(view.status.prefills) for view in ready))
+    return SharedLoad(max_count, cluster_count, max(index.get_prefill_rate(now), assumed_rate), len(index.busy))
 
 
 def _compute_allowed_wait(own_s: float) -> float:
@@ -134,14 +133,11 @@ class Route(NamedTuple):
 def rank_pipelines(stream: Stream, views: list[PipelineView], now: float) -> list[Route]:
     """Order `views` by the delays of this request, and those that it causes to the other requests there."""
     random, routes = stream.pool.node.random, []
-    if len(views) > SAMPLE_SIZE:
-        sample = random.sample(views, SAMPLE_SIZE)
-        views = [
-            view for view in views if view.location in (*stream.locations, stream.preferred_location) or view in sample
-        ]
     horizon = 1 if stream.token_ids else min(HORIZON_TOKENS, stream.record.sampling.max_tokens)
-    for view in views:
-        estimate, count = estimate_next_token(view, stream, now), view.sequence_count
+    home, locations = stream.pool.get_home_views(), [*stream.locations, stream.preferred_location or ()]
+    for view in stream.pool.sample_views(views, locations):
+        estimate = estimate_next_token(view, stream, now)
+        count = view.sequence_count + (0 if view in home or view.location in locations else GUEST_STREAM_COUNT)
         token_s = _sum_token_times(view, count + 1) - _sum_token_times(view, count)
         # The random term keeps entry nodes with equal views from all choosing one pipeline.
         noise_s = random.random() * view.status.cost.predict_occupancy(1)

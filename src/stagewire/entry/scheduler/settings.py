@@ -8,7 +8,7 @@ CHECK_INTERVAL_S = 0.1  # The unit of all polling: of streams, of silence and of
 TICK_DELAY_WEIGHT = 1 / 8  # Of the latest tick, in the mean delay that shows this node to be starved.
 CREDIT_INTERVAL_S = 1.0
 CREDIT_TOKENS = 512
-STATUS_TIMEOUT_S = 5.0  # A first stage that sends nothing for this long is unreachable.
+STATUS_TIMEOUT_S = 5.0  # A first stage whose status is this late is unreachable.
 RETIREMENT_TIME_S = 60.0  # A pipeline that was absent for this long is not expected to return.
 LINK_CHECK_TIMEOUT_S = 5.0  # A timeout only repeats the check, so a node that is starved of CPU keeps a usable link.
 LINK_RETRY_INTERVAL_S = 0.25
@@ -36,7 +36,8 @@ MIN_UNMEASURED_BLOCKING_COST = (0.02, 0.1)
 HORIZON_TOKENS = 32  # Later tokens that a choice prices. One wait is noticed more than the same time spread out.
 LONG_WAIT_S = 1.0  # A prompt's longer wait is priced by its square, so long prompts get the fast links.
 PREFERRED_WAIT_FACTOR = 3 / 4  # Outweighs the differences between entry nodes' views, but not another long prompt.
-SAMPLE_SIZE = 12  # As in Sparrow, a choice estimates only a random sample of the pipelines.
+SAMPLE_SIZE = 12  # The pipelines that a choice estimates, as in Sparrow, and the unused ones that a tick checks.
+GUEST_STREAM_COUNT = 2  # Added to the load of a pipeline outside the node's home range. One would break only ties.
 RATE_AVERAGING_TIME_S = 2.5
 
 # KV copies

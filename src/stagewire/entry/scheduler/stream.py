@@ -317,8 +317,8 @@ class Stream:
 
     def list_alternatives(self) -> list[PipelineView]:
         """Return the usable pipelines other than that of its attempt."""
-        current = self.attempt.view if self.attempt else None
-        return [view for view in self.pool.list_usable(self.sampling_fields) if view is not current]
+        views = self.pool.list_usable(self.sampling_fields)
+        return [view for view in views if view is not self.attempt.view] if self.attempt else views
 
     def find_running_view(self) -> PipelineView | None:
         """Return the pipeline on which the previous driver's attempt may still run, until this stream has had one."""

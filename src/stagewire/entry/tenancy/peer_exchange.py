@@ -66,8 +66,8 @@ class Topic(Generic[T]):
     def _list_peer_addresses(self) -> list[ActorAddress]:
         return [
             ActorAddress(member.node_id, EXCHANGE_ACTOR_ID)
-            for member in self._actor.system.membership.get_members()
-            if member.role == ENTRY_ROLE and member.is_live and member.node_id != self._actor.address.node_id
+            for member in self._actor.system.membership.get_members(ENTRY_ROLE)
+            if member.is_live and member.node_id != self._actor.address.node_id
         ]
 
 

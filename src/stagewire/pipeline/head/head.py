@@ -1,7 +1,6 @@
 """The duties of a pipeline's first stage: it paces heartbeats, and reports their results to entry nodes."""
 
 import math
-from collections import deque
 
 import msgspec
 
@@ -13,14 +12,15 @@ from stagewire.pipeline.execution.stage_report import StageReporter
 from stagewire.pipeline.head.attempt_table import HeadAttemptTable
 from stagewire.pipeline.head.batcher import MicroBatcher
 from stagewire.pipeline.head.cost_tracker import CostTracker
+from stagewire.pipeline.head.status_publisher import StatusPublisher
 from stagewire.pipeline.messages import (
     AttemptEnded,
-    CachedPrefix,
     CloseAttempt,
     EndReason,
     FindTokens,
     OpenAttempt,
     PipelineStatus,
+    RequestStatus,
     RingReport,
     WiringAnnouncement,
 )
@@ -33,7 +33,6 @@ from stagewire.transport.interface import NodeId, Timer
 
 BUSY_INTERVAL_S = NOTICEABLE_DELAY_S
 IDLE_INTERVAL_S = 0.5
-MAX_KEPT_PREFIXES = 1024
 MIN_INTERVAL_S = 0.005  # Between the first heartbeats of an epoch.
 
 
@@ -52,26 +51,22 @@ class PipelineHead:
         self._context = context
         self._clock = context.environment.clock
         self._reporter = reporter
-        self._dispatchers = dispatchers
-        self._announcement: WiringAnnouncement | None = None
-        self._announced: set[NodeId] = set()
-        self._kept_prefixes: deque[tuple[float, CachedPrefix]] = deque(maxlen=MAX_KEPT_PREFIXES)  # With their times.
-        self._informed: set[NodeId] = set()  # The entry nodes that have been sent those.
-        self._attempt_numbers: dict[NodeId, int] = {}
+        self._publisher = StatusPublisher(context.actor, dispatchers)
         self._status = PipelineStatus(pipeline, 0)
         self._is_status_scheduled = False
-        self._committed_at = self._returned_at = -math.inf
+        self._committed_at = self._returned_at = self._advanced_at = -math.inf
         self._costs = self._create_tracker()
         self._interval_s = IDLE_INTERVAL_S
         self._timer: Timer = context.actor.call_later(IDLE_INTERVAL_S, self._handle_timer)
 
     def stop(self) -> None:
         self._timer.cancel()
-        self._dispatchers = {}
+        self._publisher.stop()
         self.coordinator.stop()
 
     def open_attempt(self, entry: ActorAddress, request: OpenAttempt) -> None:
-        context, self._attempt_numbers[entry.node_id] = self._context, request.number
+        context = self._context
+        self._publisher.record_attempt(entry.node_id, request.number)
         is_current = context.fence.check_epoch(request) and request.fingerprint == context.backend.fingerprint
         if self.table is None or not is_current or not self._status.is_ready:
             context.actor.send(entry, AttemptEnded(request.spec.attempt_id, EndReason.NOT_READY))
@@ -95,21 +90,23 @@ class PipelineHead:
         if answer := self.archive.find_tokens(query, self.table.attempts.values() if self.table else ()):
             self._context.actor.send(entry, answer)
 
+    def request_status(self, entry: ActorAddress, request: RequestStatus) -> None:
+        self._publisher.record_request(entry.node_id, request.intervals)
+        self.schedule_status()
+
     def handle_epoch_end(self) -> None:
         self._set_unready()
-        self.table = self._announcement = None
+        self.table = self._publisher.announcement = None
         self._status.failures, self._status.blocked_link = {}, None
         self._publish_status()
 
     def handle_loss(self, address: ActorAddress) -> None:
-        self._announced.discard(address.node_id)
+        self._publisher.handle_loss(address.node_id)
         if self.table is not None:
             self.table.remove_entry(address)
 
     def remove_entry(self, node_id: NodeId) -> None:
-        self._attempt_numbers.pop(node_id, None)
-        self._informed.discard(node_id)
-        self._announced.discard(node_id)
+        self._publisher.remove_entry(node_id)
 
     def handle_stage_failure(self, sender: ActorAddress, message: StageFailed) -> None:
         if self._context.fence.check_epoch(message):
@@ -152,10 +149,9 @@ class PipelineHead:
     def _create_table(self, wiring: Wiring, report: RingReport) -> HeadAttemptTable:
         context, sampling_fields = self._context, frozenset(report.sampling_fields or ())
         fingerprint, site = context.backend.fingerprint, context.membership.local_record.site
-        self._announcement = WiringAnnouncement(
+        self._publisher.announcement = WiringAnnouncement(
             wiring.pipeline, wiring.epoch, fingerprint, site, wiring.members, sampling_fields
         )
-        self._announced.clear()
         batcher = MicroBatcher(self._clock, wiring, report.cost, self._reporter.worker.accept_batch)
         return HeadAttemptTable(context, wiring, batcher, self.archive)
 
@@ -219,36 +215,20 @@ class PipelineHead:
         self._publish_status()
 
     def _publish_status(self, *, is_advancing: bool = False) -> None:
-        actor, table = self._context.actor, self.table
+        table = self.table
+        self._advanced_at = self._clock.now() if is_advancing else self._advanced_at
         status = msgspec.structs.replace(
             self._status,
             is_advancing=is_advancing,
             blocked_link=self._status.blocked_link or self.coordinator.blocked_link,
             refusal=self.coordinator.refusal,
         )
-        if table is not None:
-            status.prefills, status.free_block_count = table.list_prefills(), table.count_free_blocks()
-            status.idle_attempt_ids = table.list_idle_attempts()
-            status.running_prefixes = table.list_running_prefixes()
-            status.prefixes, table.prefixes = table.prefixes, []
-            self._kept_prefixes += ((self._clock.now(), prefix) for prefix in status.prefixes if prefix.standbys)
-        for node_id, dispatcher in self._dispatchers.items():
-            if node_id not in self._announced and self._announcement is not None:
-                self._announced.add(node_id)
-                actor.monitor(dispatcher)
-                actor.send(dispatcher, self._announcement)
-            status.attempt_number = self._attempt_numbers.get(node_id, -1)
-            if table is not None:
-                status.other_sequence_count = len(table.attempts) - table.outbox.attempt_counts[dispatcher]
-            if node_id in self._announced and node_id not in self._informed:
-                self._informed.add(node_id)
-                prefixes = self._list_kept_prefixes() + status.prefixes
-                actor.send(dispatcher, msgspec.structs.replace(status, prefixes=prefixes))
-            else:
-                actor.send(dispatcher, status)
-
-    def _list_kept_prefixes(self) -> list[CachedPrefix]:
-        """An entry node that has just started also gets the conversations of the past."""
-        now = self._clock.now()
-        lifetimes = ((prefix, prefix.lifetime_s - (now - time)) for time, prefix in self._kept_prefixes)
-        return [msgspec.structs.replace(prefix, lifetime_s=time_s) for prefix, time_s in lifetimes if time_s > 0]
+        if table is None:
+            self._publisher.publish_status(status, {}, self._advanced_at)
+            return
+        status.prefills, status.free_block_count = table.list_prefills(), table.count_free_blocks()
+        status.other_sequence_count, status.idle_attempt_ids = len(table.attempts), table.list_idle_attempts()
+        status.prefixes, table.prefixes, status.finished_count = table.prefixes, [], table.batcher.finished_count
+        status.running_prefixes = table.list_running_prefixes()
+        progress_at = max(self._advanced_at, table.outbox.progress_at)
+        self._publisher.publish_status(status, table.outbox.attempt_counts, progress_at)

@@ -15,6 +15,7 @@ PROGRESS_INTERVAL_S = NOTICEABLE_DELAY_S / 4  # An entry node that has no token 
 class TokenOutbox:
     def __init__(self, actor: Actor) -> None:
         self.attempt_counts: Counter[ActorAddress] = Counter()  # By entry node.
+        self.progress_at = -math.inf  # When the last micro-batch finished.
         self._actor = actor
         self._clock = actor.system.environment.clock
         self._pending: dict[ActorAddress, list[Token]] = {}
@@ -35,6 +36,7 @@ class TokenOutbox:
 
     def report_progress(self, now: float) -> None:
         """Send what a finished micro-batch has added."""
+        self.progress_at = now
         if now >= self._next_progress_at:
             for entry in self.attempt_counts:
                 if entry not in self._informed:

@@ -1,0 +1,101 @@
+"""On the first stage: sends each entry node the pipeline's newest status, as often as that node has asked."""
+
+import math
+from collections import deque
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from stagewire.actor import Actor, ActorAddress
+from stagewire.pipeline.messages import CachedPrefix, PipelineStatus, StatusIntervals, WiringAnnouncement
+from stagewire.transport.interface import NodeId
+
+MAX_KEPT_PREFIXES = 1024
+
+
+@dataclass(slots=True)
+class _Recipient:
+    intervals: StatusIntervals = field(default_factory=StatusIntervals)
+    attempt_number: int = -1
+    announcement: WiringAnnouncement | None = None  # The one that it has been sent.
+    prefixes: list[CachedPrefix] | None = None  # For its next status. None until it has been sent the kept ones.
+    sent_state: object = None  # What its last status said, apart from the load and the progress.
+    sent_at: float = -math.inf
+    sent_progress_at: float = -math.inf
+    has_request: bool = False
+
+
+class StatusPublisher:
+    """A change of state reaches every entry node at once. Load and progress wait for the node's interval."""
+
+    def __init__(self, actor: Actor, dispatchers: Mapping[NodeId, ActorAddress]) -> None:
+        self.announcement: WiringAnnouncement | None = None
+        self._actor = actor
+        self._clock = actor.system.environment.clock
+        self._dispatchers = dispatchers
+        self._recipients: dict[NodeId, _Recipient] = {}
+        self._kept_prefixes: deque[tuple[float, CachedPrefix]] = deque(maxlen=MAX_KEPT_PREFIXES)  # With their times.
+
+    def stop(self) -> None:
+        self._dispatchers = {}
+
+    def record_attempt(self, node_id: NodeId, number: int) -> None:
+        self._get_recipient(node_id).attempt_number = number
+
+    def record_request(self, node_id: NodeId, intervals: StatusIntervals) -> None:
+        recipient = self._get_recipient(node_id)
+        recipient.intervals, recipient.has_request = intervals, True
+
+    def handle_loss(self, node_id: NodeId) -> None:
+        if recipient := self._recipients.get(node_id):
+            recipient.announcement = recipient.sent_state = None
+
+    def remove_entry(self, node_id: NodeId) -> None:
+        self._recipients.pop(node_id, None)
+
+    def publish_status(
+        self, status: PipelineStatus, attempt_counts: Mapping[ActorAddress, int], progress_at: float
+    ) -> None:
+        """`status` counts every attempt in `other_sequence_count`. The fields that depend on the recipient change."""
+        now, prefixes, sequence_count = self._clock.now(), status.prefixes, status.other_sequence_count
+        kept = [(now, prefix) for prefix in prefixes if prefix.standbys]  # A miss of one of these would be costly.
+        state = status.epoch, status.is_ready, status.is_draining, status.blocked_link, status.refusal, *status.failures
+        state += tuple(prefix.namespace_hash for prefix in status.running_prefixes)
+        for node_id, dispatcher in self._dispatchers.items():
+            recipient, own_count = self._get_recipient(node_id), attempt_counts.get(dispatcher, 0)
+            if self.announcement is not None and recipient.announcement is not self.announcement:
+                self._announce_wiring(dispatcher, recipient, now)
+            if recipient.prefixes is not None:
+                recipient.prefixes += prefixes
+            intervals, own_state = recipient.intervals, (state, recipient.attempt_number, own_count > 0)
+            # After a status that showed old progress, new progress is reported at once.
+            elapsed_s = max(now - recipient.sent_at, progress_at - recipient.sent_progress_at)
+            is_due = elapsed_s >= (intervals.subscribed_s if own_count else intervals.other_s)
+            if not (is_due or kept or recipient.has_request or own_state != recipient.sent_state):
+                continue
+            status.attempt_number, status.other_sequence_count = recipient.attempt_number, sequence_count - own_count
+            status.intervals, status.prefixes = intervals, recipient.prefixes or []
+            status.progress_age_s = now - progress_at if intervals.other_s else math.inf
+            self._actor.send(dispatcher, status)
+            status.prefixes.clear()
+            recipient.sent_state, recipient.sent_at, recipient.sent_progress_at = own_state, now, progress_at
+            if intervals.other_s and not own_count:  # The jitter spreads the statuses of all pipelines over time.
+                recipient.sent_at -= self._actor.system.environment.random.random() * intervals.other_s / 2
+            recipient.has_request = False
+        self._kept_prefixes += kept
+
+    def _get_recipient(self, node_id: NodeId) -> _Recipient:
+        if (recipient := self._recipients.get(node_id)) is None:
+            recipient = self._recipients[node_id] = _Recipient()
+        return recipient
+
+    def _announce_wiring(self, dispatcher: ActorAddress, recipient: _Recipient, now: float) -> None:
+        """An entry node that has just started also gets the conversations of the past."""
+        assert self.announcement is not None
+        self._actor.monitor(dispatcher)
+        self._actor.send(dispatcher, self.announcement)
+        recipient.announcement, recipient.sent_state = self.announcement, None
+        if recipient.prefixes is None:
+            lifetimes = ((prefix, prefix.lifetime_s - (now - time)) for time, prefix in self._kept_prefixes)
+            recipient.prefixes = [replace(prefix, lifetime_s=time_s) for prefix, time_s in lifetimes if time_s > 0]
