@@ -60,7 +60,7 @@ class Fingerprints:
 def list_features(architecture: Architecture) -> list[str]:
     """Return the keys of `FEATURE_DIGESTS` that apply to `architecture`."""
     is_used = {"experts": bool(architecture.list_mixtures()), "yarn": architecture.rope.rope_type == "yarn"}
-    return [feature for feature in FEATURE_DIGESTS if is_used[feature]]
+    return [feature for feature in FEATURE_DIGESTS if is_used.get(feature)]
 
 
 def _hash_text(text: str) -> str:
