@@ -142,6 +142,7 @@ def test_traffic_of_other_entry_nodes_and_one_line_for_a_kill(page):
             expect(page.locator("#events li", has_text=expected_line)).to_have_count(1)
             expect(page.locator("#events li", has_text="interrupted")).to_have_count(1)
             expect(get_total(page, "Failovers")).not_to_have_text("0")
+            expect(get_total(page, "KV memory, GB")).to_have_text(re.compile(r"^0.0 / [1-9]|^0.0 / 0.[1-9]"))
         assert "_" not in page.text_content("#events")
         assert "secret" not in str(cluster.fetch_json(cluster.entries[0], "/v1/cluster"))
 

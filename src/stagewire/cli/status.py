@@ -6,6 +6,7 @@ from typing import Annotated, Any
 
 import typer
 from rich.console import Console, Group, RenderableType
+from rich.filesize import decimal as format_bytes
 from rich.live import Live
 from rich.table import Column, Table
 from rich.text import Text
@@ -73,6 +74,8 @@ def render_view(view: Json, lists_all_members: bool) -> RenderableType:
     if "health" not in view:
         raise UsageError("the entry node runs an older release: use that release's `stagewire status`, or --json")
     sections: list[RenderableType] = [_render_summary(view), Text(_summarize_activity(view["activity"]))]
+    if kv_cache := view.get("kv_cache"):
+        sections.append(Text(summarize_kv_cache(kv_cache)))
     for problem in view["problems"]:
         severity = (f"{problem['severity'].capitalize()}: ", _SEVERITY_STYLES[problem["severity"]])
         sections += ["", Text.assemble(severity, problem["message"], f"\n  Remedy: {problem['remedy']}")]
@@ -123,6 +126,16 @@ def _summarize_activity(activity: Json) -> str:
         f"Requests: {activity['running_request_count']} running, {activity['waiting_request_count']} waiting. "
         f"{activity['tokens_per_s']:.0f} tokens/s. Failovers: {activity['failover_count']}.{''.join(latencies)}"
     )
+
+
+def summarize_kv_cache(cache: Json) -> str:
+    memory, budget, disk = (format_bytes(cache[f"{name}_bytes"]) for name in ("memory", "budget", "disk"))
+    text = f"KV cache: {memory} of {budget} in memory, {disk} on disk."
+    text += f" Conversations without a copy: {cache['conversations_without_copy']}."
+    if cache["hit_rate"] is not None:
+        misses = "".join(f", {rate:.1%} {cause.replace('_', ' ')}" for cause, rate in cache["miss_rates"].items())
+        text += f"\nPrompt tokens in {cache['window_s'] / 60:g} min: {cache['hit_rate']:.1%} cached{misses}."
+    return text
 
 
 def _render_pipelines(view: Json) -> Table:

@@ -11,6 +11,7 @@ import msgspec
 from stagewire.actor import ActorAddress, Message
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.pipeline.cost import PipelineCost
+from stagewire.pipeline.kv_usage import KvUsage
 from stagewire.pipeline.speed import StageSpeed
 from stagewire.transport.interface import NodeId
 
@@ -118,6 +119,7 @@ class RingReport(msgspec.Struct, array_like=True):
     failures: dict[int, str] = msgspec.field(default_factory=dict)  # By stage index.
     uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # A stage's KV copy is incomplete.
     stage_speeds: list[StageSpeed] = msgspec.field(default_factory=list)  # Of the stages so far.
+    kv_usage: KvUsage = KvUsage()  # Likewise.
 
 
 class EndReason(enum.StrEnum):
@@ -316,6 +318,7 @@ class PipelineStatus(EpochMessage, tag="pipeline_status"):
     finished_count: int = 0  # The input positions that have passed every stage in this epoch.
     intervals: StatusIntervals = StatusIntervals()  # As the recipient has requested them.
     progress_age_s: float = math.inf  # Since the last sign of progress. Only for a recipient that may have missed it.
+    kv_usage: KvUsage = KvUsage()
 
     @property
     def ring_time_s(self) -> float:

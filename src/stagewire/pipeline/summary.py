@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from stagewire.pipeline.kv_usage import KvUsage
 from stagewire.pipeline.speed import StageSpeed
 from stagewire.transport.interface import NodeId
 
@@ -25,3 +26,4 @@ class PipelineSummary(msgspec.Struct):
     fingerprint: str | None = None  # Of the model in its latest wiring.
     is_head_reachable: bool = False  # This entry node has a status of stage 0, and a usable link to it.
     stage_speeds: list[StageSpeed] = []  # By stage index, or empty.
+    kv_usage: KvUsage = KvUsage()  # Of its latest heartbeat.

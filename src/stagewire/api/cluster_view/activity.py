@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import astuple
 
 from stagewire.api.cluster_view.events import MAX_REQUEST_EVENTS, RequestEvent, describe_failover, group_events
+from stagewire.api.cluster_view.kv_cache import CacheSampler
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import ApiError
 from stagewire.api.latency import BUCKET_BOUNDS_S, LatencyMetrics
@@ -37,6 +38,7 @@ class NodeActivity(msgspec.Struct, array_like=True):
     events: list[RequestEvent] = []
     prompts: PromptCounts = msgspec.field(default_factory=PromptCounts)  # Of the last `PROMPT_WINDOW_S`.
     refusal_reason: str | None = None  # Of the latest prompt that `prompts.overloaded` counts.
+    cache_token_counts: dict[str, int] = {}  # As in `CacheSampler`.
 
 
 class Quantiles(msgspec.Struct):
@@ -75,6 +77,7 @@ class ActivitySampler:
         self._refusal_reason: str | None = None
         self._event_totals = [0] * len(_EVENT_PREDICATES)
         self._last_failover: object = None
+        self._cache_sampler = CacheSampler()
 
     def record_refusal(self, error: OverloadedError | ApiError) -> None:
         if error.code in _KEY_LIMIT_CODES:
@@ -106,6 +109,7 @@ class ActivitySampler:
             group_events(events)[-MAX_REQUEST_EVENTS:],
             prompts,
             self._refusal_reason if prompts.overloaded else None,
+            self._cache_sampler.count_recent_tokens(statistics, last.time),
         )
 
     def _count_recent_prompts(self) -> PromptCounts:

@@ -12,6 +12,7 @@ from prometheus_client.registry import Collector
 from stagewire.api.cluster_view.activity import ActivitySampler, ClusterActivity, NodeActivity, sum_activities
 from stagewire.api.cluster_view.capacity import ExpectedCount, Peak
 from stagewire.api.cluster_view.events import MAX_RECENT_EVENTS, Event, MemberEventLog
+from stagewire.api.cluster_view.kv_cache import KvCacheView, describe_kv_cache
 from stagewire.api.cluster_view.members import Condition, MemberState, MemberView, describe_member, find_entry_condition
 from stagewire.api.cluster_view.model_change import describe_model
 from stagewire.api.cluster_view.problems import list_problems
@@ -62,6 +63,7 @@ class ClusterView(msgspec.Struct):
     members: list[MemberView]
     pipelines: list[PipelineSummary]
     models: list[ModelView]  # That of `[model]`, then that of `[previous_model]`, if any.
+    kv_cache: KvCacheView
 
 
 class ClusterReporter(Collector):
@@ -140,6 +142,7 @@ class ClusterReporter(Collector):
             members,
             pipelines,
             models,
+            describe_kv_cache((item.cache_token_counts for item in activities), pipelines),
         )
 
     def collect(self) -> list[Metric]:

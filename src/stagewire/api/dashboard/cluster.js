@@ -21,7 +21,11 @@ export function renderProblems(problems) {
   updateChildren(getElement("problems"), items);
 }
 
-export function renderTotals({ totals, activity }) {
+const formatPercent = (rate) => `${(100 * rate).toFixed(1)}%`;
+const formatGigabytes = (byteCount) => (byteCount / 1e9).toFixed(1);
+
+export function renderTotals({ totals, activity, kv_cache: cache }) {
+  const misses = Object.entries(cache.miss_rates).filter(([cause]) => cause !== "new");
   const nodes = totals.stage_nodes;
   const values = {
     "Ready pipelines": `${totals.ready_pipelines} / ${totals.expected_pipelines}`,
@@ -34,6 +38,11 @@ export function renderTotals({ totals, activity }) {
     Loading: formatNumber(nodes.loading),
     "Unusable stages": formatNumber(nodes.failed + nodes.blocked + nodes.other_model + nodes.unresponsive),
     "Entry nodes": formatNumber(totals.entry_nodes),
+    [`Cached in ${cache.window_s / 60} min`]: cache.hit_rate === null ? formatNumber(null) : formatPercent(cache.hit_rate),
+    ...Object.fromEntries(misses.map(([cause, rate]) => [`Missed: ${cause.replace("_", " ")}`, formatPercent(rate)])),
+    "KV memory, GB": `${formatGigabytes(cache.memory_bytes)} / ${formatGigabytes(cache.budget_bytes)}`,
+    "KV disk, GB": formatGigabytes(cache.disk_bytes),
+    "Conversations without a copy": formatNumber(cache.conversations_without_copy),
   };
   const tiles = Object.entries(values).map(([name, value]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)),

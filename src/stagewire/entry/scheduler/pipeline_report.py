@@ -29,7 +29,7 @@ def summarize_pipelines(
             summary.fingerprint = view.wiring.fingerprint or None
             summary.sequence_count, summary.failures = view.sequence_count, view.status.failures
             summary.is_head_reachable = view.link.is_usable
-            summary.stage_speeds = view.status.stage_speeds
+            summary.stage_speeds, summary.kv_usage = view.status.stage_speeds, view.status.kv_usage
             summary.token_time_s, summary.ring_time_s = view.token_time_s, view.status.ring_time_s
         summary.state, summary.reason = _find_state(registry, summary, view, fingerprints)
         summary.ready = summary.state == "ready"

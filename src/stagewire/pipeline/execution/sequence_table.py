@@ -20,6 +20,7 @@ from stagewire.pipeline.kv_cache.conversations import ConversationKeeper
 from stagewire.pipeline.kv_cache.disk_tier import DiskTier
 from stagewire.pipeline.kv_cache.peers import SEARCH_PEER_COUNT, rank_peers
 from stagewire.pipeline.kv_cache.standby_copies import StandbyCopies
+from stagewire.pipeline.kv_usage import KvUsage
 from stagewire.pipeline.links.bulk import BulkLinks
 from stagewire.pipeline.messages import NO_NODE_ID, FindTokens, Location, is_costly_replay
 from stagewire.pipeline.names import STAGE_ACTOR_ID
@@ -43,6 +44,7 @@ class SequenceTable:
         self.conversations = ConversationKeeper(context, self.manager, self.finder, self.sender)
         self.copies = StandbyCopies(context, links, self.finder, self.sender)
         self.archive = TokenArchive(context.environment.clock)
+        self.usage = KvUsage()  # At the latest check.
         self._receiver = BlockReceiver(context.backend, self.manager)
         self._fetcher = BlockFetcher(context, self.manager, self.finder)
         self._context = context
@@ -178,6 +180,10 @@ class SequenceTable:
         self.manager.set_capacity(self.budget.compute_capacity(len(self.manager.blocks)))
         self.disk.check_space()
         self.conversations.check_holdings()
+        counts = self.manager.capacity, len(self.manager.blocks)
+        budget_bytes, memory_bytes = (count * self.budget.block_bytes for count in counts)
+        uncopied_count = self.conversations.count_conversations()[1]
+        self.usage = KvUsage(budget_bytes, memory_bytes, self.disk.stored_bytes, uncopied_count)
 
     def _start_fetch(
         self,

@@ -31,6 +31,7 @@ class StageReporter:
         cost, link_s = self._get_pass_cost(), links.get_activation_time()
         report.cost.add_stage(cost, link_s, table.manager.capacity)
         report.stage_speeds.append(worker.speed_meter.measure_speed(cost.fixed_s + cost.token_s, link_s))
+        report.kv_usage = report.kv_usage.add_stage(table.usage)
         report.is_stalled |= self._health.is_stalled
         if self.failure is not None:
             report.failures[wiring.stage] = self.failure
