@@ -62,6 +62,30 @@ def test_copy_is_restored_after_any_kind_of_loss(fault):
         assert conversation.run_turn() == 0
 
 
+@pytest.mark.parametrize("is_simultaneous", [False, True])
+def test_conversation_survives_the_drains_of_both_holders(is_simultaneous):
+    with SimulatedCluster(config=ONE_STAGE_CONFIG).start(3) as cluster:
+        conversation = start_conversation(cluster)
+        holders, (other,) = list_holders(cluster), set(cluster.stages) - set(list_holders(cluster))
+        other.process.kill()  # It may have been the second standby.
+        cluster.start_stage(0, other.pipeline)
+        cluster.world.run_for(5)
+        cluster.limit_link_rate(500)
+        for stage in holders:
+            stage.drain()
+            cluster.wait_until(lambda stage=stage: is_simultaneous or stage not in cluster.stages)
+        cluster.wait_until(lambda: len(cluster.stages) == 1, 10)
+        assert conversation.run_turn() == 0
+
+
+def test_stages_that_all_drain_do_not_wait_for_each_other():
+    with SimulatedCluster(config=ONE_STAGE_CONFIG).start(3) as cluster:
+        start_conversation(cluster)
+        for stage in cluster.stages:
+            stage.drain()
+        cluster.wait_until(lambda: not cluster.stages, 2)
+
+
 @pytest.mark.extended
 def test_new_entry_node_finds_an_idle_conversation():
     with SimulatedCluster(config=CONFIG).start(2) as cluster:

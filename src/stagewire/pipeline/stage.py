@@ -115,6 +115,7 @@ class StageActor(Actor):
         """Release the streams, then leave the pipeline and release the lease and the name.
 
         If another node claims the name, answer fetches until the KV blocks that need a long replay have other copies.
+        Idle conversations are handed over meanwhile.
         """
         await self.release_streams()
         name, link_s = self.participant.name, self._ring_links.get_activation_time()
@@ -122,10 +123,13 @@ class StageActor(Actor):
         release_name()
         clock = self._context.environment.clock
         released_at = clock.now()
+        self._table.conversations.start_handover()
         while name and self._estimate_replay(released_at - DRAIN_TIMEOUT_S, link_s) > messages.MAX_QUEUE_TIME_S:
             has_successor = self._context.registry.resolve_name(str(name)) not in (None, self.address)
             if clock.now() - released_at > (DRAIN_TIMEOUT_S if has_successor else SUCCESSOR_TIMEOUT_S):
-                return
+                break
+            await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
+        while self._table.conversations.continue_handover() and clock.now() - released_at < DRAIN_TIMEOUT_S:
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
     def subscribe_failure(self, callback: Callable[[], None]) -> None:

@@ -110,6 +110,7 @@ class Conversation(msgspec.Struct, array_like=True, frozen=True):
     stable_count: int  # A later turn starts with this many of `keys`.
     expires_at: float  # Of the blocks.
     kept_until: float  # After that, a lost copy is not restored.
+    is_sender_leaving: bool = False  # The sender drains, so the recipient becomes the only holder.
 
     def shift_times(self, offset_s: float) -> "Conversation":
         return msgspec.structs.replace(
@@ -123,6 +124,7 @@ class ConversationHeld(Message, tag="conversation_held"):
     stable_key: bytes
     request_id: str
     is_held: bool
+    is_sender_leaving: bool = False  # It drains, so it takes no copy.
 
 
 class StoreBlocks(Message, tag="store_blocks"):

@@ -3,9 +3,12 @@
 A stage that remains the only holder makes another copy. It needs no pipeline and no entry node for that.
 """
 
+import math
 from collections import deque
 from dataclasses import dataclass, field
 from functools import partial
+
+from msgspec.structs import replace
 
 from stagewire.actor import ActorAddress
 from stagewire.membership.records import MemberRecord, MemberStatus
@@ -52,10 +55,25 @@ class ConversationKeeper:
         self._finder = finder
         self._sender = sender
         self._holdings: dict[bytes, _Holding] = {}  # By the last key that the next turn is sure to have.
+        self._is_leaving = False
+        self._leaving_ids: set[NodeId] = set()  # Of live peers that drain.
 
     def count_conversations(self) -> tuple[int, int]:
         """Return their number, and that of those without a copy."""
         return len(self._holdings), sum(holding.holder_id is None for holding in self._holdings.values())
+
+    def start_handover(self) -> None:
+        """Have each other holder confirm that it stays. It then restores the copy that this stage takes away."""
+        self._is_leaving = True
+        for holding in self._holdings.values():
+            target, holding.holder_id, holding.copied_at = holding.holder_id, None, -math.inf
+            if target is not None and holding.copy is None and self._is_alive(target):
+                self._start_copy(holding, _Copy(target, None))
+
+    def continue_handover(self) -> bool:
+        """Return whether a conversation is still being copied. Each other one has a holder, or no stage can take it."""
+        self._restore_copies()
+        return any(holding.copy for holding in self._holdings.values())
 
     def add_chain(self, chain: BlockChain, prompt_count: int, idle_s: float, standby_id: NodeId | None) -> None:
         """Keep the blocks of a request that finished `idle_s` ago, with their copy on its standby."""
@@ -80,14 +98,21 @@ class ConversationKeeper:
 
     def accept_copy(self, sender: ActorAddress, conversation: Conversation) -> None:
         """Call it after the last of its blocks has arrived."""
-        self.remove_earlier_turns(conversation)
         manager, keys, request_id = self._manager, conversation.keys, conversation.request_id
+        stable_key = keys[conversation.stable_count - 1]
+        if conversation.is_sender_leaving:
+            self._leaving_ids.add(sender.node_id)
+        if self._is_leaving:
+            manager.release_request(request_id)
+            self._actor.send(sender, ConversationHeld(stable_key, request_id, False, True))
+            return
+        self.remove_earlier_turns(conversation)
         lifetime_s = conversation.expires_at - self._clock.now()
         is_held = manager.retain_prefix(keys, request_id, lifetime_s, uses_disk=True) == len(keys)
         manager.release_request(request_id)
-        stable_key = keys[conversation.stable_count - 1]
         if is_held:
-            self._holdings[stable_key] = _Holding(conversation, self._clock.now(), sender.node_id)
+            holder_id = None if conversation.is_sender_leaving else sender.node_id
+            self._holdings[stable_key] = _Holding(conversation, self._clock.now(), holder_id)
         self._actor.send(sender, ConversationHeld(stable_key, request_id, is_held))
 
     def remove_earlier_turns(self, conversation: Conversation) -> list[NodeId]:
@@ -98,13 +123,15 @@ class ConversationKeeper:
         return [holding.holder_id for holding in holdings if holding.holder_id is not None]
 
     def handle_answer(self, sender: ActorAddress, answer: ConversationHeld) -> None:
+        if answer.is_sender_leaving:
+            self._leaving_ids.add(sender.node_id)
         holding = self._holdings.get(answer.stable_key)
         if holding is None or holding.conversation.request_id != answer.request_id:
             return
         if sender.node_id != (holding.holder_id if holding.copy is None else holding.copy.target):
             return
-        holding.holder_id, holding.is_refused = sender.node_id if answer.is_held else None, not answer.is_held
-        holding.copy = None
+        holding.holder_id, holding.copy = sender.node_id if answer.is_held else None, None
+        holding.is_refused = not (answer.is_held or answer.is_sender_leaving)
         self._restore_copies()
 
     def handle_loss(self, address: ActorAddress) -> None:
@@ -113,7 +140,7 @@ class ConversationKeeper:
                 self._cancel_copy(holding)
 
     def check_holdings(self) -> None:
-        now = self._clock.now()
+        now, self._leaving_ids = self._clock.now(), set(filter(self._is_alive, self._leaving_ids))
         for stable_key, holding in list(self._holdings.items()):
             conversation, holder_id = holding.conversation, holding.holder_id
             is_evicted = not all(map(self._manager.get_block, (conversation.keys[0], stable_key)))
@@ -148,7 +175,8 @@ class ConversationKeeper:
     def _choose_target(self, holding: _Holding, *, is_remote: bool) -> NodeId | None:
         """Prefer another machine, and then a stage that could run the next turn."""
         conversation, local = holding.conversation, self._membership.local_record
-        peers = rank_peers(self._membership, conversation.root_key, conversation.stage_index)[:COPY_PEER_COUNT]
+        peers = rank_peers(self._membership, conversation.root_key, conversation.stage_index)
+        peers = [peer for peer in peers if peer.node_id not in self._leaving_ids][:COPY_PEER_COUNT]
         if all(peer.node_id in holding.failed_ids for peer in peers):
             holding.failed_ids.clear()
 
@@ -169,7 +197,7 @@ class ConversationKeeper:
     def _send_blocks(self, holding: _Holding, copy: _Copy, stored_count: int) -> None:
         if holding.copy is copy:
             offset_s = self._finder.clock_offsets[copy.target]
-            conversation = holding.conversation.shift_times(offset_s)
+            conversation = replace(holding.conversation.shift_times(offset_s), is_sender_leaving=self._is_leaving)
             transfer = copy.transfer = self._create_transfer(conversation, copy.target, TransferKind.IDLE_COPY)
             transfer.previous_key = conversation.keys[stored_count - 1] if stored_count else b""
             transfer.unread_keys = deque(conversation.keys[stored_count:])
