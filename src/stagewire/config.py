@@ -31,7 +31,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
 
 class ModelConfig(msgspec.Struct, frozen=True):
     backend: Name = "synthetic"
-    name: Name | None = None  # The model id in the HTTP API. For `transformers`, a hub id or a directory.
+    name: Name | None = None  # The model id in the HTTP API. For `transformers`, a hub id, a directory or a GGUF file.
     stage_count: Annotated[int, Meta(ge=1, le=MAX_STAGE_COUNT)] = 8
     activation_bytes: RowBytes = 65536
     kv_bytes_per_token: Annotated[int, Meta(ge=4, le=4 * MAX_ACTIVATION_BYTES, multiple_of=4)] = 256
@@ -40,6 +40,9 @@ class ModelConfig(msgspec.Struct, frozen=True):
     revision: Name | None = None  # A commit, tag or branch of the Hugging Face repository `name`.
     aliases: tuple[Name, ...] = ()  # Further ids of the model in the HTTP API.
     weight_format: Literal["checkpoint", "int8", "int4"] = "checkpoint"  # For `transformers`.
+    file: Name | None = None  # A GGUF file in the repository or the directory `name`.
+    weight_cache_directory: Name | None = None
+    weight_cache_mib: Annotated[float, Meta(ge=0, le=2**30)] | None = None  # None derives the limit. 0 keeps nothing.
 
     def get_output_limit(self, context_tokens: int) -> int:
         """Return the largest and default output limit of a model with a context of `context_tokens`."""

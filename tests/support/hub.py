@@ -26,7 +26,7 @@ class HubHandler(http.server.BaseHTTPRequestHandler):
             body = json.dumps({"id": "owner/model", "sha": commit, "siblings": siblings}).encode()
         else:
             body = commits[commit][path.rpartition("/")[2]]
-        is_large = path.endswith(".safetensors")
+        is_large = path.endswith((".safetensors", ".gguf"))
         digest = hashlib.sha256(body) if is_large else hashlib.sha1(b"blob %d\0%b" % (len(body), body))
         self.send_response(200)
         self.send_header("X-Repo-Commit", commit)
@@ -52,3 +52,15 @@ def serve_hub(commits, select_error=lambda method, path: None):
             yield {"HF_ENDPOINT": f"http://127.0.0.1:{server.server_port}", "NO_PROXY": "127.0.0.1"}
         finally:
             server.shutdown()
+
+
+def select_hub(monkeypatch, variables):
+    """Direct this process to the Hub of `serve_hub`. The library reads its variables only once."""
+    from huggingface_hub import close_session, constants
+
+    template = constants.HUGGINGFACE_CO_URL_TEMPLATE.replace(constants.ENDPOINT, variables["HF_ENDPOINT"])
+    monkeypatch.setattr(constants, "HUGGINGFACE_CO_URL_TEMPLATE", template)
+    monkeypatch.setattr(constants, "ENDPOINT", variables["HF_ENDPOINT"])
+    monkeypatch.setattr("huggingface_hub.hf_api.api.endpoint", variables["HF_ENDPOINT"])
+    monkeypatch.setenv("NO_PROXY", variables["NO_PROXY"])
+    close_session()

@@ -9,7 +9,7 @@ from tokenizers import AddedToken, Tokenizer, decoders, models, normalizers, pre
 from stagewire.api.parsing import parse_generation_request
 from stagewire.config import Config
 from stagewire.model.interface import SamplingState
-from stagewire.model.llama.files import open_model_files
+from stagewire.model.llama.model_source import open_model_files
 from stagewire.model.llama.sampling import load_sampler
 from stagewire.model.llama.tokenizer import TransformersTokenizer
 from stagewire.model.output_text import OutputText

@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from stagewire.config import Config
 from stagewire.membership import MembershipSettings
 from stagewire.model.interface import ModelBackend
+from stagewire.model.weight_sharing import WeightSharer
 from stagewire.node.base import Node
 from stagewire.pipeline.host import Host, SystemHost
 from stagewire.pipeline.names import STAGE_ROLE
@@ -14,6 +15,7 @@ from stagewire.pipeline.stage import StageActor
 from stagewire.placement.claimant import Claimant
 from stagewire.placement.drain import DRAIN_TIMEOUT_S
 from stagewire.placement.link_prober import LinkProber
+from stagewire.placement.weight_exchange import WeightExchange
 from stagewire.transport.interface import Address, Environment
 
 
@@ -34,6 +36,8 @@ class StageNode(Node):
         super().__init__(environment, config, STAGE_ROLE, seeds, site, membership_settings, backend)
         host = host or SystemHost(config.stage.kv_disk_directory)
         self.stage = StageActor(self.system, self.registry, self.backend, config, host)
+        sharer = self.backend if isinstance(self.backend, WeightSharer) else None
+        self.weight_exchange = WeightExchange(self.system, sharer, self.backend.fingerprint) if sharer else None
         self.claimant = Claimant(
             self.system,
             self.registry,
@@ -42,6 +46,7 @@ class StageNode(Node):
             fingerprint=self.backend.fingerprint,
             stage_index=stage_index,
             pipeline=pipeline,
+            get_load_progress=sharer.get_load_progress if sharer else lambda: None,
         )
         self.link_prober = LinkProber(self.system, self.backend.activation_bytes)
 

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 import msgspec
 
 from stagewire.membership import Membership
+from stagewire.model.weight_sharing import LoadProgress
 from stagewire.pipeline.names import StageName
 from stagewire.transport.interface import NodeId
 
@@ -24,6 +25,7 @@ class Advertisement(msgspec.Struct, frozen=True, omit_defaults=True):
     # "draining", "releasing" (it moves its streams away before a planned move) or "yielding" (to its replacement).
     unavailable_reason: str | None = msgspec.field(name="unavailable", default=None)
     loading_stage: int | None = msgspec.field(name="loading", default=None)
+    load_progress: str | None = msgspec.field(name="progress", default=None)  # Of `format_load_progress`.
     load_time_s: float = msgspec.field(name="load_time", default=0.0)  # Of the last load that succeeded.
     failure: str | None = None  # Why the node cannot load its weights or compute.
     slowness: str | None = None  # The planner's verdict: how the node is much slower than its peers.
@@ -44,6 +46,11 @@ class Advertisement(msgspec.Struct, frozen=True, omit_defaults=True):
     def intended_name(self) -> StageName | None:
         return self.target_name or self.pinned_name
 
+    def describe_load(self) -> str:
+        return f"loading the weights of stage {self.loading_stage}" + (
+            f" ({self.load_progress})" if self.load_progress else ""
+        )
+
     @property
     def is_leaving(self) -> bool:
         """Whether the node is about to give up the name that it holds, if any."""
@@ -61,6 +68,12 @@ _TAG_NAMES = frozenset(field.encode_name for field in msgspec.structs.fields(Adv
 def compute_model_digest(fingerprint: str) -> str:
     """Shorten `fingerprint`, because every update about a node carries its tags."""
     return hashlib.blake2b(fingerprint.encode(), digest_size=5).hexdigest()
+
+
+def format_load_progress(progress: LoadProgress) -> str:
+    """It has coarse steps, because the whole cluster gossips each change."""
+    percentage = 10 * int(10 * progress.share)
+    return f"{progress.phase} {percentage}%" if percentage else progress.phase
 
 
 def shorten_failure(failure: str) -> str:

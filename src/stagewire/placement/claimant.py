@@ -10,10 +10,12 @@ from stagewire.actor import Actor, ActorAddress, ActorSystem
 from stagewire.config import Config
 from stagewire.errors import UsageError
 from stagewire.membership.records import MemberRecord
+from stagewire.model.weight_sharing import LoadProgress
 from stagewire.pipeline.names import STAGE_ACTOR_ID, StageName, parse_stage_name
 from stagewire.placement.advertisement import (
     Advertisement,
     compute_model_digest,
+    format_load_progress,
     parse_advertisement,
     publish_advertisement,
     shorten_failure,
@@ -28,6 +30,7 @@ HANDOVER_TIMEOUT_S = 5.0  # How long either side of a handover waits for the oth
 LOAD_RETRY_INTERVAL_S = 10.0
 MIN_EJECTION_TIME_S = 60.0  # For which a spare keeps a slow verdict. It doubles until the node measures well.
 MIN_ADVERTISED_LOAD_TIME_S = 0.1  # A shorter load is not worth two more updates of the member record.
+LOAD_PROGRESS_INTERVAL_S = 1.0
 
 
 class Stage(Protocol):
@@ -60,6 +63,7 @@ class Claimant(Actor):
         fingerprint: str,
         stage_index: int | None,
         pipeline: int | None,
+        get_load_progress: Callable[[], LoadProgress | None] = lambda: None,
     ) -> None:
         check_constraints(stage_index, pipeline, config.model.stage_count)
         super().__init__(system, CLAIMANT_ACTOR_ID)
@@ -67,6 +71,7 @@ class Claimant(Actor):
         self._log = system.environment.log
         self._registry = registry
         self._stage = stage
+        self._get_load_progress = get_load_progress
         self._stage_count = config.model.stage_count
         self._advertisement = Advertisement(compute_model_digest(fingerprint), stage_index, pipeline)
         self._peers = PeerDirectory(self._membership, registry, self._advertisement.model_digest, self._stage_count)
@@ -113,7 +118,7 @@ class Claimant(Actor):
         if advertisement.unavailable_reason == "draining":
             return "draining"
         if advertisement.loading_stage is not None and advertisement.failure is None:
-            return f"loading the weights of stage {advertisement.loading_stage}"
+            return advertisement.describe_load()
         return advertisement.failure
 
     def get_statistics(self) -> dict[str, float]:
@@ -194,12 +199,13 @@ class Claimant(Actor):
     async def _load_model(self, stage_index: int) -> None:
         clock = self.system.environment.clock
         started_at, timer = clock.now(), self.call_later(MIN_ADVERTISED_LOAD_TIME_S, self._publish_load, stage_index)
+        progress_timer = self.call_every(LOAD_PROGRESS_INTERVAL_S, self._publish_load_progress)
         try:
             async with asyncio.timeout(None) as self._load_timeout:
                 await self._stage.load_model(stage_index)
         except Exception as error:
             if self._load_timeout and self._load_timeout.expired():
-                self._update_advertisement(loading_stage=None, loaded_stage=None)
+                self._update_advertisement(loading_stage=None, load_progress=None, loaded_stage=None)
                 return
             description = f"{type(error).__name__}: {error}"
             self._log.write_event("model_load_failed", stage=stage_index, error=description)
@@ -209,17 +215,27 @@ class Claimant(Actor):
         finally:
             self._load_timeout = None
             timer.cancel()
+            progress_timer.cancel()
         if self._load_failure:
-            self._publish_failure(loading_stage=None, loaded_stage=None)
+            self._publish_failure(loading_stage=None, load_progress=None, loaded_stage=None)
             await asyncio.sleep(LOAD_RETRY_INTERVAL_S)
             return
         load_time_s = round(clock.now() - started_at, 1) or self._advertisement.load_time_s
-        self._update_advertisement(loading_stage=None, loaded_stage=stage_index, load_time_s=load_time_s)
+        self._update_advertisement(
+            loading_stage=None, load_progress=None, loaded_stage=stage_index, load_time_s=load_time_s
+        )
         self._publish_failure()
 
     def _publish_load(self, stage_index: int) -> None:
         self._update_advertisement(loading_stage=stage_index, loaded_stage=None)
         self._announce_record(None)
+
+    def _publish_load_progress(self) -> None:
+        if (progress := self._get_load_progress()) and format_load_progress(
+            progress
+        ) != self._advertisement.load_progress:
+            self._update_advertisement(load_progress=format_load_progress(progress))
+            self._announce_record(None)
 
     def _publish_failure(self, **changes: Any) -> None:
         failure = self._load_failure or self._stage.failure

@@ -136,7 +136,7 @@ def test_requests_of_other_releases_formats_and_stage_counts_share_the_tokenizer
 
 READ_SCRIPT = """
 import sys
-from stagewire.model.llama.files import open_model_files
+from stagewire.model.llama.model_source import open_model_files
 print(open_model_files("owner/model", None).find_file(sys.argv[1]).read_text())
 """
 
@@ -158,13 +158,13 @@ def test_damaged_cached_file_is_refused_offline_and_downloaded_again_online(tmp_
 
 
 def test_file_whose_metadata_changed_is_still_served(tmp_path):
-    from stagewire.model.llama.files import open_model_files
+    from stagewire.model.llama.model_source import open_model_files
 
     (path := tmp_path / "model.safetensors").write_text("weights")
     files = open_model_files(str(tmp_path), None)
     (tmp_path / "copy").write_text("weights")
     (tmp_path / "copy").replace(path)
-    assert files.find_file(path.name) == path
+    assert files.open_weights(path.name).read_bytes(0, 7).tobytes() == b"weights"
 
 
 def test_file_without_any_checksum_is_not_served(tmp_path):
@@ -202,7 +202,7 @@ def test_no_weights_are_loaded_with_a_config_that_has_no_checksum(tmp_path):
     with serve_hub({COMMIT: {"config.json": b"{}", "model.safetensors": b"intact"}}) as variables:
         read_cached_file(tmp_path, "model.safetensors", **variables)
     (tmp_path / f"models--owner--model/snapshots/{COMMIT}/config.json").write_text("{ }")
-    script = "from stagewire.model.llama.files import *\n"
+    script = "from stagewire.model.llama.files import *\nfrom stagewire.model.llama.model_source import *\n"
     script += f"list(map(open_model_files('owner/model', {COMMIT!r}).find_file, [CONFIG_FILE, WEIGHTS_FILE]))"
     environment = os.environ | {"HF_HUB_CACHE": str(tmp_path), "HF_HUB_OFFLINE": "1"}
     result = subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, text=True)
@@ -231,7 +231,9 @@ def test_one_start_with_the_hub_makes_every_copied_file_verifiable_offline(tmp_p
 
 
 RETURNING_HUB_SCRIPT = f"""
+from huggingface_hub import constants
 from stagewire.model.llama.files import *
+from stagewire.model.llama.model_source import *
 files = open_model_files("owner/model", {COMMIT!r})
 files.find_file(CONFIG_FILE)
 constants.HF_HUB_OFFLINE = False

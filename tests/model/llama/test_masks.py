@@ -98,7 +98,7 @@ def test_replay_that_runs_out_of_fuel_is_repeated_with_every_mask(model, monkeyp
 
 DEEP_GRAMMAR_SCRIPT = """
 import sys, threading
-from stagewire.model.llama.files import open_model_files
+from stagewire.model.llama.model_source import open_model_files
 from stagewire.model.llama.sampling import load_sampler
 threading.stack_size(2**18)
 grammar = "start: r0\\nr1000: /a/\\n" + "".join(f'r{i}: "b" r{i + 1} | "c"\\n' for i in range(1000))

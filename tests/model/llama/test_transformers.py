@@ -216,9 +216,10 @@ def test_experts_that_differ_from_the_config_are_refused(save_random_model, tmp_
 
 def test_granite_agrees_with_transformers_in_each_layer(torch, transformers):
     """Each layer gets the reference's input, because a near tie in one router changes all later layers."""
-    from stagewire.model.llama.checkpoint import Checkpoint
     from stagewire.model.llama.families import parse_architecture
-    from stagewire.model.llama.files import CONFIG_FILE, open_model_files, read_json_file
+    from stagewire.model.llama.files import CONFIG_FILE, read_json_file
+    from stagewire.model.llama.model_source import open_model_files
+    from stagewire.model.llama.safetensors_checkpoint import SafetensorsCheckpoint
     from stagewire.model.llama.stage import LlamaStage
 
     config = load_config(GRANITE_PATH).model
@@ -227,7 +228,7 @@ def test_granite_agrees_with_transformers_in_each_layer(torch, transformers):
         open_model_files(config.name, None),
     )
     architecture = parse_architecture(read_json_file(files.find_file(CONFIG_FILE), dict))
-    checkpoint, expected_states = Checkpoint(files, None, lambda: False), []
+    checkpoint, expected_states = SafetensorsCheckpoint(files, architecture), []
     model = transformers.AutoModelForCausalLM.from_pretrained(config.name, dtype=torch.float32)
     for layer in model.model.layers:
         layer.register_forward_hook(lambda _, __, output: expected_states.append(output[0].numpy().copy()))
@@ -278,7 +279,8 @@ def test_stage_needs_only_its_own_shards(save_random_model, tmp_path):
 
 
 def test_later_load_ends_the_earlier_one_before_it_reads_a_tensor(save_random_model, monkeypatch):
-    from stagewire.model.llama.checkpoint import Checkpoint, LoadSupersededError
+    from stagewire.model.llama.checkpoint import Checkpoint
+    from stagewire.model.llama.load_monitor import LoadSupersededError
 
     _, backend = save_random_model()
     load_tensor, is_loading, checkpoints = Checkpoint.load_tensor, threading.Event(), []

@@ -125,7 +125,7 @@ def _find_condition(
     if record.role == ENTRY_ROLE or record.claims:
         return "serving", "serving"
     if advertisement.loading_stage is not None:
-        return "loading", f"loading the weights of stage {advertisement.loading_stage}"
+        return "loading", advertisement.describe_load()
     if advertisement.required_stage is None:
         return "spare", "spare"
     return "spare", f"spare for {advertisement.pinned_name or f'stage {advertisement.required_stage}'}"

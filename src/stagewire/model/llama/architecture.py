@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from stagewire.errors import UsageError
 from stagewire.model.expert_usage import ExpertUsage
 from stagewire.model.llama.feed_forward import FeedForward, MixtureOfExperts, Mlp
+from stagewire.model.llama.quantization_config import QuantizationConfig
 from stagewire.model.llama.rope import RopeParameters
 from stagewire.model.llama.stage_division import balance_layers
 
@@ -57,7 +58,7 @@ class Architecture(msgspec.Struct, frozen=True, kw_only=True):
     attention_bias: bool = False
     transformers_weights: str | None = None  # The name of the weights' file or index.
     tie_word_embeddings: bool = False
-    quantization_config: dict[str, object] | None = None
+    quantization_config: QuantizationConfig | None = None
     architectures: list[str] | None = None
     auto_map: dict[str, object] | None = None
     is_causal: bool | None = None

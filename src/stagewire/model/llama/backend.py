@@ -1,7 +1,9 @@
 """The `ModelBackend` for `backend = "transformers"`."""
 
 import contextlib
+import contextvars
 import threading
+import weakref
 
 from stagewire.config import ModelConfig
 from stagewire.errors import UsageError
@@ -9,34 +11,44 @@ from stagewire.model.block_pool import create_block, release_free_memory
 from stagewire.model.interface import KvBlock, StageModel
 from stagewire.model.llama.architecture import ACTIVATION_TYPE
 from stagewire.model.llama.families import parse_architecture
-from stagewire.model.llama.files import CONFIG_FILE, HubFiles, open_model_files, read_json_file, require_file
-from stagewire.model.llama.fingerprint import Fingerprints, list_features
-from stagewire.model.llama.hub_retries import use_sleep_function
+from stagewire.model.llama.files import CONFIG_FILE, read_json_file, require_file
+from stagewire.model.llama.fingerprint import Fingerprints
+from stagewire.model.llama.gguf.files import GgufFiles
+from stagewire.model.llama.hub_files import HubFiles
 from stagewire.model.llama.kv_cache import KvLayout
+from stagewire.model.llama.load_monitor import LoadMonitor, LoadSupersededError, current_monitor
+from stagewire.model.llama.model_source import get_stored_files, open_model_files
+from stagewire.model.llama.packed_weights import PackedWeights
 from stagewire.model.llama.tokenizer import TransformersTokenizer
+from stagewire.model.llama.weight_cache import WeightCache
+from stagewire.model.weight_sharing import LoadProgress, WeightPeers
 
 
 class TransformersBackend:
+    """It is also a `WeightSharer`."""
+
     is_blocking = True
 
     def __init__(self, config: ModelConfig) -> None:
         if config.name is None:
-            raise UsageError('model.backend "transformers" requires model.name, a hub id or a directory')
-        self._files = open_model_files(config.name, config.revision)
-        self._architecture = architecture = parse_architecture(
-            read_json_file(require_file(self._files, CONFIG_FILE), dict)
-        )
+            raise UsageError('model.backend "transformers" requires model.name: a hub id, a directory or a GGUF file')
+        self._files = files = open_model_files(config.name, config.revision, config.file)
+        self._architecture = architecture = parse_architecture(read_json_file(require_file(files, CONFIG_FILE), dict))
         self._stage_layers = architecture.split_layers(config.stage_count)
         self.model_id = config.name
-        self.hub_commit = self._files.identity if isinstance(self._files, HubFiles) else None
+        self.hub_commit = stored.identity if isinstance(stored := get_stored_files(files), HubFiles) else None
         self._weight_format = config.weight_format
         self.activation_bytes = architecture.hidden_size * ACTIVATION_TYPE.itemsize
         self.kv_bytes_per_token = KvLayout(architecture, max(map(len, self._stage_layers))).row_bytes
         self.max_context_tokens = min(config.max_context_tokens, architecture.max_context_tokens)
-        self._fingerprints = Fingerprints(self._files, architecture)
+        block_types = {tensor.type_name for tensor in files.tensors.values()} if isinstance(files, GgufFiles) else ()
+        self._fingerprints = Fingerprints(files, architecture, block_types)
         self.fingerprint = self._fingerprints.compute_fingerprint(self._stage_layers, config.weight_format)
+        self._cache = WeightCache(config.weight_cache_directory, config.weight_cache_mib)
+        self._peers: WeightPeers | None = None
+        self._loaded_weights = weakref.WeakValueDictionary[str, PackedWeights]()  # By key.
         self._load_lock = threading.Lock()
-        self._latest_superseded = threading.Event()
+        self._latest_monitor = LoadMonitor()
 
     def shares_tokenizer(self, fingerprint: str) -> bool:
         return self._fingerprints.has_same_files(fingerprint)
@@ -45,35 +57,33 @@ class TransformersBackend:
         return TransformersTokenizer(self._files, self._architecture.vocab_size)
 
     def load_stage(self, stage_index: int) -> StageModel:
-        """A later call ends this one at its next tensor or delay and waits, so two stages never fill memory at once."""
-        from stagewire.model.llama.checkpoint import LoadSupersededError
-
-        def sleep_unless_superseded(delay_s: float) -> None:
-            if superseded.wait(delay_s):
-                raise LoadSupersededError
-
-        previous_superseded, self._latest_superseded = self._latest_superseded, (superseded := threading.Event())
-        previous_superseded.set()
-        with self._load_lock, contextlib.suppress(LoadSupersededError), use_sleep_function(sleep_unless_superseded):
-            return self._build_stage(stage_index, superseded)
+        """A later call ends this one at its next read or delay and waits, so two stages never fill memory at once."""
+        previous_monitor, self._latest_monitor = self._latest_monitor, (monitor := LoadMonitor())
+        previous_monitor.superseded.set()
+        with self._load_lock, contextlib.suppress(LoadSupersededError):
+            return contextvars.copy_context().run(self._load_stage, stage_index, monitor)
         raise LoadSupersededError  # The traceback of the first error refers to the weights.
 
-    def _build_stage(self, stage_index: int, superseded: threading.Event) -> StageModel:
-        # These import numba and safetensors, which entry nodes do not need.
-        from stagewire.model.llama.checkpoint import Checkpoint
-        from stagewire.model.llama.sampling import load_sampler
-        from stagewire.model.llama.self_test import check_arithmetic
-        from stagewire.model.llama.stage import LlamaStage
+    def _load_stage(self, stage_index: int, monitor: LoadMonitor) -> StageModel:
+        from stagewire.model.llama.stage_loader import StageLoader, StageSpec  # Entry nodes do not need numba.
 
-        check_arithmetic(self._weight_format, list_features(self._architecture))
-        self._files.digests.clear_cache()  # Damage on a disk changes no metadata.
-        checkpoint = Checkpoint(self._files, self._architecture.transformers_weights, superseded.is_set)
-        sampler = load_sampler(self._files) if stage_index == len(self._stage_layers) - 1 else None
-        layers = self._stage_layers[stage_index]
-        stage = LlamaStage(self._architecture, checkpoint, layers, sampler, self._weight_format)
-        checkpoint.check_unused_tensors(layers)
+        current_monitor.set(monitor)
+        layers, features = self._stage_layers[stage_index], self._fingerprints.features
+        spec = StageSpec(self.fingerprint, self._architecture, stage_index, layers, self._weight_format, features)
+        stage = StageLoader(spec, self._files, self._cache, self._peers).load_stage()
+        self._loaded_weights[stage.weights.key] = stage.weights
         release_free_memory()  # Compiling and loading leave tens of MiB.
         return stage
+
+    def connect_peers(self, peers: WeightPeers) -> None:
+        self._peers = peers
+
+    def get_load_progress(self) -> LoadProgress | None:
+        return self._latest_monitor.get_progress()
+
+    def get_weight_part(self, key: str, part_index: int) -> memoryview | None:
+        weights = self._loaded_weights.get(key)
+        return weights.parts[part_index] if weights and 0 <= part_index < len(weights.parts) else None
 
     def import_block(self, data: memoryview, previous: KvBlock | None) -> KvBlock:
         return create_block([data])

@@ -1,77 +1,115 @@
-"""Reads single tensors from a model's safetensors files."""
+"""Reads rows of single tensors from a model's files, whatever their format."""
 
+import abc
+import math
 import re
-from collections.abc import Callable
-
-import msgspec
-from safetensors import SafetensorError, safe_open
+import threading
+from typing import NamedTuple
 
 from stagewire.errors import UsageError
 from stagewire.model.llama.architecture import Array
-from stagewire.model.llama.files import WEIGHT_INDEX_FILE, WEIGHTS_FILE, ModelFiles, read_json_file, require_file
+from stagewire.model.llama.blocks import QuantizedBlocks
+from stagewire.model.llama.file_digests import WeightFile
+from stagewire.model.llama.files import StoredFiles
+from stagewire.model.llama.load_monitor import current_monitor, map_parallel
 
-_WEIGHT_TYPES = ("F32", "F16", "BF16")
 _LAYER_PREFIX = re.compile(r"(?:model\.)?layers\.(\d+)\.")
 # The transformers library also ignores a bias that config.json disables, and the buffers that old versions saved.
-_IGNORED_TENSOR = re.compile(r"_proj\.bias$|\.rotary_emb\.")
+# The scales are those with which a GPU rounds activations, keys and values to 8 bits.
+_IGNORED_TENSOR = re.compile(r"_proj\.bias$|\.rotary_emb\.|\.(input|[qkv]|kv)_scale$")
+_EMBEDDING, _HEAD, _NORM = "model.embed_tokens.weight", "lm_head.weight", "model.norm.weight"
 
 
-class LoadSupersededError(Exception):
-    """The node needs the weights of another stage."""
+class StoredTensor(NamedTuple):
+    file_name: str
+    offset: int
+    type_name: str
+    shape: tuple[int, ...]
 
 
-class _WeightIndex(msgspec.Struct):
-    weight_map: dict[str, str]
+class Checkpoint(abc.ABC):
+    """A `TensorSource`, which any thread may call. A file is opened, and so downloaded, only if a stage needs it."""
 
-
-class Checkpoint:
-    """A `TensorSource`. A shard is downloaded only if one of its tensors is loaded."""
-
-    def __init__(self, files: ModelFiles, file_name: str | None, is_superseded: Callable[[], bool]) -> None:
-        """As in the transformers library, a single file has precedence over an index."""
-        self._files = files
-        self._is_superseded = is_superseded
+    def __init__(self, files: StoredFiles) -> None:
+        self.files = files
+        self.file_names: dict[str, str] = {}  # By tensor name.
+        self._open_files: dict[str, WeightFile] = {}
         self._loaded_names: set[str] = set()
-        if file_name is None:
-            files.confirm_absence(WEIGHTS_FILE, WEIGHT_INDEX_FILE)
-            is_sharded = files.has_file(WEIGHT_INDEX_FILE) and not files.has_file(WEIGHTS_FILE)
-            file_name = WEIGHT_INDEX_FILE if is_sharded else WEIGHTS_FILE
-        if file_name.endswith(".index.json"):
-            self._file_names = read_json_file(require_file(files, file_name), _WeightIndex).weight_map
-        else:
-            self._file_names = dict.fromkeys(self._open_file(file_name).keys(), file_name)
+        self._empty_rows: dict[tuple[object, ...], Array | QuantizedBlocks] = {}
+        self._lock = threading.Lock()
 
     def has_tensor(self, name: str) -> bool:
-        return self._get_stored_name(name) in self._file_names
+        return self._get_stored_name(name) in self.file_names
 
-    def load_tensor(self, name: str, *shape: int, slices: tuple[slice, ...] = (slice(None),)) -> Array:
-        if self._is_superseded():
-            raise LoadSupersededError
+    def load_tensor(self, name: str, *shape: int, slices: tuple[slice, ...] = ()) -> Array | QuantizedBlocks:
+        current_monitor.get().check_superseded()
+        tensor = self.find_tensor(name)
+        if tensor.shape != shape:
+            raise UsageError(f"tensor {name} has the shape {tensor.shape}, expected {shape}")
+        first_row, row_count = 0, math.prod(shape[:-1])
+        for part, size in zip(slices, shape[:-1], strict=False):
+            indexes = range(size)[part]
+            first_row, row_count = first_row + indexes.start * row_count // size, len(indexes) * row_count // size
+        if row_count == 0:
+            return self._get_empty_rows(name, tensor)
+        rows = self.read_rows(self._get_stored_name(name), tensor, range(first_row, first_row + row_count))
+        return rows if len(shape) > 1 else convert_to_floats(rows)[0]
+
+    def find_tensor(self, name: str) -> StoredTensor:
         if not self.has_tensor(name):
-            raise UsageError(f"the model {self._files.name!r} has no tensor {name}")
-        name = self._get_stored_name(name)
-        self._loaded_names.add(name)
-        stored = self._open_file(self._file_names[name]).get_slice(name)
-        dtype, stored_shape = stored.get_dtype(), tuple(stored.get_shape())
-        if stored_shape != shape or dtype not in _WEIGHT_TYPES:
-            raise UsageError(f"tensor {name} is {dtype} {stored_shape}, expected 16- or 32-bit floats {shape}")
-        tensor: Array = stored[slices]
-        return tensor
+            raise UsageError(f"the model {self.files.name!r} has no tensor {name}")
+        self._loaded_names.add(name := self._get_stored_name(name))
+        return self.locate_tensor(name)
+
+    def list_stage_files(self, layer_indexes: range, layer_count: int) -> list[str]:
+        matrix_names = [name for name in (_EMBEDDING, _HEAD) if self.has_tensor(name)]
+        names = matrix_names[:1] if layer_indexes.start == 0 else []
+        names += [*matrix_names[-1:], _NORM] if layer_indexes.stop == layer_count else []
+        names = [self._get_stored_name(name) for name in names if self.has_tensor(name)]
+        return sorted({self.file_names[name] for name in (*names, *self._list_layer_tensors(layer_indexes))})
+
+    def open_files(self, file_names: list[str]) -> None:
+        """Download and verify several files at once."""
+        new_names = [name for name in file_names if name not in self._open_files]
+        self._open_files |= zip(new_names, map_parallel(self.files.open_weights, new_names), strict=True)
+
+    def open_file(self, file_name: str) -> WeightFile:
+        with self._lock:
+            self.open_files([file_name])
+        return self._open_files[file_name]
 
     def check_unused_tensors(self, layer_indexes: range) -> None:
         """Call this after loading the layers. A further tensor in one of them belongs to another architecture."""
-        for name in sorted(self._file_names.keys() - self._loaded_names):
-            match = _LAYER_PREFIX.match(name)
-            if match and int(match[1]) in layer_indexes and not _IGNORED_TENSOR.search(name):
-                raise UsageError(f"the model {self._files.name!r} has the tensor {name}, which its model_type lacks")
+        for name in sorted(self._list_layer_tensors(layer_indexes)):
+            if name not in self._loaded_names and not _IGNORED_TENSOR.search(name):
+                raise UsageError(f"the model {self.files.name!r} has the tensor {name}, which its model_type lacks")
+
+    @abc.abstractmethod
+    def locate_tensor(self, name: str) -> StoredTensor: ...
+
+    @abc.abstractmethod
+    def read_rows(self, name: str, tensor: StoredTensor, rows: range) -> Array | QuantizedBlocks:
+        """Return a matrix. `rows` counts through all dimensions but the last."""
+
+    def _get_empty_rows(self, name: str, tensor: StoredTensor) -> Array | QuantizedBlocks:
+        """A stage asks for the type of each of thousands of experts, so only the first of each type is read."""
+        if (key := (tensor.type_name, tensor.shape)) not in self._empty_rows:
+            self._empty_rows[key] = select_rows(self.read_rows(self._get_stored_name(name), tensor, range(1)), slice(0))
+        return self._empty_rows[key]
+
+    def _list_layer_tensors(self, layer_indexes: range) -> list[str]:
+        return [
+            name for name in self.file_names if (match := _LAYER_PREFIX.match(name)) and int(match[1]) in layer_indexes
+        ]
 
     def _get_stored_name(self, name: str) -> str:
         """A checkpoint that was saved without its output head omits the prefix."""
-        return name if name in self._file_names else name.removeprefix("model.")
+        return name if name in self.file_names else name.removeprefix("model.")
 
-    def _open_file(self, file_name: str) -> safe_open:
-        path = require_file(self._files, file_name)
-        try:
-            return safe_open(path, framework="numpy")
-        except (OSError, SafetensorError) as error:
-            raise UsageError(f"cannot read {path}: {error}") from error
+
+def select_rows(rows: Array | QuantizedBlocks, index: slice | Array) -> Array | QuantizedBlocks:
+    return rows.select_rows(index) if isinstance(rows, QuantizedBlocks) else rows[index]
+
+
+def convert_to_floats(rows: Array | QuantizedBlocks) -> Array:
+    return rows.dequantize() if isinstance(rows, QuantizedBlocks) else rows

@@ -133,6 +133,7 @@ class GraniteMoe(Architecture, frozen=True, kw_only=True):
         layouts = (
             StackedExperts(f"{name}.router.layer", f"{name}.input_linear.weight", f"{name}.output_linear.weight"),
             StackedExperts.from_module(f"{name}.router", f"{name}.experts"),
+            *_list_standard_layouts(layer_index),
         )
         return MixtureOfExperts(
             Router(self.num_local_experts, self.num_experts_per_tok), self.intermediate_size, layouts
@@ -211,11 +212,8 @@ def parse_architecture(document: dict[str, object]) -> Architecture:
     _check_attention(architecture)
     for mixture in architecture.list_mixtures():
         _check_router(mixture.router)
-    if quantization := architecture.quantization_config:
-        raise UsageError(
-            f"the model's config.json has quantization_config with quant_method {quantization.get('quant_method')!r}: "
-            "quantized checkpoints are not supported"
-        )
+    if architecture.quantization_config:
+        architecture.quantization_config.check_supported()
     return architecture
 
 

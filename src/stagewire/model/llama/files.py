@@ -1,30 +1,11 @@
-"""The files of one version of a model, in a directory or on the Hugging Face Hub."""
+"""The files of one version of a model. `hub_files`, `directory_files` and `gguf_files` implement the interface."""
 
-import contextlib
-import functools
-import hashlib
-import logging
-from collections.abc import Callable
-from pathlib import Path
 from typing import Protocol, TypeVar
 
 import msgspec
-from huggingface_hub import constants, get_hf_file_metadata, hf_hub_download, hf_hub_url
-from huggingface_hub.utils.tqdm import disable_progress_bars
 
 from stagewire.errors import UsageError
-from stagewire.model.llama.file_digests import DIGEST_PATTERN, FileDigests
-from stagewire.model.llama.hub_commits import (
-    HUB_TIMEOUT_S,
-    Commit,
-    fetch_commit,
-    get_cache_directory,
-    get_record_directory,
-    read_tree,
-    replace_file,
-    select_commit,
-)
-from stagewire.model.llama.hub_retries import TransientHubError, retry_hub_operation, translate_hub_errors
+from stagewire.model.llama.file_digests import WeightFile
 
 CONFIG_FILE = "config.json"
 GENERATION_CONFIG_FILE = "generation_config.json"
@@ -39,18 +20,22 @@ OPTIONAL_TOKENIZER_FILES = (
 )
 FINGERPRINTED_FILES = (GENERATION_CONFIG_FILE, *OPTIONAL_TOKENIZER_FILES)  # The fingerprint says which exist.
 TEMPLATE_FILES = {"default": "chat_template.jinja", "tool_use": "additional_chat_templates/tool_use.jinja"}
-_NO_CHECKSUM = (
-    "matches no checksum in the cache (restart with access to the Hub, copy the cache again with its blobs, or set "
-    "model.name to a directory on every node)"
-)
-_MAX_POLL_TIMEOUT_S = (2**31 - 1) // 1000  # epoll takes 32 bits of milliseconds.
 _Content = TypeVar("_Content")
+
+
+class WeightIndex(msgspec.Struct):
+    weight_map: dict[str, str]  # The file of each tensor.
+
+
+class TextFile(Protocol):
+    """A path, or a file that exists only in memory. Its string names it in errors."""
+
+    def read_text(self, encoding: str) -> str: ...
 
 
 class ModelFiles(Protocol):
     name: str
     identity: str  # Differs whenever the content of a file differs.
-    digests: FileDigests
 
     def has_file(self, file_name: str) -> bool:
         """Downloads nothing. Without the Hub, it may know only the files of a cache."""
@@ -58,201 +43,36 @@ class ModelFiles(Protocol):
     def confirm_absence(self, *file_names: str) -> None:
         """If `has_file` is false for all `file_names`, make its answers true of the model, or raise `UsageError`."""
 
-    def find_file(self, file_name: str) -> Path | None:
-        """Return a path whose content belongs to `identity`, or None if the model has no such file."""
+    def find_file(self, file_name: str) -> TextFile | None:
+        """Return a file whose content belongs to `identity`, or None if the model has no such file."""
 
 
-class HubFiles:
-    """Resolves `revision` to a commit once, and downloads each file of that commit on first use."""
+class StoredFiles(ModelFiles, Protocol):
+    def list_files(self) -> list[str]: ...
 
-    def __init__(self, repository: str, revision: str | None) -> None:
-        disable_progress_bars()  # Standard error is the event log.
-        logging.getLogger("huggingface_hub").setLevel(logging.ERROR)
-        # Users of mirrors set these variables to decades, with which the library's HTTP client cannot connect.
-        constants.HF_HUB_ETAG_TIMEOUT = min(constants.HF_HUB_ETAG_TIMEOUT, _MAX_POLL_TIMEOUT_S)
-        constants.HF_HUB_DOWNLOAD_TIMEOUT = min(constants.HF_HUB_DOWNLOAD_TIMEOUT, _MAX_POLL_TIMEOUT_S)
-        self.name = repository
-        self._commit = retry_hub_operation(f"look up {repository}", lambda: select_commit(repository, revision))
-        self.identity = self._commit.sha
-        self.digests = FileDigests()
-        self._expected_digests: dict[str, str] = {}
-        self._fetched_names: set[str] = set()  # Of the files whose digest came from the Hub.
-        self._unverified_config_digest: str | None = None
+    def is_local(self, file_name: str) -> bool:
+        """Return whether this machine has the file, intact or not."""
 
-    def has_file(self, file_name: str) -> bool:
-        return file_name in self._commit.file_names
+    def open_weights(self, file_name: str) -> WeightFile:
+        """Download the file if necessary."""
 
-    def confirm_absence(self, *file_names: str) -> None:
-        if not self._commit.is_partial or any(map(self.has_file, file_names)):
-            return
-
-        def fetch_listing() -> Commit:
-            problem = f"the cache of the model {self.name!r} has no {' or '.join(file_names)}"
-            with translate_hub_errors(f"{problem}, and the lookup on the Hub failed"):
-                return fetch_commit(self.name, self.identity)
-
-        commit = retry_hub_operation(f"look up {self.name}", fetch_listing)
-        if names := [name for name in FINGERPRINTED_FILES if name in commit.file_names and not self.has_file(name)]:
-            raise UsageError(
-                f"the cache of the model {self.name!r} had no {names[0]} when this process computed the model "
-                "fingerprint without the Hub: restart the process"
-            )
-        self._commit = commit
-
-    def find_file(self, file_name: str) -> Path | None:
-        """A config.json without a checksum gives a fingerprint, but no weights or tokenizer are loaded with it."""
-        if not self.has_file(file_name):
-            return None
-        return retry_hub_operation(f"download {file_name} of {self.name}", lambda: self._find_verified_file(file_name))
-
-    def _find_verified_file(self, file_name: str) -> Path:
-        if digest := self._unverified_config_digest:
-            path = self._download_verified_file(CONFIG_FILE)
-            if not self.digests.has_digest(path, digest):
-                raise UsageError(f"{path} was damaged when this process read it: restart the process")
-            self._unverified_config_digest = None
-        return self._download_verified_file(file_name, may_lack_checksum=file_name == CONFIG_FILE)
-
-    def _download_verified_file(self, file_name: str, *, may_lack_checksum: bool = False) -> Path:
-        download_file = functools.partial(hf_hub_download, self.name, file_name, revision=self._commit.sha)
-        with translate_hub_errors(f"cannot download {file_name} of the model {self.name!r}"):
-            digest = self._find_expected_digest(file_name, path := Path(download_file()))
-            if digest and self._verify_file(file_name, path, digest):
-                return path
-        problem = f"{path} differs from the Hub's checksum" if digest else f"{path} {_NO_CHECKSUM}"
-        try:
-            with translate_hub_errors(f"{problem}, and a new download failed"):
-                path = Path(download_file(force_download=True))
-                # If a mirror's ETags are no digests, the new download defines the digest.
-                digest = digest or self._find_expected_digest(file_name, path) or self.digests.compute_digest(path)
-                if not self._verify_file(file_name, path, digest):
-                    raise ValueError("its checksum differs too")
-        except UsageError:
-            if digest or not may_lack_checksum:
-                raise
-            with translate_hub_errors(f"cannot read {path}"):
-                self._unverified_config_digest = self.digests.compute_digest(path)
-        return path
-
-    def _verify_file(self, file_name: str, path: Path, digest: str) -> bool:
-        """Return whether `path` has `digest`. If so, record it for copies of the cache that lack the links."""
-        if (is_intact := self.digests.has_digest(path, digest)) and file_name not in self._expected_digests:
-            self._expected_digests[file_name] = digest
-            with contextlib.suppress(OSError):  # The cache may be read-only.
-                replace_file(self._get_record_path(file_name), digest.encode())
-                if file_name in self._fetched_names:  # The Hub answers, and its ETags are digests.
-                    self._record_copied_digests()
-        return is_intact
-
-    def _record_copied_digests(self) -> None:
-        """Record the digest of each cached file that is no link, because this node may serve any stage offline."""
-        snapshot = get_cache_directory(self.name) / "snapshots" / self._commit.sha
-        with contextlib.suppress(Exception):  # As in `translate_hub_errors`.
-            for file_name in self._commit.file_names:
-                path, record_path = snapshot / file_name, self._get_record_path(file_name)
-                needs_record = path.is_file() and not path.is_symlink() and not record_path.exists()
-                if needs_record and DIGEST_PATTERN.fullmatch(digest := self._fetch_digest(file_name)):
-                    replace_file(record_path, digest.encode())
-
-    def _fetch_digest(self, file_name: str) -> str:
-        url = hf_hub_url(self.name, file_name, revision=self._commit.sha)
-        etag = get_hf_file_metadata(url, timeout=HUB_TIMEOUT_S).etag
-        self._fetched_names.add(file_name)
-        return etag or ""
-
-    def _get_record_path(self, file_name: str) -> Path:
-        return get_record_directory(self.name, self._commit.sha) / "digests" / file_name
-
-    def _find_expected_digest(self, file_name: str, path: Path) -> str | None:
-        """The Hub's ETag is the file's digest, and the cache links `path` to a blob of that name."""
-        sources: list[Callable[[], str]] = [
-            lambda: self._expected_digests[file_name],
-            lambda: path.readlink().name,
-            self._get_record_path(file_name).read_text,
-            lambda: self._read_listed_digest(file_name),
-            lambda: self._fetch_digest(file_name),
-            lambda: self._find_blob_name(path),
-        ]
-        transient_error = None
-        for read_digest in sources:
-            try:
-                with contextlib.suppress(UsageError), translate_hub_errors(file_name):
-                    if DIGEST_PATTERN.fullmatch(digest := read_digest()):
-                        return digest
-            except TransientHubError as error:
-                transient_error = error
-        if transient_error:
-            raise transient_error
-        return None
-
-    def _read_listed_digest(self, file_name: str) -> str:
-        entry = read_tree(self.name, self._commit.sha)[file_name]
-        return str(entry.get("lfs_sha256") or entry["blob_id"])
-
-    def _find_blob_name(self, path: Path) -> str:
-        """A copy that follows the links keeps the blobs, and the digest of a damaged file names none of them."""
-        digests = (self.digests.compute_digest(path, is_git_blob=is_git_blob) for is_git_blob in (False, True))
-        return next((item for item in digests if (get_cache_directory(self.name) / "blobs" / item).exists()), "")
+    def distrust_files(self) -> None:
+        """After a `DamagedFileError`, make `open_weights` verify each file as a whole, if it can replace one."""
 
 
-class DirectoryFiles:
-    """Hashes the files at first, and refuses a file whose content has changed since."""
-
-    def __init__(self, directory: Path) -> None:
-        self.name = str(directory)
-        self.digests = FileDigests()
-        self._directory = directory
-        file_names = [CONFIG_FILE, GENERATION_CONFIG_FILE, WEIGHT_INDEX_FILE, TOKENIZER_FILE, *OPTIONAL_TOKENIZER_FILES]
-        file_names += sorted(path.name for path in directory.glob("*.safetensors"))
-        self._expected_digests = digests = {
-            file_name: digest
-            for file_name in [*file_names, *TEMPLATE_FILES.values()]
-            if (digest := self._compute_digest(file_name))
-        }
-        # A request stores its prompt as token ids, so the identity does not need the `tool_use` template.
-        parts = (name.encode() + bytes.fromhex(digests[name]) for name in file_names if name in digests)
-        self.identity = hashlib.sha256(b"".join(parts)).hexdigest()
-
-    def has_file(self, file_name: str) -> bool:
-        return file_name in self._expected_digests
-
-    def confirm_absence(self, *file_names: str) -> None:
-        """A directory is the whole model."""
-
-    def find_file(self, file_name: str) -> Path | None:
-        if not self.has_file(file_name):
-            return None
-        path = self._directory / file_name
-        if self._compute_digest(file_name) != self._expected_digests[file_name]:
-            raise UsageError(f"{path} changed after this process computed the model fingerprint: restart the process")
-        return path
-
-    def _compute_digest(self, file_name: str) -> str | None:
-        try:
-            return self.digests.compute_digest(self._directory / file_name)
-        except FileNotFoundError:
-            return None
-        except OSError as error:
-            raise UsageError(f"cannot read {self._directory / file_name}: {error.strerror}") from error
-
-
-def open_model_files(name: str, revision: str | None) -> ModelFiles:
-    if not Path(name).is_dir():
-        return HubFiles(name, revision)
-    if revision is not None:
-        raise UsageError(f"model.revision applies to a hub id, but model.name {name!r} is a directory")
-    return DirectoryFiles(Path(name))
-
-
-def require_file(files: ModelFiles, file_name: str) -> Path:
+def require_file(files: ModelFiles, file_name: str) -> TextFile:
     files.confirm_absence(file_name)
     path = files.find_file(file_name)
     if path is None:
-        raise UsageError(f"the model {files.name!r} has no {file_name}")
+        raise create_absence_error(files, file_name)
     return path
 
 
-def read_json_file(path: Path, content_type: type[_Content]) -> _Content:
+def create_absence_error(files: ModelFiles, file_name: str) -> UsageError:
+    return UsageError(f"the model {files.name!r} has no {file_name}")
+
+
+def read_json_file(path: TextFile, content_type: type[_Content]) -> _Content:
     try:
         return msgspec.json.decode(path.read_text(encoding="utf-8-sig"), type=content_type)
     except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:

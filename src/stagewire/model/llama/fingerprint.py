@@ -1,6 +1,7 @@
 """The model fingerprint: `transformers/STAGE_COUNT/FILES/COMPUTATION`, where the last two parts are hashes."""
 
 import hashlib
+from collections.abc import Collection
 from importlib.metadata import version
 
 from stagewire.model.llama.architecture import Architecture
@@ -23,20 +24,26 @@ FEATURE_DIGESTS = {
 }
 # Raise the number when the sampler selects other tokens. The masks of llguidance select tokens too.
 _SAMPLER_VERSION = f"2/{version('llguidance')}"
+_READER_VERSION = "1"  # Raise it when the same GGUF file or FP8 checkpoint gives other weights or parameters.
 _VERSION_0_2_ARITHMETIC_DIGEST = "faa0b0e5bedec32f"
 
 
 class Fingerprints:
-    def __init__(self, files: ModelFiles, architecture: Architecture) -> None:
+    def __init__(self, files: ModelFiles, architecture: Architecture, block_types: Collection[str] = ()) -> None:
+        """`block_types` are the types of a GGUF file's tensors."""
         self._identity = files.identity
         self._architecture = architecture
+        self.features = list_features(architecture) + sorted(FEATURE_DIGESTS.keys() & block_types)
+        self._is_quantized = bool(block_types or architecture.quantization_config)
         # An offline node knows only the files in its cache, and must not pass for complete if that lacks one.
         optional_files = list(filter(files.has_file, FINGERPRINTED_FILES))
         self._files_hash = _hash_text(f"{files.identity}/{optional_files}")
 
     def compute_fingerprint(self, stage_layers: list[range], weight_format: str) -> str:
-        feature_digests = (FEATURE_DIGESTS[feature][weight_format] for feature in list_features(self._architecture))
-        digests = "/".join([ARITHMETIC_DIGESTS[weight_format], *feature_digests])
+        feature_digests = (FEATURE_DIGESTS[feature][weight_format] for feature in self.features)
+        digests = "/".join(
+            [ARITHMETIC_DIGESTS[weight_format], *feature_digests, *[_READER_VERSION] * self._is_quantized]
+        )
         computation_hash = _hash_text(f"{stage_layers}/{digests}/{_SAMPLER_VERSION}")
         return f"transformers/{len(stage_layers)}/{self._files_hash}/{computation_hash[:12]}"
 

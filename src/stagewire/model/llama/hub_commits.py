@@ -3,7 +3,6 @@
 import contextlib
 import os
 import re
-import secrets
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +12,7 @@ from huggingface_hub import constants, model_info, try_to_load_from_cache
 from stagewire.errors import UsageError
 from stagewire.model.backends import COMMIT_VARIABLE
 from stagewire.model.llama.hub_retries import TransientHubError, translate_hub_errors
+from stagewire.model.llama.records import replace_file
 
 HUB_TIMEOUT_S = 10.0
 _DEFAULT_RECORD_NAME = ".default"  # No Git revision begins with a dot.
@@ -66,17 +66,6 @@ def get_cache_directory(repository: str) -> Path:
 def get_record_directory(repository: str, revision: str) -> Path:
     """It is beside the model's files, so it is shared and copied with them."""
     return get_cache_directory(repository) / "stagewire" / revision.replace("/", "--")
-
-
-def replace_file(path: Path, content: bytes) -> None:
-    """Write atomically, with the mode that the umask gives. The `tempfile` module's files are private."""
-    path.parent.mkdir(parents=True, exist_ok=True)
-    temporary_path = path.with_suffix(f".{secrets.token_hex(8)}")
-    try:
-        temporary_path.write_bytes(content)
-        temporary_path.replace(path)
-    finally:
-        temporary_path.unlink(missing_ok=True)
 
 
 def _resolve_revision(repository: str, revision: str) -> Commit:

@@ -1,9 +1,7 @@
 """Repeats an operation while the Hugging Face Hub answers with its rate limit or a transient server error."""
 
 import contextlib
-import contextvars
 import random
-import time
 from collections.abc import Callable, Iterator
 from http import HTTPStatus
 from typing import Any, TypeVar
@@ -12,6 +10,7 @@ from huggingface_hub import get_session
 from huggingface_hub.utils import parse_ratelimit_headers
 
 from stagewire.errors import UsageError
+from stagewire.model.llama.load_monitor import LoadSupersededError, current_monitor
 from stagewire.transport.event_log import StderrEventLog
 
 MAX_BACKOFF_S = 60.0
@@ -20,7 +19,6 @@ _JITTER_SHARE = 1 / 4  # Of the advised delay, which ends at the same time for a
 _TRANSIENT_STATUSES = {408, 429, *range(500, 600)} - {HTTPStatus.NOT_IMPLEMENTED, HTTPStatus.HTTP_VERSION_NOT_SUPPORTED}
 
 _Result = TypeVar("_Result")
-_sleep_function: contextvars.ContextVar[Callable[[float], None]] = contextvars.ContextVar("sleep", default=time.sleep)
 
 
 class TransientHubError(Exception):
@@ -44,7 +42,7 @@ def retry_hub_operation(description: str, operation: Callable[[], _Result]) -> _
             detail, delay_s = str(error), compute_retry_delay(error.response.headers, attempt_index)
         with contextlib.closing(StderrEventLog(node_id="")) as log:  # A node gets its id after its first requests.
             log.write_event("hub_request_delayed", operation=description, detail=detail, delay_s=round(delay_s, 1))
-        _sleep_function.get()(delay_s)
+        current_monitor.get().sleep(delay_s)
         attempt_index += 1
 
 
@@ -61,20 +59,10 @@ def compute_retry_delay(headers: Any, attempt_index: int) -> float:
 
 
 @contextlib.contextmanager
-def use_sleep_function(sleep: Callable[[float], None]) -> Iterator[None]:
-    """Make this thread's retries wait in `sleep`, which can end them with an exception."""
-    token = _sleep_function.set(sleep)
-    try:
-        yield
-    finally:
-        _sleep_function.reset(token)
-
-
-@contextlib.contextmanager
 def translate_hub_errors(description: str) -> Iterator[None]:
     try:
         yield
-    except TransientHubError:
+    except (TransientHubError, LoadSupersededError):
         raise
     except Exception as error:  # The library passes on the exceptions of its HTTP client, which differs by version.
         # After a connection error the library creates a session without the hook, and wraps that session's errors.

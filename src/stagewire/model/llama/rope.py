@@ -24,6 +24,7 @@ class RopeParameters(msgspec.Struct, frozen=True):
     original_max_position_embeddings: int | None = None
     partial_rotary_factor: float | None = None
     full_attention: dict[str, object] | None = None  # Present if each type of layer has its own parameters.
+    frequency_divisors: tuple[float, ...] = ()  # Only a GGUF file has them, instead of the parameters of `llama3`.
     # For `llama3`.
     low_freq_factor: float = 1.0
     high_freq_factor: float = 4.0
@@ -41,6 +42,7 @@ class RopeParameters(msgspec.Struct, frozen=True):
         base, original_length = decimal.Decimal(self.rope_theta), self.original_max_position_embeddings
         exponents = [_CONTEXT.divide(-index, rotary_size) for index in range(0, rotary_size, 2)]
         frequencies = np.array([float(_CONTEXT.power(base, exponent)) for exponent in exponents])
+        frequencies /= self.frequency_divisors or 1
         match self.rope_type:
             case "linear":
                 frequencies /= self.factor

@@ -9,6 +9,7 @@ from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, Sample,
 from stagewire.model.llama.architecture import ACTIVATION_TYPE, Architecture, Array
 from stagewire.model.llama.kv_cache import KvLayout, LlamaCache
 from stagewire.model.llama.layers import MAX_BATCH_ROWS, MAX_LOGIT_ROWS, Decoder, OutputHead
+from stagewire.model.llama.packed_weights import PackedWeights
 from stagewire.model.llama.sampling import TokenSampler
 from stagewire.model.llama.weight_formats import WEIGHT_FORMATS
 from stagewire.model.llama.weights import TensorSource, WeightLoader
@@ -25,11 +26,12 @@ class LlamaStage:
     def __init__(
         self,
         architecture: Architecture,
-        tensors: TensorSource,
+        tensors: TensorSource | None,
         layer_indexes: range,
         sampler: TokenSampler | None,
         weight_format: str = "checkpoint",
         thread_count: int | None = None,
+        weights: PackedWeights | None = None,
     ) -> None:
         self.expert_usage = architecture.compute_expert_usage(layer_indexes)
         self._hidden_size = architecture.hidden_size
@@ -37,15 +39,17 @@ class LlamaStage:
         self._max_positions = architecture.max_context_tokens
         self._layout = KvLayout(architecture, len(layer_indexes))
         self._sampler = sampler
-        loader = WeightLoader(tensors, WEIGHT_FORMATS[weight_format])
+        loader = WeightLoader(tensors, WEIGHT_FORMATS[weight_format], weights)
+        self.weights = loader.weights
         self._decoder = Decoder(architecture, loader, thread_count, layer_indexes)
         # With tied weights, a checkpoint may omit either matrix.
-        names = [name for name in _TIED_NAMES if tensors.has_tensor(f"{name}.weight")]
+        names = [name for name in _TIED_NAMES if loader.has_tensor(f"{name}.weight")]
         embedding_name, head_name = names * 2 if architecture.tie_word_embeddings and len(names) == 1 else _TIED_NAMES
         if layer_indexes.start == 0:
             self._embedding = loader.load_table(f"{embedding_name}.weight", architecture.vocab_size, self._hidden_size)
         if layer_indexes.stop == architecture.num_hidden_layers:
             self._head = OutputHead(architecture, loader, thread_count, head_name)
+        loader.finish_loading()
 
     def create_cache(self, blocks: Sequence[KvBlock], rows: bytes = b"") -> LlamaCache:
         return LlamaCache(self._layout, blocks, rows)

@@ -1,0 +1,1 @@
+"""Presents GGUF files as the configuration, tokenizer and tensors of a transformers checkpoint."""

@@ -1,0 +1,182 @@
+"""Loads one stage from the quickest source that has intact weights."""
+
+import concurrent.futures
+import contextlib
+import functools
+import hashlib
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from stagewire.errors import UsageError
+from stagewire.model.llama.architecture import Architecture
+from stagewire.model.llama.checkpoint import Checkpoint, convert_to_floats
+from stagewire.model.llama.file_digests import DamagedFileError
+from stagewire.model.llama.files import ModelFiles
+from stagewire.model.llama.gguf.checkpoint import GgufCheckpoint
+from stagewire.model.llama.gguf.config import ROPE_DIVISORS_TENSOR
+from stagewire.model.llama.gguf.files import GgufFiles
+from stagewire.model.llama.load_monitor import LoadMonitor, LoadSupersededError, current_monitor, start_thread
+from stagewire.model.llama.model_source import get_stored_files
+from stagewire.model.llama.packed_weights import INDEX_PART, PackedWeights
+from stagewire.model.llama.safetensors_checkpoint import SafetensorsCheckpoint, select_weights_file
+from stagewire.model.llama.sampling import TokenSampler, load_sampler
+from stagewire.model.llama.self_test import check_arithmetic
+from stagewire.model.llama.stage import LlamaStage
+from stagewire.model.llama.weight_cache import WeightCache
+from stagewire.model.llama.weight_formats import get_packing_key
+from stagewire.model.weight_sharing import PART_BYTES, WeightPeers
+from stagewire.transport.event_log import StderrEventLog
+
+_POLL_INTERVAL_S = 0.05
+
+
+class StageSpec(msgspec.Struct, frozen=True):
+    fingerprint: str
+    architecture: Architecture
+    stage_index: int
+    layers: range
+    weight_format: str
+    features: Sequence[str]  # Of the self-test.
+
+
+class StageLoader:
+    """The order is: the weight cache, local files, a peer of this site, a download, and any peer."""
+
+    def __init__(self, spec: StageSpec, files: ModelFiles, cache: WeightCache, peers: WeightPeers | None) -> None:
+        self._spec = spec
+        self._files = files
+        self._stored_files = get_stored_files(files)
+        self._cache = cache
+        self._peers = peers
+        self._name = f"{spec.fingerprint}/{spec.stage_index}"
+        self._key = f"{self._name}/{get_packing_key()}/{_compute_code_digest()}"
+        self._preparation = start_thread(self._prepare_stage)  # Compiling overlaps a download.
+
+    def load_stage(self) -> LlamaStage:
+        try:
+            self._cache.read_weights(self._name, weights := PackedWeights(self._key))
+            if weights.is_complete:
+                return self._build_stage(weights, None)
+            del weights
+            stage = self._load_uncached_stage()
+        finally:
+            concurrent.futures.wait([self._preparation])
+        start_thread(functools.partial(self._write_cache, stage.weights))
+        return stage
+
+    def _load_uncached_stage(self) -> LlamaStage:
+        if self._has_local_files():
+            try:
+                return self._pack_stage()
+            except DamagedFileError:
+                self._stored_files.distrust_files()
+        if stage := self._fetch_stage(is_site_only=True):
+            return stage
+        try:
+            return self._pack_stage()
+        except UsageError as error:
+            message = str(error)  # The error's traceback refers to the weights.
+        if stage := self._fetch_stage(is_site_only=False):
+            return stage
+        raise UsageError(message)
+
+    def _has_local_files(self) -> bool:
+        files, architecture = self._stored_files, self._spec.architecture
+        with contextlib.suppress(UsageError):  # A peer may have the weights.
+            is_gguf = isinstance(self._files, GgufFiles)
+            if not is_gguf and not (name := select_weights_file(files, architecture)).endswith(".index.json"):
+                return files.is_local(name)
+            return all(map(files.is_local, self._list_files(open_checkpoint(self._files, architecture))))
+        return False
+
+    def _list_files(self, checkpoint: Checkpoint) -> list[str]:
+        return checkpoint.list_stage_files(self._spec.layers, self._spec.architecture.num_hidden_layers)
+
+    def _pack_stage(self) -> LlamaStage:
+        checkpoint = open_checkpoint(self._files, self._spec.architecture)
+        checkpoint.open_files(self._list_files(checkpoint))
+        stage = self._build_stage(PackedWeights(self._key), checkpoint)
+        checkpoint.check_unused_tensors(self._spec.layers)
+        stage.weights.seal()
+        return stage
+
+    def _fetch_stage(self, *, is_site_only: bool) -> LlamaStage | None:
+        if self._peers is None:
+            return None
+        monitor, weights = current_monitor.get(), PackedWeights(self._key)
+        monitor.begin_phase("waiting")
+        receiver = _ReportingReceiver(weights, monitor)
+        future = self._peers.fetch_weights(self._spec.stage_index, receiver, is_site_only=is_site_only)
+        try:
+            while not concurrent.futures.wait([future], _POLL_INTERVAL_S).done:
+                monitor.check_superseded()
+        finally:
+            future.cancel()
+        monitor.begin_phase("verifying")
+        return self._build_stage(weights, None) if weights.is_complete else None
+
+    def _prepare_stage(self) -> TokenSampler | None:
+        spec, monitor = self._spec, current_monitor.get()
+        token = current_monitor.set(LoadMonitor())  # The self-test loads models of its own.
+        check_arithmetic(spec.weight_format, spec.features)
+        current_monitor.reset(token)
+        monitor.check_superseded()
+        return load_sampler(self._files) if spec.layers.stop == spec.architecture.num_hidden_layers else None
+
+    def _build_stage(self, weights: PackedWeights, checkpoint: Checkpoint | None) -> LlamaStage:
+        if not self._preparation.done():
+            current_monitor.get().begin_phase("compiling")
+        spec, sampler = self._spec, self._preparation.result()
+        architecture = spec.architecture
+        if isinstance(self._files, GgufFiles) and ROPE_DIVISORS_TENSOR in self._files.tensors:
+
+            def read_divisors() -> bytes:
+                assert checkpoint is not None
+                divisors = checkpoint.load_tensor(ROPE_DIVISORS_TENSOR, architecture.rotary_size // 2)
+                return convert_to_floats(divisors).astype(np.float32).tobytes()
+
+            divisors = np.frombuffer(weights.get_value(ROPE_DIVISORS_TENSOR, read_divisors), np.float32)
+            rope = msgspec.structs.replace(architecture.rope, frequency_divisors=tuple(divisors.tolist()))
+            architecture = msgspec.structs.replace(architecture, rope_parameters=rope)
+        return LlamaStage(architecture, checkpoint, spec.layers, sampler, spec.weight_format, weights=weights)
+
+    def _write_cache(self, weights: PackedWeights) -> None:
+        try:
+            with contextlib.suppress(LoadSupersededError):
+                self._cache.write_weights(self._name, weights)
+        except OSError as error:
+            with contextlib.closing(StderrEventLog(node_id="")) as log:
+                log.write_event("weight_cache_failed", stage=self._spec.stage_index, detail=str(error))
+
+
+class _ReportingReceiver:
+    def __init__(self, weights: PackedWeights, monitor: LoadMonitor) -> None:
+        self.key = weights.key
+        self.list_missing_parts = weights.list_missing_parts
+        self._weights = weights
+        self._monitor = monitor
+
+    def store_part(self, part_index: int, data: bytes) -> bool:
+        if (is_stored := self._weights.store_part(part_index, data)) and part_index == INDEX_PART:
+            self._monitor.begin_phase("fetching", sum(map(len, self._weights.parts[INDEX_PART + 1 :])))
+        elif is_stored:
+            self._monitor.add_bytes("fetching", finished_bytes=len(data))
+        return is_stored
+
+
+def open_checkpoint(files: ModelFiles, architecture: Architecture) -> Checkpoint:
+    if isinstance(files, GgufFiles):
+        return GgufCheckpoint(files, architecture)
+    return SafetensorsCheckpoint(get_stored_files(files), architecture)
+
+
+@functools.cache
+def _compute_code_digest() -> str:
+    """Any change to this package may change the layout of the packed weights."""
+    digest = hashlib.sha256(b"%d" % PART_BYTES)
+    for path in sorted(Path(__file__).parent.rglob("*.py")):
+        digest.update(path.read_bytes())
+    return digest.hexdigest()[:16]

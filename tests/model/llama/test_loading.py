@@ -1,0 +1,243 @@
+"""What a load reads, hashes and keeps on disk. Needs the extra `transformers`."""
+
+import json
+import os
+import shutil
+import threading
+from concurrent.futures import Future
+
+import numpy as np
+import pytest
+
+from stagewire.config import ModelConfig
+from stagewire.errors import UsageError
+from stagewire.model.backends import create_backend
+from tests.support.hub import select_hub, serve_hub
+from tests.support.models import CONFIG_JSON
+
+pytestmark = pytest.mark.extended
+safetensors_numpy = pytest.importorskip("safetensors.numpy")
+
+from huggingface_hub import constants  # noqa: E402
+
+from stagewire.model.llama import file_digests, stage_loader  # noqa: E402
+
+SIZE, STAGE_COUNT = 256, 3
+CONFIG = CONFIG_JSON | {
+    "hidden_size": SIZE,
+    "intermediate_size": SIZE,
+    "num_key_value_heads": 4,
+    "num_hidden_layers": 3,
+}
+MATRICES = [*(f"self_attn.{name}_proj" for name in "qkvo"), *(f"mlp.{name}_proj" for name in ("gate", "up", "down"))]
+LAYER_SHAPES = dict.fromkeys(MATRICES, (SIZE, SIZE)) | {"input_layernorm": SIZE, "post_attention_layernorm": SIZE}
+LAYER_BYTES = 4 * len(MATRICES) * SIZE * SIZE
+
+
+def write_model(directory, seed=0, is_sharded=False):
+    """The files are old enough for their timestamps to reveal a later change."""
+    generator, shapes = np.random.default_rng(seed), {"model.embed_tokens": (1000, SIZE), "lm_head": (1000, SIZE)}
+    shapes |= {f"model.layers.{index}.{name}": shape for index in range(3) for name, shape in LAYER_SHAPES.items()}
+    tensors = {f"{name}.weight": generator.random(shape, np.float32) / 9 for name, shape in shapes.items()}
+    tensors["model.norm.weight"] = np.ones(SIZE, np.float32)
+    weight_map = {name: f"{name.split('.')[2] if 'layers' in name else 'other'}.safetensors" for name in tensors}
+    weight_map = weight_map if is_sharded else dict.fromkeys(tensors, "model.safetensors")
+    directory.mkdir(exist_ok=True)
+    for file_name in set(weight_map.values()):
+        shard = {name: tensor for name, tensor in tensors.items() if weight_map[name] == file_name}
+        safetensors_numpy.save_file(shard, directory / file_name)
+        os.utime(directory / file_name, (10**9, 10**9))
+    if is_sharded:
+        (directory / "model.safetensors.index.json").write_text(json.dumps({"weight_map": weight_map}))
+    (directory / "config.json").write_text(json.dumps(CONFIG))
+    return directory
+
+
+def open_backend(name, **options):
+    return create_backend(ModelConfig("transformers", str(name), STAGE_COUNT, weight_format="int8", **options))
+
+
+def load_stage(backend, stage_index=1):
+    """Return the stage once its weights are in the cache."""
+    stage = backend.load_stage(stage_index)
+    for thread in threading.enumerate():
+        if thread.name == "load-model":
+            thread.join()
+    return stage
+
+
+def compute_output(stage):
+    activations = np.linspace(-1, 1, 3 * SIZE, dtype=np.float32).data.cast("B")
+    stage.forward([stage.create_cache([])], [3], activations)
+    return bytes(activations)
+
+
+def damage_file(path, offset):
+    """As a disk does, without a change of the modification time."""
+    status, content = path.stat(), bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+@pytest.fixture(scope="module")
+def expected_output(tmp_path_factory):
+    return compute_output(open_backend(write_model(tmp_path_factory.mktemp("model")), weight_cache_mib=0).load_stage(1))
+
+
+@pytest.fixture
+def hashed_sizes(monkeypatch):
+    """The size of each chunk of a model's files that is read, with or without the digest of its file."""
+    sizes, compute_checksum = [], file_digests.xxh3_64_digest
+    monkeypatch.setattr(file_digests, "xxh3_64_digest", lambda data: sizes.append(len(data)) or compute_checksum(data))
+    return sizes
+
+
+class Peer:
+    def __init__(self, backend, is_in_site=True):
+        self.backend, self.stage, self.is_in_site = backend, backend.load_stage(1), is_in_site
+
+    def fetch_weights(self, stage_index, receiver, *, is_site_only):
+        while (self.is_in_site or not is_site_only) and (indexes := receiver.list_missing_parts()):
+            parts = {index: self.backend.get_weight_part(receiver.key, index) for index in indexes}
+            if not all(part and receiver.store_part(index, bytes(part)) for index, part in parts.items()):
+                break
+        (future := Future()).set_result(None)
+        return future
+
+
+def test_copy_of_a_directory_hashes_no_weights_and_reads_only_the_stage(tmp_path, hashed_sizes, expected_output):
+    fingerprint = open_backend(write_model(tmp_path / "original")).fingerprint
+    assert sum(hashed_sizes) > 3 * LAYER_BYTES
+    hashed_sizes.clear()
+    backend = open_backend(shutil.copytree(tmp_path / "original", tmp_path / "copy"))
+    assert backend.fingerprint == fingerprint and sum(hashed_sizes) < 1000
+    assert compute_output(load_stage(backend)) == expected_output
+    assert LAYER_BYTES < sum(hashed_sizes) < LAYER_BYTES + 2 * (len(LAYER_SHAPES) + 3) * file_digests.CHUNK_BYTES
+
+
+def test_directory_keeps_the_fingerprint_of_release_0_4(tmp_path):
+    (tmp_path / "config.json").write_text(json.dumps(CONFIG))
+    for name in ("model.safetensors", "other.safetensors"):
+        (tmp_path / name).write_text(name)
+    assert open_backend(tmp_path).fingerprint.split("/")[2] == "b9771bd3e62070d992a7f70c"
+
+
+@pytest.mark.parametrize("is_writable", [True, False])
+def test_weights_that_change_with_the_same_size_and_time_get_another_fingerprint(tmp_path, is_writable, hashed_sizes):
+    write_model(tmp_path)
+    if not is_writable:
+        (tmp_path / "model.stagewire-manifest").mkdir()
+    fingerprint = open_backend(tmp_path).fingerprint
+    hashed_sizes.clear()
+    assert open_backend(tmp_path).fingerprint == fingerprint and sum(hashed_sizes) < 1000
+    damage_file(tmp_path / "model.safetensors", -1)
+    assert open_backend(tmp_path).fingerprint != fingerprint
+
+
+def test_damaged_manifest_is_computed_again(tmp_path):
+    fingerprint = open_backend(write_model(tmp_path)).fingerprint
+    damage_file(tmp_path / "model.stagewire-manifest", 60)
+    assert open_backend(tmp_path).fingerprint == fingerprint
+
+
+def test_restart_needs_only_the_weight_cache(tmp_path, hashed_sizes):
+    stages = [load_stage(open_backend(write_model(tmp_path) if not index else tmp_path), index) for index in range(3)]
+    (tmp_path / "model.safetensors").unlink()
+    restored = [open_backend(tmp_path).load_stage(index) for index in range(3)]
+    assert list(map(compute_output, restored)) == list(map(compute_output, stages))
+    activation = stages[0].embed_tokens([999])
+    assert restored[0].embed_tokens([999]) == activation
+    assert np.array_equal(next(restored[2].compute_logits([activation])), next(stages[2].compute_logits([activation])))
+
+
+@pytest.mark.parametrize("fault", ["length", "index", "weights", "truncated", "empty", "other stage", "other code"])
+def test_faulty_weight_cache_is_replaced(tmp_path, cache_directory, monkeypatch, fault, expected_output, hashed_sizes):
+    backend = open_backend(write_model(tmp_path))
+    load_stage(backend, 0)
+    (other_path,) = (cache_directory / "weights").iterdir()
+    load_stage(backend)
+    (path,) = set(other_path.parent.iterdir()) - {other_path}
+    if fault == "other code":
+        monkeypatch.setattr(stage_loader, "_compute_code_digest", lambda: "other")
+    elif fault == "other stage":
+        other_path.replace(path)
+    elif fault in ("truncated", "empty"):
+        os.truncate(path, 0 if fault == "empty" else path.stat().st_size - 1000)
+    else:
+        damage_file(path, {"length": 6, "index": 500, "weights": -5000}[fault])
+    for is_repaired in (False, True):
+        hashed_sizes.clear()
+        assert compute_output(load_stage(backend)) == expected_output
+        assert (sum(hashed_sizes) < LAYER_BYTES) == is_repaired
+
+
+@pytest.mark.parametrize("fault", ["unwritable", "too small", "full"])
+def test_weight_cache_without_room_costs_only_time(tmp_path, monkeypatch, capfd, fault, expected_output):
+    directory = write_model(tmp_path) / ("config.json/cache" if fault == "unwritable" else "cache")
+    if fault == "full":
+        usage = shutil.disk_usage(tmp_path)._replace(free=LAYER_BYTES // 3)
+        monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+    limit_mib = 0.1 if fault == "too small" else None
+    backend = open_backend(tmp_path, weight_cache_directory=str(directory), weight_cache_mib=limit_mib)
+    assert compute_output(load_stage(backend)) == expected_output
+    assert "weight_cache_failed" in capfd.readouterr().err
+    assert fault == "unwritable" or not any(directory.iterdir())
+
+
+def test_weight_cache_evicts_the_least_recently_used_stage(tmp_path, cache_directory):
+    backends = [open_backend(write_model(tmp_path / str(seed), seed), weight_cache_mib=1) for seed in range(3)]
+    paths = []
+    for backend in backends[:2]:
+        load_stage(backend)
+        paths += set((cache_directory / "weights").iterdir()) - set(paths)
+        os.utime(paths[-1], (len(paths), len(paths)))
+    load_stage(backends[0])
+    load_stage(backends[2])
+    assert [path.exists() for path in paths] == [True, False]
+
+
+@pytest.mark.parametrize("fault", ["absent", "damaged"])
+@pytest.mark.parametrize("is_in_site", [True, False])
+def test_peer_replaces_the_files_unless_its_memory_is_damaged(tmp_path, fault, is_in_site, expected_output):
+    peer = Peer(open_backend(write_model(tmp_path, is_sharded=True), weight_cache_mib=0), is_in_site)
+    if fault == "absent":
+        for path in tmp_path.glob("*.safetensors"):
+            path.unlink()
+    backend = open_backend(tmp_path, weight_cache_mib=0)
+    if fault == "damaged":
+        damage_file(tmp_path / "1.safetensors", -1)
+    backend.connect_peers(peer)
+    assert compute_output(backend.load_stage(1)) == expected_output
+    peer.stage.weights.parts[-1][0] ^= 1
+    with pytest.raises(UsageError, match=r"1\.safetensors"):
+        backend.load_stage(1)
+
+
+def test_hub_is_asked_only_for_shards_that_neither_a_peer_nor_the_disk_has(
+    tmp_path, monkeypatch, hashed_sizes, expected_output
+):
+    def load_on_machine(name, peer=None):
+        monkeypatch.setattr(constants, "HF_HUB_CACHE", str(tmp_path / name))
+        backend = open_backend("owner/model", weight_cache_mib=0)
+        backend.connect_peers(peer)
+        downloads.clear()
+        hashed_sizes.clear()
+        assert compute_output(backend.load_stage(1)) == expected_output
+        return backend, [name for name in downloads if name.endswith(".safetensors")]
+
+    def record_request(method, path):
+        downloads.extend([path.rpartition("/")[2]] if method == "GET" else [])
+
+    files = {path.name: path.read_bytes() for path in write_model(tmp_path / "model", is_sharded=True).iterdir()}
+    downloads = []
+    with serve_hub({"a" * 40: files}, record_request) as variables:
+        select_hub(monkeypatch, variables)
+        backend, names = load_on_machine("first")
+        assert names == ["1.safetensors"]
+        first_bytes = sum(hashed_sizes)
+        assert load_on_machine("first")[1] == []
+        assert sum(hashed_sizes) < first_bytes - LAYER_BYTES, "the shard was hashed as a whole again"
+        assert load_on_machine("second", Peer(backend))[1] == []
+        damage_file(next((tmp_path / "first").glob("*/snapshots/*/1.safetensors")), -1)
+        assert load_on_machine("first")[1] == ["1.safetensors"]
