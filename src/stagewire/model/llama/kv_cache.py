@@ -1,4 +1,4 @@
-"""One sequence's keys and values on one stage, in the block layout that `kernels.attention` reads."""
+"""One sequence's keys and values on one stage, in the block layout that `kernels.projections` defines."""
 
 import array
 from collections.abc import Sequence

@@ -8,8 +8,9 @@ import numpy as np
 from stagewire.model.llama.architecture import Architecture, Array
 from stagewire.model.llama.feed_forward import StoredMatrix
 from stagewire.model.llama.feed_forward_steps import add_feed_forward
-from stagewire.model.llama.kernels import attention, rows
+from stagewire.model.llama.kernels import attention, projections, rows
 from stagewire.model.llama.kernels.matmul import TILE_ROWS
+from stagewire.model.llama.kv_cache import KvLayout
 from stagewire.model.llama.network import Network
 from stagewire.model.llama.weights import WeightLoader
 
@@ -22,7 +23,9 @@ class Decoder(Network):
         self, architecture: Architecture, loader: WeightLoader, thread_count: int | None, layers: range
     ) -> None:
         super().__init__(architecture, loader, thread_count, MAX_BATCH_ROWS)
-        self._segments = np.zeros((MAX_BATCH_ROWS, len(attention.Segment._fields)), np.int64)
+        self.segment_rows = attention.compute_segment_rows(self.query_group_size)
+        self._segments = np.zeros((MAX_BATCH_ROWS, len(projections.Segment._fields)), np.int64)
+        self._position_bytes = KvLayout(architecture, len(layers)).row_bytes
         self._positions = np.zeros(MAX_BATCH_ROWS, np.int64)
         self._rotations = self.get_buffer("rotations", architecture.rotary_size).values
         frequencies = architecture.rope.compute_frequencies(architecture.rotary_size)
@@ -36,9 +39,9 @@ class Decoder(Network):
             add_feed_forward(self, architecture.build_feed_forward(layer))
 
     def transform_rows(self, hidden: Array, segments: Sequence[tuple[int, ...]], positions: Sequence[int]) -> None:
-        """Transform `hidden` in place. `segments` has the fields of each `attention.Segment`."""
+        """Transform `hidden` in place. `segments` has the fields of each `projections.Segment`."""
         self._segments[: len(segments)], self._positions[: len(positions)] = segments, positions
-        hidden[:] = self.run_program(hidden, len(segments))
+        hidden[:] = self.run_program(hidden, len(segments), sum(positions) * self._position_bytes)
 
     def _add_attention(self, name: str, layer_index: int) -> None:
         architecture, options, multipliers = (
@@ -55,11 +58,11 @@ class Decoder(Network):
             products.append((self.loader.load_matrix(stored), self.get_buffer(module_name, size)))
         self.add_products(self.normalized, *products)
         queries, keys, values = (outputs for _, outputs in products)
-        heads = attention.Heads(
+        heads = projections.Heads(
             segments=self._segments,
             layer_index=layer_index,
             kv_head_count=architecture.kv_head_count,
-            group_size=architecture.num_attention_heads // architecture.kv_head_count,
+            group_size=self.query_group_size,
             size=head_size,
             score_multiplier=1 / math.sqrt(head_size)
             if multipliers.attention is None
@@ -68,7 +71,7 @@ class Decoder(Network):
             max_rows=MAX_BATCH_ROWS,
         )
         norm_names = ["q_norm", "k_norm"] if options.has_qk_norm else []
-        projections = attention.Projections(
+        arguments = projections.Projections(
             heads=heads,
             queries=queries.values,
             query_stride=queries.stride,
@@ -81,10 +84,10 @@ class Decoder(Network):
             norm_weights=np.array([self.loader.load_vector(f"{name}.{norm}.weight", head_size) for norm in norm_names]),
             epsilon=architecture.rms_norm_eps,
         )
-        self.program.add_step(attention.store_projections, projections, tasks_per_segment=heads.kv_head_count)
+        self.program.add_step(projections.store_projections, arguments, tasks_per_segment=heads.kv_head_count)
         attended = self.get_buffer("attended", query_size)
-        arguments = attention.Attention(heads, attended.values, attended.stride, self.scratch, self.scratch.shape[1])
-        self.program.add_step(attention.attend_segment, arguments, tasks_per_segment=heads.kv_head_count)
+        step = attention.Attention(heads, attended.values, attended.stride, self.scratch, self.scratch.shape[1])
+        self.program.add_step(attention.attend_segment, step, tasks_per_segment=heads.kv_head_count)
         output = StoredMatrix.from_module(f"{name}.o_proj", hidden_size, query_size, options.has_output_bias)
         self.add_products(attended, (self.loader.load_matrix(output, multipliers.residual), self.hidden))
 

@@ -49,6 +49,7 @@ class Network:
         self.architecture = architecture
         self.loader = loader
         self.max_rows = max_rows
+        self.query_group_size = architecture.num_attention_heads // architecture.kv_head_count
         self.program = Program()
         self.active_bytes = 0  # Of the weights that one row reads.
         self._min_thread_count = thread_count or 1
@@ -58,19 +59,21 @@ class Network:
         self.hidden = self.get_buffer("hidden", architecture.hidden_size)
         self.normalized = self.get_buffer("normalized", architecture.hidden_size)
         scratch_sizes = (
-            attention.compute_scratch_size(architecture.max_context_tokens),
+            attention.compute_scratch_size(
+                self.query_group_size, architecture.head_size, architecture.max_context_tokens
+            ),
             integer_matmul.compute_scratch_size(max_rows),
         )
         self.scratch = _create_zeros(self._max_thread_count, max(scratch_sizes))
 
-    def run_program(self, inputs: Array, segment_count: int = 0) -> Array:
-        """Return the rows of `hidden` afterwards."""
+    def run_program(self, inputs: Array, segment_count: int = 0, kv_bytes: int = 0) -> Array:
+        """Return the rows of `hidden` afterwards. `kv_bytes` is the total size of what each row attends to."""
         row_count, size = inputs.shape
         if size < self.hidden.stride:
             self.hidden.values[:row_count, size:] = 0  # An earlier batch may have left NaN.
         hidden = self.hidden.values[:row_count, :size]
         hidden[:] = inputs
-        useful_count = self.active_bytes * -(-row_count // TILE_ROWS) // _MIN_THREAD_BYTES
+        useful_count = (self.active_bytes * -(-row_count // TILE_ROWS) + kv_bytes) // _MIN_THREAD_BYTES
         self.program.run_steps(
             row_count, segment_count, min(max(useful_count, self._min_thread_count), self._max_thread_count)
         )

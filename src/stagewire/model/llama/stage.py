@@ -5,7 +5,7 @@ from concurrent.futures import Future
 
 import numpy as np
 
-from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, Sample, SamplingState
+from stagewire.model.interface import KvBlock, KvCache, Sample, SamplingState
 from stagewire.model.llama.architecture import ACTIVATION_TYPE, Architecture, Array
 from stagewire.model.llama.kv_cache import KvLayout, LlamaCache
 from stagewire.model.llama.layers import MAX_BATCH_ROWS, MAX_LOGIT_ROWS, Decoder, OutputHead
@@ -92,7 +92,7 @@ class LlamaStage:
                 raise ValueError(f"the sequence has {stop} positions, but the model's limit is {self._max_positions}")
             block_table = cache.reserve_rows(position_count)
             while start < stop:
-                count = min(stop - start, BLOCK_POSITIONS - start % BLOCK_POSITIONS, MAX_BATCH_ROWS - len(positions))
+                count = min(stop - start, self._decoder.segment_rows, MAX_BATCH_ROWS - len(positions))
                 segments.append((len(positions), count, start, block_table))
                 positions += range(start, start + count)
                 start += count

@@ -1,8 +1,8 @@
 """Causal attention over KV blocks, which it reads in place.
 
-Keys and values are int16, with one scale for each position and head. In a block, one head of one layer has its values
-in the shape (positions, dimensions), its keys in the shape (dimensions, positions), the values' scales and the keys'.
-A block has `LANES` positions. The only memory that grows with the context is one tile's scores for each thread.
+A task reads one head's keys and then its values once, for all queries of a segment. It takes `CHUNK` positions and as
+many dimensions at a time, and converts them to a float matrix that stays in the first-level cache. Each sum still adds
+its terms in index order. The only memory that grows with the context is one segment's scores for each thread.
 """
 
 from typing import Annotated, NamedTuple
@@ -17,8 +17,8 @@ from stagewire.model.llama.kernels.intrinsics import (
     cast_pointer,
     convert_to_float,
     create_tile,
-    get_lane,
     load_column,
+    load_tile,
     load_vector,
     mask_lanes,
     multiply_add,
@@ -28,46 +28,13 @@ from stagewire.model.llama.kernels.intrinsics import (
 )
 from stagewire.model.llama.kernels.matmul import TILE_ROWS
 from stagewire.model.llama.kernels.program import Task
-from stagewire.model.llama.kernels.quantization import quantize_values
-from stagewire.model.llama.kernels.rows import LANES, compute_exp, normalize_values, sum_lanes
+from stagewire.model.llama.kernels.projections import Heads, compute_head_offset
+from stagewire.model.llama.kernels.rows import LANES, compute_exp, sum_lanes
 
-_PAIR_LANES = 2 * LANES
-_TILE_SCORES = TILE_ROWS * LANES
-_SCORES_OFFSET = TILE_ROWS * PANEL_LANES + LANES  # A thread's scratch has one tile, its rows' totals and the scores.
-
-
-class Segment(NamedTuple):
-    """Consecutive rows of a batch that belong to one block of one sequence."""
-
-    first_row: int
-    row_count: int
-    first_position: int
-    blocks: Annotated[Pointer, Int16Pointer]
-
-
-class Heads(NamedTuple):
-    segments: Annotated[Pointer, Segment]
-    layer_index: int  # Within the stage.
-    kv_head_count: int
-    group_size: int  # Query heads for each KV head.
-    size: int
-    score_multiplier: float
-    queries: Float32Pointer  # After rotation, in the shape (KV heads, `max_rows`, `group_size`, `size`).
-    max_rows: int
-
-
-class Projections(NamedTuple):
-    heads: Heads
-    queries: Float32Pointer
-    query_stride: int
-    keys: Float32Pointer
-    values: Float32Pointer
-    kv_stride: int
-    rotations: Float32Pointer
-    rotary_size: int  # The later dimensions of a head are not rotated.
-    is_normalized: int
-    norm_weights: Float32Pointer  # The queries', then the keys'.
-    epsilon: float
+CHUNK = 64
+_CHUNK_BLOCKS = CHUNK // LANES
+_SCALE_COUNT = 2 * LANES
+_SEGMENT_QUERIES = 10 * TILE_ROWS  # Their arithmetic takes several times as long as reading the keys and values.
 
 
 class Attention(NamedTuple):
@@ -78,137 +45,221 @@ class Attention(NamedTuple):
     scratch_size: int  # For each thread.
 
 
-def compute_scratch_size(max_positions: int) -> int:
-    return _SCORES_OFFSET + -(-max_positions // LANES) * _TILE_SCORES
+class _Chunk(NamedTuple):
+    """The keys or the values of one head at up to `CHUNK` positions."""
+
+    blocks: Annotated[Pointer, Int16Pointer]
+    position_count: int
+    offset: int  # In each block.
+
+
+class _Queries(NamedTuple):
+    """The queries of a task, and its scratch memory. Each array but `matrix` has a row for each query."""
+
+    query_count: int
+    first_position: int
+    values: Float32Pointer
+    matrix: Float32Pointer
+    maxima: Float32Pointer  # Of each lane's scores.
+    totals: Float32Pointer  # Of each lane's softmax numerators.
+    sums: Float32Pointer  # For each `CHUNK` dimensions.
+    scores: Float32Pointer  # For each chunk, with a further row for the values' scales.
+
+
+def compute_segment_rows(group_size: int) -> int:
+    """Return the largest `Segment.row_count`."""
+    return max(1, _SEGMENT_QUERIES // group_size)
+
+
+def compute_scratch_size(group_size: int, head_size: int, max_positions: int) -> int:
+    row_count = compute_segment_rows(group_size) * group_size + 1
+    return CHUNK * CHUNK + row_count * (2 * LANES + CHUNK * (-(-head_size // CHUNK) + -(-max_positions // CHUNK)))
 
 
 @inline
-def _locate_head(heads: Heads, segment: Segment, kv_head: int, block_index: int) -> tuple[Pointer, Pointer, Pointer]:
-    """Return the values, the keys and the scales."""
-    head_index = heads.layer_index * heads.kv_head_count + kv_head
-    values = segment.blocks[block_index] + head_index * LANES * (2 * heads.size + 4)
-    return values, values + LANES * heads.size, cast_pointer(values + 2 * LANES * heads.size, np.float32)
+def _locate_chunk(heads: Heads, task: Task, task_number: int, start: int, is_keys: int) -> _Chunk:
+    segment = heads.segments[task_number % task.segment_count]
+    offset = compute_head_offset(heads, task_number // task.segment_count) + is_keys * LANES * heads.size
+    position_count = min(CHUNK, segment.first_position + segment.row_count - start)
+    return _Chunk(segment.blocks + start // LANES, position_count, offset)
 
 
 @inline
-def _rotate_head(step: Projections, inputs: Pointer, outputs: Pointer, row: int, norm_index: int) -> None:
-    size = step.heads.size
-    if step.is_normalized:
-        normalize_values(inputs, inputs, size, step.norm_weights + norm_index * size, step.epsilon)
-    for index in range(step.rotary_size, size):
-        outputs[index] = inputs[index]
-    half = step.rotary_size // 2
-    cosines, sines = step.rotations + row * step.rotary_size, step.rotations + (row * step.rotary_size + half)
-    for index in range(half):
-        first, second = inputs[index], inputs[half + index]
-        outputs[index] = first * cosines[index] - second * sines[index]
-        outputs[half + index] = second * cosines[index] + first * sines[index]
-
-
-def store_projections(arguments: Annotated[Pointer, Projections], task: Task) -> None:
-    """For one segment and KV head, rotate the queries and keys, and write the keys and values to their block."""
-    step = arguments[0]
-    heads = step.heads
-    kv_head, segment = task.number // task.segment_count, heads.segments[task.number % task.segment_count]
-    values, keys, scales = _locate_head(heads, segment, kv_head, segment.first_position // LANES)
-    for index in range(segment.row_count):
-        row, lane = segment.first_row + index, segment.first_position % LANES + index
-        for member in range(heads.group_size):
-            query = step.queries + (row * step.query_stride + (kv_head * heads.group_size + member) * heads.size)
-            rotated = heads.queries + ((kv_head * heads.max_rows + row) * heads.group_size + member) * heads.size
-            _rotate_head(step, query, rotated, row, 0)
-        offset = row * step.kv_stride + kv_head * heads.size
-        _rotate_head(step, step.keys + offset, step.keys + offset, row, 1)
-        scales[lane] = quantize_values(step.values + offset, heads.size, values + lane * heads.size, 1)
-        scales[LANES + lane] = quantize_values(step.keys + offset, heads.size, keys + lane, LANES)
+def _locate_block(chunk: _Chunk, block_index: int) -> Pointer:
+    """The last block replaces those that do not exist."""
+    return chunk.blocks[min(block_index, (chunk.position_count - 1) // LANES)] + chunk.offset
 
 
 @inline
-def _compute_scores(
-    zeros: Tile, heads: Heads, segment: Segment, kv_head: int, queries: Pointer, block_count: int, scores: Pointer
+def _add_tile(
+    shape: Tile, sums: Pointer, factors: Pointer, stride: int, matrix: Pointer, depth: int, upcoming: _Chunk, rate: int
 ) -> None:
-    factor = np.float32(heads.score_multiplier)
-    for block_index in range(block_count):
-        values, keys, scales = _locate_head(heads, segment, kv_head, block_index)
-        _, next_keys, next_scales = _locate_head(heads, segment, kv_head, min(block_index + 1, block_count - 1))
-        prefetch_elements(next_scales, _PAIR_LANES)
-        sums = zeros
-        for pair in range(heads.size // 2):
-            prefetch_elements(next_keys + pair * _PAIR_LANES, _PAIR_LANES)
-            prefetch_elements(values + pair * _PAIR_LANES, _PAIR_LANES)
-            for index in (2 * pair, 2 * pair + 1):
-                key = convert_to_float(load_vector(keys + index * LANES, LANES))
-                sums = multiply_add(load_column(queries + index, heads.size, sums), key, sums)
-        store_tile(scores + block_index * _TILE_SCORES, sums * (load_vector(scales + LANES, LANES) * factor))
+    """Each term prefetches `rate` / 256 further elements of one block of `upcoming`."""
+    tile = load_tile(sums, CHUNK, shape)
+    for start in range(0, depth, LANES):
+        prefetched = _locate_block(upcoming, start // LANES)
+        for index in range(start, min(start + LANES, depth)):
+            prefetch_elements(prefetched + ((index - start) * rate >> 8), PANEL_LANES)
+            row = load_vector(matrix + index * CHUNK, PANEL_LANES)
+            tile = multiply_add(load_column(factors + index, stride, tile), row, tile)
+    store_tile(sums, tile, CHUNK)
 
 
 @inline
-def _convert_scores(
-    heads: Heads, segment: Segment, kv_head: int, scores: Pointer, block_count: int, visible_count: int
-) -> np.float32:
-    """Replace one query's scores with softmax numerators times the values' scales. Return the denominator."""
-    maxima = create_tile(1, LANES) - np.inf
-    for block_index in range(block_count):
-        block_scores = load_vector(scores + block_index * _TILE_SCORES, LANES)
-        maxima = select_larger(maxima, mask_lanes(block_scores, visible_count - block_index * LANES, -np.inf))
-    maximum = get_lane(maxima, 0)
-    for lane in range(1, LANES):
-        maximum = max(maximum, get_lane(maxima, lane))
-    totals = create_tile(1, LANES)
-    for block_index in range(block_count):
-        kept_count, address = visible_count - block_index * LANES, scores + block_index * _TILE_SCORES
-        numerators = compute_exp(load_vector(address, LANES) - maximum)
-        totals = totals + mask_lanes(numerators, kept_count, 0)
-        scales = load_vector(_locate_head(heads, segment, kv_head, block_index)[2], LANES)
-        store_tile(address, mask_lanes(numerators * scales, kept_count, 0))
-    return sum_lanes(totals)
+def _add_products(
+    queries: _Queries, sums: Pointer, factors: Pointer, stride: int, depth: int, upcoming: _Chunk, scores: Pointer
+) -> None:
+    """Add `depth` columns of `factors` times as many rows of `queries.matrix` to `sums`.
+
+    Meanwhile prefetch `CHUNK` * `LANES` elements of each block of `upcoming`, and the `scores` of the next chunk.
+    """
+    rate, progress = 256 * PANEL_LANES // queries.query_count, 0
+    for lane in range(0, CHUNK, PANEL_LANES):
+        row = 0
+        while row < queries.query_count:
+            left_count = queries.query_count - row
+            row_count = TILE_ROWS if left_count >= TILE_ROWS else 4 if left_count >= 4 else min(left_count, 2)
+            for index in range(row, row + row_count):
+                prefetch_elements(scores + (index * CHUNK + lane), PANEL_LANES)
+            part = _Chunk(upcoming.blocks, upcoming.position_count, upcoming.offset + (progress >> 8))
+            operands = (
+                sums + (row * CHUNK + lane),
+                factors + row * stride,
+                stride,
+                queries.matrix + lane,
+                depth,
+                part,
+                rate * row_count,
+            )
+            if row_count == TILE_ROWS:
+                _add_tile(create_tile(TILE_ROWS, PANEL_LANES), *operands)
+            elif row_count == 4:
+                _add_tile(create_tile(4, PANEL_LANES), *operands)
+            elif row_count == 2:
+                _add_tile(create_tile(2, PANEL_LANES), *operands)
+            else:
+                _add_tile(create_tile(1, PANEL_LANES), *operands)
+            row, progress = row + row_count, progress + rate * row_count * LANES
 
 
 @inline
-def _sum_values(
-    sums: Tile, heads: Heads, segment: Segment, kv_head: int, weights: Pointer, position_count: int, dimension: int
-) -> Tile:
+def _convert_keys(chunk: _Chunk, dimension: int, depth: int, matrix: Pointer) -> None:
+    for block_index in range(_CHUNK_BLOCKS):
+        keys = _locate_block(chunk, block_index) + dimension * LANES
+        for index in range(depth):
+            row = convert_to_float(load_vector(keys + index * LANES, LANES))
+            store_tile(matrix + (index * CHUNK + block_index * LANES), row)
+
+
+@inline
+def _convert_values(chunk: _Chunk, dimension: int, head_size: int, matrix: Pointer) -> None:
     """Lanes past the head's size read other integers of the block, and their results are not used."""
-    for block_index in range(-(-position_count // LANES)):
-        values = _locate_head(heads, segment, kv_head, block_index)[0] + dimension
-        for lane in range(min(LANES, position_count - block_index * LANES)):
-            value = convert_to_float(load_vector(values + lane * heads.size, PANEL_LANES))
-            sums = multiply_add(load_column(weights + (block_index * _TILE_SCORES + lane), LANES, sums), value, sums)
-    return sums
+    for start in range(0, chunk.position_count, LANES):
+        values = _locate_block(chunk, start // LANES) + dimension
+        for index in range(min(LANES, chunk.position_count - start)):
+            row = convert_to_float(load_vector(values + index * head_size, CHUNK))
+            store_tile(matrix + (start + index) * CHUNK, row)
+
+
+@inline
+def _scale_scores(heads: Heads, queries: _Queries, keys: _Chunk, start: int, scores: Pointer) -> None:
+    """Apply the keys' scales, update the maxima, and copy the values' scales."""
+    for block_index in range(-(-keys.position_count // LANES)):
+        scales = cast_pointer(_locate_block(keys, block_index) + LANES * heads.size, np.float32)
+        factors = load_vector(scales + LANES, LANES) * np.float32(heads.score_multiplier)
+        address, maxima = scores + block_index * LANES, queries.maxima
+        for row in range(queries.query_count // heads.group_size):
+            visible_count = queries.first_position + row + 1 - start - block_index * LANES
+            for _ in range(heads.group_size):
+                scaled = load_vector(address, LANES) * factors
+                store_tile(address, scaled)
+                store_tile(
+                    maxima, select_larger(load_vector(maxima, LANES), mask_lanes(scaled, visible_count, -np.inf))
+                )
+                address, maxima = address + CHUNK, maxima + LANES
+        store_tile(address, load_vector(scales, LANES))
+
+
+@inline
+def _reduce_maxima(queries: _Queries) -> None:
+    """Write the largest lane of each row to its first."""
+    for index in range(queries.query_count):
+        maxima = queries.maxima + index * LANES
+        for lane in range(1, LANES):
+            maxima[0] = max(maxima[0], maxima[lane])
+
+
+@inline
+def _convert_scores(heads: Heads, queries: _Queries, values: _Chunk, start: int, scores: Pointer) -> None:
+    """Replace the scores with softmax numerators times the values' scales, and update the totals."""
+    for offset in range(0, values.position_count, LANES):
+        scales = load_vector(scores + (queries.query_count * CHUNK + offset), LANES)
+        for row in range(queries.query_count // heads.group_size):
+            visible_count = queries.first_position + row + 1 - start - offset
+            for index in range(row * heads.group_size, (row + 1) * heads.group_size):
+                address, totals = scores + (index * CHUNK + offset), queries.totals + index * LANES
+                numerators = compute_exp(load_vector(address, LANES) - queries.maxima[index * LANES])
+                store_tile(totals, load_vector(totals, LANES) + mask_lanes(numerators, visible_count, 0))
+                store_tile(address, mask_lanes(numerators * scales, visible_count, 0))
+
+
+@inline
+def _fill_rows(rows: Pointer, size: int, value: float) -> None:
+    for index in range(0, size, LANES):
+        store_tile(rows + index, create_tile(1, LANES) + value)
 
 
 def attend_segment(arguments: Annotated[Pointer, Attention], task: Task) -> None:
-    """Compute the queries of one segment and KV head, `TILE_ROWS` at a time."""
+    """Compute the queries of one segment and KV head."""
     step = arguments[0]
     heads = step.heads
     kv_head, segment = task.number // task.segment_count, heads.segments[task.number % task.segment_count]
-    results = step.scratch + task.thread_index * step.scratch_size
-    totals, scores = results + TILE_ROWS * PANEL_LANES, results + _SCORES_OFFSET
-    group_size = heads.group_size
-    for first in range(0, segment.row_count * group_size, TILE_ROWS):
-        count = min(TILE_ROWS, segment.row_count * group_size - first)
-        position_count = segment.first_position + (first + count - 1) // group_size + 1
-        block_count = -(-position_count // LANES)
-        queries = heads.queries + ((kv_head * heads.max_rows + segment.first_row) * group_size + first) * heads.size
-        if count == 1:
-            _compute_scores(create_tile(1, LANES), heads, segment, kv_head, queries, block_count, scores)
-        elif count <= 4:
-            _compute_scores(create_tile(4, LANES), heads, segment, kv_head, queries, block_count, scores)
-        else:
-            _compute_scores(create_tile(TILE_ROWS, LANES), heads, segment, kv_head, queries, block_count, scores)
-        for index in range(count):
-            visible_count = segment.first_position + (first + index) // group_size + 1
-            totals[index] = _convert_scores(heads, segment, kv_head, scores + index * LANES, block_count, visible_count)
-        for dimension in range(0, heads.size, PANEL_LANES):
-            operands = heads, segment, kv_head, scores, position_count, dimension
-            if count == 1:
-                store_tile(results, _sum_values(create_tile(1, PANEL_LANES), *operands))
-            elif count <= 4:
-                store_tile(results, _sum_values(create_tile(4, PANEL_LANES), *operands))
+    count, position_count = segment.row_count * heads.group_size, segment.first_position + segment.row_count
+    matrix, sum_count = step.scratch + task.thread_index * step.scratch_size, count * -(-heads.size // CHUNK) * CHUNK
+    maxima = matrix + CHUNK * CHUNK
+    totals, sums = maxima + count * LANES, maxima + 2 * count * LANES
+    values = heads.queries + (kv_head * heads.max_rows + segment.first_row) * heads.group_size * heads.size
+    queries = _Queries(count, segment.first_position, values, matrix, maxima, totals, sums, sums + sum_count)
+    _fill_rows(maxima, count * LANES, -np.inf)
+    _fill_rows(totals, count * LANES + sum_count, 0.0)
+    for is_keys in (1, 0):
+        for start in range(0, position_count, CHUNK):
+            chunk, scores = (
+                _locate_chunk(heads, task, task.number, start, is_keys),
+                queries.scores + start * (count + 1),
+            )
+            if start + CHUNK < position_count:
+                upcoming = _locate_chunk(heads, task, task.number, start + CHUNK, is_keys)
             else:
-                store_tile(results, _sum_values(create_tile(TILE_ROWS, PANEL_LANES), *operands))
-            for index in range(count):
-                row, member = segment.first_row + (first + index) // group_size, (first + index) % group_size
-                outputs = step.outputs + (row * step.output_stride + (kv_head * group_size + member) * heads.size)
-                for lane in range(min(PANEL_LANES, heads.size - dimension)):
-                    outputs[dimension + lane] = results[index * PANEL_LANES + lane] / totals[index]
+                next_number = min(task.number + 1 - is_keys, heads.kv_head_count * task.segment_count - 1)
+                upcoming = _locate_chunk(heads, task, next_number, 0, 1 - is_keys)
+            if is_keys:
+                _fill_rows(scores, count * CHUNK, 0.0)
+                for block_index in range(_CHUNK_BLOCKS):
+                    prefetch_elements(
+                        cast_pointer(_locate_block(chunk, block_index) + LANES * heads.size, np.float32), _SCALE_COUNT
+                    )
+            else:
+                _convert_scores(heads, queries, chunk, start, scores)
+            for dimension in range(0, heads.size, CHUNK):
+                if is_keys:
+                    targets, factors, stride = scores, values + dimension, heads.size
+                    depth = min(CHUNK, heads.size - dimension)
+                    _convert_keys(chunk, dimension, depth, matrix)
+                else:
+                    targets, factors, stride, depth = sums + dimension * count, scores, CHUNK, chunk.position_count
+                    _convert_values(chunk, dimension, heads.size, matrix)
+                part = _Chunk(upcoming.blocks, upcoming.position_count, upcoming.offset + dimension * LANES)
+                _add_products(queries, targets, factors, stride, depth, part, scores + (count + 1) * CHUNK)
+            if is_keys:
+                _scale_scores(heads, queries, chunk, start, scores)
+        _reduce_maxima(queries)
+    for index in range(count):
+        row, head = segment.first_row + index // heads.group_size, kv_head * heads.group_size + index % heads.group_size
+        outputs, total = (
+            step.outputs + (row * step.output_stride + head * heads.size),
+            sum_lanes(load_vector(totals + index * LANES, LANES)),
+        )
+        for dimension in range(0, heads.size, CHUNK):
+            for lane in range(min(CHUNK, heads.size - dimension)):
+                outputs[dimension + lane] = sums[dimension * count + index * CHUNK + lane] / total

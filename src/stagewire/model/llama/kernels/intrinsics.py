@@ -71,14 +71,27 @@ def load_column(pointer: Any, stride: Any, shape: TileType) -> Lowering:
 
 
 @define_operation
-def store_tile(pointer: Any, tile: TileType) -> Lowering:
-    """Write the rows one after another. Integers are truncated to the pointer's type."""
+def load_tile(pointer: Any, stride: Any, shape: TileType) -> Lowering:
+    """Return a tile of the given shape, whose row i starts at `pointer + i * stride`."""
+    tile = shape.replace_dtype(pointer.dtype)
+
+    def emit(builder: Any, address: Any, step: Any, _: Any) -> Any:
+        addresses = (_offset_row(builder, address, step, index) for index in range(tile.row_count))
+        return cgutils.pack_array(builder, [load_row(builder, row, tile.row_type) for row in addresses])
+
+    return tile, emit
+
+
+@define_operation
+def store_tile(pointer: Any, tile: TileType, stride: Any = None) -> Lowering:
+    """Write the rows, by default one after another. Integers are truncated to the pointer's type."""
     row_type = tile.replace_dtype(pointer.dtype).row_type
 
-    def emit(builder: Any, address: Any, value: Any) -> None:
+    def emit(builder: Any, address: Any, value: Any, step: Any = None) -> None:
         for index in range(tile.row_count):
-            row_address = builder.bitcast(builder.gep(address, [I32(index * tile.lane_count)]), row_type.as_pointer())
-            builder.store(builder.trunc(builder.extract_value(value, index), row_type), row_address, align=1)
+            row_address = _offset_row(builder, address, step or I32(tile.lane_count), index)
+            row = builder.trunc(builder.extract_value(value, index), row_type)
+            builder.store(row, builder.bitcast(row_address, row_type.as_pointer()), align=1)
 
     return types.none, emit
 
