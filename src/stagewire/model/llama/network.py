@@ -62,7 +62,7 @@ class Network:
             attention.compute_scratch_size(
                 self.query_group_size, architecture.head_size, architecture.max_context_tokens
             ),
-            integer_matmul.compute_scratch_size(max_rows),
+            integer_matmul.SCRATCH_SIZE,
         )
         self.scratch = _create_zeros(self._max_thread_count, max(scratch_sizes))
 

@@ -6,6 +6,7 @@ from typing import Any
 
 from llvmlite import ir
 from numba import types
+from numba.core import cgutils
 
 from stagewire.model.llama.kernels.codes import PANEL_LANES, LayoutType, emit_operands
 from stagewire.model.llama.kernels.emitters import (
@@ -16,10 +17,12 @@ from stagewire.model.llama.kernels.emitters import (
     Lowering,
     call_llvm,
     define_operation,
+    emit_prefetch,
     offset_bytes,
 )
 
 AMX_ROWS = 16
+PREFETCH_BURSTS = 8  # A longer burst waits for memory, which is then idle during the arithmetic.
 
 _SYS_ARCH_PRCTL, _ARCH_REQ_XCOMP_PERM, _XFEATURE_XTILEDATA = 158, 0x1023, 18
 _REGISTER_BYTES = 64  # Of one row.
@@ -84,10 +87,23 @@ def unpack_group(codes: Any, buffer: Any, layout_type: LayoutType) -> Lowering:
 
 
 @define_operation
-def multiply_group(inputs: Any, operands: Any, results: Any, layout_type: LayoutType) -> Lowering:
-    """Write a row of `PANEL_LANES` int32 sums for each row of `inputs`."""
+def multiply_group(
+    inputs: Any, operands: Any, results: Any, prefetched: Any, count: Any, distance: Any, layout_type: LayoutType
+) -> Lowering:
+    """Write a row of `PANEL_LANES` int32 sums for each row of `inputs`.
 
-    def emit(builder: Any, input_address: Any, operand_address: Any, result_address: Any, _: Any) -> None:
+    Prefetch `PREFETCH_BURSTS` times `count` addresses that are `distance` apart, and return the next one.
+    """
+
+    def emit(builder: Any, input_address: Any, operand_address: Any, result_address: Any, *prefetch_values: Any) -> Any:
+        start, burst_count, burst_distance, _ = prefetch_values
+
+        def emit_burst() -> None:
+            nonlocal start
+            with cgutils.for_range(builder, burst_count) as loop:
+                emit_prefetch(builder, builder.gep(start, [builder.mul(loop.index, burst_distance)]))
+            start = builder.gep(start, [builder.mul(burst_count, burst_distance)])
+
         stride = I64(_OPERAND_BYTES)
         _emit_instruction(builder, "tileloadd64", _INPUT_REGISTER, input_address, I64(layout_type.layout.group_size))
         for sums, weights in zip(_SUM_REGISTERS, _WEIGHT_REGISTERS, strict=True):
@@ -95,8 +111,11 @@ def multiply_group(inputs: Any, operands: Any, results: Any, layout_type: Layout
             _emit_instruction(builder, "tileloadd64", weights, address, stride)
             _emit_instruction(builder, "tilezero", sums)
             _emit_instruction(builder, "tdpbsud", sums, _INPUT_REGISTER, weights)
+            emit_burst()
         for sums in _SUM_REGISTERS:
             address = offset_bytes(builder, result_address, sums * _REGISTER_BYTES)
             _emit_instruction(builder, "tilestored64", sums, address, stride)
+            emit_burst()
+        return start
 
-    return types.none, emit
+    return prefetched, emit

@@ -5,6 +5,7 @@ is the fewest operands whose codes fill whole bytes: one of 8 bits, two of 4 bit
 run's bytes are its first operands, and their high bits together its last.
 """
 
+import itertools
 import math
 from typing import Any, NamedTuple
 
@@ -113,14 +114,14 @@ lower_getattr_generic(LayoutType)(
 )
 
 
-def _look_up_levels(builder: Any, codes: Any, levels: tuple[int, ...]) -> Any:
+def _look_up_bytes(builder: Any, codes: Any, entries: tuple[int, ...]) -> Any:
     if _LOOKUP is None:
-        result = codes.type(levels[0])
-        for code, level in enumerate(levels[1:], 1):
-            result = builder.select(builder.icmp_unsigned("==", codes, codes.type(code)), codes.type(level), result)
+        result = codes.type(entries[0])
+        for code, entry in enumerate(entries[1:], 1):
+            result = builder.select(builder.icmp_unsigned("==", codes, codes.type(code)), codes.type(entry), result)
         return result
     name, byte_count = _LOOKUP
-    table, count = ir.VectorType(I8, byte_count)(list(levels) * (byte_count // 16)), codes.type.count // byte_count
+    table, count = ir.VectorType(I8, byte_count)(list(entries) * (byte_count // 16)), codes.type.count // byte_count
     parts = [call_llvm(builder, name, table.type, table, get_part(builder, codes, i, count)) for i in range(count)]
     return concatenate_parts(builder, parts)
 
@@ -138,7 +139,7 @@ def emit_operands(builder: Any, run: Any, layout_type: LayoutType) -> list[Any]:
         high_bits = builder.lshr(part, vector(layout.code_bits))
         last = builder.or_(last, builder.shl(high_bits, vector(index * (8 - layout.code_bits))))
     operands = [*(builder.and_(part, vector(2**layout.code_bits - 1)) for part in stored), last]
-    return [_look_up_levels(builder, codes, layout.levels) if layout.levels else codes for codes in operands]
+    return [_look_up_bytes(builder, codes, layout.levels) if layout.levels else codes for codes in operands]
 
 
 def _add_dot_products(builder: Any, inputs: Any, weights: Any, sums: Any) -> Any:
@@ -185,12 +186,14 @@ def add_run_products(sums: TileType, inputs: Any, run: Any, layout_type: LayoutT
 def find_nearest_codes(doubled_values: TileType, layout_type: LayoutType) -> Lowering:
     """Return the codes whose levels are nearest. The low byte of each int32 lane is twice a value, rounded down."""
     result, layout = doubled_values.replace_dtype(types.int8), layout_type.layout
+    thresholds = (0, *(lower + upper - 2 * layout.zero_point for lower, upper in itertools.pairwise(layout.levels)))
 
     def emit_row(builder: Any, row: Any) -> Any:
         values, codes = builder.trunc(row, result.row_type), result.row_type(0)
-        for lower, upper in zip(layout.levels, layout.levels[1:], strict=False):
-            is_above = builder.icmp_signed(">=", values, result.row_type(lower + upper - 2 * layout.zero_point))
-            codes = builder.add(codes, builder.zext(is_above, result.row_type))
+        for step in (8, 4, 2, 1):  # A binary search.
+            candidates = builder.or_(codes, result.row_type(step))
+            is_reached = builder.icmp_signed(">=", values, _look_up_bytes(builder, candidates, thresholds))
+            codes = builder.select(is_reached, candidates, codes)
         return codes
 
     return map_rows(result, [doubled_values], emit_row)
@@ -198,4 +201,4 @@ def find_nearest_codes(doubled_values: TileType, layout_type: LayoutType) -> Low
 
 @define_operation
 def look_up_levels(codes: TileType, layout_type: LayoutType) -> Lowering:
-    return map_rows(codes, [codes], lambda builder, row: _look_up_levels(builder, row, layout_type.layout.levels))
+    return map_rows(codes, [codes], lambda builder, row: _look_up_bytes(builder, row, layout_type.layout.levels))

@@ -44,13 +44,10 @@ from stagewire.model.llama.kernels.rows import ROUNDING_OFFSET
 Layout = Any  # A `BlockLayout`, which `codes.LayoutType` extends.
 
 _MIN_AMX_ROWS = 5  # With fewer rows, the vector instructions keep up with the memory.
-_INTEGER_COUNT = AMX_ROWS * PANEL_LANES
-_OPERAND_BYTES = GROUP_SIZE * PANEL_LANES
-_SUMS_OFFSET = 2 * _INTEGER_COUNT + 2 * _OPERAND_BYTES // 4  # A thread's scratch has two buffers of each, and the sums.
-
-
-def compute_scratch_size(max_rows: int) -> int:
-    return _SUMS_OFFSET + max_rows * PANEL_LANES
+_BAND_ROWS = 2 * AMX_ROWS  # They share the unpacking of a group, and their sums stay in the first-level cache.
+_INTEGERS_OFFSET = _BAND_ROWS * PANEL_LANES  # A thread's scratch has the sums, one tile's integers and the operands.
+_OPERANDS_OFFSET = _INTEGERS_OFFSET + AMX_ROWS * PANEL_LANES
+SCRATCH_SIZE = _OPERANDS_OFFSET + GROUP_SIZE * PANEL_LANES // 4
 
 
 @inline
@@ -113,50 +110,39 @@ def _sum_products(
 
 @inline
 def _multiply_with_amx(step: Multiplication, task: Task, layout: Layout) -> None:
-    """Unpack each group once for all rows."""
-    quantized, first_row, panel = (
-        step.quantized_inputs,
-        step.first_row[0],
-        step.weights + task.number * step.panel_bytes,
-    )
-    scratch = step.scratch + task.thread_index * step.scratch_size
-    integers, buffers, sums = (
-        cast_pointer(scratch, np.int32),
-        cast_pointer(scratch + 2 * _INTEGER_COUNT, np.int8),
-        scratch + _SUMS_OFFSET,
-    )
+    quantized, panel = step.quantized_inputs, step.weights + task.number * step.panel_bytes
+    sums = step.scratch + task.thread_index * step.scratch_size
+    integers, buffer = cast_pointer(sums + _INTEGERS_OFFSET, np.int32), cast_pointer(sums + _OPERANDS_OFFSET, np.int8)
     group_count, tile_count = step.input_size // layout.group_size, -(-task.row_count // AMX_ROWS)
-    tile_rows = -(-task.row_count // tile_count)
+    tile_rows, end_row = -(-task.row_count // tile_count), step.first_row[0] + task.row_count
+    # As in `multiply_tiles`. Each row prefetches one address for each group, and the tiles' bursts do the rest.
+    prefetched = panel + (PREFETCH_BYTES if task.row_count <= _BAND_ROWS else step.panel_bytes)
+    other_count = max(0, step.panel_bytes // (group_count * CACHE_LINE_BYTES) + 1 - task.row_count)
+    burst_count = -(-other_count // (tile_count * amx.PREFETCH_BURSTS))
+    distance = -(-step.panel_bytes // (group_count * (task.row_count + tile_count * amx.PREFETCH_BURSTS * burst_count)))
     amx.configure_registers(tile_rows, layout)
-    for row in range(task.row_count):
-        store_tile(sums + row * PANEL_LANES, create_tile(1, PANEL_LANES))
-    prefetched = panel + PREFETCH_BYTES
-    prefetch_bytes = -(-step.panel_bytes // (group_count * task.row_count))
-    next_operands = amx.unpack_group(_locate_codes(panel, 0, layout), buffers, layout)
-    for group in range(group_count):
-        operands, first_index = next_operands, group * quantized.row_capacity + first_row
-        scales, minimums = _load_factors(panel, group, layout, 0), _load_factors(panel, group, layout, 1)
-        for start in range(0, task.row_count, tile_rows):
-            amx.multiply_group(
-                quantized.integers + (first_index + start) * layout.group_size, operands, integers, layout
-            )
-            if start == 0 and group + 1 < group_count:
-                buffer = buffers + (group + 1) % 2 * _OPERAND_BYTES
-                next_operands = amx.unpack_group(_locate_codes(panel, group + 1, layout), buffer, layout)
-            for row in range(start, min(start + tile_rows, task.row_count)):
-                for offset in range(0, prefetch_bytes, CACHE_LINE_BYTES):
-                    prefetch_elements(prefetched + offset, CACHE_LINE_BYTES)
-                prefetched = prefetched + prefetch_bytes
-                index, address = first_index + row, sums + row * PANEL_LANES
-                values = (
-                    load_vector(integers + (row - start) * PANEL_LANES, PANEL_LANES) + quantized.initial_sums[index]
-                )
-                store_tile(
-                    address,
-                    _add_group(load_vector(address, PANEL_LANES), values, scales, minimums, step, index, layout),
-                )
+    for first_row in range(step.first_row[0], end_row, 2 * tile_rows):
+        row_count = min(2 * tile_rows, end_row - first_row)
+        for row in range(row_count):
+            store_tile(sums + row * PANEL_LANES, create_tile(1, PANEL_LANES))
+        for group in range(group_count):
+            operands, start = amx.unpack_group(_locate_codes(panel, group, layout), buffer, layout), 0
+            scales, minimums = _load_factors(panel, group, layout, 0), _load_factors(panel, group, layout, 1)
+            while start < row_count:
+                index = group * quantized.row_capacity + first_row + start
+                inputs = quantized.integers + index * layout.group_size
+                prefetched = amx.multiply_group(inputs, operands, integers, prefetched, burst_count, distance, layout)
+                for row in range(min(tile_rows, row_count - start)):
+                    prefetch_elements(prefetched, CACHE_LINE_BYTES)
+                    prefetched, address = prefetched + distance, sums + (start + row) * PANEL_LANES
+                    values = (
+                        load_vector(integers + row * PANEL_LANES, PANEL_LANES) + quantized.initial_sums[index + row]
+                    )
+                    previous = load_vector(address, PANEL_LANES)
+                    store_tile(address, _add_group(previous, values, scales, minimums, step, index + row, layout))
+                start += tile_rows
+        store_outputs(step, task.number, sums, first_row, row_count)
     amx.release_registers()
-    store_outputs(step, task.number, sums, first_row, task.row_count)
 
 
 @inline

@@ -19,6 +19,8 @@ from stagewire.model.llama.kernels.emitters import (
     broadcast_scalar,
     call_llvm,
     define_operation,
+    emit_prefetch,
+    get_part,
     load_row,
     map_rows,
     offset_bytes,
@@ -192,6 +194,19 @@ def sum_integers(vector: TileType) -> Lowering:
 
 
 @define_operation
+def sum_halves(vector: TileType) -> Lowering:
+    """Add the upper half of the lanes to the lower, until one is left."""
+
+    def emit(builder: Any, value: Any) -> Any:
+        row = builder.extract_value(value, 0)
+        while row.type.count > 1:
+            row = builder.fadd(get_part(builder, row, 0, 2), get_part(builder, row, 1, 2))
+        return builder.extract_element(row, I32(0))
+
+    return types.float32, emit
+
+
+@define_operation
 def get_lane(vector: TileType, index: Any) -> Lowering:
     return vector.dtype, lambda builder, value, lane: builder.extract_element(builder.extract_value(value, 0), lane)
 
@@ -235,8 +250,7 @@ def prefetch_elements(pointer: Any, count: Any) -> Lowering:
 
     def emit(builder: Any, address: Any, _: Any) -> None:
         for offset in range(0, count.literal_value * pointer.dtype.bitwidth // 8, CACHE_LINE_BYTES):
-            line = offset_bytes(builder, address, offset)
-            call_llvm(builder, "prefetch.p0", ir.VoidType(), line, I32(0), I32(2), I32(1))
+            emit_prefetch(builder, offset_bytes(builder, address, offset))
 
     return types.none, emit
 

@@ -7,13 +7,13 @@ from stagewire.model.llama.kernels.compiler import BytePointer, Float32Pointer, 
 from stagewire.model.llama.kernels.intrinsics import (
     Tile,
     convert_to_float,
-    get_lane,
     load_vector,
     multiply_add,
     reinterpret_bits,
     select_larger,
     select_smaller,
     store_tile,
+    sum_halves,
     transform_hadamard,
 )
 from stagewire.model.llama.kernels.layouts import GROUP_SIZE, INT4
@@ -43,12 +43,6 @@ def _find_codes(values: Tile, factor: np.float32) -> Tile:
     return find_nearest_codes(reinterpret_bits(doubled + ROUNDING_OFFSET), INT4)
 
 
-@inline
-def _sum_lanes(values: Tile) -> np.float32:
-    total: np.float32 = get_lane(transform_hadamard(values), 0)
-    return total
-
-
 def quantize_int4(
     weights: Float32Pointer, group_count: int, zero_point: int, codes: BytePointer, scales: Int16Pointer
 ) -> None:
@@ -58,10 +52,10 @@ def quantize_int4(
         largest = find_largest_magnitude(values)
         values = values / largest
         best_gain, best_scale, best_limit = np.float32(0), np.float32(0), _CANDIDATE_LIMITS[0]
-        squares = _sum_lanes(values * values)
+        squares = sum_halves(values * values)
         for limit in _CANDIDATE_LIMITS:
             levels = convert_to_float(look_up_levels(_find_codes(values, np.float32(limit)), INT4)) - zero_point
-            product, norm = _sum_lanes(levels * values), _sum_lanes(levels * levels)
+            product, norm = sum_halves(levels * values), sum_halves(levels * levels)
             gain = product * product / norm
             if gain > best_gain:
                 best_gain, best_scale, best_limit = gain, squares / product, limit
