@@ -52,13 +52,12 @@ def quantize_int4(
         largest = find_largest_magnitude(values)
         values = values / largest
         best_gain, best_scale, best_limit = np.float32(0), np.float32(0), _CANDIDATE_LIMITS[0]
-        squares = sum_halves(values * values)
         for limit in _CANDIDATE_LIMITS:
             levels = convert_to_float(look_up_levels(_find_codes(values, np.float32(limit)), INT4)) - zero_point
             product, norm = sum_halves(levels * values), sum_halves(levels * levels)
             gain = product * product / norm
             if gain > best_gain:
-                best_gain, best_scale, best_limit = gain, squares / product, limit
+                best_gain, best_scale, best_limit = gain, product / norm, limit
         bits = np.float32(best_scale * largest).view(np.int32)
         scales[group] = bits + 0x8000 >> 16 if largest < np.inf else 0x7FFF
         store_tile(codes + group * GROUP_SIZE, _find_codes(values, np.float32(best_limit)))
