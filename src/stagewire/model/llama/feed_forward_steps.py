@@ -10,16 +10,20 @@ from stagewire.model.llama.weight_formats import CHECKPOINT_FORMAT
 from stagewire.model.llama.weights import PackedMatrix
 
 
-def add_feed_forward(network: Network, feed_forward: FeedForward) -> None:
+def add_feed_forward(network: Network, feed_forward: FeedForward, is_sensitive: bool) -> None:
+    """`is_sensitive` applies to the output matrix that every token passes through."""
     match feed_forward:
         case Mlp():
-            _add_mlp(network, feed_forward)
+            _add_mlp(network, feed_forward, is_sensitive)
         case MixtureOfExperts():
             _add_mixture(network, feed_forward)
+            if feed_forward.shared_expert:
+                _add_mlp(network, feed_forward.shared_expert, is_sensitive)
 
 
-def _add_mlp(network: Network, mlp: Mlp) -> None:
-    gate, up, down = _load_matrices(network, mlp.locate_matrices(network.architecture.hidden_size))
+def _add_mlp(network: Network, mlp: Mlp, is_sensitive: bool) -> None:
+    stored = mlp.locate_matrices(network.architecture.hidden_size)
+    gate, up, down = _load_matrices(network, stored._replace(down=stored.down._replace(is_sensitive=is_sensitive)))
     gates, values = (network.get_buffer(name, mlp.intermediate_size) for name in ("gates", "intermediate"))
     network.add_products(network.normalized, (gate, gates), (up, values))
     _add_gating(network, gates, values)
@@ -46,8 +50,6 @@ def _add_mixture(network: Network, mixture: MixtureOfExperts) -> None:
     _add_gating(network, gates, values)
     _add_expert_products(network, routes, values, (down, slot_rows))
     network.program.add_step(experts.combine_row, transfer._replace(rows=network.hidden.values), tasks_per_row=1)
-    if mixture.shared_expert:
-        _add_mlp(network, mixture.shared_expert)
 
 
 def _add_routing(network: Network, router: Router, name: str) -> experts.Routes:

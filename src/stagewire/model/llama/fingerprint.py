@@ -9,11 +9,11 @@ from stagewire.model.llama.files import FINGERPRINTED_FILES, ModelFiles
 from stagewire.model.llama.stage_division import divide_evenly
 
 # The results of the self-test for each weight format, so a change to the arithmetic separates old nodes from new ones.
-ARITHMETIC_DIGESTS = {"checkpoint": "71c58acbdfe26874", "int8": "fbd42028058b54fd", "int4": "b3a02063e495cd72"}
+ARITHMETIC_DIGESTS = {"checkpoint": "71c58acbdfe26874", "int8": "fbd42028058b54fd", "int4": "28fa9a4a8f0a371a"}
 # The same for arithmetic that only some models use, so that a change to it leaves the other fingerprints as they are.
 FEATURE_DIGESTS = {
-    "experts": {"checkpoint": "3b5025125391282c", "int8": "ae7f09b520fc39a4", "int4": "65fb417e49681f2f"},
-    "yarn": {"checkpoint": "47d91b65e0d2302f", "int8": "3d93562b5b2ef592", "int4": "f5b02bf876413c2e"},
+    "experts": {"checkpoint": "3b5025125391282c", "int8": "ae7f09b520fc39a4", "int4": "24922ce41d09122a"},
+    "yarn": {"checkpoint": "47d91b65e0d2302f", "int8": "3d93562b5b2ef592", "int4": "c40e860153b7bd26"},
     # The products with the blocks of a quantized checkpoint, for each key of `BLOCK_LAYOUTS`.
     "Q8_0": dict.fromkeys(ARITHMETIC_DIGESTS, "3eb3d34ff90b0e07"),
     "Q5_0": dict.fromkeys(ARITHMETIC_DIGESTS, "8642e5fed5b58026"),

@@ -36,7 +36,9 @@ class Decoder(Network):
             self.add_normalization(f"model.layers.{layer}.input_layernorm")
             self._add_attention(f"model.layers.{layer}.self_attn", index)
             self.add_normalization(f"model.layers.{layer}.post_attention_layernorm")
-            add_feed_forward(self, architecture.build_feed_forward(layer))
+            # The first and the last eighth of the layers write and remove the largest activations.
+            is_outer = 8 * min(layer, architecture.num_hidden_layers - 1 - layer) < architecture.num_hidden_layers
+            add_feed_forward(self, architecture.build_feed_forward(layer), is_outer)
 
     def transform_rows(self, hidden: Array, segments: Sequence[tuple[int, ...]], positions: Sequence[int]) -> None:
         """Transform `hidden` in place. `segments` has the fields of each `projections.Segment`."""
@@ -51,10 +53,11 @@ class Decoder(Network):
         )
         hidden_size, head_size, query_size = architecture.hidden_size, architecture.head_size, architecture.query_size
         sizes = {"q_proj": query_size, "k_proj": architecture.kv_size, "v_proj": architecture.kv_size}
-        products = []
+        # The keys' matrix is small if several query heads share them.
+        products, sensitive_names = [], ("v_proj", "k_proj") if self.query_group_size > 1 else ("v_proj",)
         for module_name, size in sizes.items():
             stored = StoredMatrix.from_module(f"{name}.{module_name}", size, hidden_size, options.has_qkv_bias)
-            stored = stored._replace(is_sensitive=module_name == "v_proj")
+            stored = stored._replace(is_sensitive=module_name in sensitive_names)
             products.append((self.loader.load_matrix(stored), self.get_buffer(module_name, size)))
         self.add_products(self.normalized, *products)
         queries, keys, values = (outputs for _, outputs in products)
