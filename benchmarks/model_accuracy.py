@@ -3,7 +3,7 @@
     python benchmarks/model_accuracy.py MODEL TEXT_FILE [--llama-cpp DIRECTORY]
 
 As llama-perplexity does, it scores the second half of each chunk of 512 tokens. With the output directory of
-build_llama_cpp.sh, it also prints llama-perplexity's divergence of Q8_0 from F16 on the same chunks.
+build_llama_cpp.sh, it also prints llama-perplexity's divergence of each quantized file from F16 on the same chunks.
 """
 
 import argparse
@@ -30,20 +30,17 @@ def compute_logits(stage, token_ids: list[int]) -> torch.Tensor:
     return torch.tensor(np.array([logits.copy() for logits in stage.compute_logits([row.data for row in rows])]))
 
 
-def measure_llama_cpp(directory: Path, text_file: Path, chunk_count: int) -> str:
+def measure_llama_cpp(directory: Path, text_file: Path, chunk_count: int) -> None:
     with tempfile.NamedTemporaryFile() as logits_file:
         command = [directory / "bin/llama-perplexity", "--file", text_file, "--kl-divergence-base", logits_file.name]
         command += [
-            "--ctx-size",
-            str(CHUNK_TOKENS),
-            "--chunks",
-            str(chunk_count),
-            "--threads",
-            str(torch.get_num_threads()),
+            f"{value}" for value in ("-c", CHUNK_TOKENS, "--chunks", chunk_count, "-t", torch.get_num_threads())
         ]
-        for options in (["--model", directory / "f16.gguf"], ["--model", directory / "q8_0.gguf", "--kl-divergence"]):
+        subprocess.run([*command, "--model", directory / "f16.gguf"], capture_output=True, check=True)
+        for name in ("q8_0", "q4_0", "q4_k_m"):
+            options = ["--model", directory / f"{name}.gguf", "--kl-divergence"]
             result = subprocess.run(command + options, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, check=True)
-    return re.search(rb"Mean +KLD: +([0-9.]+)", result.stdout)[1].decode()
+            print(f"llama.cpp {name}: mean", re.search(rb"Mean +KLD: +([0-9.]+)", result.stdout)[1].decode())
 
 
 def main() -> None:
@@ -60,7 +57,7 @@ def main() -> None:
         expected_logits = model(chunks).logits[:, SCORED_POSITIONS]
     expected = expected_logits.double().log_softmax(-1)
     del model
-    for weight_format in ("checkpoint", "int8"):
+    for weight_format in ("checkpoint", "int8", "int4"):
         config = ModelConfig(backend="transformers", name=arguments.model, stage_count=1, weight_format=weight_format)
         stage = create_backend(config).load_stage(0)
         logits = torch.stack([compute_logits(stage, chunk) for chunk in chunks.tolist()])
@@ -71,7 +68,7 @@ def main() -> None:
             f"other top token at {(logits.argmax(-1) != expected.argmax(-1)).sum()} of {divergences.numel()} positions"
         )
     if arguments.llama_cpp:
-        print(f"llama.cpp Q8_0: mean {measure_llama_cpp(arguments.llama_cpp, arguments.text_file, len(chunks))}")
+        measure_llama_cpp(arguments.llama_cpp, arguments.text_file, len(chunks))
 
 
 if __name__ == "__main__":
