@@ -54,9 +54,11 @@ def load_ranking(path, stage_hosts):
 
 def execute_runs(arguments):
     hosts = arguments.hosts = parse_hosts(arguments.hosts, arguments.host_count)
-    stage_hosts = hosts[arguments.entry_count :]
-    if len(stage_hosts) < arguments.pipelines * STAGE_COUNT or not 0 <= arguments.host_index < len(hosts):
-        raise UsageError(f"{len(hosts)} hosts are too few for --entry-count, --pipelines or --host-index")
+    stage_hosts = arguments.stage_hosts = hosts[arguments.entry_count + arguments.client_count :]
+    if not 0 <= arguments.host_index < len(hosts):
+        raise UsageError(f"--host-index {arguments.host_index} is not an index of the {len(hosts)} hosts")
+    if len(stage_hosts) < arguments.pipelines * STAGE_COUNT:
+        raise UsageError(f"{len(hosts)} hosts are too few for --entry-count, --client-count and --pipelines")
     ranking_s = get_ranking_duration(len(stage_hosts)) if arguments.rank_links else 0
     runs = build_timetable(arguments, arguments.start_at + ranking_s)
     if arguments.host_index == 0 or arguments.dry_run:
@@ -94,7 +96,8 @@ def main():
     run.add_argument("--start-at", type=float, required=True, help="Unix time; allow 10 s for preparation")
     run.add_argument("--output-directory", type=Path, required=True)
     run.add_argument("--data-directory", type=Path, required=True)
-    run.add_argument("--entry-count", type=int, default=9, help="the first hosts run an entry node and the load")
+    run.add_argument("--entry-count", type=int, default=9, help="the first hosts run an entry node")
+    run.add_argument("--client-count", type=int, default=6, help="the next hosts run the load")
     run.add_argument("--pipelines", type=int, default=12)
     run.add_argument("--run", action="append", default=[], metavar="NAME:KEY=VALUE,...")
     run.add_argument("--defaults", default="", metavar="KEY=VALUE,...", help="for every run")
@@ -110,6 +113,7 @@ def main():
     report.add_argument("--match", default="", metavar="REGEX", help="only the runs whose directory name matches")
     report.add_argument("--verify", action="store_true", help="merge each run into DIRECTORY/merged, and verify it")
     report.add_argument("--worst", type=int, default=0, metavar="N", help="trace the N streams with the longest gaps")
+    report.add_argument("--timing", action="store_true", help="show where the time goes, and why the last were last")
     arguments = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
     signal.signal(signal.SIGHUP, signal.SIG_IGN)

@@ -15,6 +15,7 @@ import msgspec
 import numpy as np
 from hosts_runner import LOG_FILE_NAME, RESULT_FILE_NAME, HostResult
 from hosts_timetable import STAGE_COUNT, Run
+from hosts_timing import describe_timing, list_placements
 
 from stagewire.errors import UsageError
 from stagewire.launcher.event_logs import load_event_logs, select_events
@@ -84,19 +85,20 @@ def add_window_columns(summary, figures, results):
     for result in results:
         first, last = result.counters
         busy_s, total_s = last.machine_busy_s - first.machine_busy_s, last.machine_total_s - first.machine_total_s
-        busy_shares[result.is_entry].append(100 * busy_s / max(total_s, 1e-9))
-        cpu_s[result.is_entry] += last.process_cpu_s - first.process_cpu_s
-        if first.position_count is not None and last.position_count is not None:
-            position_count += last.position_count - first.position_count
+        busy_shares[result.role].append(100 * busy_s / max(total_s, 1e-9))
+        cpu_s[result.role] += last.process_cpu_s - first.process_cpu_s
+        if first.metrics and last.metrics:
+            position_count += last.metrics["positions_processed_total"] - first.metrics["positions_processed_total"]
     useful_count = (figures.token_count + figures.prompt_position_count) * STAGE_COUNT
     summary.columns |= {
         "prompt/s": f"{figures.prompt_position_count / duration_s:.0f}",
         "first": format_durations(figures.first_tokens),
         "gap": format_durations(figures.gaps),
         "longest": format_durations(figures.longest_gaps),
-        "cpu_us": f"{1e6 * cpu_s[False] / (position_count or useful_count or np.nan):.0f}"
+        "cpu_us": f"{1e6 * cpu_s['stage'] / (position_count or useful_count or np.nan):.0f}"
         f"/{1e6 * cpu_s.total() / (useful_count or np.nan):.0f}",
-        "busy%": "/".join(f"{np.median(shares):.0f}" for _, shares in sorted(busy_shares.items())),
+        "busy%": "/".join(f"{np.median(shares):.0f}" for _, shares in sorted(busy_shares.items(), reverse=True)),
+        "entry_cores": f"{cpu_s['entry'] / duration_s:.1f}",
     }
 
 
@@ -120,13 +122,11 @@ def add_pipeline_columns(summary, streams, placements):
     sample_times = np.arange(run.window_start, run.window_end)
     stream_counts, token_counts = defaultdict(lambda: np.zeros(len(sample_times))), Counter()
     for stream in streams:
-        events = placements.get(stream.request_id, [])
-        ends = [*(event["time"] for event in events[1:]), stream.ended_at]
-        for event, ended_at in zip(events, ends, strict=False):
-            start, end = max(event["time"], run.window_start), min(ended_at, run.window_end)
+        for pipeline, started_at, ended_at in list_placements(stream, placements):
+            start, end = max(started_at, run.window_start), min(ended_at, run.window_end)
             if start < end:
-                stream_counts[event["pipeline"]] += (start <= sample_times) & (sample_times < end)
-                token_counts[event["pipeline"]] += np.ptp(np.searchsorted(stream.token_times, [start, end]))
+                stream_counts[pipeline] += (start <= sample_times) & (sample_times < end)
+                token_counts[pipeline] += np.ptp(np.searchsorted(stream.token_times, [start, end]))
     idle_counts = [0] * (run.pipeline_count - len(token_counts))
     summary.columns["pipe_streams"] = format_range(np.concatenate([idle_counts, *stream_counts.values()]))
     rates = [count / run.options.duration for count in token_counts.values()]
@@ -215,7 +215,7 @@ def list_fault_records(results):
     return sorted(faults, key=lambda fault: fault.time)
 
 
-def summarize_run(directories, worst_count):
+def summarize_run(directories, worst_count, has_timing):
     results = load_results(directories)
     summary = RunSummary(run := results[0].run)
     errors = [f"ERROR {result.host}: {error}" for result in results for error in result.errors]
@@ -254,6 +254,8 @@ def summarize_run(directories, worst_count):
     summary.details += [startup, f"fault-free: {count_between(run.window_start, run.window_end)}"]
     summary.details += describe_phases(run, history, events, count_between)
     summary.details += describe_worst_streams(run, history, events, placements, worst_count)
+    if has_timing:
+        summary.details += describe_timing(run, results, history, events, placements)
     return summary
 
 
@@ -297,7 +299,9 @@ def print_report(arguments):
         raise UsageError(f"found no HOST/RUN/{RESULT_FILE_NAME} whose RUN matches {arguments.match!r}")
     runs = {name: list(directories.values()) for name, directories in sorted(runs.items())}
     with ProcessPoolExecutor(min(len(runs), get_core_count())) as pool:
-        summaries = list(pool.map(partial(summarize_run, worst_count=arguments.worst), runs.values()))
+        summaries = list(
+            pool.map(partial(summarize_run, worst_count=arguments.worst, has_timing=arguments.timing), runs.values())
+        )
     rows = [
         {"run": name, "seed": str(item.run.options.seed), "tok/s": f"{item.tokens_per_s:.0f}"}
         | {"%bare": compute_bare_share(item, summaries)}
@@ -307,7 +311,7 @@ def print_report(arguments):
     headers = {name: name for row in sorted(rows, key=len, reverse=True) for name in row}
     widths = {name: max(len(row.get(name, "")) for row in [headers, *rows]) for name in headers}
     print("Times: p50/p99[/max] in ms. cpu_us: stages per processed position/all nodes per useful position and stage.")
-    print("busy%: median stage/entry machine. 429: warm-up+later.")
+    print("busy%: median stage/entry/client machine. 429: warm-up+later.")
     for row in [headers, *rows]:
         print("  ".join(row.get(name, "-").ljust(width) for name, width in widths.items()).rstrip())
     for name, summary in zip(runs, summaries, strict=True):

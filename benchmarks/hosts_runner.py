@@ -1,11 +1,10 @@
-"""One host's part in one run of `compare_hosts.py`: its node or bare stage, its faults and its share of the load."""
+"""One host's part in one run of `compare_hosts.py`: its node or bare stage and its faults, or its share of the load."""
 
 import contextlib
 import gzip
 import hashlib
 import itertools
 import os
-import re
 import shutil
 import socket
 import subprocess
@@ -15,11 +14,14 @@ import urllib.request
 from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 import psutil
 from hosts_timetable import CLEANUP_S, STAGE_COUNT, Run, list_faults, sleep_until
+from prometheus_client.parser import text_string_to_metric_families
 
+from stagewire.api.metrics import METRIC_PREFIX
 from stagewire.config import Config, parse_config
 from stagewire.errors import UsageError
 from stagewire.launcher.local_cluster import SEED_COUNT
@@ -51,13 +53,17 @@ class Counters(msgspec.Struct):
     process_cpu_s: float
     machine_busy_s: float
     machine_total_s: float
-    position_count: float | None
+    machine_steal_s: float
+    machine_disk_wait_s: float
+    sent_bytes: int
+    written_bytes: int
+    metrics: dict[str, float] = {}  # Of a stage node, without `METRIC_PREFIX`.
 
 
 class HostResult(msgspec.Struct):
     run: Run
     host: str
-    is_entry: bool
+    role: Literal["entry", "client", "stage"]
     counters: list[Counters] = []  # At the two ends of the fault-free window.
     faults: list[FaultRecord] = []
     errors: list[str] = []
@@ -86,8 +92,9 @@ class HostRun:
         self.arguments, self.run = arguments, run
         self.host = arguments.hosts[arguments.host_index]
         self.entry_hosts = arguments.hosts[: arguments.entry_count]
+        self.client_hosts = arguments.hosts[arguments.entry_count :][: arguments.client_count]
         self.stage_hosts = ranked_hosts[: run.pipeline_count * STAGE_COUNT]
-        self.is_included = self.host in [*self.entry_hosts, *ranked_hosts][: run.host_count]
+        self.is_included = self.host in [*self.entry_hosts, *self.client_hosts, *ranked_hosts][: run.host_count]
         self.port = arguments.port + 1 + PORTS_PER_RUN * (run_index % PORT_CYCLE_RUN_COUNT)
         self.http_port, self.metrics_port = self.port + 1, self.port + 2
         self.metrics_host = "127.0.0.1" if arguments.listen_host == "0.0.0.0" else arguments.listen_host
@@ -98,21 +105,25 @@ class HostRun:
         self.config_text = f"[cluster]\npipeline_count = {run.pipeline_count}\n" if run.options.spares else ""
         self.cluster_key = b64encode(hashlib.sha256(f"cluster/{run.directory_name}/{secret}".encode()).digest())
         self.api_key = hashlib.sha256(f"api/{run.directory_name}/{secret}".encode()).hexdigest()
-        self.result = HostResult(run, self.host, self.host in self.entry_hosts)
+        self.role = (
+            "entry" if self.host in self.entry_hosts else "client" if self.host in self.client_hosts else "stage"
+        )
+        self.result = HostResult(run, self.host, self.role)
+        self.node = None
 
     def execute(self):
         """Return the errors. An error does not end the later runs."""
-        if not self.is_included or (self.run.is_bare and self.result.is_entry):
+        if not self.is_included or (self.run.is_bare and self.role != "stage"):
             return []
         self.data_directory.mkdir()
         self.output_directory.mkdir()
+        self.log_path.touch()
         with ThreadPoolExecutor(1) as pool, contextlib.closing(ProcessGroup()) as self.process_group:
             start = self.prepare_bare_stage() if self.run.is_bare else self.start_node
             sleep_until(self.run.started_at)
             if (delay_s := time.time() - self.run.started_at) > 1:
                 self.result.errors.append(f"started {delay_s:.1f} s late")
-            start()
-            load = pool.submit(self.run_load) if self.result.is_entry else None
+            load = pool.submit(self.run_load) if self.role == "client" else start()
             for sample_at in (self.run.window_start, self.run.window_end):
                 sleep_until(sample_at)
                 self.result.counters.append(self.read_counters())
@@ -137,18 +148,18 @@ class HostRun:
         self.node = NodeProcess(None, process, self.log_path)
 
     def check_exit(self):
-        if not self.node.is_running and not self.node.is_exit_expected:
+        if self.node and not self.node.is_running and not self.node.is_exit_expected:
             self.result.errors.append(self.node.describe_exit())
 
     def start_node(self):
         options, listen_host = self.run.options, self.arguments.listen_host
         config_path = self.data_directory / "config.toml"
         config_path.write_text(self.config_text)
-        command = [sys.executable, "-m", "stagewire", "entry" if self.result.is_entry else "stage"]
+        command = [sys.executable, "-m", "stagewire", self.role]
         command += ["--listen", f"{listen_host}:{self.port}", "--advertise", f"{self.host}:{self.port}"]
         command += ["--seeds", ",".join(f"{host}:{self.port}" for host in self.entry_hosts[:SEED_COUNT])]
         command += ["--config", config_path]
-        if self.result.is_entry:
+        if self.role == "entry":
             command += ["--http", f"{listen_host}:{self.http_port}", "--data-dir", self.data_directory / "entry"]
         else:
             command += ["--metrics", f"{self.metrics_host}:{self.metrics_port}"]
@@ -175,8 +186,8 @@ class HostRun:
         return start_stage
 
     def list_workloads(self):
-        """Return the share of the load of each entry host."""
-        stream_count, host_count = STREAMS_PER_PIPELINE * self.run.pipeline_count, len(self.entry_hosts)
+        """Return the share of the load of each client host."""
+        stream_count, host_count = STREAMS_PER_PIPELINE * self.run.pipeline_count, len(self.client_hosts)
         return [
             WorkloadSpec(
                 stream_count=len(range(index, stream_count, host_count)),
@@ -204,7 +215,7 @@ class HostRun:
         run = self.run
         load = LoadRun(
             [f"http://{host}:{self.http_port}" for host in self.entry_hosts],
-            self.list_workloads()[self.arguments.host_index],
+            self.list_workloads()[self.client_hosts.index(self.host)],
             self.output_directory / COMPACT_HISTORY_FILE_NAME,
             config=parse_config(self.config_text),
             api_key=self.api_key,
@@ -229,12 +240,21 @@ class HostRun:
     def read_counters(self):
         times = psutil.cpu_times()
         total_s = sum(times) - times.guest - times.guest_nice
-        counters = Counters(self.node.get_cpu_seconds(), total_s - times.idle - times.iowait, total_s, None)
-        if not self.result.is_entry and not self.run.is_bare:
+        counters = Counters(
+            process_cpu_s=self.node.get_cpu_seconds() if self.node else 0.0,
+            machine_busy_s=total_s - times.idle - times.iowait,
+            machine_total_s=total_s,
+            machine_steal_s=times.steal,
+            machine_disk_wait_s=times.iowait,
+            sent_bytes=max(interface.bytes_sent for interface in psutil.net_io_counters(pernic=True).values()),
+            written_bytes=getattr(psutil.disk_io_counters(), "write_bytes", 0),
+        )
+        if self.role == "stage" and not self.run.is_bare:
             try:
                 with _HTTP_OPENER.open(f"http://{self.metrics_host}:{self.metrics_port}/metrics", timeout=2) as reply:
-                    values = re.findall(rb"^\w*positions_processed_total\S* (\S+)", reply.read(), re.MULTILINE)
-                counters.position_count = sum(map(float, values))
+                    families = text_string_to_metric_families(reply.read().decode())
+                samples = (sample for family in families for sample in family.samples)
+                counters.metrics = {sample.name.removeprefix(METRIC_PREFIX): sample.value for sample in samples}
             except OSError as error:
                 self.result.errors.append(f"metrics: {error}")
         return counters

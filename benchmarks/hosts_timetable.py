@@ -116,7 +116,7 @@ def build_timetable(arguments, start):
     for round_index, text in itertools.product(range(arguments.rounds), arguments.run):
         name, options = parse_run(text, arguments.defaults)
         options.seed += round_index
-        host_count = arguments.entry_count + arguments.pipelines * STAGE_COUNT
+        host_count = arguments.entry_count + arguments.client_count + arguments.pipelines * STAGE_COUNT
         if options.source == BARE_SOURCE:
             options = msgspec.structs.replace(options, placement="pinned", faults="none", startup=2, stop=0)
         elif options.spares:

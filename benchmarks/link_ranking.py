@@ -122,7 +122,7 @@ def order_hosts(hosts, rates, fast_rate):
 
 def rank_hosts(arguments):
     """Return the stage hosts in the order of their pipelines and stages. The first host collects the rates."""
-    own_host, stage_hosts = arguments.hosts[arguments.host_index], arguments.hosts[arguments.entry_count :]
+    own_host, stage_hosts = arguments.hosts[arguments.host_index], arguments.stage_hosts
     ended_at = arguments.start_at + get_ranking_duration(len(stage_hosts))
     if arguments.host_index == 0:
         rates, order, is_ordered = {}, [], threading.Event()

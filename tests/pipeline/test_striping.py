@@ -47,3 +47,20 @@ def test_skipped_position_ends_the_attempt(cluster, monkeypatch, min_position):
     cluster.verify_completion()
     assert cluster.world.get_events("activation_rejected")[0]["reason"] == "gap"
     assert len(cluster.world.get_events("attempt_started")) == 2
+
+
+def test_statistics_tell_device_time_from_a_link_that_limits_the_prefill():
+    config = Config(model=ModelConfig(stage_count=3, activation_bytes=ACTIVATION_BYTES, kv_bytes_per_token=16))
+    with SimulatedCluster(config=config) as cluster:
+        cluster.start(pipeline_count=1)
+        stages = [cluster.find_holder(0, index) for index in range(3)]
+        slow_link = LinkConditions(payload_bytes_per_s=1000 * ACTIVATION_BYTES)
+        cluster.network.add_conditions(slow_link, stages[1].host, one_way=True)
+        cluster.world.run_for(5)
+        client = cluster.submit_request(range(4000), SamplingParams(max_tokens=21, ignore_eos=True))
+        cluster.wait_until(lambda: client.is_finished)
+        statistics = [stage.node.get_statistics() for stage in stages]
+        for values in statistics:
+            assert values["decode_seconds_total"] == pytest.approx(20 * config.compute.delay_ms / 1000, rel=0.1)
+            assert values["prefill_seconds_total"] == pytest.approx(4 * config.compute.prefill_delay_ms, rel=0.1)
+        assert [values["link_backlog_seconds_total"] for values in statistics[1:]] == [pytest.approx(4, abs=1), 0]

@@ -43,6 +43,7 @@ class Worker:
         self.longest_abandoned_pass_s = 0.0  # Of those that returned after all.
         self.processed_count = 0
         self.rejected_count = 0
+        self.decode_time_s = self.prefill_time_s = 0.0  # Of the device. A pass with any input position is a prefill.
         self._actor = context.actor
         self._fence = context.fence
         self._clock = context.environment.clock
@@ -242,7 +243,10 @@ class Worker:
                 counts = forward_pass.token_count, forward_pass.position_count
                 late_s = self._clock.now() - forward_pass.ended_at
                 self.speed_meter.record_pass(*counts, predict_pass(self.cost, forward_pass), duration_s + late_s)
-                if not forward_pass.position_count:
+                if forward_pass.position_count:
+                    self.prefill_time_s += duration_s
+                else:
+                    self.decode_time_s += duration_s
                     self.overhead_s = average_overhead(self.overhead_s, late_s)
                 record_pass(self.cost, forward_pass, duration_s)
             self._outputs.extend(forward_pass.items)

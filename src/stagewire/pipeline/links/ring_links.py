@@ -30,6 +30,7 @@ class RingLinks:
     """Each stage counts the frames that it sends in an epoch, and its successor compares the count with its own."""
 
     def __init__(self, context: StageContext, bulk_links: BulkLinks) -> None:
+        self.backlog_time_s = 0.0  # While the window to the successor is full. Each heartbeat takes one sample.
         self._actor = context.actor
         self._membership = context.membership
         self._clock = context.environment.clock
@@ -45,7 +46,7 @@ class RingLinks:
         self._decode_frame_bytes = 0
         self._inbound_epoch = 0
         self._inbound = _InboundLane(), _InboundLane()  # The decode lane, then the bulk lanes.
-        self._checked_at = 0.0
+        self._checked_at = self._reported_at = 0.0
 
     def end_epoch(self) -> None:
         if self._link is not None:
@@ -105,6 +106,10 @@ class RingLinks:
                     report.blocked_link = link
 
     def report_outbound(self, wiring: Wiring, report: RingReport) -> None:
+        now = self._clock.now()
+        if self._link is not None and not self._link.has_room:
+            self.backlog_time_s += now - self._reported_at
+        self._reported_at = now
         if self._link is None and wiring.stage + 1 < len(wiring.members):  # The first heartbeat of the epoch.
             self._verify_successor(wiring)
         if (link := self._link) is not None:
