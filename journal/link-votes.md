@@ -64,3 +64,19 @@ confirmation of 32 probes had let 9% pass.
 `test_rates_that_vary_at_random_move_nothing` asserted a `link_groups_rejected` event, so it required a wrong classification.
 On that noise the survey now finds one group, in 24 of 24 seeds, and the test asserts this instead. Its workload and its
 assertion that nothing moves are unchanged. `test_groups_that_fresh_probes_contradict_move_nothing` covers the rejection.
+
+## 480 machines without groups
+
+On 480 rented machines whose hosts lost 1 to 55% of their CPU time to other tenants, the survey ended after 120 s, with a
+rejection. Meanwhile the leader used 0.82 cores against its peers' 0.62, and accepted a prompt in 0.52 s against 0.12 s.
+
+A slow host merges with nobody, so it goes on to other single hosts. All of them chose the same eight, and waited for those:
+the last 200 rounds had about ten probes each. A single host without votes is now skipped while it is busy.
+
+| Offline, 480 hosts, 64 probes at once | Rounds before | Rounds now | Probes before | Probes now |
+|---|---|---|---|---|
+| One group; hosts' and probes' rates vary log-normally; 6 runs | 317 to 435 | 107 to 176 | 4,600 to 7,500 | 4,700 to 7,700 |
+| Three groups with slow senders; 2 runs | 65, 72 | 63, 67 | 2,500, 2,400 | 3,200, 3,600 |
+
+The price is the last column, and 1 and 12 ungrouped hosts where there were 3 and 1. Each round still counts all probes again,
+which takes up to 38 ms of the leader's event loop.

@@ -75,6 +75,15 @@ def test_hosts_with_only_slow_links_do_not_restart_the_classification(known_host
     assert [size for _, size in Counter(groups.values()).most_common(2)] == [190, 190]
 
 
+def test_slow_hosts_do_not_wait_for_the_same_few_partners(seed=0):
+    random, classifier, round_count = Random(seed), LinkClassifier(), 0
+    rates = {f"host-{index}": min(5000, 4000 * random.lognormvariate(0, 0.5)) for index in range(240)}
+    while links := classifier.choose_links(rates, (), random)[:64]:
+        round_count += 1
+        classifier.probes += [(a, b, min(rates[a], rates[b]) * random.lognormvariate(0, 0.3)) for a, b in links]
+    assert len(classifier.probes) / round_count >= 20
+
+
 def test_confirmation_rarely_tests_small_groups(seed=0):
     random = Random(seed)
     groups = {f"host-{index}": index % 2 if index < 380 else 2 + index % 6 for index in range(400)}

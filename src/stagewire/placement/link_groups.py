@@ -78,6 +78,8 @@ class LinkClassifier:
                 continue
             sums = {other: total / _get_weight(clusters[root], clusters[other]) for other, total in votes[root].items()}
             others = (other for other in idle_hosts if other != root and sums.get(other, 0) > SEPARATION_VOTES)
+            # A single host without votes is like any other, so a busy one is not awaited.
+            others = (other for other in others if idle_hosts[other] or other in sums or len(clusters[other]) > 1)
             options = list(itertools.islice(others, MAX_GROUP_COUNT))
             # A large cluster is more likely to be the right one. If it is busy, only one with as many votes will do.
             options.sort(key=lambda other: -sums.get(other, 0) - math.log10(len(clusters[other])))
