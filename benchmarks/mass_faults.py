@@ -86,7 +86,9 @@ class Run:
         model = ModelConfig(stage_count=options.stages)
         self.cluster = create_cluster(seed, Config(model=model, compute=ComputeConfig(prefill_delay_ms=0.12)))
         self.options, self.world, self.random = options, self.cluster.world, random.Random(seed)
-        self.rows = list(sample_trace(seed))
+        rows = list(sample_trace(seed))
+        self.lengths = [(row.prompt_tokens, min(row.output_tokens, MAX_OUTPUT_TOKENS)) for row in rows]
+        self.cumulative_outputs = list(itertools.accumulate(output_count for _, output_count in self.lengths))
         self.entries = []
         self.reachable_entries = {}  # By the entry node that a client prefers.
         self.home_entries = {}  # By client.
@@ -113,12 +115,11 @@ class Run:
         return len({view.head for view in views if view.is_ready})
 
     def submit_request(self, index, is_first):
-        """A first request is shortened, so that the steady state begins early."""
-        lengths = [min(max(row.output_tokens, 1), MAX_OUTPUT_TOKENS) for row in self.rows] if is_first else None
-        (row,) = self.random.choices(self.rows, lengths)
+        """The first requests are weighted by their output, as the open ones are in the steady state."""
+        (lengths,) = self.random.choices(self.lengths, cum_weights=self.cumulative_outputs if is_first else None)
         home = self.entries[index % len(self.entries)]
         entry = home if home.process.is_alive else self.random.choice(self.reachable_entries[home])
-        counts = max(row.prompt_tokens, 1), min(max(row.output_tokens, 1), MAX_OUTPUT_TOKENS)
+        counts = (max(length, 1) for length in lengths)
         client = submit_prompt(self.cluster, *counts, user=str(index), entry=entry)
         self.home_entries[client], client.get_entries = home, lambda: self.reachable_entries[home]
         return client
