@@ -39,6 +39,7 @@ class ScriptedEntries:
         self.storing_hosts = None  # If set, the other hosts answer 503, as they would beyond a partition.
         self.scripts = list(scripts)
         self.host_states = {}
+        self.probe_delays_s = {}  # By host.
         self.health_response = {"status": 200}  # Arguments of `web.Response`, for hosts that are not "unhealthy".
         self.is_released = asyncio.Event()
 
@@ -47,6 +48,8 @@ class ScriptedEntries:
             await self.is_released.wait()
         if request.path == "/health":
             self.probe_count += 1
+            if request.host in self.probe_delays_s:
+                await asyncio.sleep(self.probe_delays_s[request.host])
             is_unhealthy = self.host_states.get(request.host) == "unhealthy"
             return web.Response(status=503) if is_unhealthy else web.Response(**self.health_response)
         self.requests.append(request)

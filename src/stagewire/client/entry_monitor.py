@@ -42,6 +42,9 @@ CONNECTION_ERRORS = (aiohttp.ClientError, OSError)
 GATEWAY_STATUSES = (502, 504)  # A load balancer has lost its entry node.
 
 _SAMPLE_COUNT = 32
+_MIN_SAMPLE_COUNT = (
+    3  # For a node's distance. The first round trip includes the handshakes, and any may include a stall.
+)
 _LATE_FACTOR = 1.5
 
 
@@ -126,6 +129,16 @@ class Entry:
     suspicion_callbacks: dict[Callable[[], object], float] = field(default_factory=dict)
     probe_task: asyncio.Task[None] | None = None
     check_task: asyncio.Task[None] | None = None
+
+    @property
+    def is_measured(self) -> bool:
+        return len(self.round_trips_s) >= _MIN_SAMPLE_COUNT
+
+    @property
+    def probe_interval_s(self) -> float:
+        if self.health != Health.HEALTHY:
+            return RECOVERY_PROBE_INTERVAL_S
+        return IDLE_PROBE_INTERVAL_S if self.is_measured else MAX_SILENCE_S
 
     def record_chunk(self, handle_suspicion: Callable[[], object], *, is_first: bool) -> None:
         """The wait for a stream's first chunk is a prefill, which says nothing about the interval between tokens."""
@@ -219,10 +232,9 @@ class EntryMonitor:
         while any(entry.suspicion_callbacks for entry in self._entries):
             now = monotonic()
             for entry in self._entries:
-                interval_s = IDLE_PROBE_INTERVAL_S if entry.health == Health.HEALTHY else RECOVERY_PROBE_INTERVAL_S
                 if entry.is_check_due(now):
                     entry.check_task = asyncio.create_task(self._check_silent_entry(entry))
-                elif now - entry.probed_at > interval_s or (
+                elif now - entry.probed_at > entry.probe_interval_s or (
                     now - entry.probed_at > MAX_SILENCE_S and entry.list_silent_streams(now)
                 ):
                     self.start_probe(entry)

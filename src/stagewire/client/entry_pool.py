@@ -16,6 +16,7 @@ import aiohttp
 
 from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, EntryMonitor, Health
 from stagewire.client.errors import ClientClosedError, ClientError, StatusError, UnreachableError
+from stagewire.client.proximity import list_nearest
 from stagewire.errors import UsageError
 from stagewire.transport.sockets import configure_stream_socket
 
@@ -108,7 +109,7 @@ class EntryPool:
     ) -> T:
         """Call `send` for each of `entries`, by default all, until one answers other than with a retryable 5xx.
 
-        The healthiest nodes come first, and `preferred` comes first among those of equal health.
+        The healthiest nodes come first. Among those of equal health, `preferred` comes first, and then the nearest.
         Once `has_timed_out()`, no further unreachable node is tried, because each may take a timeout of its own.
         """
         self._rotation += 1
@@ -119,7 +120,8 @@ class EntryPool:
             if last_error and best_health == Health.UNREACHABLE and has_timed_out():
                 break
             candidates = [entry for entry in remaining if entry.health == best_health]
-            entry = preferred if preferred in candidates else candidates[self._rotation % len(candidates)]
+            nearest = list_nearest(candidates, time.monotonic())
+            entry = preferred if preferred in candidates else nearest[self._rotation % len(nearest)]
             remaining.remove(entry)
             if isinstance(last_error, StatusError) and Health.UNREACHABLE < entry.health < Health.HEALTHY:
                 entry.fallback_ends_at = time.monotonic() + FALLBACK_PERIOD_S
