@@ -52,6 +52,20 @@ def test_slow_link_stays_busy_with_a_short_queue_and_shows_its_rate():
     assert 1 / link.window.byte_time_s == pytest.approx(33e6, rel=0.15)
 
 
+def test_small_frames_behind_short_replays_do_not_make_the_link_slow():
+    link, bytes_per_s, replay_bytes = Link(0.001), 50e6, 2**22
+    link.send_frames(bytes_per_s, 1)
+    window, now = link.window, link.now + 1
+    window.record_acknowledgement(link.frame_count, QUEUE_DELAY_S, link.idle_at)
+    for number in range(link.frame_count, link.frame_count + 20):
+        window.record_bypass(replay_bytes, now)
+        window.record_frame(number, 2**14, now, is_tracked=True)
+        now += replay_bytes / bytes_per_s
+        assert 1 / window.get_byte_time(now) > bytes_per_s / 2
+        window.record_acknowledgement(number, QUEUE_DELAY_S, now)
+    assert 1 / window.byte_time_s == pytest.approx(bytes_per_s, rel=0.15)
+
+
 @pytest.mark.parametrize("round_trip_s", [0.001, 0.14, 0.4])
 def test_window_recovers_when_the_link_turns_fast(round_trip_s):
     link = Link(round_trip_s)

@@ -43,7 +43,7 @@ class MicroBatcher:
     ) -> None:
         self.in_flight: dict[int, SentBatch] = {}  # By number, oldest first.
         self.cost = cost
-        self.finished_count = 0  # Positions on the bulk lanes.
+        self.finished_count = 0  # Input positions. Short replays count, because they take the links from the others.
         self.token_time_s = 0.0  # Without prefill.
         self.position_time_s = 0.0
         self._clock = clock
@@ -129,9 +129,9 @@ class MicroBatcher:
             latency_s = self._min_round_trip_s - cost.predict_round_trip(len(sent.segments)) + cost.ring_time_s
             cost.min_ring_time_s = min(cost.min_ring_time_s, max(latency_s, cost.stage_count * FRAME_OVERHEAD_S))
         if sent.position_count:
+            self.finished_count += sent.position_count
             if sent.is_bulk:
                 self._position_count -= sent.position_count
-                self.finished_count += sent.position_count
                 self._is_ring_full = number >= self._backlog_start_number
             else:
                 self._urgent_count -= sent.position_count

@@ -65,6 +65,8 @@ class RingLinks:
         else:
             self._decode_count += 1
             self._decode_frame_bytes = len(payload) if payload else 0
+            if self._link is not None:
+                self._link.window.record_bypass(self._decode_frame_bytes, self._clock.now())
             self._actor.send(wiring.successor, batch, payload, DECODE_LANE)
 
     def send_probes(self) -> None:
