@@ -11,11 +11,10 @@ from stagewire.entry.scheduler.stream import get_cache_namespace
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.kv_cache.block_chain import BlockChain
 from stagewire.pipeline.kv_cache.block_manager import compute_root_key
-from stagewire.testing.checks import MAX_STALL_S, RESUME_DEADLINE_S
+from stagewire.testing.checks import MAX_STALL_S
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.traces import sample_trace
 from stagewire.testing.workloads import STREAMS_PER_PIPELINE
-from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.pipelines import start_streams
 from tests.support.simulated_load import (
     assert_no_failure,
@@ -107,18 +106,12 @@ def measure_recovery(cluster, partition):
     return cluster.world.now - partition.started_at, bound_s, limit_s
 
 
-LATE_REPLAY = pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="after most machines are lost, the replays need over 30 s of the links"
-)
-LATE_CASES = {("replays", 2), ("with_prompts", 2)}
-
-
 @pytest.mark.extended
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize(
     ("seed", "min_output_tokens", "warmup_s"),
     [
-        pytest.param(seed, *arguments, id=f"{name}-{seed}", marks=[LATE_REPLAY] * ((name, seed) in LATE_CASES))
+        pytest.param(seed, *arguments, id=f"{name}-{seed}")
         for name, arguments in {"replays": (128, 11), "with_prompts": (1, 7)}.items()
         for seed in (1, 2, 3, 4)
     ],
@@ -129,9 +122,7 @@ def test_smaller_side_of_a_partition_resumes_as_fast_as_its_links_allow(seed, mi
         stall_s, bound_s, limit_s = measure_recovery(cluster, partition)
         print(f"longest stall {stall_s:.1f} s, bound {bound_s:.1f} s, limit {limit_s:.1f} s, {count_attempts(cluster)}")
         assert_no_failure(cluster)
-        assert stall_s < min(limit_s, RESUME_DEADLINE_S)
-        with expect_symptom():
-            assert stall_s < MAX_STALL_S
+        assert stall_s < min(limit_s, MAX_STALL_S)
 
 
 def test_replay_does_not_wait_for_the_blocks_of_dead_stages():

@@ -94,8 +94,14 @@ def can_admit_blocks(cost: PipelineCost, free_count: int, block_count: int) -> b
 
 
 def compute_queue_offset(own_time_s: float, is_replay: bool) -> float:
-    """Return what stage 0 adds to an input's deadline. A replay precedes every prompt that can still wait (S2)."""
-    return -MAX_TOKEN_WAIT_S if is_replay else PROMPT_LENGTH_FACTOR * own_time_s
+    """Return what stage 0 adds to an input's deadline. A replay precedes every prompt that can still wait (S2).
+
+    Long replays start first, because the short ones that remain can be spread evenly. One that is late in any case
+    overtakes none.
+    """
+    if is_replay:
+        return -MAX_TOKEN_WAIT_S - (own_time_s if own_time_s < MAX_TOKEN_WAIT_S else 0.0)
+    return PROMPT_LENGTH_FACTOR * own_time_s
 
 
 class EpochMessage(Message):

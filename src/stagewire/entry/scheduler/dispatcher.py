@@ -295,8 +295,9 @@ class Dispatcher(Actor):
             views = dict.fromkeys((*self._silence_rotation.pop_views(SAMPLE_SIZE), *self._node.index.used))
             for view in views:
                 delay_s = min(delay_s, self._check_silence(view, now))
-            for view in [view for view in views if view.is_unresponsive and view.is_ready]:
-                delay_s = min(delay_s, self._handle_silence(view, now))
+            if silent_views := [view for view in views if view.is_unresponsive and view.is_ready]:
+                fault = recovery.describe_fault(self._node, silent_views, now)
+                delay_s = min(delay_s, *(self._handle_silence(view, fault, now) for view in silent_views))
             if self._unchecked_s >= CHECK_INTERVAL_S * 0.9:
                 elapsed_s, self._unchecked_s = self._unchecked_s, 0.0
                 self._check_streams(now, elapsed_s)
@@ -318,17 +319,17 @@ class Dispatcher(Actor):
                     self._request_status(other)
         return remaining_s
 
-    def _handle_silence(self, view: PipelineView, now: float) -> float:
+    def _handle_silence(self, view: PipelineView, fault: recovery.Fault, now: float) -> float:
         """Return when to look at `view` again: soon, while streams that are not yet overdue lack a hedge."""
         if view.has_timed_out(now):
             self._abandon_pipeline(view, AttemptReason.SILENCE)
-        table, min_progress_at = self._table, recovery.compute_min_progress_time(self._node, view, now)
+        table = self._table
         for attempt in table.list_attempts(view):
             if attempt is attempt.stream.hedge:
                 attempt.stream.record_loss(attempt, now)
                 table.close_attempt(attempt)
             else:
-                table.apply_decision(attempt.stream, recovery.decide_hedge(attempt, min_progress_at, now))
+                table.apply_decision(attempt.stream, recovery.decide_hedge(attempt, fault, now))
         is_recent = now - view.progress_at < view.get_silence_timeout(now) + 2 * view.token_time_s
         is_unhedged = any(attempt.stream.hedge is None for attempt in table.list_attempts(view))
         return view.token_time_s / 10 if is_recent and is_unhedged else math.inf

@@ -2,10 +2,10 @@
 
 import itertools
 import math
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterable, Sequence
 from dataclasses import dataclass, field
 from random import Random
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar, cast
 
 from stagewire.actor import ActorAddress
 from stagewire.config import ComputeConfig, EntryConfig
@@ -24,6 +24,8 @@ from stagewire.entry.tenancy.fair_share import UsageTable
 from stagewire.model.interface import ModelBackend
 from stagewire.pipeline.cost import PipelineCost
 from stagewire.pipeline.messages import Location, PipelineStatus, StatusIntervals, can_admit_blocks
+
+T = TypeVar("T")
 
 
 class OutageCost(NamedTuple):
@@ -135,8 +137,8 @@ class ModelPool:
     _by_location: dict[Location, PipelineView] = field(default_factory=dict)
     _home: dict[PipelineView, None] = field(default_factory=dict)
     _home_version: int = -1
-    _usable: dict[frozenset[str], list[PipelineView]] = field(default_factory=dict)  # By sampling fields.
-    _usable_version: int = -1
+    _cache: dict[Hashable, object] = field(default_factory=dict)
+    _cache_version: int = -1
     _summed_views: Sequence[PipelineView] = ()
     _terms: dict[PipelineView, StreamTotals] = field(default_factory=dict)  # Of `_totals`.
     _totals: StreamTotals = _NO_STREAMS
@@ -157,18 +159,24 @@ class ModelPool:
     def list_located(self, locations: Iterable[Location]) -> list[PipelineView]:
         return [view for location in locations if (view := self._by_location.get(location))]
 
-    def list_usable(self, sampling_fields: frozenset[str] = frozenset()) -> list[PipelineView]:
+    def get_cached(self, key: Hashable, compute_value: Callable[[], T]) -> T:
         """The caller must not change the result, which is shared until `version` changes."""
-        if self._usable_version != self.version:
-            self._usable, self._usable_version = {}, self.version
-        if (views := self._usable.get(sampling_fields)) is None:
-            if sampling_fields:
-                views = [view for view in self.list_usable() if view.accepts(sampling_fields)]
-                views = self.list_usable() if len(views) == len(self.list_usable()) else views
-            else:
-                views = [view for view in self.views if not view.is_unresponsive and view.accepts(sampling_fields)]
-            self._usable[sampling_fields] = views
-        return views
+        if self._cache_version != self.version:
+            self._cache, self._cache_version = {}, self.version
+        if key not in self._cache:
+            self._cache[key] = compute_value()
+        return cast(T, self._cache[key])
+
+    def list_usable(self, sampling_fields: frozenset[str] = frozenset()) -> list[PipelineView]:
+        """The result is shared, as that of `get_cached`."""
+
+        def select_views() -> list[PipelineView]:
+            if not sampling_fields:
+                return [view for view in self.views if not view.is_unresponsive and view.accepts(sampling_fields)]
+            views = [view for view in self.list_usable() if view.accepts(sampling_fields)]
+            return self.list_usable() if len(views) == len(self.list_usable()) else views
+
+        return self.get_cached(sampling_fields, select_views)
 
     def get_home_views(self) -> Collection[PipelineView]:
         """Return the pipelines that this node prefers, so that its attempts share few subscriptions.

@@ -16,6 +16,7 @@ from stagewire.entry.scheduler.routing import (
     select_pipeline,
 )
 from stagewire.entry.scheduler.stream import Attempt, Stream
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.messages import MAX_STALL_FACTOR, MAX_TOKEN_WAIT_S
 
 
@@ -54,15 +55,22 @@ def decide_start(stream: Stream, now: float, target: PipelineView | None = None)
     return Decision(Action.START if stream.is_encodable else Action.FAIL, view)
 
 
-def compute_min_progress_time(node: NodeState, silent: PipelineView, now: float) -> float:
-    """If several pipelines are silent, this node may be the cause. Only later progress of another refutes that (S8)."""
-    if any(view.is_unresponsive and view.is_ready for view in node.views.values() if view is not silent):
-        return silent.progress_at + silent.get_silence_timeout(now) / 2
-    return -math.inf
+class Fault(NamedTuple):
+    """What the silent pipelines show together."""
+
+    ended_at: float  # A pipeline with later progress has survived it.
+    is_single: bool  # Otherwise other pipelines are probably broken too, or this node is the cause (S8).
 
 
-def decide_hedge(attempt: Attempt, min_progress_at: float, now: float) -> Decision | None:
-    """The pipeline of `attempt` is silent. The target of a hedge must have shown progress after `min_progress_at`."""
+def describe_fault(node: NodeState, silent_views: list[PipelineView], now: float) -> Fault:
+    """Micro-batches that had passed the failed stage still arrive, for up to about half of a silence timeout."""
+    ended_at = max(view.progress_at + view.get_silence_timeout(now) / 2 for view in silent_views)
+    suspects = {*silent_views, *(view for view in node.index.used if view.progress_at <= ended_at)}
+    return Fault(ended_at, len(suspects) == 1)
+
+
+def decide_hedge(attempt: Attempt, fault: Fault, now: float) -> Decision | None:
+    """The pipeline of `attempt` is silent."""
     stream, view = attempt.stream, attempt.view
     if stream.token_ids:
         waited_s = now - stream.waiting_since
@@ -75,9 +83,22 @@ def decide_hedge(attempt: Attempt, min_progress_at: float, now: float) -> Decisi
     may_fail = stream.history.failed_views or stream.history.may_crash_stage
     if not is_overdue or hedge_credit < 1 or stream.hedge or may_fail or stream.is_reserving:
         return None
-    views = [other for other in stream.list_alternatives() if other.progress_at > min_progress_at]
-    target = select_pipeline(stream, views, now)
+    target = _select_hedge_target(stream, fault, now)
     return Decision(Action.HEDGE, target) if target and stream.is_encodable else None
+
+
+def _select_hedge_target(stream: Stream, fault: Fault, now: float) -> PipelineView | None:
+    """Return a pipeline that has survived `fault`, unless the best one would be sooner even after its next heartbeat.
+
+    That one is then awaited. It is tried at once only after a single fault, which is unlikely to have broken it too.
+    """
+    if not (routes := rank_pipelines(stream, stream.list_alternatives(), now)):
+        return None
+    best, survivor = routes[0], next((route for route in routes if route.view.progress_at > fault.ended_at), None)
+    wait_s = 0.0 if fault.is_single else best.view.heartbeat_time_s
+    if survivor and survivor.cost_s <= best.cost_s + wait_s + NOTICEABLE_DELAY_S / 4:
+        return survivor.view
+    return best.view if fault.is_single else None
 
 
 def decide_hedge_result(attempt: Attempt, hedge: Attempt, now: float) -> Decision | None:
@@ -117,6 +138,11 @@ def iterate_medians(pool: ModelPool) -> Iterator[tuple[PipelineView, PipelineVie
 def decide_move(attempt: Attempt, median: PipelineView, neighbors: list[Attempt], now: float) -> Decision | None:
     """The evidence for a move grows with the median's ring time, and doubles with each move of the request (S8)."""
     stream, view, is_draining = attempt.stream, attempt.view, attempt.view.status.is_draining
+    if not is_draining and _is_urgent_input(attempt):
+        if now - attempt.slow_since < settings.URGENT_EVIDENCE_S:
+            return None
+        noise_s = settings.SERVICE_TIME_ERROR * estimate_next_token(view, stream, now, attempt).service_s
+        return _decide_input_move(attempt, settings.URGENT_EVIDENCE_S * (1 + stream.move_count) + noise_s, now)
     if stream.is_reserving or not (is_draining or _is_too_slow(attempt, median, now)):
         return Decision(Action.STAY)
     evidence_s = (
@@ -142,6 +168,13 @@ def decide_prepared_move(attempt: Attempt, target: PipelineView) -> Decision | N
     if attempt.view.status.is_draining:
         return Decision(Action.MOVE)
     return Decision(Action.MOVE, target) if target in views and _has_much_slower_tokens(attempt.view, target) else None
+
+
+def _is_urgent_input(attempt: Attempt) -> bool:
+    """An input that a fault has restarted was placed before its length and the regrouped pipelines were known."""
+    stream = attempt.stream
+    prefill = attempt.prefill if stream.was_interrupted and not (attempt.has_token or stream.is_detached) else None
+    return prefill is not None and prefill.is_opened and not stream.pool.node.is_starved
 
 
 def _is_too_slow(attempt: Attempt, median: PipelineView, now: float) -> bool:
@@ -170,7 +203,7 @@ def _decide_input_move(attempt: Attempt, min_gain_s: float, now: float) -> Decis
     if attempt.is_fetching and not attempt.view.status.is_draining:  # A new fetch would wait for the same sources.
         views = [other for other in views if stream.locations.get(other.location)]
     remaining_s = estimate_next_token(attempt.view, stream, now, attempt).total_s
-    for target, estimate, _ in rank_pipelines(stream, views, now):
+    for target, estimate, _ in rank_pipelines(stream, views, now) if remaining_s > min_gain_s else ():
         overtaken_wait_s = MAX_TOKEN_WAIT_S - estimate.slack_s  # The longest of the inputs that it would delay.
         if remaining_s - max(estimate.total_s, overtaken_wait_s - (now - stream.waiting_since)) > min_gain_s:
             return Decision(Action.MOVE, target)

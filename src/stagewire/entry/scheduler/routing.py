@@ -11,6 +11,7 @@ from stagewire.entry.scheduler.settings import (
     LONG_WAIT_S,
     MAX_SHARED_OWN_TIME_S,
     PREFERRED_WAIT_FACTOR,
+    REMOTE_COST_FACTOR,
 )
 from stagewire.entry.scheduler.stream import Attempt, Stream
 from stagewire.model.interface import BLOCK_POSITIONS
@@ -144,7 +145,27 @@ def rank_pipelines(stream: Stream, views: list[PipelineView], now: float) -> lis
         wait_s = estimate.total_s * (PREFERRED_WAIT_FACTOR if view.location == stream.preferred_location else 1.0)
         wait_s *= 1.0 if stream.token_ids else max(1.0, wait_s / LONG_WAIT_S)
         routes.append(Route(view, estimate, wait_s + estimate.imposed_s + horizon * token_s + noise_s))
+    routes = _add_site_costs(stream, routes)
     return sorted(routes, key=lambda route: (stream.history.count_failures(route.view), route.cost_s))
+
+
+def _add_site_costs(stream: Stream, routes: list[Route]) -> list[Route]:
+    """A request at another site breaks when either site is lost or cut off, and its tokens cross the long link.
+
+    It follows its KV blocks there for free, if they cover most of it and no pipeline of its own site has them.
+    """
+    site = stream.pool.node.site
+    if all(route.view.wiring.site != site for route in routes):
+        return routes
+    holders = [route.view for route in routes if stream.locations.get(route.view.location)]
+    if stream.stored_count < stream.uncached_count or any(view.wiring.site == site for view in holders):
+        holders = []
+    return [
+        route
+        if route.view.wiring.site == site or route.view in holders
+        else route._replace(cost_s=REMOTE_COST_FACTOR * route.cost_s + NOTICEABLE_DELAY_S)
+        for route in routes
+    ]
 
 
 def select_pipeline(stream: Stream, views: list[PipelineView], now: float) -> PipelineView | None:

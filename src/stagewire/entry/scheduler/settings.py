@@ -38,23 +38,27 @@ LONG_WAIT_S = 1.0  # A prompt's longer wait is priced by its square, so long pro
 PREFERRED_WAIT_FACTOR = 3 / 4  # Outweighs the differences between entry nodes' views, but not another long prompt.
 SAMPLE_SIZE = 12  # The pipelines that a choice estimates, as in Sparrow, and the unused ones that a tick checks.
 GUEST_STREAM_COUNT = 2  # Added to the load of a pipeline outside the node's home range. One would break only ties.
+REMOTE_COST_FACTOR = 2.0  # A request leaves its entry node's site once that would cost it this many times as much.
 RATE_AVERAGING_TIME_S = 2.5
 
 # KV copies
 STANDBY_CANDIDATE_COUNT = 5  # Bounds each stage's connections, whatever the size of the cluster.
-MAX_COPY_COST_SHARE = 1 / 16  # A second copy is kept if it costs less than this share of a replay.
+MAX_COPY_COST_SHARE = 1 / 16  # Of a replay's time, for all copies after the first.
+BASE_COPY_COUNT = 2  # One at another site, and one nearby.
 MAX_STANDBY_SILENCE = 4  # In silence timeouts. A standby that is briefly silent keeps its copies.
 REBALANCE_DELAY_S = 5.0  # A large copy moves only once the reason has lasted this long.
-MAX_LOCATION_COUNT = 5  # A pipeline, two standbys, and the most recent of those before them.
+MAX_LOCATION_COUNT = STANDBY_CANDIDATE_COUNT + 3  # A pipeline, its standbys, and the most recent of those before them.
 
 # Hedges and moves
 SILENCE_FACTOR = 2  # A pipeline is silent after this multiple of the longest silence that it has recently ended.
 PEAK_HALF_LIFE_S = 10.0
 OVERDUE_TOKEN_FACTOR = 3 / 2  # Of the token time without prefill.
-HEDGE_BURST = 3  # For each stream: its pipeline and both standbys can fail together.
+HEDGE_BURST = 3  # For each stream, because faults can follow each other closely.
 HEDGES_PER_TOKEN = 1 / 200  # A hedge that fails costs a few tokens' work, so hedges add at most 2%.
 MIN_EVIDENCE_S = 1.0  # A comparison of two pipelines must hold for this long, to outlast noise.
 EVIDENCE_RING_TIMES = 10  # Added to that before a move.
+URGENT_EVIDENCE_S = 0.25  # Replaces `MIN_EVIDENCE_S` for an input that a fault has restarted.
+SERVICE_TIME_ERROR = 1 / 4  # The relative error of two pipelines' measured rates, which that move must also gain.
 MAX_REGENERATION_TIME_S = 5.0  # A shorter one does not justify asking every pipeline for a lost node's tokens.
 
 # Faults that a request may cause

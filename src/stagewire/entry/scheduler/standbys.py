@@ -1,16 +1,29 @@
 """Chooses the pipelines that store copies of a request's KV blocks (S7)."""
 
+from typing import NamedTuple
+
 from stagewire.entry.scheduler.pipeline_view import PipelineView
 from stagewire.entry.scheduler.routing import is_much_slower
-from stagewire.entry.scheduler.settings import MAX_COPY_COST_SHARE, MAX_STANDBY_SILENCE, STANDBY_CANDIDATE_COUNT
+from stagewire.entry.scheduler.settings import (
+    BASE_COPY_COUNT,
+    MAX_COPY_COST_SHARE,
+    MAX_STANDBY_SILENCE,
+    STANDBY_CANDIDATE_COUNT,
+)
 from stagewire.entry.scheduler.stream import Attempt, Stream
+
+
+class _Choices(NamedTuple):
+    views: list[PipelineView]  # That could continue a request of the primary pipeline.
+    remote: list[PipelineView]  # Those of them at other sites than the primary.
+    groups: list[list[PipelineView]]  # The fixed sets: remote at this node's site, remote, and at the primary's site.
 
 
 def list_valid_standbys(attempt: Attempt, now: float) -> list[PipelineView]:
     """After a failover, the stream keeps whichever of its former standbys survive."""
     stream, standbys = attempt.stream, attempt.standbys
     if not attempt.copy_targets:
-        views = (view for view in stream.pool.views if view is not attempt.view)
+        views = (view for view in stream.pool.list_located(stream.locations) if view is not attempt.view)
         standbys = {view: view.location for view in views if stream.locations.get(view.location)}
     return [
         view
@@ -26,35 +39,31 @@ def list_prefix_holders(stream: Stream, primary: PipelineView) -> list[PipelineV
     is_continuation = len(stream.prefix.locations) > 1 and 2 * stream.prefix.position_count > stream.position_count
     if not is_continuation or _is_large(stream, primary):  # Its partner does not change either.
         return []
-    views = [view for view in _list_compatible_views(stream, primary) if not view.is_unresponsive]
-    views = [view for view in views if view.wiring.site != primary.wiring.site] or views
-    holders = [view for view in views if view.location in stream.locations]
+    views, remote, _ = _get_choices(stream, primary)
+    if any(not view.is_unresponsive for view in remote):
+        views = remote
+    holders = [view for view in stream.pool.list_located(stream.locations) if view in views]
+    holders = [view for view in holders if not view.is_unresponsive]
     return sorted(holders, key=lambda view: not stream.locations[view.location])
 
 
 def select_standbys(
     stream: Stream, primary: PipelineView, kept: list[PipelineView], *, is_rebalancing: bool = False
 ) -> list[PipelineView]:
-    """Extend `kept` from a fixed set of pipelines, at another site than `primary` if there is one.
+    """Extend `kept` from a fixed set of pipelines: one at another site than `primary`, and the others at its own.
 
     The entry node's site comes first, because it is the one that remains reachable in a partition. Speed and silence
     vary with the load, so they only filter the set: each new member would cost every stage a handshake (S8). If
     `is_rebalancing`, the partner of `primary` replaces the `kept` standby of a large request. While the other sites
     have the room, a pipeline there takes precedence over a partner at the site of `primary`.
     """
-    cost = primary.status.cost
-    is_large = _is_large(stream, primary)
-    # Second copies must not evict first ones. The lower threshold for a new copy keeps the count from oscillating.
-    min_free_count = cost.kv_capacity * (2 / 3 if len(kept) > 1 else 3 / 4)
-    has_room = not is_large and primary.status.free_block_count >= min_free_count
-    copy_count = 2 if has_room and cost.row_copy_s < MAX_COPY_COST_SHARE * cost.predict_position_time() else 1
-    is_moving = stream.attempt is not None and stream.attempt.move_target is not None
-    if len(kept) >= copy_count and (is_moving or not is_large or not is_rebalancing):
+    is_large, attempt = _is_large(stream, primary), stream.attempt
+    copy_count = 1 if is_large else _count_copies(stream, primary, len(kept))
+    is_moving = attempt is not None and attempt.move_target is not None
+    is_settled = copy_count == 1 or (attempt is not None and 0 < len(attempt.standbys) <= len(kept))
+    if len(kept) >= copy_count and (is_moving or (is_settled and not (is_large and is_rebalancing))):
         return kept[:copy_count]
-    views = _list_compatible_views(stream, primary)
-    remote = [view for view in views if view.wiring.site != primary.wiring.site]
-    local = [view for view in remote if view.wiring.site == stream.pool.node.site]
-    groups = [_select_candidates(group, primary) for group in (local, remote, views)]
+    views, remote, groups = _get_choices(stream, primary)
     times = {view: view.predict_token_time(1) for group in groups for view in group if not view.is_unresponsive}
     best_s = min(times.values(), default=0.0)
     has_remote_room = is_large and _has_remote_room(stream, primary, views)
@@ -64,10 +73,12 @@ def select_standbys(
         if uses_partner and not (partner.is_unresponsive or is_much_slower(partner.predict_token_time(1), best_s)):
             return [partner]
     fast = [view for view, time_s in times.items() if not is_much_slower(time_s, best_s)]
-    fast_groups = ([view for view in group if view in fast] for group in groups)
-    candidates = next((group for group in fast_groups if len(group) > 1), fast)
-    start = next(primary.standby_rotation) % max(1, len(candidates))
-    standbys = list(dict.fromkeys([*kept, *candidates[start:], *candidates[:start]]))
+    start = next(primary.standby_rotation)
+    *remote_groups, near = (_rotate([view for view in group if view in fast], start) for group in groups)
+    candidates = next((group for group in remote_groups if len(group) > 1), _rotate(fast, start))
+    first = [] if any(view in remote for view in kept) else candidates[:1]
+    ordered = [*first, *kept] if first and first[0] in remote and copy_count > 1 else [*kept, *first]
+    standbys = list(dict.fromkeys([*ordered, *near, *(candidates if len(near) < 2 else ())]))
     if has_remote_room:
         standbys.sort(key=lambda view: view.wiring.site == primary.wiring.site)
     return standbys[:copy_count]
@@ -78,7 +89,31 @@ def is_copy_at_wrong_site(stream: Stream, primary: PipelineView, kept: list[Pipe
     if not kept or not _is_large(stream, primary):
         return False
     is_remote = kept[0].wiring.site != primary.wiring.site
-    return is_remote != _has_remote_room(stream, primary, _list_compatible_views(stream, primary))
+    return is_remote != _has_remote_room(stream, primary, _get_choices(stream, primary).views)
+
+
+def _count_copies(stream: Stream, primary: PipelineView, kept_count: int) -> int:
+    """A request replays if any stage loses all holders, so each cheap copy divides the replays of a mass loss.
+
+    Further copies must not evict first ones, so each needs twice the free room of the previous one. The lower threshold
+    for a new copy keeps the count from oscillating. Copies beyond `BASE_COPY_COUNT` start only with a prompt that is
+    mostly new, so that they cost little beside its prefill, and never compete with the recovery from a fault.
+    """
+    cost, count = primary.status.cost, 1
+    used_share = 1 - primary.status.free_block_count / max(1, cost.kv_capacity)
+    is_new = stream.attempt is None and not stream.token_ids and stream.uncached_count > stream.stored_count
+    max_count = STANDBY_CANDIDATE_COUNT if is_new else min(max(kept_count, BASE_COPY_COUNT), STANDBY_CANDIDATE_COUNT)
+    affordable_s = MAX_COPY_COST_SHARE * cost.predict_position_time()
+    while count < max_count and count * cost.row_copy_s < affordable_s:
+        if used_share * 2 ** (count + 1) > (4 / 3 if count < kept_count else 1):
+            break
+        count += 1
+    return count
+
+
+def _rotate(views: list[PipelineView], start: int) -> list[PipelineView]:
+    index = start % max(1, len(views))
+    return views[index:] + views[:index]
 
 
 def _is_large(stream: Stream, primary: PipelineView) -> bool:
@@ -86,8 +121,16 @@ def _is_large(stream: Stream, primary: PipelineView) -> bool:
     return stream.block_count > primary.status.cost.kv_capacity / (2 * STANDBY_CANDIDATE_COUNT)
 
 
-def _list_compatible_views(stream: Stream, primary: PipelineView) -> list[PipelineView]:
-    return [view for view in stream.pool.views if view is not primary and view.accepts(stream.sampling_fields)]
+def _get_choices(stream: Stream, primary: PipelineView) -> _Choices:
+    def compute_choices() -> _Choices:
+        views = [view for view in pool.views if view is not primary and view.accepts(stream.sampling_fields)]
+        near = [view for view in views if view.wiring.site == primary.wiring.site]
+        remote = [view for view in views if view.wiring.site != primary.wiring.site]
+        local = [view for view in remote if view.wiring.site == pool.node.site]
+        return _Choices(views, remote, [_select_candidates(group, primary) for group in (local, remote, near)])
+
+    pool = stream.pool
+    return pool.get_cached((_Choices, primary, stream.sampling_fields), compute_choices)
 
 
 def _has_remote_room(stream: Stream, primary: PipelineView, others: list[PipelineView]) -> bool:

@@ -65,6 +65,9 @@ class AttemptReason(enum.StrEnum):
     PREEMPTED = "preempted"  # The request had yielded its KV capacity or its time slice.
 
 
+_FAULT_REASONS = (AttemptReason.TAKEOVER, AttemptReason.PIPELINE_BROKEN, AttemptReason.LINK_LOST, AttemptReason.SILENCE)
+
+
 class StreamListener(Protocol):
     @property
     def has_client(self) -> bool: ...
@@ -201,6 +204,7 @@ class Stream:
         self.is_taken_over = bool(token_ids) or checkpoint.pipeline is not None
         self.reason = AttemptReason.TAKEOVER if self.is_taken_over else AttemptReason.NEW  # For the next attempt.
         self.history = AttemptHistory.from_summary(checkpoint.attempts, len(token_ids))
+        self.was_interrupted = False  # A fault has ended one of its attempts.
         self.hedge_count = self.move_count = self._bypass_count = 0
         self.detached_since = math.inf  # Since when it has had no client.
         self.is_handed_over = False  # It was released for another entry node, which may attach to its attempt.
@@ -347,6 +351,7 @@ class Stream:
 
     def set_attempt(self, attempt: Attempt) -> None:
         self.state = StreamState.RESERVING if self.is_reserving else StreamState.RUNNING
+        self.was_interrupted |= attempt.reason in _FAULT_REASONS
         self.hedge_count -= attempt is self.hedge  # Only a hedge that was not needed uses the budget.
         self.attempt, self.hedge, self.pipeline = attempt, None, attempt.view.status.pipeline
         self._add_location(attempt.view.location)

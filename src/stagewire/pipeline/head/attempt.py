@@ -5,7 +5,6 @@ from array import array
 from dataclasses import dataclass, field
 
 from stagewire.actor import ActorAddress
-from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.messages import OpenAttempt, SequenceSpec, compute_queue_offset
 
 
@@ -93,4 +92,4 @@ class HeadAttempt:
     def expected_count(self) -> int:
         """The positions to compute. Until every stage has answered, an interrupted stream counts on its blocks."""
         is_restoring = self.unopened_count != 0 and self.is_replay
-        return min(self.remaining_count, BLOCK_POSITIONS) if is_restoring else self.remaining_count
+        return self.remaining_count - (self.spec.stored_count if is_restoring else 0)

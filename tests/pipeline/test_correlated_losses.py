@@ -1,0 +1,76 @@
+"""Several pipelines break at once: how many KV copies survive, where hedges go, and in which order replays run."""
+
+import pytest
+from msgspec.structs import replace
+
+from stagewire.config import ComputeConfig, StageConfig
+from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
+from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from tests.support.pipelines import count_processed_positions, find_longest_gap, start_streams
+
+PROMPT_COUNT = 640
+SMALL_ROW_CONFIG = replace(
+    SMALL_CONFIG,
+    model=replace(SMALL_CONFIG.model, activation_bytes=8192, kv_bytes_per_token=32, max_context_tokens=2048),
+    compute=ComputeConfig(5, 1),
+)
+
+
+def get_attempt(client):
+    (attempt,) = client.entry.node.dispatcher.attempts.values()
+    return attempt
+
+
+def test_stream_survives_the_loss_of_five_holders_without_a_replay():
+    with SimulatedCluster(0, SMALL_ROW_CONFIG).start(7) as cluster:
+        (client,) = start_streams(cluster, 1, PROMPT_COUNT, 100)
+        attempt = get_attempt(client)
+        for view in (attempt.view, *list(attempt.standbys)[:4]):
+            cluster.find_holder(view.status.pipeline, 1).process.kill(silent=True)
+        cluster.verify_completion()
+        assert count_processed_positions(cluster) <= PROMPT_COUNT + 100 + 3 * BLOCK_POSITIONS
+
+
+@pytest.mark.parametrize(("prompt_count", "expected_count"), [(40, 5), (1200, 4)])
+def test_copies_become_fewer_as_the_budget_fills(prompt_count, expected_count):
+    with SimulatedCluster(0, replace(SMALL_ROW_CONFIG, stage=StageConfig(kv_budget_mib=2))).start(6) as cluster:
+        (client,) = start_streams(cluster, 1, prompt_count, 800)
+        assert len(get_attempt(client).standbys) == expected_count
+
+
+def test_copies_that_cost_as_much_as_a_replay_stay_single():
+    model = replace(SMALL_CONFIG.model, activation_bytes=4096, kv_bytes_per_token=4096)
+    with SimulatedCluster(0, replace(SMALL_CONFIG, model=model)) as cluster:
+        cluster.limit_link_rate(2000)
+        (client,) = start_streams(cluster.start(6), 1)
+        assert len(get_attempt(client).standbys) == 1
+
+
+def test_hedges_go_only_to_pipelines_that_survived(seed=2):
+    with SimulatedCluster(seed).start(8) as cluster:
+        clients = start_streams(cluster, 24, max_tokens=50)
+        for pipeline in range(6):
+            cluster.find_holder(pipeline, 1).process.kill(silent=True)
+        cluster.verify_completion()
+        assert {event["pipeline"] for event in cluster.world.get_events("attempt_started", reason="silence")} == {6, 7}
+        assert find_longest_gap(clients) < 0.4
+
+
+def test_replays_spread_over_pipelines_that_return_later_and_the_longest_starts_first():
+    prompt_counts = [*[200] * 8, 1600]
+    with SimulatedCluster(0, replace(SMALL_CONFIG, compute=ComputeConfig(5, 2))).start(2) as cluster:
+        sampling = SamplingParams(max_tokens=1000, ignore_eos=True)
+        clients = [cluster.submit_request([index] * count, sampling) for index, count in enumerate(prompt_counts)]
+        cluster.wait_until(lambda: all(client.stream.texts for client in clients))
+        for stage in cluster.stages:
+            stage.process.kill()
+        cluster.world.run_for(3)
+        token_counts = [len(client.stream.texts) for client in clients]
+        for pipeline in range(2):
+            for index in range(cluster.config.model.stage_count):
+                cluster.start_stage(index, pipeline)
+            cluster.wait_until(lambda count=pipeline + 1: cluster.is_ready(count))
+        ready_at, position_counts = cluster.world.now, [a + b for a, b in zip(prompt_counts, token_counts, strict=True)]
+        cluster.wait_until(lambda: all(len(c.stream.texts) > n for c, n in zip(clients, token_counts, strict=True)))
+        position_time_s = 0.002 * 4 / 3  # Tokens keep a quarter of each stage.
+        assert cluster.world.now - ready_at < max(sum(position_counts) / 2, *position_counts) * position_time_s + 0.5
