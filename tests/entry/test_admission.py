@@ -2,6 +2,7 @@
 
 import heapq
 from collections import Counter
+from contextlib import suppress
 from random import Random
 from types import SimpleNamespace
 
@@ -17,6 +18,7 @@ from stagewire.entry.scheduler.settings import MAX_PROMPT_TOKENS
 from stagewire.entry.tenancy.fair_share import Usage, UsageTable, compute_fair_share
 from stagewire.pipeline.cost import PipelineCost
 from stagewire.pipeline.messages import PipelineStatus
+from stagewire.pipeline.priority import Priority
 from tests.support.entry import create_record
 
 
@@ -131,3 +133,32 @@ def test_prompt_tokens_are_bounded_and_one_user_cannot_take_all():
     entry.admit_request(records[1])
     with pytest.raises(OverloadedError, match="prompt tokens"):
         entry.admit_request(records[2])
+
+
+def test_keys_of_one_class_share_what_the_higher_classes_leave():
+    entry, streams = Entry(100), []
+
+    def submit_until_refused(principal, priority, max_count=100):
+        record = replace(create_record("request", principal=principal), priority=priority)
+        with suppress(OverloadedError):
+            for _ in range(max_count):
+                streams.append((entry.admit_request(record), record))
+
+    submit_until_refused("flood", Priority.DEFAULT, 40)
+    for _ in range(200):  # The flood is always the first to ask for a stream that has ended.
+        submit_until_refused("flood", Priority.BATCH)
+        submit_until_refused("later", Priority.BATCH)
+        entry.usage.set_usage(*streams.pop(40), Usage())
+    assert Counter(record.principal for _, record in streams[40:]) == pytest.approx({"flood": 25, "later": 25}, abs=3)
+    submit_until_refused("flood", Priority.DEFAULT)
+    submit_until_refused("flood", Priority.INTERACTIVE)
+    assert entry.usage.stream_counts[Priority.DEFAULT :] == [90, 90]
+
+
+def test_batch_prompts_leave_memory_for_the_other_classes():
+    entry, record = Entry(1000), create_record("", prompt_length=MAX_PROMPT_TOKENS // 10)
+    with pytest.raises(OverloadedError, match="prompt tokens"):
+        for _ in range(6):
+            entry.admit_request(replace(record, priority=Priority.BATCH))
+    for _ in range(4):
+        entry.admit_request(record)

@@ -17,6 +17,7 @@ from stagewire.api.errors import ApiError
 from stagewire.api.parsing import CacheFields, Endpoint
 from stagewire.entry.records import format_owner
 from stagewire.errors import UsageError
+from stagewire.pipeline.priority import Priority
 
 REQUEST_ID_PREFIXES: dict[Endpoint, str] = {"chat": "chatcmpl-", "completions": "cmpl-", "responses": "resp_"}
 REQUEST_ID_BYTES = 16
@@ -32,7 +33,7 @@ class Caller:
         self.name = api_key.name
         # Requests belong to the name, so that they outlast a rotation of its key.
         self.owner = self.principal if self.name == UNNAMED_KEY_NAME else format_owner(self.principal, self.name)
-        self.weight = api_key.policy.weight
+        self.weight, self.priority = api_key.policy.weight, Priority.from_name(api_key.policy.priority)
         self.conversation_ids: frozenset[str] = frozenset()  # From the headers of one request.
         self._is_personal = api_key.is_personal
 

@@ -13,6 +13,7 @@ from stagewire.api import field_types
 from stagewire.api.conversation_ids import CONVERSATION_FIELDS, decode_conversation_ids
 from stagewire.api.errors import InvalidRequestError
 from stagewire.api.json_depth import MAX_JSON_DEPTH, exceeds_depth
+from stagewire.pipeline.priority import PriorityName
 
 Endpoint = Literal["chat", "completions", "responses"]
 
@@ -69,6 +70,8 @@ _FIELD_TYPES: dict[str, Any] = {
     "stream": bool,
     "stream_options": field_types.StreamOptions,
     "background": bool,
+    "service_tier": _ShortString,
+    "priority": float | PriorityName,
     "user": _ShortString,
     "safety_identifier": _ShortString,
     "cache_salt": Annotated[str, Meta(min_length=1, max_length=512)],
@@ -101,7 +104,7 @@ _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
 # Labels, and hints on speed or caching. `max_tool_calls` limits built-in tools, which are refused.
 _IGNORED_FIELDS = frozenset(
     [
-        *("service_tier", "priority", "prediction", "keep_alive", "max_tool_calls", "cache_prompt", "cache_control"),
+        *("prediction", "keep_alive", "max_tool_calls", "cache_prompt", "cache_control"),
         *("prompt_cache_options", "prompt_cache_retention"),
         *("client_metadata", "request_id", *CONVERSATION_FIELDS),
     ]

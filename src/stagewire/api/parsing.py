@@ -9,6 +9,7 @@ from stagewire.api.field_types import StreamOptions
 from stagewire.api.fields import MAX_STRUCTURED_FIELD_BYTES, Endpoint, RequestFields, create_unsupported_error
 from stagewire.api.json_depth import MAX_JSON_DEPTH, exceeds_depth
 from stagewire.api.prompts import PROMPT_FIELDS, UNSUPPORTED_BY_MODEL, encode_prompt
+from stagewire.api.service_tiers import TIER_NAMES, read_max_priority
 from stagewire.config import Config, ModelConfig
 from stagewire.model.chat import (
     GrammarCompilation,
@@ -20,6 +21,7 @@ from stagewire.model.chat import (
 )
 from stagewire.model.interface import ModelBackend, SamplingParams, Tokenizer
 from stagewire.model.synthetic_tokenizer import SyntheticTokenizer
+from stagewire.pipeline.priority import Priority
 
 __all__ = [
     "CacheFields",
@@ -50,9 +52,13 @@ class Presentation(msgspec.Struct, frozen=True, omit_defaults=True):
     include_usage: bool = False
     continuous_usage: bool = False
     background: bool = False
+    reports_tier: bool = False
     metadata: dict[str, str] = {}
     syntax: OutputSyntax | None = None  # None means that the output is only content, with no logprobs.
     echoed_fields: dict[str, object] = {}  # Of the request, for the Responses API's response object.
+
+    def describe_tier(self, priority: Priority) -> dict[str, str]:
+        return {"service_tier": TIER_NAMES[priority]} if self.reports_tier else {}
 
 
 class CacheFields(msgspec.Struct, frozen=True):
@@ -71,6 +77,7 @@ class ParsedRequest(CacheFields, frozen=True):
     is_streaming: bool
     is_stored: bool
     has_date: bool
+    max_priority: Priority
     compile_grammar: GrammarCompilation | None = None  # If set, its result must replace `sampling.grammar`.
 
 
@@ -112,6 +119,7 @@ def parse_generation_request(
         **msgspec.structs.asdict(read_cache_fields(fields)),
         is_stored=fields.read_value("store", True),
         has_date=prompt.has_date,
+        max_priority=read_max_priority(fields),
         compile_grammar=prompt.compile_grammar,
     )
 
@@ -167,6 +175,7 @@ def _read_presentation(
         include_usage=bool(options.include_usage),
         continuous_usage=bool(options.include_usage and options.continuous_usage_stats),
         background=fields.read_value("background", False),
+        reports_tier="service_tier" in fields,
         metadata=fields.read_value("metadata", {}) if is_response else {},
         syntax=syntax,
         echoed_fields={name: fields.read_json(name) for name in _ECHOED_FIELDS if is_response and name in fields},

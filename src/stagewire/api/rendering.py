@@ -54,6 +54,7 @@ def describe_request(state: RequestState) -> dict[str, object]:
         "error": error,
         "recorded_on": state.recorded_on,
         "pipeline": state.pipeline,
+        "priority": state.record.priority.name.lower(),
         "seed": state.record.sampling.seed,
         "created_at": state.record.created_at,
     }

@@ -65,6 +65,7 @@ def create_record(
         cache_namespace=caller.create_cache_namespace(parsed, request_id),
         key_name=caller.name,
         weight=caller.weight,
+        priority=min(caller.priority, parsed.max_priority),
         is_stored=parsed.is_stored,
         is_background=parsed.presentation.background,
         has_random_id=not is_idempotent,

@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 
 from stagewire.entry.errors import TOKEN_MISMATCH
 from stagewire.model.interface import FinishReason, SamplingParams
+from stagewire.pipeline.priority import Priority
 
 OutcomeStatus = Literal["completed", "failed", "cancelled"]
 ErasureReason = Literal["deleted", "not_stored", "expired", "expired_with_absent_holder"]
@@ -35,6 +36,7 @@ class RequestRecord(msgspec.Struct, frozen=True):
     min_retention_s: float = math.inf  # `retention_s` at its acceptance. It also bounds the lifetime of its prefix.
     dropped_prompt_count: int = 0
     digest: str = ""  # Set by `drop_prompt`.
+    priority: Priority = Priority.DEFAULT
 
     def count_prompt_tokens(self) -> int:
         return len(self.prompt_ids) or self.dropped_prompt_count

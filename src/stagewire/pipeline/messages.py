@@ -12,6 +12,7 @@ from stagewire.actor import ActorAddress, Message
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.pipeline.cost import PipelineCost
 from stagewire.pipeline.kv_usage import KvUsage
+from stagewire.pipeline.priority import Priority
 from stagewire.pipeline.speed import StageSpeed
 from stagewire.transport.interface import NodeId
 
@@ -29,6 +30,8 @@ MAX_QUEUE_TIME_S = MAX_TOKEN_WAIT_S / 2  # A longer queue would add no throughpu
 # A prompt's position in the queue is its arrival plus this multiple of its own time. So shorter prompts overtake it,
 # but only for a bounded time (S2).
 PROMPT_LENGTH_FACTOR = 2
+# Added to that position. A lower class is overtaken for a bounded time too.
+CLASS_OFFSETS_S = {Priority.BATCH: MAX_QUEUE_TIME_S, Priority.DEFAULT: 0.0, Priority.INTERACTIVE: -MAX_QUEUE_TIME_S / 2}
 MAX_STALL_FACTOR = 3 / 2  # Of a prompt's own time: its longest planned wait, if that exceeds `MAX_TOKEN_WAIT_S`.
 MIN_COSTLY_POSITIONS = 4096
 REWRITTEN_BLOCKS = 2  # At the end of a prompt, which a chat template may render differently in the next turn.
@@ -93,15 +96,17 @@ def can_admit_blocks(cost: PipelineCost, free_count: int, block_count: int) -> b
     )
 
 
-def compute_queue_offset(own_time_s: float, is_replay: bool) -> float:
+def compute_queue_offset(own_time_s: float, is_replay: bool, priority: Priority) -> float:
     """Return what stage 0 adds to an input's deadline. A replay precedes every prompt that can still wait (S2).
 
     Long replays start first, because the short ones that remain can be spread evenly. One that is late in any case
-    overtakes none.
+    overtakes none. One of the lowest class precedes only the prompts of that class.
     """
-    if is_replay:
-        return -MAX_TOKEN_WAIT_S - (own_time_s if own_time_s < MAX_TOKEN_WAIT_S else 0.0)
-    return PROMPT_LENGTH_FACTOR * own_time_s
+    if not is_replay:
+        return CLASS_OFFSETS_S[priority] + PROMPT_LENGTH_FACTOR * own_time_s
+    if priority is Priority.BATCH:
+        return CLASS_OFFSETS_S[priority]
+    return CLASS_OFFSETS_S[priority] - MAX_TOKEN_WAIT_S - (own_time_s if own_time_s < MAX_TOKEN_WAIT_S else 0.0)
 
 
 class EpochMessage(Message):
@@ -200,7 +205,7 @@ class OpenAttempt(EpochMessage, tag="open_attempt"):
     number: int  # Increases with each attempt of the sender.
     deadline: Deadline
     prefix: CachedPrefix | None  # Announced at the first token and at the end. None in a private namespace.
-    is_preemptible: bool = False  # It has no client. `Credits` report later changes.
+    priority: Priority = Priority.DEFAULT  # `Credits` report later changes.
     # Set while the request is not yet accepted. Stage 0 declines it if more positions wait, or if KV blocks lack (S3).
     max_backlog_count: int | None = None
     # The request may crash a stage before this position. A pipeline runs one such attempt at a time, until it is past.
@@ -212,7 +217,7 @@ class Credits(Message, tag="credits"):
     """Renews each listed attempt, and lets it run until it has produced that many output tokens."""
 
     token_limits: dict[str, int]
-    preemptible_ids: list[str]  # These attempts have no client.
+    priorities: dict[str, Priority]  # Of the attempts whose class is not the default.
 
 
 class SetStandbys(Message, tag="set_standbys"):
@@ -288,6 +293,7 @@ class Prefill(msgspec.Struct, array_like=True, gc=False):
     is_opened: bool = False  # Every stage has said what it stores, so `position_count` leaves that out.
     total_count: int = 0  # With the finished positions.
     preceding_count: int = 0  # Unsent positions of other inputs before its next one. 0 while it has any in flight.
+    priority: Priority = Priority.DEFAULT
 
 
 class StatusIntervals(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -325,6 +331,17 @@ class PipelineStatus(EpochMessage, tag="pipeline_status"):
     intervals: StatusIntervals = StatusIntervals()  # As the recipient has requested them.
     progress_age_s: float = math.inf  # Since the last sign of progress. Only for a recipient that may have missed it.
     kv_usage: KvUsage = KvUsage()
+    other_batch_count: int = 0  # Of `other_sequence_count`.
+    other_interactive_count: int = 0
+    batch_block_count: int = 0  # Of `free_block_count`: those that the lowest class has reserved, and yields.
+
+    def count_other_sequences(self, min_priority: Priority) -> int:
+        if min_priority is Priority.INTERACTIVE:
+            return self.other_interactive_count
+        return self.other_sequence_count - self.other_batch_count * (min_priority is Priority.DEFAULT)
+
+    def count_free_blocks(self, priority: Priority) -> int:
+        return self.free_block_count - self.batch_block_count * (priority is Priority.BATCH)
 
     @property
     def ring_time_s(self) -> float:

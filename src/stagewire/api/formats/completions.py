@@ -25,6 +25,7 @@ class CompletionFormat:
             "object": "chat.completion.chunk" if self._is_chat else "text_completion",
             "created": int(state.record.created_at),
             "model": presentation.model,
+            **presentation.describe_tier(state.record.priority),
         }
         choice_prefix = encode(self._envelope)[:-1] + b',"choices":[{"index":0,"logprobs":null,"finish_reason":null,'
         self._token_prefix = choice_prefix + (b'"delta":{"content":' if self._is_chat else b'"text":')

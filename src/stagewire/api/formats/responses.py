@@ -137,6 +137,7 @@ class ResponseFormat:
             "created_at": int(record.created_at),
             "status": status,
             "model": self._presentation.model,
+            **self._presentation.describe_tier(record.priority),
             "background": self._presentation.background,
             "metadata": self._presentation.metadata,
             "output": [],

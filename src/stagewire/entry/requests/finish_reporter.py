@@ -116,6 +116,7 @@ class FinishReporter:
             "request_finished",
             request_id=record.request_id,
             key_name=record.key_name,
+            priority=record.priority.name.lower(),
             status=outcome.status,
             error_code=outcome.error_code,
             prompt_tokens=record.count_prompt_tokens(),

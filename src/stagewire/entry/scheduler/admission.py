@@ -20,6 +20,7 @@ from stagewire.entry.scheduler.routing import (
 )
 from stagewire.entry.scheduler.stream import Stream
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S, can_admit_blocks
+from stagewire.pipeline.priority import Priority
 
 
 class Admit(NamedTuple):
@@ -88,7 +89,9 @@ class Arrival:
         if len(self.views) <= settings.SAMPLE_SIZE or (choice and self._is_feasible(*choice)):
             return choice
         # No prompt waits or is refused for the load of a sample.
-        roomiest = heapq.nlargest(settings.SAMPLE_SIZE // 2, self.views, attrgetter("status.free_block_count"))
+        roomiest = heapq.nlargest(
+            settings.SAMPLE_SIZE // 2, self.views, lambda view: view.status.count_free_blocks(self.stream.priority)
+        )
         idlest = heapq.nsmallest(settings.SAMPLE_SIZE // 2, self.views, attrgetter("backlog_count"))
         choices = choice, self._choose_route(list(dict.fromkeys(roomiest + idlest)))
         return max(filter(None, choices), key=lambda item: (self._is_feasible(*item), item[1]), default=None)
@@ -104,7 +107,9 @@ class Arrival:
             for route in routes
             if route.estimate.service_s <= max_s
             and can_admit_blocks(
-                route.view.status.cost, route.view.status.free_block_count, stream.count_new_blocks(route.view)
+                route.view.status.cost,
+                route.view.status.count_free_blocks(stream.priority),
+                stream.count_new_blocks(route.view),
             )
         ]
         feasible = [item for item in headrooms if self._is_feasible(*item)]
@@ -117,6 +122,7 @@ class Arrival:
 def check_memory(arrival: Arrival) -> Refuse | None:
     record, usage = arrival.stream.record, arrival.stream.pool.node.usage
     limit = settings.MAX_PROMPT_TOKENS * (1 - settings.RESERVE_FRACTION * any(usage.get_user_usage(record)))
+    limit *= settings.BATCH_MEMORY_FRACTION if record.priority is Priority.BATCH else 1.0
     if usage.total.prompt_count and usage.total.prompt_count + len(record.prompt_ids) > limit:
         return Refuse(f"this entry node holds {usage.total.prompt_count} prompt tokens of unfinished requests")
     return None
@@ -147,15 +153,20 @@ def check_outage(arrival: Arrival) -> Admit | Refuse | None:
 
 
 def check_streams(arrival: Arrival) -> Refuse | None:
-    pool = arrival.stream.pool
-    other_count, capacity = pool.sum_streams(arrival.views)
-    if not (stream_count := other_count + pool.usage.total.stream_count):
+    """Lower classes do not count, and the callers of one class share what the higher ones leave."""
+    pool, priority = arrival.stream.pool, arrival.stream.record.priority
+    other_counts, capacity = pool.sum_streams(arrival.views)
+    counts = [count + sum(pool.usage.stream_counts[index:]) for index, count in enumerate((*other_counts, 0))]
+    stream_count, higher_count = counts[priority : priority + 2]
+    if not stream_count:
         return None
     if stream_count >= capacity:
         return Refuse(f"the cluster is at its limit of {capacity} streams")
-    if stream_count < capacity - (reserve := round(capacity * settings.RESERVE_FRACTION)):
+    reserve = round(capacity * settings.RESERVE_FRACTION)
+    if stream_count < capacity - reserve or stream_count <= higher_count:
         return None
-    shares = pool.usage.compute_shares(arrival.stream.record, stream_count, capacity - reserve)
+    shared_count = max(0, capacity - reserve - higher_count)
+    shares = pool.usage.compute_shares(arrival.stream.record, stream_count - higher_count, shared_count)
     # Half of the reserve lets a key's light users in while its heavy users hold all of its share.
     if shares.key_count and shares.key_count >= shares.key_share + reserve / 2 * shares.known_fraction:
         return Refuse(f"the cluster is near its limit of {capacity} streams, and this caller uses its fair share")
@@ -223,10 +234,14 @@ def compute_postponement(stream: Stream, views: list[PipelineView]) -> float:
 
 
 def _compute_headroom(stream: Stream, estimate: Estimate) -> float:
-    """A postponed prompt leaves room for those that will overtake it, unless its user is alone."""
+    """A postponed prompt leaves room for those that will overtake it, unless its user is alone.
+
+    The lowest class queues only enough to keep a pipeline busy, so that it stays in time if it must yield.
+    """
     usage, max_target_s = stream.pool.usage, settings.MAX_FIRST_TOKEN_TARGET_S
     is_alone = usage.get_user_usage(stream.record).stream_count == usage.total.stream_count
     limit_s = MAX_QUEUE_TIME_S - (0.0 if is_alone else stream.postponement_s / 2)
+    limit_s *= stream.priority is not Priority.BATCH
     target_s = min(stream.pool.node.config.first_token_target_s or max_target_s, max_target_s)
     limit_s = max(min(limit_s, target_s - estimate.service_s), settings.MIN_QUEUE_SHARE * target_s)
     return min(limit_s - estimate.queue_s, estimate.slack_s)

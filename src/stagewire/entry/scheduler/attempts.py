@@ -33,6 +33,7 @@ from stagewire.pipeline.messages import (
     compute_queue_offset,
     pack_token_ids,
 )
+from stagewire.pipeline.priority import Priority
 
 
 class AttemptTable:
@@ -73,17 +74,19 @@ class AttemptTable:
                 self.replace_attempts(
                     [attempt], AttemptReason.DRAIN if is_draining else AttemptReason.REBALANCE, target
                 )
-            case (Action.PREEMPT | Action.RESUME | Action.RESTART) as action, _:
-                stream.preempt(is_last_time=action is Action.RESTART)
+            case Action.PREEMPT, _:
+                stream.preempt()
                 self.close_attempts(stream)
-                if action is not Action.PREEMPT:
-                    stream.resume(self._clock.now())
-                    self.route_streams([stream])
+            case Action.RESUME, _:
+                stream.resume(self._clock.now())
+                self.route_streams([stream])
 
     def route_streams(self, streams: Iterable[Stream], target: PipelineView | None = None) -> None:
-        """Give an attempt to each of `streams` that waits for one, replays first."""
+        """Give an attempt to each of `streams` that waits for one, by class, and then replays first."""
         waiting = (stream for stream in streams if stream.state in (StreamState.WAITING, StreamState.DEFERRED))
-        for stream in sorted(dict.fromkeys(waiting), key=lambda stream: (not stream.is_replay, stream.due_at)):
+        for stream in sorted(
+            dict.fromkeys(waiting), key=lambda item: (-item.priority, not item.is_replay, item.due_at)
+        ):
             self.apply_decision(stream, decide_start(stream, self._clock.now(), target or stream.find_running_view()))
 
     def replace_attempts(
@@ -145,8 +148,12 @@ class AttemptTable:
     def send_credits(self, view: PipelineView) -> None:
         if attempts := self.list_attempts(view):
             token_limits = {attempt.attempt_id: attempt.renew_credit() for attempt in attempts}
-            preemptible_ids = [item.attempt_id for item in attempts if item.stream.is_preemptible]
-            self._actor.send(view.head, Credits(token_limits, preemptible_ids))
+            for attempt in attempts:
+                view.set_priority(attempt.attempt_id, attempt.stream.priority)
+            priorities: dict[str, Priority] = {
+                key: priority for key, priority in view.attempt_ids.items() if priority is not Priority.DEFAULT
+            }
+            self._actor.send(view.head, Credits(token_limits, priorities))
 
     def query_missing_tokens(self, attempt: Attempt) -> None:
         """Ask for the tokens that only a lost entry node had. It may have moved the request to any pipeline."""
@@ -185,9 +192,9 @@ class AttemptTable:
         attempt_id, count = f"{self._environment.node_id}:{number}", stream.uncached_count
         attempt = self.attempts[attempt_id] = Attempt(attempt_id, number, stream, view, reason, now, now, attempt_id)
         position_time_s = status.cost.estimate_position_time(view.sequence_count + 1)
-        offset_s = compute_queue_offset(count * position_time_s, stream.is_replay)
+        offset_s = compute_queue_offset(count * position_time_s, stream.is_replay, stream.priority)
         due_in_s, waited_s = stream.due_at + offset_s - view.received_at, now - stream.waiting_since
-        prefill = Prefill(attempt_id, due_in_s, count, False, waited_s, False, count)
+        prefill = Prefill(attempt_id, due_in_s, count, False, waited_s, False, count, priority=stream.priority)
         running_prefix = None
         if stream.can_share_prefix:
             running_prefix = describe_running_prefix(stream.cache_namespace, stream.packed_prompt)
@@ -220,7 +227,7 @@ class AttemptTable:
         request = OpenAttempt(
             status.pipeline, status.epoch, record.fingerprint, spec, token_limit, number, deadline, prefix
         )
-        request.is_preemptible, request.max_backlog_count = stream.is_preemptible, max_backlog_count
+        request.priority, request.max_backlog_count = stream.priority, max_backlog_count
         request.crash_position = stream.history.crashes.positions[1] if stream.history.may_crash_stage else 0
         request.running_prefix = running_prefix
         self._actor.send(view.head, request)

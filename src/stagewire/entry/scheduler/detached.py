@@ -1,4 +1,4 @@
-"""Requests whose clients have left still complete, but only with the capacity that others leave (S2)."""
+"""Requests whose clients have left are of the lowest class. None can be refused, so the excess waits here (S2)."""
 
 from collections.abc import Iterable
 
@@ -7,7 +7,6 @@ from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.recovery import Action
 from stagewire.entry.scheduler.stream import Stream, StreamState
 from stagewire.entry.tenancy.abandonment import DetachedRequest, select_abandoned_ids
-from stagewire.pipeline.messages import MAX_QUEUE_TIME_S
 
 
 def decide_preemptions(streams: list[Stream], now: float) -> list[tuple[Stream, Action]]:
@@ -15,8 +14,6 @@ def decide_preemptions(streams: list[Stream], now: float) -> list[tuple[Stream, 
     oldest, preempted = streams[0], [stream for stream in streams if stream.state is StreamState.PREEMPTED]
     if oldest in preempted:
         return [(oldest, Action.RESUME)]
-    if oldest.is_preemptible and now - oldest.waiting_since > MAX_QUEUE_TIME_S:
-        return [(oldest, Action.RESTART)]  # So that every request reaches an outcome under any load.
     idle_count = sum(view.status.cost.stage_count - view.sequence_count for view in oldest.pool.list_usable())
     if idle_count > 0:  # One at a time, because every entry node sees the same idle stages.
         return [(stream, Action.RESUME) for stream in preempted[:1]]
@@ -34,7 +31,7 @@ def select_abandoned(streams: Iterable[Stream], record: RequestRecord, detached_
         for stream in streams
         if (stream.record.principal, stream.record.user) == (record.principal, record.user)
         and stream.is_detached
-        and not stream.needs_priority
+        and not stream.is_awaited
     }
     requests = (
         DetachedRequest(stream.detached_since, request_id, 0, stream.is_recently_orphaned(now))

@@ -4,6 +4,7 @@ import itertools
 import math
 from collections.abc import Callable, Collection, Hashable, Iterable, Sequence
 from dataclasses import dataclass, field
+from operator import add, sub
 from random import Random
 from typing import NamedTuple, TypeVar, cast
 
@@ -24,6 +25,7 @@ from stagewire.entry.tenancy.fair_share import UsageTable
 from stagewire.model.interface import ModelBackend
 from stagewire.pipeline.cost import PipelineCost
 from stagewire.pipeline.messages import Location, PipelineStatus, StatusIntervals, can_admit_blocks
+from stagewire.pipeline.priority import Priority
 
 T = TypeVar("T")
 
@@ -117,11 +119,11 @@ class NodeState:
 
 
 class StreamTotals(NamedTuple):
-    other_count: int  # The streams of other entry nodes.
+    other_counts: tuple[int, ...]  # For each class, the other entry nodes' streams of that class and the higher ones.
     limit: int
 
 
-_NO_STREAMS = StreamTotals(0, 0)
+_NO_STREAMS = StreamTotals((0,) * len(Priority), 0)
 
 
 @dataclass(eq=False)
@@ -215,10 +217,14 @@ class ModelPool:
         if views is not self._summed_views:
             self._summed_views, self._totals, changed = views, _NO_STREAMS, views
             self._terms = dict.fromkeys(views, self._totals)
-        other_count, limit = self._totals
+        counts, limit = self._totals
         for view in filter(self._terms.__contains__, changed):
-            new = StreamTotals(view.status.other_sequence_count, view.get_stream_limit(self.node.config))
+            new = StreamTotals(
+                tuple(map(view.status.count_other_sequences, Priority)), view.get_stream_limit(self.node.config)
+            )
             old, self._terms[view] = self._terms[view], new
-            other_count, limit = other_count + new.other_count - old.other_count, limit + new.limit - old.limit
-        self._totals = StreamTotals(other_count, limit)
+            if new != old:
+                counts = tuple(map(sub, map(add, counts, new.other_counts), old.other_counts))
+                limit += new.limit - old.limit
+        self._totals = StreamTotals(counts, limit)
         return self._totals

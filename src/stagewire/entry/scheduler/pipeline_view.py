@@ -23,6 +23,7 @@ from stagewire.pipeline.messages import (
     RunningPrefix,
     WiringAnnouncement,
 )
+from stagewire.pipeline.priority import Priority
 
 
 class UnreportedAttempt(NamedTuple):
@@ -46,7 +47,7 @@ class PipelineView:
     location: Location = ()
     link: HeadLink = field(default_factory=HeadLink)
     is_unresponsive: bool = False  # It has been silent for longer than `get_silence_timeout` allows.
-    attempt_ids: dict[str, None] = field(default_factory=dict)  # Of this entry node.
+    attempt_ids: dict[str, Priority] = field(default_factory=dict)  # Of this entry node, with their classes.
     unreported: list[UnreportedAttempt] = field(default_factory=list)
     attempts_since: float = 0.0  # When `attempt_ids` last became non-empty.
     ready_since: float = -math.inf
@@ -98,6 +99,11 @@ class PipelineView:
     def heartbeat_time_s(self) -> float:
         """The longest expected time between two heartbeats' statuses."""
         return self.status.interval_s + self.status.ring_time_s + self.status_interval_s
+
+    def count_sequences(self, min_priority: Priority) -> int:
+        """Return the attempts that do not yield to one of class `min_priority`."""
+        own_count = sum(priority >= min_priority for priority in self.attempt_ids.values())
+        return self.status.count_other_sequences(min_priority) + own_count
 
     def predict_token_time(self, stream_count: int) -> float:
         if (time_s := self._token_times.get(stream_count)) is None:
@@ -207,9 +213,12 @@ class PipelineView:
 
     def add_attempt(self, attempt: UnreportedAttempt, now: float) -> None:
         self.attempts_since = self.attempts_since if self.attempt_ids else now
-        self.attempt_ids[attempt.prefill.attempt_id] = None
+        self.attempt_ids[attempt.prefill.attempt_id] = attempt.prefill.priority
         self._add_load(attempt)
         self._index_load()
+
+    def set_priority(self, attempt_id: str, priority: Priority) -> None:
+        self.attempt_ids[attempt_id] = priority
 
     def remove_attempt(self, attempt_id: str) -> None:
         del self.attempt_ids[attempt_id]
@@ -231,7 +240,10 @@ class PipelineView:
     def _add_load(self, attempt: UnreportedAttempt) -> None:
         self.unreported.append(attempt)
         self.status.prefills.append(attempt.prefill)
-        self.status.free_block_count -= attempt.block_count
+        if attempt.prefill.priority is Priority.BATCH:
+            self.status.batch_block_count += attempt.block_count
+        else:
+            self.status.free_block_count -= attempt.block_count
         self.status.running_prefixes += filter(None, [attempt.running_prefix])
         self.backlog_count += attempt.prefill.position_count
 

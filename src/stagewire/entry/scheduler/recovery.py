@@ -33,7 +33,6 @@ class Action(enum.Enum):
     MOVE = enum.auto()  # To the target, or else to the best pipeline.
     PREEMPT = enum.auto()
     RESUME = enum.auto()  # After a preemption.
-    RESTART = enum.auto()  # With an attempt that does not yield its KV capacity.
 
 
 class Decision(NamedTuple):
@@ -74,7 +73,8 @@ def decide_hedge(attempt: Attempt, fault: Fault, now: float) -> Decision | None:
     stream, view = attempt.stream, attempt.view
     if stream.token_ids:
         waited_s = now - stream.waiting_since
-        is_overdue = not attempt.has_token or waited_s > settings.OVERDUE_TOKEN_FACTOR * view.token_time_s
+        token_time_s = view.predict_token_time(view.count_sequences(stream.priority))
+        is_overdue = not attempt.has_token or waited_s > settings.OVERDUE_TOKEN_FACTOR * token_time_s
     else:  # No stream is interrupted, and the hedge would compute the whole prompt again.
         has_streams = view.sequence_count > len(view.status.prefills)  # They have calibrated its timeout.
         evidence_s = 0.0 if has_streams else settings.MIN_EVIDENCE_S * 2**stream.hedge_count

@@ -23,6 +23,7 @@ from stagewire.pipeline.messages import (
     PROMISED_WAIT_S,
     compute_queue_offset,
 )
+from stagewire.pipeline.priority import Priority
 
 
 class Estimate(NamedTuple):
@@ -44,6 +45,7 @@ class SharedLoad(NamedTuple):
     cluster_count: int  # The other positions that finish with the input, on all pipelines.
     cluster_rate: float  # In positions per second.
     busy_count: int  # Pipelines with an unfinished input.
+    priority: Priority  # Of the input. Those of lower classes yield to it.
 
     @property
     def cluster_wait_s(self) -> float:
@@ -55,7 +57,8 @@ class SharedLoad(NamedTuple):
     def estimate_pipeline_wait(self, target: PipelineView) -> float:
         """Return the time for the other positions on `target` that finish with the input, and for the input itself."""
         rate = self.get_pipeline_rate(target)
-        target_count = sum(min(item.position_count, self.input_count) for item in target.status.prefills)
+        inputs = (item for item in target.status.prefills if item.priority >= self.priority)
+        target_count = sum(min(item.position_count, self.input_count) for item in inputs)
         return target_count / rate + min(self.input_count / rate, MAX_SHARED_OWN_TIME_S)
 
 
@@ -65,11 +68,13 @@ def estimate_next_token(
     """`attempt` is the request's attempt on `view`, if it has one. `stored_count` replaces that of `stream`."""
     stored_count = stream.get_stored_count(view) if stored_count is None else stored_count
     status, cost, own_count = view.status, view.status.cost, stream.position_count - stored_count
-    stream_count = max(0, view.sequence_count - len(status.prefills))
+    priority = stream.priority
+    stream_count = max(0, view.count_sequences(priority) - sum(item.priority >= priority for item in status.prefills))
     position_time_s = cost.estimate_position_time(stream_count, stream.position_count / 2)
-    due_in_s = stream.due_at + compute_queue_offset(own_count * position_time_s, stream.is_replay) - view.received_at
+    offset_s = compute_queue_offset(own_count * position_time_s, stream.is_replay, priority)
+    due_in_s = stream.due_at + offset_s - view.received_at
     restore_s = _estimate_restore(view, stream, stored_count, position_time_s)
-    has_capacity = stream.count_new_blocks(view) <= status.free_block_count or not view.sequence_count
+    has_capacity = stream.count_new_blocks(view) <= status.count_free_blocks(priority) or not view.sequence_count
     if own := attempt and attempt.prefill:
         due_in_s, has_capacity = own.due_in_s, not own.is_waiting_for_kv
         if own.is_opened:
@@ -96,11 +101,13 @@ def measure_shared_load(stream: Stream, assumed_rate: float, now: float) -> Shar
 
     So together they count as no faster than they have recently been, or than `assumed_rate`, of one unmeasured link.
     """
-    index, max_count = stream.pool.node.index, stream.uncached_count
+    index, max_count, priority = stream.pool.node.index, stream.uncached_count, stream.priority
     # An input that has started counts whole, because under a steady load another like it takes its share afterwards.
-    inputs = (prefill for view in index.busy for prefill in view.status.prefills)
+    inputs = (prefill for view in index.busy for prefill in view.status.prefills if prefill.priority >= priority)
     cluster_count = sum(min(max(item.total_count, item.position_count), max_count) for item in inputs)
-    return SharedLoad(max_count, cluster_count, max(index.get_prefill_rate(now), assumed_rate), len(index.busy))
+    return SharedLoad(
+        max_count, cluster_count, max(index.get_prefill_rate(now), assumed_rate), len(index.busy), priority
+    )
 
 
 def _compute_allowed_wait(own_s: float) -> float:
@@ -138,7 +145,9 @@ def rank_pipelines(stream: Stream, views: list[PipelineView], now: float) -> lis
     home, locations = stream.pool.get_home_views(), [*stream.locations, stream.preferred_location or ()]
     for view in stream.pool.sample_views(views, locations):
         estimate = estimate_next_token(view, stream, now)
-        count = view.sequence_count + (0 if view in home or view.location in locations else GUEST_STREAM_COUNT)
+        count = _weigh_sequences(view, stream.priority) + (
+            0 if view in home or view.location in locations else GUEST_STREAM_COUNT
+        )
         token_s = _sum_token_times(view, count + 1) - _sum_token_times(view, count)
         # The random term keeps entry nodes with equal views from all choosing one pipeline.
         noise_s = random.random() * view.status.cost.predict_occupancy(1)
@@ -172,7 +181,13 @@ def select_pipeline(stream: Stream, views: list[PipelineView], now: float) -> Pi
     return next((route.view for route in rank_pipelines(stream, views, now)), None)
 
 
-def _sum_token_times(view: PipelineView, stream_count: int) -> float:
+def _weigh_sequences(view: PipelineView, priority: Priority) -> float:
+    """The attempts of lower classes yield, so all of them together count as less than one."""
+    lower_count = view.sequence_count - (count := view.count_sequences(priority))
+    return count + lower_count / (lower_count + max(1, view.status.cost.stage_count))
+
+
+def _sum_token_times(view: PipelineView, stream_count: float) -> float:
     """Unlike the true token time, this one rises with every stream, so load spreads before a pipeline is saturated."""
     cost = view.status.cost
     load_s = stream_count * max(cost.slowest.token_s, cost.slowest_link_s)

@@ -22,6 +22,7 @@ MAX_PREFIX_WAIT_S = 2.0  # For the stages to confirm a cached prefix.
 WAITING_COUNT_TIMEOUT_S = 1.0  # For another entry node's count of waiting positions, during an outage.
 RESERVE_FRACTION = 0.1  # Of a limit. Only callers below their fair share may use it.
 MAX_PROMPT_TOKENS = 2**23  # In all the requests that one entry node drives: at most 320 MiB as Python integers.
+BATCH_MEMORY_FRACTION = 1 / 2  # Of that limit, up to which the lowest class is admitted. Memory cannot be yielded.
 READING_TOKEN_TIME_S = 1 / 6  # People read about six tokens each second.
 MAX_SLOWDOWN = 3  # For a pipeline that is slower than that: the most streams for each of its stages.
 MAX_FIRST_TOKEN_TARGET_S = 15.0
@@ -73,7 +74,7 @@ MIN_DEFERRAL_S = 0.5  # For each rank after an outage, in which the other entry 
 MAX_DEFERRAL_S = 2.0  # For each rank, while those attempts have no token.
 
 # Requests without a client
-RECONNECT_TIME_S = 2.0  # A stream continues at full priority for this long, in case its client resumes.
+RECONNECT_TIME_S = 2.0  # A stream keeps its attempt for this long, in case its client resumes.
 MAX_DETACHED_PER_USER = 128  # On one entry node.
 
 # A change of model

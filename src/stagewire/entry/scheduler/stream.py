@@ -26,7 +26,6 @@ from stagewire.model.interface import BLOCK_POSITIONS, FinishReason, SamplingPar
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
 from stagewire.pipeline.messages import (
     MAX_SEQUENCE_POSITIONS,
-    MAX_TOKEN_WAIT_S,
     MIN_COSTLY_POSITIONS,
     AttemptAttached,
     EndReason,
@@ -38,6 +37,7 @@ from stagewire.pipeline.messages import (
     is_private_namespace,
     pack_token_ids,
 )
+from stagewire.pipeline.priority import Priority
 
 
 class StreamState(enum.Enum):
@@ -208,7 +208,6 @@ class Stream:
         self.hedge_count = self.move_count = self._bypass_count = 0
         self.detached_since = math.inf  # Since when it has had no client.
         self.is_handed_over = False  # It was released for another entry node, which may attach to its attempt.
-        self.is_preemptible = False  # It has no client, and yields its KV capacity.
         self._orphaned_at = now if self.is_taken_over else -math.inf  # A fault may have cost it its client.
         self._early_tokens: list[Token] = []  # Received before the listener could take them.
         self._checkpoint, self._checked_at, self._handle_stop = checkpoint, now, handle_stop
@@ -291,12 +290,14 @@ class Stream:
     @property
     def due_at(self) -> float:
         """Its position in a queue, before `compute_queue_offset` is added."""
-        if self.is_replay and self.is_detached:  # This cancels the offset, so it overtakes nothing.
-            return self._checked_at + MAX_TOKEN_WAIT_S
         return self.waiting_since + NOTICEABLE_DELAY_S + (0.0 if self.token_ids else self.postponement_s)
 
     @property
-    def needs_priority(self) -> bool:
+    def priority(self) -> Priority:
+        return Priority.BATCH if self.is_detached else self.record.priority
+
+    @property
+    def is_awaited(self) -> bool:
         return self.record.is_background or (self._listener is not None and self._listener.has_client)
 
     @property
@@ -368,10 +369,8 @@ class Stream:
         self._stored_count = self.stored_count
         self.state, self.attempt = StreamState.WAITING if self.state is StreamState.RUNNING else self.state, None
 
-    def preempt(self, *, is_last_time: bool) -> None:
-        """After the last time, it keeps its KV capacity until a client has come and gone."""
+    def preempt(self) -> None:
         self.state, self.reason = StreamState.PREEMPTED, AttemptReason.PREEMPTED
-        self.is_preemptible &= not is_last_time
 
     def resume(self, now: float) -> None:
         self.state, self.waiting_since = StreamState.WAITING, now
@@ -389,8 +388,8 @@ class Stream:
 
     def check_client(self, now: float) -> bool:
         """Return whether its client has left or returned since the last call."""
-        if has_changed := not self.is_stopped and self.needs_priority == self.is_detached:
-            self.is_preemptible, self.detached_since = (False, math.inf) if self.is_detached else (True, now)
+        if has_changed := not self.is_stopped and self.is_awaited == self.is_detached:
+            self.detached_since = math.inf if self.is_detached else now
             self.state = StreamState.WAITING if self.state is StreamState.PREEMPTED else self.state
             self.update_usage()
         if not self.is_detached and now - self._orphaned_at > settings.RECONNECT_TIME_S:

@@ -1,4 +1,4 @@
-"""What each API key and each of its users demands, and their max-min fair shares of the whole cluster (S3)."""
+"""What each API key and each of its users demands, and their max-min fair shares within a priority class (S3)."""
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -9,6 +9,7 @@ import msgspec
 from xxhash import xxh3_64_intdigest
 
 from stagewire.entry.records import RequestRecord
+from stagewire.pipeline.priority import Priority
 
 
 class Usage(NamedTuple):
@@ -25,6 +26,7 @@ class KeyStreams(msgspec.Struct, array_like=True):
     principal: str
     weight: float
     user_counts: dict[int, int]  # By a hash of the user, which may have 512 characters.
+    priority: Priority = Priority.DEFAULT
 
 
 class Shares(NamedTuple):
@@ -34,7 +36,7 @@ class Shares(NamedTuple):
     user_count: float
     key_share: float
     user_share: float
-    known_fraction: float  # Of the cluster's streams: those whose callers are known. The shares divide only this part.
+    known_fraction: float  # Of the class's streams: those whose callers are known. The shares divide only this part.
 
 
 @dataclass(slots=True)
@@ -59,8 +61,9 @@ def compute_fair_share(capacity: float, others: Iterable[tuple[float, float]], w
 class UsageTable:
     def __init__(self, list_peer_streams: Callable[[], list[KeyStreams]] = list) -> None:
         self.total = Usage()
+        self.stream_counts = [0] * len(Priority)
         self._list_peer_streams = list_peer_streams  # The latest `count_streams` of all other entry nodes.
-        self._keys: dict[str, _KeyUsage] = {}  # By principal.
+        self._classes: list[dict[str, _KeyUsage]] = [{} for _ in Priority]  # Each by principal.
         self._requests: dict[object, Usage] = {}
 
     def set_usage(self, owner: object, record: RequestRecord, usage: Usage) -> None:
@@ -70,35 +73,45 @@ class UsageTable:
             self._requests[owner] = usage
         if usage == previous:
             return
-        change, key = usage.add_usage(previous, -1), self._keys.setdefault(record.principal, _KeyUsage(record.weight))
+        change, keys = usage.add_usage(previous, -1), self._classes[record.priority]
+        key = keys.setdefault(record.principal, _KeyUsage(record.weight))
+        self.stream_counts[record.priority] += change.stream_count
         self.total, key.total = self.total.add_usage(change, 1), key.total.add_usage(change, 1)
         key.weight = record.weight
         key.users[record.user] = key.users.get(record.user, Usage()).add_usage(change, 1)
         if not any(key.users[record.user]):
             del key.users[record.user]
             if not key.users:
-                del self._keys[record.principal]
+                del keys[record.principal]
 
-    def get_user_usage(self, record: RequestRecord) -> Usage:
-        return (
-            self._keys[record.principal].users.get(record.user, Usage()) if record.principal in self._keys else Usage()
-        )
+    def get_user_usage(self, record: RequestRecord, priorities: Iterable[Priority] = tuple(Priority)) -> Usage:
+        usage = Usage()
+        for priority in priorities:
+            if (key := self._classes[priority].get(record.principal)) and record.user in key.users:
+                usage = usage.add_usage(key.users[record.user], 1)
+        return usage
 
     def count_streams(self) -> list[KeyStreams]:
         return [
-            KeyStreams(principal, key.weight, {_hash_user(user): item.stream_count for user, item in key.users.items()})
-            for principal, key in self._keys.items()
+            KeyStreams(
+                name, key.weight, {_hash_user(user): item.stream_count for user, item in key.users.items()}, priority
+            )
+            for priority in Priority
+            for name, key in self._classes[priority].items()
         ]
 
     def compute_shares(self, record: RequestRecord, stream_count: int, capacity: int) -> Shares:
-        """Divide `capacity` for the caller of `record`. The cluster has `stream_count` streams, at least one."""
-        peer_keys = self._list_peer_streams()
+        """Divide `capacity` for the caller of `record`. Its class has `stream_count` streams, at least one."""
+        peer_keys, local_keys = (
+            [key for key in keys if key.priority is record.priority]
+            for keys in (self._list_peer_streams(), self.count_streams())
+        )
         reported_count = sum(sum(key.user_counts.values()) for key in peer_keys)
-        local_count = self.total.stream_count
+        local_count = self.stream_counts[record.priority]
         peer_count = min(reported_count, stream_count - local_count)  # Streams may have ended since the reports.
         weights = {}
         counts: defaultdict[str, defaultdict[int, float]] = defaultdict(lambda: defaultdict(float))
-        for keys, scale in ((peer_keys, peer_count / max(1, reported_count)), (self.count_streams(), 1.0)):
+        for keys, scale in ((peer_keys, peer_count / max(1, reported_count)), (local_keys, 1.0)):
             for key in keys:
                 weights[key.principal] = key.weight
                 for user_hash, count in key.user_counts.items():
@@ -113,10 +126,11 @@ class UsageTable:
 
     def count_preceding_positions(self, record: RequestRecord) -> float:
         """Return the waiting positions that fair queueing would serve until this user's waiting prompts are done."""
-        if not (own_count := self.get_user_usage(record).waiting_count):
+        if not (own_count := self.get_user_usage(record, [record.priority]).waiting_count):
             return 0.0
-        key_count = sum(min(usage.waiting_count, own_count) for usage in self._keys[record.principal].users.values())
-        other_keys = (key for principal, key in self._keys.items() if principal != record.principal)
+        keys = self._classes[record.priority]
+        key_count = sum(min(usage.waiting_count, own_count) for usage in keys[record.principal].users.values())
+        other_keys = (key for principal, key in keys.items() if principal != record.principal)
         return key_count + sum(
             min(key.total.waiting_count, key_count * key.weight / record.weight) for key in other_keys
         )

@@ -5,7 +5,10 @@ from array import array
 from dataclasses import dataclass, field
 
 from stagewire.actor import ActorAddress
-from stagewire.pipeline.messages import OpenAttempt, SequenceSpec, compute_queue_offset
+from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, OpenAttempt, SequenceSpec, compute_queue_offset
+from stagewire.pipeline.priority import Priority
+
+MIN_DECODE_FACTOR = 2  # An attempt decodes for this multiple of its `setup_s` before another may preempt it.
 
 
 @dataclass(slots=True, eq=False)
@@ -16,7 +19,7 @@ class Reader:
     entry: ActorAddress
     attempt: "HeadAttempt"
     renewed_at: float
-    is_preemptible: bool
+    priority: Priority
 
 
 @dataclass(slots=True, eq=False)
@@ -26,7 +29,8 @@ class HeadAttempt:
     token_limit: int
     opened_at: float
     renewed_at: float  # By any reader, or else when it lost its last one.
-    is_preemptible: bool = False
+    priority: Priority = Priority.DEFAULT
+    is_preemptible: bool = False  # It yields its KV capacity at once.
     readers: list[Reader] = field(default_factory=list)
     is_closed: bool = False
     has_token: bool = False
@@ -54,9 +58,16 @@ class HeadAttempt:
             self.start_position = self.processed_position = self.shared_count
 
     def merge_credits(self, now: float) -> None:
-        """Call it after each change of `readers`. An attempt without a reader yields its KV capacity."""
+        """Call it after each change of `readers`. Without one, it keeps its class but yields its KV capacity."""
         self.renewed_at = max((reader.renewed_at for reader in self.readers), default=now)
-        self.is_preemptible = all(reader.is_preemptible for reader in self.readers)
+        self.priority = max((reader.priority for reader in self.readers), default=self.priority)
+        self.is_preemptible = not self.readers or (self.priority is Priority.BATCH and not self._is_owed_turn(now))
+
+    def _is_owed_turn(self, now: float) -> bool:
+        """After a long wait for a token, it keeps its KV capacity for its class's share of that time."""
+        waited_s = min(now, self.first_token_at) - self.waiting_since
+        turn_s = max(MIN_DECODE_FACTOR * self.setup_s, self.priority.min_share * waited_s)
+        return waited_s > MAX_QUEUE_TIME_S and now - self.first_token_at < turn_s
 
     @property
     def position_count(self) -> int:
@@ -81,7 +92,8 @@ class HeadAttempt:
 
     def compute_deadline(self, position_time_s: float) -> float:
         own_time_s = (self.spec.input_count - self.start_position) * position_time_s
-        return self.opened_at + self.request.deadline.remaining_s + compute_queue_offset(own_time_s, self.is_replay)
+        offset_s = compute_queue_offset(own_time_s, self.is_replay, self.priority)
+        return self.opened_at + self.request.deadline.remaining_s + offset_s
 
     @property
     def remaining_count(self) -> int:

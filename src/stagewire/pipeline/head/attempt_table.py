@@ -5,7 +5,7 @@ import msgspec
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.head.attempt import HeadAttempt, Reader
+from stagewire.pipeline.head.attempt import MIN_DECODE_FACTOR, HeadAttempt, Reader
 from stagewire.pipeline.head.batcher import DECODE_WINDOW_BYTES, MicroBatcher
 from stagewire.pipeline.head.readers import ReaderTable, build_attachment
 from stagewire.pipeline.head.shared_prefixes import (
@@ -39,6 +39,7 @@ from stagewire.pipeline.messages import (
     count_replayable_blocks,
     is_costly_replay,
 )
+from stagewire.pipeline.priority import Priority
 from stagewire.pipeline.stage_messages import (
     BatchFinished,
     CloseSequence,
@@ -55,7 +56,6 @@ from stagewire.pipeline.wiring.fence import Wiring
 # reader, and otherwise pauses, as its entry node may only be slow.
 CREDIT_TIMEOUT_S = 5.0
 LOST_BATCH_FACTOR = 20  # Multiples of the time that all work in flight needs, after which a micro-batch is lost.
-MIN_DECODE_FACTOR = 2  # An attempt decodes for this multiple of its `setup_s` before another may preempt it.
 MIN_DUE_DECODE_FACTOR = 1 / 2  # Of its measured setup, if only that gives the other a token within `PROMISED_WAIT_S`.
 PREEMPTION_MARGIN_S = 2.0  # Before `PROMISED_WAIT_S`.
 
@@ -94,11 +94,11 @@ class HeadAttemptTable:
         if (running := self.reader_table.find_attempt(request)) and (reply := build_attachment(running, request)):
             self._actor.send(entry, reply)
             reader = self.reader_table.add_reader(running, entry, request, now)
-            self._renew_reader(reader, request.token_limit, request.is_preemptible)
+            self._renew_reader(reader, request.token_limit, request.priority)
             self._start_waiting_attempts()
             self.batcher.send_batches()
             return
-        attempt = HeadAttempt(spec, request, request.token_limit, now, now, request.is_preemptible)
+        attempt = HeadAttempt(spec, request, request.token_limit, now, now, request.priority)
         find_base(attempt, self.attempts.values())
         if request.max_backlog_count is not None and not self._can_admit(attempt, request.max_backlog_count):
             self.report_end(entry, spec.attempt_id, EndReason.DECLINED)
@@ -106,14 +106,15 @@ class HeadAttemptTable:
         self.attempts[spec.attempt_id] = attempt
         self.reader_table.add_attempt(attempt)
         self.reader_table.add_reader(attempt, entry, request, now)
+        attempt.merge_credits(now)
         self._waiting.append(attempt)
         if request.max_backlog_count is not None and is_waiting_for_base(attempt):  # Admission may wait for this.
             self._actor.send(entry, PrefixReused(spec.attempt_id, attempt.shared_count))
         self._start_waiting_attempts()
 
-    def count_free_blocks(self) -> int:
-        """Attempts without a client yield their blocks, so those count as free."""
-        attempts = {item for item in self.attempts.values() if not item.is_preemptible}
+    def count_free_blocks(self, priority: Priority = Priority.DEFAULT) -> int:
+        """The blocks of preemptible attempts count as free for the classes above theirs."""
+        attempts = {item for item in self.attempts.values() if priority is Priority.BATCH or not item.is_preemptible}
         return self.batcher.cost.kv_capacity - sum_blocks(attempts, _count_reserved_blocks)
 
     def list_running_prefixes(self) -> list[RunningPrefix]:
@@ -133,6 +134,7 @@ class HeadAttemptTable:
                 attempt.unopened_count == 0,
                 attempt.spec.input_count - attempt.start_position,
                 preceding_counts.get(attempt, 0),
+                attempt.priority,
             )
             for attempt_id, attempt in self.attempts.items()
             if not attempt.has_token
@@ -148,10 +150,9 @@ class HeadAttemptTable:
         return [attempt_id for attempt_id, attempt in self.attempts.items() if attempt not in active]
 
     def grant_credits(self, entry: ActorAddress, credits: Credits) -> None:
-        preemptible_ids = set(credits.preemptible_ids)
         for attempt_id, token_limit in credits.token_limits.items():
             if reader := self.reader_table.readers.get(attempt_id):
-                self._renew_reader(reader, token_limit, attempt_id in preemptible_ids)
+                self._renew_reader(reader, token_limit, credits.priorities.get(attempt_id, Priority.DEFAULT))
             else:
                 self.report_end(entry, attempt_id, EndReason.EXPIRED)
         self._start_waiting_attempts()
@@ -279,10 +280,12 @@ class HeadAttemptTable:
         self.outbox.flush_tokens()
         self._actor.send(entry, AttemptEnded(attempt_id, reason, positions))
 
-    def _renew_reader(self, reader: Reader, token_limit: int, is_preemptible: bool) -> None:
-        attempt, now = reader.attempt, self._clock.now()
-        reader.renewed_at, reader.is_preemptible = now, is_preemptible
+    def _renew_reader(self, reader: Reader, token_limit: int, priority: Priority) -> None:
+        attempt, now, old_priority = reader.attempt, self._clock.now(), reader.attempt.priority
+        reader.renewed_at, reader.priority = now, priority
         attempt.merge_credits(now)
+        if attempt.priority is not old_priority:
+            self.batcher.update_plan()
         if token_limit > attempt.token_limit and not attempt.is_closed:
             attempt.token_limit = token_limit
             if attempt.is_held:
@@ -295,7 +298,7 @@ class HeadAttemptTable:
         if (base := attempt.base) is not None and not base.has_token:
             backlog_count -= min(base.expected_count, max(0, attempt.shared_count - base.processed_position))
         block_count = attempt.reserved_block_count - attempt.shared_count // BLOCK_POSITIONS
-        has_blocks = can_admit_blocks(self.batcher.cost, self.count_free_blocks(), block_count)
+        has_blocks = can_admit_blocks(self.batcher.cost, self.count_free_blocks(attempt.priority), block_count)
         return has_blocks and backlog_count <= max_backlog_count
 
     def _start_followers(self) -> None:
@@ -350,13 +353,15 @@ class HeadAttemptTable:
         return is_replay_late and reserved_count + filled_count > cost.kv_capacity / 2
 
     def _preempt_for_growth(self) -> None:
-        """If the attempts outgrow the capacity, end those without a client and then the newest, so the oldest finishes.
+        """If the attempts outgrow the capacity, end the lowest class and then the newest, so the oldest finishes.
 
         An attempt starts only if every reservation fits, so a whole reserve is decoded before this recurs.
         """
         running = self._list_running_attempts()
         while len(running) > 1 and sum_blocks(set(running), _count_filled_blocks) > self.batcher.cost.kv_capacity:
-            running.remove(victim := max(running, key=lambda item: (item.is_preemptible, item.started_at)))
+            running.remove(
+                victim := max(running, key=lambda item: (item.is_preemptible, -item.priority, item.started_at))
+            )
             self._end_attempt(victim, EndReason.PREEMPTED)
 
     def _preempt_for_copies(self) -> None:
@@ -367,7 +372,7 @@ class HeadAttemptTable:
         return [attempt for attempt in self.attempts.values() if attempt.unopened_count is not None]
 
     def _choose_victim(self, waiting: HeadAttempt) -> HeadAttempt | None:
-        """Attempts without a client yield at once. Others take turns only to keep the promise of a token in 30 s.
+        """Preemptible attempts yield at once. Others take turns only to keep the promise of a token in 30 s.
 
         Admission reserves KV, so that happens only after a fault, or if many outputs outgrow their reserves.
         """
@@ -380,7 +385,7 @@ class HeadAttemptTable:
             pause_s = now - waiting.waiting_since + waiting.remaining_count * position_time_s
             is_due = PROMISED_WAIT_S - PREEMPTION_MARGIN_S <= pause_s < PROMISED_WAIT_S
             victims = [attempt for attempt in running if _has_finished_turn(attempt, now, is_due)]
-        return victims[0] if victims else None
+        return min(victims, key=lambda attempt: attempt.priority, default=None)
 
     def _end_attempt(self, attempt: HeadAttempt, reason: EndReason, positions: PositionRange | None = None) -> None:
         if not attempt.is_closed:

@@ -11,7 +11,9 @@ from stagewire.actor import MAILBOX_CAPACITY_BYTES, ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.cost import FRAME_OVERHEAD_S, NOTICEABLE_DELAY_S, PROMPT_SHARE, REPLAY_SHARE, PipelineCost
 from stagewire.pipeline.head.attempt import HeadAttempt
+from stagewire.pipeline.head.token_gate import TokenGate
 from stagewire.pipeline.links.window import MIN_FRAME_COUNT
+from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_TOKEN_WAIT_S
 from stagewire.pipeline.stage_messages import Batch, Segment
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.transport.interface import Clock
@@ -23,6 +25,10 @@ PREFILL_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 4
 # What a standby can lack while its copy counts as complete. A replay this short delays other tokens very little.
 MAX_URGENT_POSITIONS = 3 * BLOCK_POSITIONS
 MIN_PROMPT_SHARE = 1 / 10  # However short the configured token interval is.
+# An input yields to a higher class only while it will finish this early, which leaves time for those that overtake it.
+MAX_YIELDING_WAIT_S = (MAX_QUEUE_TIME_S + MAX_TOKEN_WAIT_S) / 2
+YIELDING_DELAY_FACTOR = 5 / 4  # Its window shrinks while tokens take longer than this multiple of their least time.
+YIELDING_WINDOW_STEP = 1 + 1 / 32
 
 
 class SentBatch(msgspec.Struct, gc=False):
@@ -51,6 +57,7 @@ class MicroBatcher:
         self._accept_batch = accept_batch
         self._ready: deque[HeadAttempt] = deque()  # Each has a short replay or, after those, a token to send.
         self._streams: set[HeadAttempt] = set()  # The attempts that use the decode lane.
+        self._gate = TokenGate()
         self._prompts: list[HeadAttempt] = []  # With unsent input, by deadline.
         self._configured_interval_s: float | None = None
         self._batch_count = 0
@@ -64,17 +71,18 @@ class MicroBatcher:
         self._max_window = max(1, PREFILL_WINDOW_BYTES // cost.activation_bytes)
         self._max_batch_count: float = math.inf
         self._prefill_share = 0.0
-        self._mixes_batches = self._is_ring_full = False
+        self._yielding_window = 1.0  # In positions.
+        self._mixes_batches = self._is_ring_full = self._is_input_yielding = False
         self.update_plan()
 
     @property
     def stream_count(self) -> int:
-        return len(self._streams)
+        return self._gate.running_count
 
     @property
     def has_backlog(self) -> bool:
         """Whether positions wait for the window, and the first ones have passed every stage."""
-        return bool(self._prompts) and self._is_ring_full
+        return bool(self._prompts) and self._is_ring_full and not self._is_input_yielding
 
     @property
     def oldest_chunk_size(self) -> int:
@@ -82,9 +90,10 @@ class MicroBatcher:
         return next((sent.position_count for sent in self.in_flight.values() if sent.is_bulk), 1)
 
     def add_input(self, attempt: HeadAttempt) -> None:
-        """A short replay travels with the tokens, ahead of them."""
+        """A short replay travels with the tokens, ahead of them, unless some are of a higher class."""
         self._configured_interval_s = attempt.request.deadline.token_interval_s
-        if attempt.is_replay and attempt.remaining_count <= MAX_URGENT_POSITIONS:
+        is_short_replay = attempt.is_replay and attempt.remaining_count <= MAX_URGENT_POSITIONS
+        if is_short_replay and attempt.priority >= self._gate.top_priority:
             self._ready.insert(sum(not item.has_token for item in self._ready), attempt)
             self._streams.add(attempt)
         else:
@@ -94,10 +103,11 @@ class MicroBatcher:
         self.update_plan()
 
     def add_token(self, attempt: HeadAttempt) -> None:
-        self._ready.append(attempt)
         if attempt not in self._streams:
             self._streams.add(attempt)
             self.update_plan()
+        if not self._gate.hold_token(attempt):
+            self._ready.append(attempt)
 
     def remove_attempt(self, attempt: HeadAttempt) -> None:
         if attempt in self._prompts:
@@ -111,7 +121,8 @@ class MicroBatcher:
         """Return the attempts that have a micro-batch in flight, or that wait behind one."""
         if not self.in_flight:
             return set()
-        return {*self._ready, *self._prompts}.union(*(sent.attempts for sent in self.in_flight.values()))
+        waiting = {*self._ready, *self._prompts, *self._gate.list_attempts()}
+        return waiting.union(*(sent.attempts for sent in self.in_flight.values()))
 
     def count_preceding_positions(self) -> dict[HeadAttempt, int]:
         """Return the unsent positions before each queued input that has no micro-batch in flight."""
@@ -128,6 +139,8 @@ class MicroBatcher:
             cost, self._min_round_trip_s = self.cost, now - sent.sent_at
             latency_s = self._min_round_trip_s - cost.predict_round_trip(len(sent.segments)) + cost.ring_time_s
             cost.min_ring_time_s = min(cost.min_ring_time_s, max(latency_s, cost.stage_count * FRAME_OVERHEAD_S))
+        if self._is_input_yielding and any(attempt.has_token for attempt in sent.attempts):
+            self._adapt_yielding_window(now - sent.sent_at)
         if sent.position_count:
             self.finished_count += sent.position_count
             if sent.is_bulk:
@@ -139,7 +152,10 @@ class MicroBatcher:
                 attempt.processed_position = min(position + count, attempt.spec.input_count)
 
     def send_batches(self) -> None:
-        while self._prompts and self._position_count < self._window_positions and self._has_room_for_mixed_batch():
+        if self._gate.queues:
+            token_s = self.cost.predict_occupancy(self._batch_size) / self._batch_size
+            self._ready += self._gate.release_tokens(token_s, self.token_time_s, self._clock.now())
+        while self._prompts and self._position_count < self._get_window() and self._has_room_for_mixed_batch():
             self._send_chunk()
         while self._ready and self._decode_batch_count < self._max_batch_count:
             sent = SentBatch(self._clock.now(), [], [], 0, False)
@@ -150,6 +166,7 @@ class MicroBatcher:
 
     def update_plan(self) -> None:
         """Derive the sizes, the windows and the shares from the costs and the present load."""
+        self._ready += self._gate.update_limits(self.cost, self._streams, self._prompts)
         cost, stream_count = self.cost, self.stream_count
         self._batch_size, self.token_time_s = cost.plan_decode(stream_count)
         # Tokens that wait here join one batch. That needs no limit if each travels alone.
@@ -160,9 +177,14 @@ class MicroBatcher:
             share = 1 - self.token_time_s / self._configured_interval_s
             self._prefill_share = min(max(share, MIN_PROMPT_SHARE), REPLAY_SHARE)
         self._urgent_size = max(self._batch_size, cost.choose_chunk_size(MAX_URGENT_POSITIONS))
+        self._is_input_yielding = False
         if self._prompts:
             self._prompts.sort(key=lambda attempt: attempt.compute_deadline(self.position_time_s))
-            if self._prompts[0].is_replay:
+            first = self._prompts[0]
+            self._is_input_yielding = first.priority < self._gate.top_priority and self._are_inputs_early()
+            if self._is_input_yielding:
+                self._prefill_share = min(self._prefill_share, first.priority.min_share)
+            elif first.is_replay and first.priority >= self._gate.top_priority:
                 self._prefill_share = REPLAY_SHARE
             self._plan_prefill()
 
@@ -176,6 +198,27 @@ class MicroBatcher:
         busy_s = -(-self.stream_count // self._batch_size) * self.cost.predict_occupancy(self._batch_size)
         token_time_s = max(busy_s, self.token_time_s - self.cost.ring_time_s)
         return max(token_time_s * self._prefill_share / (1 - self._prefill_share), NOTICEABLE_DELAY_S / 4)
+
+    def _are_inputs_early(self) -> bool:
+        """Return whether every queued input would finish within `MAX_YIELDING_WAIT_S` at the usual share."""
+        now, counts = self._clock.now(), accumulate(attempt.remaining_count for attempt in self._prompts)
+        waits_s = (
+            now - item.waiting_since + count * self.position_time_s
+            for item, count in zip(self._prompts, counts, strict=True)
+        )
+        return max(waits_s) < MAX_YIELDING_WAIT_S
+
+    def _get_window(self) -> float:
+        return self._yielding_window if self._is_input_yielding else self._window_positions
+
+    def _adapt_yielding_window(self, round_trip_s: float) -> None:
+        """As in LEDBAT (RFC 6817), delay is the signal, so it also covers the cores and links that stages share."""
+        cost, size = self.cost, self._batch_size
+        least_s = self._min_round_trip_s + cost.predict_round_trip(size) - cost.predict_round_trip()
+        busy_s = -(-self.stream_count // size) * cost.predict_occupancy(size)
+        is_delayed = round_trip_s > YIELDING_DELAY_FACTOR * max(least_s, busy_s)
+        window = self._yielding_window * YIELDING_WINDOW_STEP ** (-1 if is_delayed else 1)
+        self._yielding_window = min(max(window, 1.0), self._window_positions)
 
     def _plan_prefill(self) -> None:
         cost, slowest, stream_count = self.cost, self.cost.slowest, self.stream_count
@@ -210,12 +253,15 @@ class MicroBatcher:
 
     def _send_chunk(self) -> None:
         sent, prompts = SentBatch(self._clock.now(), [], [], 0, True), self._prompts
-        while prompts and sent.position_count < self._chunk_size and _can_join(sent, prompts[0]):
-            if _add_input(sent, prompts[0], self._chunk_size - sent.position_count):
+        size = min(self._chunk_size, max(1, int(self._get_window())))
+        while prompts and sent.position_count < size and _can_join(sent, prompts[0]):
+            if _add_input(sent, prompts[0], size - sent.position_count):
                 del prompts[0]
         if self._mixes_batches:
             self._take_ready(sent)
         self._start_batch(sent)
+        if prompts and prompts[0].priority is not sent.attempts[0].priority:
+            self.update_plan()
 
     def _take_ready(self, sent: SentBatch) -> None:
         ready = self._ready

@@ -24,6 +24,7 @@ from stagewire.pipeline.messages import (
     RingReport,
     WiringAnnouncement,
 )
+from stagewire.pipeline.priority import Priority
 from stagewire.pipeline.stage_messages import StageFailed
 from stagewire.pipeline.wiring.coordinator import WiringCoordinator
 from stagewire.pipeline.wiring.fence import Wiring
@@ -224,11 +225,13 @@ class PipelineHead:
             refusal=self.coordinator.refusal,
         )
         if table is None:
-            self._publisher.publish_status(status, {}, self._advanced_at)
+            self._publisher.publish_status(status, {}, (), self._advanced_at)
             return
         status.prefills, status.free_block_count = table.list_prefills(), table.count_free_blocks()
         status.other_sequence_count, status.idle_attempt_ids = len(table.attempts), table.list_idle_attempts()
         status.prefixes, table.prefixes, status.finished_count = table.prefixes, [], table.batcher.finished_count
         status.running_prefixes = table.list_running_prefixes()
         progress_at = max(self._advanced_at, table.outbox.progress_at)
-        self._publisher.publish_status(status, table.outbox.attempt_counts, progress_at)
+        if classed := [attempt for attempt in table.attempts.values() if attempt.priority is not Priority.DEFAULT]:
+            status.batch_block_count = status.free_block_count - table.count_free_blocks(Priority.BATCH)
+        self._publisher.publish_status(status, table.outbox.attempt_counts, classed, progress_at)

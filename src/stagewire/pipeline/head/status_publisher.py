@@ -1,14 +1,16 @@
 """On the first stage: sends each entry node the pipeline's newest status, as often as that node has asked."""
 
 import math
-from collections import deque
-from collections.abc import Mapping
+from collections import Counter, deque
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from stagewire.actor import Actor, ActorAddress
+from stagewire.pipeline.head.attempt import HeadAttempt
 from stagewire.pipeline.messages import CachedPrefix, PipelineStatus, StatusIntervals, WiringAnnouncement
+from stagewire.pipeline.priority import Priority
 from stagewire.transport.interface import NodeId
 
 MAX_KEPT_PREFIXES = 1024
@@ -55,9 +57,18 @@ class StatusPublisher:
         self._recipients.pop(node_id, None)
 
     def publish_status(
-        self, status: PipelineStatus, attempt_counts: Mapping[ActorAddress, int], progress_at: float
+        self,
+        status: PipelineStatus,
+        attempt_counts: Mapping[ActorAddress, int],
+        classed: Sequence[HeadAttempt],
+        progress_at: float,
     ) -> None:
-        """`status` counts every attempt in `other_sequence_count`. The fields that depend on the recipient change."""
+        """`status` counts every attempt in `other_sequence_count`. The fields that depend on the recipient change.
+
+        `classed` has the attempts whose class is not the default.
+        """
+        class_counts = Counter(attempt.priority for attempt in classed)
+        own_counts = Counter((reader.entry, attempt.priority) for attempt in classed for reader in attempt.readers)
         now, prefixes, sequence_count = self._clock.now(), status.prefixes, status.other_sequence_count
         kept = [(now, prefix) for prefix in prefixes if prefix.standbys]  # A miss of one of these would be costly.
         state = status.epoch, status.is_ready, status.is_draining, status.blocked_link, status.refusal, *status.failures
@@ -75,6 +86,11 @@ class StatusPublisher:
             if not (is_due or kept or recipient.has_request or own_state != recipient.sent_state):
                 continue
             status.attempt_number, status.other_sequence_count = recipient.attempt_number, sequence_count - own_count
+            if classed:
+                status.other_batch_count, status.other_interactive_count = (
+                    max(0, class_counts[priority] - own_counts[dispatcher, priority])
+                    for priority in (Priority.BATCH, Priority.INTERACTIVE)
+                )
             status.intervals, status.prefixes = intervals, recipient.prefixes or []
             status.progress_age_s = now - progress_at if intervals.other_s else math.inf
             self._actor.send(dispatcher, status)

@@ -14,6 +14,7 @@ from stagewire.model.reference import ReferenceModel
 from stagewire.node.entry_node import EntryNode
 from stagewire.node.stage_node import StageNode
 from stagewire.pipeline.names import StageName
+from stagewire.pipeline.priority import Priority
 from stagewire.testing import checks
 from stagewire.testing.simulation.backend import FIRST_FAILING_TOKEN_ID, SimulatedBackend
 from stagewire.testing.simulation.client import SimulatedClient
@@ -182,6 +183,7 @@ class SimulatedCluster:
         principal: str = "principal",
         user: str = "",
         key: str | None = None,
+        priority: Priority = Priority.DEFAULT,
     ) -> SimulatedClient:
         """Start a client. By default it sends a unique prompt of 40 tokens and asks for 100 tokens."""
         number = len(self.clients)
@@ -193,6 +195,7 @@ class SimulatedCluster:
             fingerprint=self.reference.backend.fingerprint,
             prompt_ids=list(prompt_ids or range(number, number + 40)),
             sampling=sampling or SamplingParams(max_tokens=100, ignore_eos=True),
+            priority=priority,
         )
         client = SimulatedClient(self.world, record, lambda: self.entries)
         self.clients.append(client)

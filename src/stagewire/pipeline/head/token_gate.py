@@ -1,0 +1,74 @@
+"""Holds back the tokens of lower priority classes at the first stage, because no token in flight can be overtaken."""
+
+import bisect
+import math
+from collections import deque
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass, field
+
+from stagewire.pipeline.cost import PipelineCost
+from stagewire.pipeline.head.attempt import HeadAttempt
+from stagewire.pipeline.messages import MAX_QUEUE_TIME_S
+from stagewire.pipeline.priority import Priority
+
+
+@dataclass(slots=True)
+class _ClassQueue:
+    attempts: deque[HeadAttempt] = field(default_factory=deque)  # Each has a token to send. They take turns.
+    excess_count: int = 0  # Of the class's streams, over those that may have a token in flight.
+    released_at: float = -math.inf
+
+
+def _count_spare_streams(cost: PipelineCost, running_count: int, max_count: int, share: float) -> int:
+    """Return how many more streams take only idle capacity, or else no more than `share`."""
+    max_s = cost.plan_decode(running_count)[1] / (1 - share)
+    counts = range(running_count + 1, running_count + max_count + 1)
+    return bisect.bisect_right(counts, max_s, key=lambda count: cost.plan_decode(count)[1])
+
+
+class TokenGate:
+    def __init__(self) -> None:
+        self.queues: dict[Priority, _ClassQueue] = {}  # Of the classes that yield at present.
+        self.running_count = 0  # The streams that may have a token in flight.
+        self.top_priority = Priority.BATCH  # Of the streams.
+
+    def list_attempts(self) -> list[HeadAttempt]:
+        return [attempt for queue in self.queues.values() for attempt in queue.attempts]
+
+    def hold_token(self, attempt: HeadAttempt) -> bool:
+        """Return whether the token waits for `release_tokens`."""
+        if queue := self.queues.get(attempt.priority):
+            queue.attempts.append(attempt)
+        return queue is not None
+
+    def update_limits(
+        self, cost: PipelineCost, streams: Collection[HeadAttempt], prompts: Collection[HeadAttempt]
+    ) -> list[HeadAttempt]:
+        """Return the attempts whose tokens no longer wait. The input of a higher class leaves no idle capacity."""
+        waiting, old_queues = [attempt for attempt in self.list_attempts() if attempt in streams], self.queues
+        priorities = [attempt.priority for attempt in streams if not attempt.is_held]
+        input_priority = max((attempt.priority for attempt in prompts), default=Priority.BATCH)
+        self.queues, self.running_count, self.top_priority = {}, 0, max(priorities, default=Priority.BATCH)
+        for priority in sorted(set(priorities), reverse=True):
+            count = running_count = priorities.count(priority)
+            if priority < input_priority:
+                running_count = 0
+            elif self.running_count:
+                running_count = _count_spare_streams(cost, self.running_count, count, priority.min_share)
+            if running_count < count:
+                released_at = old_queues[priority].released_at if priority in old_queues else -math.inf
+                self.queues[priority] = _ClassQueue(deque(), count - running_count, released_at)
+            self.running_count += running_count
+        return [attempt for attempt in waiting if not self.hold_token(attempt)]
+
+    def release_tokens(self, token_s: float, token_time_s: float, now: float) -> Iterator[HeadAttempt]:
+        """A token occupies a stage for `token_s`. Each class gets its share, and each stream a token in time."""
+        for priority, queue in self.queues.items():
+            attempts = queue.attempts
+            while len(attempts) > queue.excess_count:
+                queue.released_at = now
+                yield attempts.popleft()
+            interval_s = min(token_s / priority.min_share, MAX_QUEUE_TIME_S / queue.excess_count)
+            while attempts and now >= queue.released_at + interval_s:
+                queue.released_at = max(queue.released_at + interval_s, now - token_time_s)
+                yield attempts.popleft()

@@ -1,0 +1,148 @@
+"""Priority classes in the simulator. All durations are virtual."""
+
+import itertools
+import statistics
+
+import pytest
+from msgspec.structs import replace
+
+from stagewire.config import ComputeConfig, StageConfig
+from stagewire.model.interface import SamplingParams
+from stagewire.pipeline.messages import PROMISED_WAIT_S
+from stagewire.pipeline.priority import Priority
+from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from tests.support.pipelines import find_longest_gap, list_first_token_waits
+
+CONFIG = replace(SMALL_CONFIG, compute=ComputeConfig(delay_ms=20, prefill_delay_ms=1))
+IDLE_TOKEN_TIME_S = 0.06  # Three stages.
+STREAM_LIMIT = 9
+REQUEST_NUMBERS = itertools.count()
+
+
+class Load:
+    """A closed loop of `count` clients, each of which sends another prompt after a refusal."""
+
+    def __init__(self, cluster, priority, count, prompt_count=8, max_tokens=100):
+        self.cluster, self.priority, self.count, self.prompt_count = cluster, priority, count, prompt_count
+        self.sampling = SamplingParams(max_tokens=max_tokens, ignore_eos=True)
+        self.accepted, self.pending, self.refused_count = [], [], 0
+
+    def send_prompts(self):
+        cluster = self.cluster
+        for client in [each for each in self.pending if each.is_accepted or each.error_codes]:
+            self.pending.remove(client)
+            if client.is_accepted:
+                self.accepted.append(client)
+            else:
+                self.refused_count += 1
+                client.disconnect()
+                cluster.clients.remove(client)
+        while len(self.pending) + sum(not client.is_finished for client in self.accepted) < self.count:
+            number = next(REQUEST_NUMBERS)
+            options = {"key": f"request-{number}", "user": str(number % self.count)}
+            prompt_ids = [number % 1000 + 1, *range(self.prompt_count - 1)]
+            self.pending.append(cluster.submit_request(prompt_ids, self.sampling, priority=self.priority, **options))
+
+    def count_tokens(self):
+        return sum(len(client.stream.texts) for client in self.accepted)
+
+    def get_token_time(self):
+        return statistics.mean(gap for client in self.accepted for gap in client.stream.get_token_gaps())
+
+
+def run_loads(cluster, duration_s, *loads):
+    """Return each load's tokens per second."""
+    counts = [load.count_tokens() for load in loads]
+    for _ in range(round(duration_s / 0.25)):
+        for load in loads:
+            load.send_prompts()
+        cluster.world.run_for(0.25)
+    return [(load.count_tokens() - count) / duration_s for load, count in zip(loads, counts, strict=True)]
+
+
+@pytest.mark.parametrize(
+    ("low", "high"), [(Priority.BATCH, Priority.DEFAULT), (Priority.DEFAULT, Priority.INTERACTIVE)]
+)
+def test_flood_fills_an_idle_pipeline_and_yields_it_at_once(low, high):
+    with SimulatedCluster(config=CONFIG).start() as cluster:
+        flood, users = Load(cluster, low, 12), Load(cluster, high, 2, max_tokens=30)
+        run_loads(cluster, 2, flood)
+        assert run_loads(cluster, 2, flood)[0] > 47 and flood.refused_count
+        assert sum(run_loads(cluster, 6, flood, users)) > 45
+        assert users.refused_count == 0 and users.get_token_time() < 1.5 * IDLE_TOKEN_TIME_S
+        assert max(list_first_token_waits(users.accepted[:-2])) < 0.3
+        cluster.verify_completion()
+
+
+def test_every_class_keeps_its_share_of_a_saturated_pipeline():
+    with SimulatedCluster(config=CONFIG).start() as cluster:
+        loads = []
+        for priority in Priority:
+            loads.append(Load(cluster, priority, STREAM_LIMIT - 1, max_tokens=120))
+            run_loads(cluster, 1, loads[-1])
+        assert [len(load.accepted) for load in loads] == [STREAM_LIMIT - 1] * 3
+        batch, default, interactive = run_loads(cluster, 10, *loads)
+        assert 3.5 < batch < 6 and 9 < default < 15 and interactive > 30
+        assert find_longest_gap(loads[0].accepted) < 3
+
+
+def test_batch_prompts_delay_neither_prompts_nor_tokens_of_a_higher_class():
+    with SimulatedCluster(config=CONFIG).start() as cluster:
+        flood = Load(cluster, Priority.BATCH, 8, prompt_count=500, max_tokens=2)
+        users = Load(cluster, Priority.DEFAULT, 4, prompt_count=20, max_tokens=40)
+        run_loads(cluster, 3, flood)
+        run_loads(cluster, 15, flood, users)
+        cluster.verify_completion()
+        assert users.refused_count == 0 and users.get_token_time() < 1.25 * 4 * 0.02
+        assert max(list_first_token_waits(users.accepted)) < 1
+        assert max(list_first_token_waits(flood.accepted)) < 15
+
+
+@pytest.mark.extended
+def test_batch_streams_yield_their_kv_blocks_and_still_get_tokens_in_time():
+    model = replace(CONFIG.model, max_context_tokens=140, max_output_tokens=100)
+    config = replace(CONFIG, model=model, stage=StageConfig(kv_budget_mib=0.02))
+    with SimulatedCluster(config=config).start() as cluster:
+        flood = Load(cluster, Priority.BATCH, 6, prompt_count=40, max_tokens=100)
+        run_loads(cluster, 2, flood)
+        assert flood.refused_count and len(flood.accepted) > 1
+        users = Load(cluster, Priority.DEFAULT, len(flood.accepted), prompt_count=40, max_tokens=100)
+        run_loads(cluster, 5, users)
+        assert users.refused_count == 0
+        token_count = flood.count_tokens()
+        run_loads(cluster, 35, users)
+        assert flood.count_tokens() - token_count > 10 * len(flood.accepted)
+        assert cluster.world.get_events("attempt_started", reason="preempted")
+        cluster.verify_completion()
+        assert find_longest_gap(cluster.clients) < PROMISED_WAIT_S / 2
+
+
+def test_class_survives_the_loss_of_its_pipeline_and_of_its_entry_node():
+    with SimulatedCluster(config=CONFIG).start(pipeline_count=2) as cluster:
+        flood, users = Load(cluster, Priority.BATCH, 16, max_tokens=70), Load(cluster, Priority.DEFAULT, 2)
+        run_loads(cluster, 2, flood)
+        cluster.find_holder(0, 1).process.kill()
+        cluster.entries[0].process.kill()
+        cluster.world.run_for(2)
+        assert {stream.priority for entry in cluster.entries for stream in entry.node.dispatcher.streams} == {
+            Priority.BATCH
+        }
+        run_loads(cluster, 4, users)
+        assert users.refused_count == 0 and users.get_token_time() < 1.25 * IDLE_TOKEN_TIME_S
+        cluster.verify_completion()
+        assert find_longest_gap(flood.accepted) < 3
+
+
+def test_request_is_of_the_lowest_class_only_while_it_has_no_client():
+    with SimulatedCluster(config=CONFIG).start() as cluster:
+        left, users = Load(cluster, Priority.INTERACTIVE, 1, max_tokens=300), Load(cluster, Priority.DEFAULT, 6)
+        run_loads(cluster, 1, left, users)
+        (client,) = left.accepted
+        client.disconnect()
+        run_loads(cluster, 1, users)
+        token_count = len(client.stream.texts)
+        assert run_loads(cluster, 4, users)[0] > 43
+        client.connect()
+        cluster.world.run_for(0.5)
+        assert token_count + 20 < len(client.stream.texts) < token_count + 40
+        assert run_loads(cluster, 2, left, users)[0] > 0.7 / IDLE_TOKEN_TIME_S
