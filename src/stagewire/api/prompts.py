@@ -49,7 +49,9 @@ def encode_prompt(
     if not prompt.token_ids:
         raise InvalidRequestError(name, f"`{name}` encodes to no tokens.", "empty_prompt")
     _check_prompt_length(name, len(prompt.token_ids), context_tokens)
-    if is_chat_tokenizer(tokenizer) and (token_id := max(prompt.token_ids)) >= tokenizer.vocabulary_size:
+    # The check takes milliseconds for a long prompt.
+    may_exceed = getattr(tokenizer, "has_excess_tokens", True)
+    if may_exceed and is_chat_tokenizer(tokenizer) and (token_id := max(prompt.token_ids)) >= tokenizer.vocabulary_size:
         message = f"`{name}` encodes to the token {token_id}, but the model has {tokenizer.vocabulary_size} tokens."
         raise InvalidRequestError(name, message)
     if prompt.compile_grammar is None:

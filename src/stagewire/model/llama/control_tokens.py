@@ -59,8 +59,8 @@ class ChatEncoder:
         self._forbidden_ids -= self._original_ids.keys()
         texts = sorted(self.token_ids, key=len, reverse=True)
         # Each branch of these patterns begins with a literal, so that `re` skips other characters quickly.
-        marks = f"{self._escape}(?:{self._escape})*(.?)"
-        self._token_pattern = re.compile("|".join([marks, *map(re.escape, texts)]), re.DOTALL)
+        unmarked = (f"{re.escape(text[0])}(?<!{self._escape}.){re.escape(text[1:])}" for text in texts)
+        self._token_pattern = re.compile("|".join(unmarked) or "(?!)", re.DOTALL)
         # A string's last character counts, because the template may append the rest of a token.
         starts = sorted({re.escape(text[0]) + rf"(?={re.escape(text[1:2])}|\s*\Z)" for text in texts})
         self._start_pattern = re.compile("|".join(starts) or "(?!)")
@@ -83,7 +83,9 @@ class ChatEncoder:
         except InputError:
             return text
         joined_text = probed_text.replace(self._boundary, "")
-        if probed_text == joined_text or self._list_tokens(probed_text) == self._list_tokens(joined_text):
+        if probed_text == joined_text or self._token_pattern.findall(probed_text) == self._token_pattern.findall(
+            joined_text
+        ):
             return text
         if joined_text != text:
             raise InputError("messages", "one of its strings completes a control token that the chat template begins")
@@ -143,20 +145,15 @@ class ChatEncoder:
 
     def _insert_aliases(self, rendered_text: str, skipped_offsets: set[int]) -> tuple[str, dict[int, int]]:
         """Also return, by the offset of each alias, that of its token in `rendered_text`."""
-        offsets, shift = {}, 0
-
-        def replace_match(match: re.Match[str]) -> str:
-            nonlocal shift
-            replacement = match[0] if match[1] is None else match[1]
-            if match[1] is None and match.start() not in skipped_offsets:
-                offsets[match.start() + shift], replacement = match.start(), self._aliases[match[0]]
-            shift += len(replacement) - len(match[0])
-            return replacement
-
-        return self._token_pattern.sub(replace_match, rendered_text), offsets
-
-    def _list_tokens(self, rendered_text: str) -> list[str]:
-        return [match[0] for match in self._token_pattern.finditer(rendered_text) if match[1] is None]
+        parts: list[str] = []
+        offsets, length, start = {}, 0, 0
+        for match in self._token_pattern.finditer(rendered_text):
+            if match.start() not in skipped_offsets:
+                text, alias = rendered_text[start : match.start()].replace(self._escape, ""), self._aliases[match[0]]
+                offsets[length + len(text)] = match.start()
+                parts += text, alias
+                length, start = length + len(text) + len(alias), match.end()
+        return "".join([*parts, rendered_text[start:].replace(self._escape, "")]), offsets
 
     def _escape_value(self, root: Any, boundary: str) -> tuple[Any, bool]:
         """Return a copy with its strings and keys marked, and whether `boundary` is in it.

@@ -68,6 +68,7 @@ class TransformersTokenizer:
         """`embedding_count` is the number of tokens that the weights have. The tokenizer's files may list more."""
         self._encoder = encoder = load_encoder(files)
         self.vocabulary_size: int = min(encoder.get_vocab_size(), embedding_count)
+        self.has_excess_tokens = max(encoder.get_vocab().values(), default=0) >= self.vocabulary_size
         added_tokens = encoder.get_added_tokens_decoder()
         self.special_tokens = {token_id: token.content for token_id, token in added_tokens.items() if token.special}
         self._context_ids = encoder.encode("a", add_special_tokens=False).ids
