@@ -124,6 +124,7 @@ def translate_tokenizer(directory, padding_count=3):
     if document["model"]["byte_fallback"]:
         values |= {"model": "llama", "scores": [-float(index) for index in range(len(values["tokens"]))]}
     else:
-        values |= {"model": "gpt2", "pre": "gpt-2", "merges": list(map(" ".join, document["model"]["merges"]))}
+        merges = [merge if isinstance(merge, str) else " ".join(merge) for merge in document["model"]["merges"]]
+        values |= {"model": "gpt2", "pre": "gpt-2", "merges": merges}
     metadata = {f"tokenizer.ggml.{key}": value for key, value in values.items()}
     return metadata | {"tokenizer.chat_template": config["chat_template"]}
