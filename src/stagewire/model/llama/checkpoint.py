@@ -74,8 +74,9 @@ class Checkpoint(abc.ABC):
         self._open_files |= zip(new_names, map_parallel(self.files.open_weights, new_names), strict=True)
 
     def open_file(self, file_name: str) -> WeightFile:
-        with self._lock:
-            self.open_files([file_name])
+        if file_name not in self._open_files:
+            with self._lock:
+                self.open_files([file_name])
         return self._open_files[file_name]
 
     def check_unused_tensors(self, layer_indexes: range) -> None:

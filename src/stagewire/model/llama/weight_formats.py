@@ -14,6 +14,7 @@ from stagewire.model.llama.kernels import integer_matmul, layouts, matmul
 from stagewire.model.llama.kernels.codes import PANEL_LANES, select_packing
 from stagewire.model.llama.kernels.compiler import load_function
 from stagewire.model.llama.kernels.layouts import GROUP_SIZE, BlockLayout
+from stagewire.model.llama.kernels.packing import interleave_codes
 from stagewire.model.llama.kernels.program import Kernel
 from stagewire.model.llama.kernels.quantization import InputFormat
 from stagewire.model.llama.kernels.weight_quantization import quantize_evenly, quantize_int4
@@ -36,10 +37,9 @@ class FloatFormat:
 
     def pack_panels(self, weights: Weights, panels: Array) -> None:
         """Fill `panels`, which has a row of bytes for each `PANEL_LANES` padded rows. Any thread may call this."""
-        for panel, rows in zip(panels, _split_panels(weights, len(panels)), strict=True):
-            values = _convert_rows(rows, self.name)
-            bits = values.view(f"u{values.itemsize}")
-            panel.view(bits.dtype).reshape(-1, PANEL_LANES)[:] = bits.T
+        values = _convert_rows(weights, self.name)
+        bits = values.view(f"u{values.itemsize}").reshape(len(panels), PANEL_LANES, -1)
+        panels.view(bits.dtype).reshape(len(panels), -1, PANEL_LANES)[:] = bits.transpose(0, 2, 1)
 
 
 @dataclass(frozen=True)
@@ -62,8 +62,7 @@ class IntegerFormat:
 
     def pack_panels(self, weights: Weights, panels: Array) -> None:
         """As in `FloatFormat`."""
-        for panel, rows in zip(panels, _split_panels(weights, len(panels)), strict=True):
-            _pack_blocks(self._quantize_rows(rows), panel)
+        _pack_blocks(self._quantize_rows(weights), panels)
 
     def _quantize_rows(self, rows: Weights) -> QuantizedBlocks:
         layout = self.layout
@@ -73,7 +72,7 @@ class IntegerFormat:
         assert self.quantizer is not None
         values = _convert_rows(rows, "float32")
         codes = np.empty(values.shape, np.uint8)
-        scales = np.empty((PANEL_LANES, values.shape[1] // layout.group_size), ml_dtypes.bfloat16)
+        scales = np.empty((len(values), values.shape[1] // layout.group_size), ml_dtypes.bfloat16)
         quantize = load_function(self.quantizer)
         quantize(values.ctypes.data, scales.size, layout.zero_point, codes.ctypes.data, scales.ctypes.data)
         return QuantizedBlocks(layout, codes, scales)
@@ -82,15 +81,10 @@ class IntegerFormat:
 MatrixFormat = FloatFormat | IntegerFormat
 
 
-def _split_panels(weights: Weights, panel_count: int) -> list[Weights]:
-    ranges = [slice(index * PANEL_LANES, (index + 1) * PANEL_LANES) for index in range(panel_count)]
-    return [weights.select_rows(rows) if isinstance(weights, QuantizedBlocks) else weights[rows] for rows in ranges]
-
-
 def _pad_rows(rows: Array, row_size: int, dtype: str | np.dtype) -> Array:
-    if rows.shape == (PANEL_LANES, row_size):
+    if rows.shape == (shape := (pad_size(len(rows)), row_size)):
         return np.ascontiguousarray(rows, dtype)
-    padded = np.zeros((PANEL_LANES, row_size), dtype)
+    padded = np.zeros(shape, dtype)
     padded[: len(rows), : rows.shape[1]] = rows
     return padded
 
@@ -100,25 +94,20 @@ def _convert_rows(rows: Weights, dtype: str) -> Array:
     return _pad_rows(values, pad_size(values.shape[1]), dtype)
 
 
-def _pack_blocks(blocks: QuantizedBlocks, panel: Array) -> None:
+def _pack_blocks(blocks: QuantizedBlocks, panels: Array) -> None:
     """Write the layout that `kernels.integer_matmul` and `kernels.codes` describe."""
-    layout, packing = blocks.layout, select_packing(blocks.layout)
-    codes = blocks.codes - np.uint8(packing.code_offset) if packing.code_offset else blocks.codes
-    runs = codes.view(f"u{packing.factor_count}").reshape(PANEL_LANES, -1, packing.run_size // packing.factor_count)
-    if high_bit_count := 8 - layout.code_bits:
-        mask = int.from_bytes(bytes([2**high_bit_count - 1] * packing.factor_count))
-        parts = [
-            runs[..., index] | (runs[..., -1] >> index * high_bit_count & mask) << layout.code_bits
-            for index in range(runs.shape[2] - 1)
-        ]
-        runs = np.stack(parts, axis=2)
-    block_count, offset = blocks.scales.shape[1], 0
-    for field in (blocks.scales, blocks.minimums, blocks.group_scales, blocks.group_minimums, runs):
+    layout, packing, row_blocks, offset = blocks.layout, select_packing(blocks.layout), blocks.scales.shape[1], 0
+    assert panels.flags.c_contiguous and panels.nbytes == blocks.scales.size * layout.block_bytes
+    for field in (blocks.scales, blocks.minimums, blocks.group_scales, blocks.group_minimums):
         if field is not None:
-            words = field.view(f"u{field.itemsize}").reshape(PANEL_LANES, block_count, -1).transpose(1, 2, 0)
-            target = panel.reshape(block_count, -1)[:, offset : offset + words[0].nbytes]
+            words = field.view(f"u{field.itemsize}").reshape(len(panels), PANEL_LANES, row_blocks, -1)
+            words = words.transpose(0, 2, 3, 1)
+            target = panels.reshape(len(panels), row_blocks, -1)[..., offset : offset + words[0, 0].nbytes]
             target.view(words.dtype).reshape(words.shape)[:] = words
-            offset += words[0].nbytes
+            offset += words[0, 0].nbytes
+    codes = blocks.codes - np.uint8(packing.code_offset) if packing.code_offset else blocks.codes
+    sizes = len(panels), row_blocks, layout.block_size, layout.block_bytes, layout.code_bits, packing.factor_count
+    load_function(interleave_codes)(codes.ctypes.data, *sizes, panels.ctypes.data + offset)
 
 
 _INT8 = IntegerFormat(layouts.INT8, integer_matmul.multiply_int8, quantize_evenly)

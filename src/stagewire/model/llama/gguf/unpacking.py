@@ -9,7 +9,9 @@ from gguf.constants import GGML_QUANT_SIZES, GGMLQuantizationType
 
 from stagewire.model.llama.architecture import Array
 from stagewire.model.llama.blocks import QuantizedBlocks
+from stagewire.model.llama.kernels.compiler import load_function
 from stagewire.model.llama.kernels.layouts import BLOCK_LAYOUTS
+from stagewire.model.llama.kernels.packing import add_code_bits
 
 _FLOAT_TYPES: dict[str, np.dtype] = {
     "F32": np.dtype("<f4"),
@@ -31,7 +33,9 @@ def unpack_rows(data: Array, type_name: str) -> Array | QuantizedBlocks:
     if type_name not in BLOCK_LAYOUTS:
         weights: Array = quants.dequantize(data, GGMLQuantizationType[type_name]).astype(ml_dtypes.bfloat16)
         return weights
-    fields = _UNPACKERS[type_name](data.reshape(-1, GGML_QUANT_SIZES[GGMLQuantizationType[type_name]][1]))
+    fields = _UNPACKERS[type_name](
+        np.ascontiguousarray(data).reshape(-1, GGML_QUANT_SIZES[GGMLQuantizationType[type_name]][1])
+    )
     return QuantizedBlocks(
         BLOCK_LAYOUTS[type_name], **{key: item.reshape(len(data), -1) for key, item in fields.items()}
     )
@@ -41,15 +45,15 @@ def _read_float16(blocks: Array, offset: int) -> Array:
     return np.ascontiguousarray(blocks.view("<f2")[:, offset // 2])
 
 
-def _split_bits(packed: Array, bit_count: int, run_bytes: int) -> Array:
-    """In each run of bytes, the lowest `bit_count` bits of all bytes come first, and then the next bits of all."""
-    # numpy is slow on short rows, so the arithmetic is on whole arrays, and a copy moves each run as one item.
-    words, run_type = np.ascontiguousarray(packed).reshape(-1).view(np.uint64), np.dtype(f"V{run_bytes}")
-    mask = np.uint64((2**bit_count - 1) * 0x0101010101010101)
-    runs = np.empty((words.nbytes // run_bytes, 8 // bit_count), run_type)
-    for index in range(runs.shape[1]):
-        runs[:, index] = (words >> np.uint64(index * bit_count) & mask).view(run_type)
-    return runs.view(np.uint8).reshape(len(packed), -1)
+def _add_bits(codes: Array, blocks: Array, offset: int, bit_count: int, run_bytes: int, shift: int = 0) -> Array:
+    """Add the bits that start at byte `offset` of each block to `codes`, and return that."""
+    sizes = *blocks.shape, codes.shape[1], run_bytes, bit_count, shift
+    load_function(add_code_bits)(blocks.ctypes.data + offset, *sizes, codes.ctypes.data)
+    return codes
+
+
+def _read_nibbles(blocks: Array, block_size: int, offset: int, run_bytes: int) -> Array:
+    return _add_bits(np.zeros((len(blocks), block_size), np.uint8), blocks, offset, 4, run_bytes)
 
 
 def _unpack_q8_0(blocks: Array) -> _Fields:
@@ -57,12 +61,12 @@ def _unpack_q8_0(blocks: Array) -> _Fields:
 
 
 def _unpack_q4_0(blocks: Array) -> _Fields:
-    return {"codes": _split_bits(blocks[:, 2:], 4, 16), "scales": _read_float16(blocks, 0)}
+    return {"codes": _read_nibbles(blocks, 32, 2, 16), "scales": _read_float16(blocks, 0)}
 
 
 def _unpack_q5_0(blocks: Array) -> _Fields:
     high_bits = np.unpackbits(blocks[:, 2:6], bitorder="little").reshape(len(blocks), -1)
-    return {"codes": _split_bits(blocks[:, 6:], 4, 16) | high_bits * np.uint8(16), "scales": _read_float16(blocks, 0)}
+    return {"codes": _add_bits(high_bits * np.uint8(16), blocks, 6, 4, 16), "scales": _read_float16(blocks, 0)}
 
 
 def _unpack_q4_k(blocks: Array) -> _Fields:
@@ -73,7 +77,7 @@ def _unpack_q4_k(blocks: Array) -> _Fields:
         return np.stack([low & 0x3F3F3F3F, nibbles & 0x0F0F0F0F | low >> 2 & 0x30303030], axis=1).view(np.int8)
 
     return {
-        "codes": _split_bits(blocks[:, -128:], 4, 32),
+        "codes": _read_nibbles(blocks, 256, blocks.shape[1] - 128, 32),
         "scales": _read_float16(blocks, 0),
         "minimums": _read_float16(blocks, 2),
         "group_scales": join_words(scales, rest),
@@ -83,13 +87,13 @@ def _unpack_q4_k(blocks: Array) -> _Fields:
 
 def _unpack_q5_k(blocks: Array) -> _Fields:
     fields = _unpack_q4_k(blocks)
-    fields["codes"] |= _split_bits(blocks[:, 16:48], 1, 32) * np.uint8(16)
+    _add_bits(fields["codes"], blocks, 16, 1, 32, shift=4)
     return fields
 
 
 def _unpack_q6_k(blocks: Array) -> _Fields:
     return {
-        "codes": _split_bits(blocks[:, :128], 4, 64) | _split_bits(blocks[:, 128:192], 2, 32) * np.uint8(16),
+        "codes": _add_bits(_read_nibbles(blocks, 256, 0, 64), blocks, 128, 2, 32, shift=4),
         "scales": _read_float16(blocks, 208),
         "group_scales": np.ascontiguousarray(blocks[:, 192:208]).view(np.int8),
     }
