@@ -81,8 +81,10 @@ class Actor:
     def call_later(self, delay_s: float, callback: Callable[..., object], *arguments: Any) -> Timer:
         return self.__cell.supervisor.call_later(delay_s, callback, *arguments)
 
-    def call_every(self, interval_s: float, callback: Callable[[], object]) -> Timer:
-        return PeriodicTimer(self.__cell.supervisor, interval_s, callback)
+    def call_every(self, interval_s: float, callback: Callable[[], object], *, is_deferrable: bool = False) -> Timer:
+        """A deferrable timer runs less often while this node is short of CPU time."""
+        system = self.system
+        return PeriodicTimer(self.__cell.supervisor, interval_s, callback, lambda: is_deferrable * system.timer_delay_s)
 
     def spawn_task(self, coroutine: Coroutine[Any, Any, T]) -> "asyncio.Task[T]":
         return self.__cell.supervisor.spawn_task(coroutine)

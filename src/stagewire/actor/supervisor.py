@@ -94,17 +94,24 @@ class Supervisor:
 class PeriodicTimer:
     """Calls `callback` every `interval_s`, also after it raised. Ticks that a pause skipped are not repeated."""
 
-    def __init__(self, supervisor: Supervisor, interval_s: float, callback: Callable[[], object]) -> None:
+    def __init__(
+        self,
+        supervisor: Supervisor,
+        interval_s: float,
+        callback: Callable[[], object],
+        get_delay_s: Callable[[], float],
+    ) -> None:
         if interval_s <= 0:
             raise ValueError(f"interval_s must be positive, got {interval_s}")
         self._supervisor = supervisor
         self._interval_s = interval_s
         self._callback = callback
+        self._get_delay_s = get_delay_s
         self._timer = supervisor.call_later(interval_s, self._handle_tick)
 
     def cancel(self) -> None:
         self._timer.cancel()
 
     def _handle_tick(self) -> None:
-        self._timer = self._supervisor.call_later(self._interval_s, self._handle_tick)
+        self._timer = self._supervisor.call_later(self._interval_s + self._get_delay_s(), self._handle_tick)
         self._callback()

@@ -24,6 +24,7 @@ class ActorSystem:
         self.failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self.cells: dict[str, ActorCell] = {}
         self.calls = CallTable(self.environment.clock, self.send_frame)
+        self.timer_delay_s = 0.0  # Added to the interval of each deferrable timer.
         self._node_id = self.environment.node_id
         self._log = RateLimitedLog(self.environment)
         self._is_stopped = False
@@ -36,6 +37,11 @@ class ActorSystem:
             FrameReceiver(self, self._node_id, CONTROL_LANE, schedule_local_loss).handle_frame,
             partial(schedule_local_loss, None, "overflow"),
         )
+
+    def set_timer_delay(self, delay_s: float) -> None:
+        """Peers extend their timeouts by twice this node's published stall, so the delay grows only with that."""
+        self.membership.report_stall(delay_s)
+        self.timer_delay_s = min(delay_s, self.membership.local_record.stall_s)
 
     def register_actor(self, actor: ActorHandlers) -> ActorCell:
         actor_id = actor.address.actor_id

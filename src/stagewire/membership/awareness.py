@@ -35,11 +35,14 @@ class Awareness:
         multiplier = self.local_health_multiplier + change
         self.local_health_multiplier = max(1, min(multiplier, self._settings.max_local_health_multiplier))
 
+    def record_stall(self, duration_s: float) -> None:
+        if duration_s > TIMER_TOLERANCE_S:
+            self._stalls.append((self.clock.now(), duration_s))
+
     def measure_stall_s(self, period_delay_s: float) -> float:
         """Record a period's delay. Return the longest recent stall, rounded up to a power of 2 to change rarely."""
         now = self.clock.now()
-        if period_delay_s > TIMER_TOLERANCE_S:
-            self._stalls.append((now, period_delay_s))
+        self.record_stall(period_delay_s)
         while self._stalls and self._stalls[0][0] < now - STALL_MEMORY_S:
             self._stalls.popleft()
         if len(self._stalls) < MIN_STALL_COUNT:

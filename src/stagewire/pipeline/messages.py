@@ -299,8 +299,12 @@ class Prefill(msgspec.Struct, array_like=True, gc=False):
 class StatusIntervals(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """The shortest times between two statuses that differ only in load and progress."""
 
-    subscribed_s: float = 0.0  # While the recipient has attempts on the pipeline.
+    subscribed_s: float = 0.0  # While the recipient has attempts on the pipeline. Their tokens wait for its status.
     other_s: float = 0.0
+
+    def is_close_to(self, other: "StatusIntervals") -> bool:
+        pairs = (self.subscribed_s, other.subscribed_s), (self.other_s, other.other_s)
+        return all(max(pair) <= 3 / 2 * min(pair) for pair in pairs)
 
 
 class RequestStatus(Message, tag="request_status"):

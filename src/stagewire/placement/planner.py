@@ -111,7 +111,7 @@ class Planner(Actor):
             self._view.handle_name_change(name)
         membership.subscribe(self._handle_member_change)
         self._registry.subscribe(self._view.handle_name_change)
-        self.call_every(REVIEW_INTERVAL_S, self._review_pipelines)
+        self.call_every(REVIEW_INTERVAL_S, self._review_pipelines, is_deferrable=True)
 
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
         if old and new and new.is_live and not old.is_live:

@@ -55,7 +55,8 @@ class ViewChanger:
 
     async def monitor_groups(self) -> None:
         while True:
-            await wait_for_event(self._context.clock, self.check_requested, CHECK_INTERVAL_S)
+            interval_s = CHECK_INTERVAL_S + self._context.actor.system.timer_delay_s
+            await wait_for_event(self._context.clock, self.check_requested, interval_s)
             if self._stores.uptime_s < REPLACEMENT_DELAY_S and self._stores.is_discovering:
                 continue
             store_id, has_forgotten = self._context.store.store_id, bool(self._stores.forgotten_members)

@@ -46,7 +46,7 @@ class DriverTable:
         self._pending_drivers: dict[Driver, None] = {}
         self._progress_timer: Timer | None = None
         self._announced_drivers: dict[Driver, None] = {}
-        context.actor.call_every(HEARTBEAT_INTERVAL_S, self._send_heartbeats)
+        context.actor.call_every(HEARTBEAT_INTERVAL_S, self._send_heartbeats, is_deferrable=True)
 
     def start_driver(self, record: RequestRecord, state: RequestState, checkpoint: Checkpoint, phase: Phase) -> Driver:
         if record.dropped_prompt_count:
@@ -103,7 +103,7 @@ class DriverTable:
 
     def schedule_progress(self, driver: Driver) -> None:
         if not self._pending_drivers:
-            interval_s = len(self.drivers) / MAX_PROGRESS_PER_S
+            interval_s = len(self.drivers) / MAX_PROGRESS_PER_S + 2 * self.context.actor.system.timer_delay_s
             self._progress_timer = self.context.actor.call_later(interval_s, self._flush_progress)
         self._pending_drivers[driver] = None
 

@@ -83,7 +83,7 @@ class RequestActor(Actor):
         for request_id in self.log.unfinished_ids:
             self.follower_table.restore_follower(request_id, saved.get(request_id))
         self.log.subscribe(self._handle_row_change)
-        self.call_every(TICK_INTERVAL_S, self._handle_tick)
+        self.call_every(TICK_INTERVAL_S, self._handle_tick, is_deferrable=True)
         self.spawn_task(self._save_periodically())
 
     def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None:
@@ -173,7 +173,7 @@ class RequestActor(Actor):
 
     async def _save_periodically(self) -> None:
         while True:
-            await asyncio.sleep(SAVE_INTERVAL_S)
+            await asyncio.sleep(SAVE_INTERVAL_S + self.system.timer_delay_s)
             await self.save_progress()
 
     def _handle_row_change(self, change: RowChange) -> None:

@@ -13,6 +13,7 @@ from stagewire.entry.errors import ABANDONED
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.scheduler import recovery, settings
 from stagewire.entry.scheduler.attempts import AttemptTable
+from stagewire.entry.scheduler.backpressure import IterationProbe
 from stagewire.entry.scheduler.detached import decide_preemptions, select_abandoned
 from stagewire.entry.scheduler.locations import LocationIndex
 from stagewire.entry.scheduler.model_pool import ModelPool, NodeState, OutageCostTable
@@ -78,11 +79,11 @@ class Dispatcher(Actor):
         self._stream_topic: Topic[dict[str, list[KeyStreams]]] | None = None
         self._rotation_offset = self._node.random.getrandbits(16)  # Keeps entry nodes from choosing standbys in step.
         self._reserved_streams: dict[str, Stream] = {}  # By request id, until `start_stream`.
-        self._cache_statistics = CacheStatistics()
+        self._cache_statistics, self._probe = CacheStatistics(), IterationProbe(self._clock)
         self._reservations = Reservations(self, self._table, self.streams)
         self._silence_rotation, self._link_rotation = Rotation(self.views.values()), Rotation(self.views.values())
         self._unchecked_s, self._rebalance_at = 0.0, math.inf
-        self._ticked_at = self._tick_due_at = self._clock.now()
+        self._ticked_at = self._tick_due_at = self._checked_at = self._clock.now()
         self.call_later(0, self._handle_tick)
         self.call_every(CREDIT_INTERVAL_S, self._renew_attempts)
 
@@ -217,7 +218,8 @@ class Dispatcher(Actor):
         return self.views[head]
 
     def _handle_tokens(self, tokens: list[Token]) -> None:
-        now, table = self._clock.now(), self._table
+        now, table, min_credit = self._clock.now(), self._table, self._node.backpressure.credit_count // 2
+        exhausted: dict[PipelineView, None] = {}
         for token in tokens:
             attempt_id, index, token_id, logprobs = token
             if (attempt := self.attempts.get(attempt_id)) is None or (stream := attempt.stream).hold_token(token):
@@ -225,8 +227,8 @@ class Dispatcher(Actor):
             if index > len(stream.token_ids):
                 self._handle_attempt_end(AttemptEnded(attempt_id, EndReason.GAP))
                 continue
-            if attempt.token_limit - index < settings.CREDIT_TOKENS // 2:
-                table.send_credits(attempt.view)
+            if attempt.token_limit - index < min_credit:
+                exhausted[attempt.view] = None
             if stream.hedge is not None and index == len(stream.token_ids):  # The first new token decides.
                 action = Action.PROMOTE_HEDGE if attempt is stream.hedge else Action.CLOSE_HEDGE
                 table.apply_decision(stream, Decision(action))
@@ -238,6 +240,8 @@ class Dispatcher(Actor):
                 stream.fail("generation_failed", f"processing the request raised {type(error).__name__}")
             if attempt.move_target is not None and attempt is stream.attempt:
                 table.apply_decision(stream, recovery.decide_prepared_move(attempt, attempt.move_target))
+        for view in exhausted:
+            table.send_credits(view)
 
     def _handle_found_tokens(self, stage: ActorAddress, answer: TokensFound) -> None:
         """The stream continues after them in a new attempt, preferably where their KV blocks are."""
@@ -257,7 +261,7 @@ class Dispatcher(Actor):
         if status.epoch != view.status.epoch or not status.is_ready:
             self._abandon_pipeline(view, AttemptReason.PIPELINE_BROKEN)
         view.record_status(status, self._clock.now())
-        if status.intervals != self._node.intervals:
+        if not status.intervals.is_close_to(self._node.intervals):
             self._request_status(view)
         pool.locations.prefixes.record_prefixes(status.prefixes, view.location, view.received_at)
         if view.is_ready:
@@ -289,8 +293,10 @@ class Dispatcher(Actor):
         now = self._clock.now()
         late_s, delay_s = max(0.0, now - self._tick_due_at), CHECK_INTERVAL_S
         self._unchecked_s += now - self._ticked_at - max(0.0, late_s - CHECK_INTERVAL_S)
-        self._ticked_at = now
-        self._node.record_tick(late_s)
+        iteration_s = self._probe.measure_iteration_time() if self._node.is_starved else 0.0
+        self._node.record_tick(now - self._ticked_at, late_s, iteration_s)
+        self._ticked_at, batch_interval_s = now, self._node.backpressure.interval_s
+        self.system.set_timer_delay(batch_interval_s)
         try:
             views = dict.fromkeys((*self._silence_rotation.pop_views(SAMPLE_SIZE), *self._node.index.used))
             for view in views:
@@ -298,8 +304,8 @@ class Dispatcher(Actor):
             if silent_views := [view for view in views if view.is_unresponsive and view.is_ready]:
                 fault = recovery.describe_fault(self._node, silent_views, now)
                 delay_s = min(delay_s, *(self._handle_silence(view, fault, now) for view in silent_views))
-            if self._unchecked_s >= CHECK_INTERVAL_S * 0.9:
-                elapsed_s, self._unchecked_s = self._unchecked_s, 0.0
+            if self._unchecked_s >= CHECK_INTERVAL_S * 0.9 and now - self._checked_at >= batch_interval_s:
+                elapsed_s, self._unchecked_s, self._checked_at = self._unchecked_s, 0.0, now
                 self._check_streams(now, elapsed_s)
         finally:
             delay_s = max(delay_s, CHECK_INTERVAL_S / 10)
@@ -370,6 +376,8 @@ class Dispatcher(Actor):
         )
         for view in self._node.index.used:
             self._table.send_credits(view)
+            if not view.status.intervals.is_close_to(self._node.intervals):
+                self._request_status(view)
         for view in self._link_rotation.pop_views(round(SAMPLE_SIZE * CREDIT_INTERVAL_S / CHECK_INTERVAL_S)):
             if self._registry.resolve_name(str(StageName(view.status.pipeline, 0))) == view.head:
                 self._check_link(view)

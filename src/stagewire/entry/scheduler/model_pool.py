@@ -10,6 +10,7 @@ from typing import NamedTuple, TypeVar, cast
 
 from stagewire.actor import ActorAddress
 from stagewire.config import ComputeConfig, EntryConfig
+from stagewire.entry.scheduler.backpressure import Backpressure
 from stagewire.entry.scheduler.locations import LocationIndex
 from stagewire.entry.scheduler.pipeline_view import PipelineView
 from stagewire.entry.scheduler.settings import (
@@ -18,7 +19,6 @@ from stagewire.entry.scheduler.settings import (
     MIN_UNMEASURED_COST,
     RETIREMENT_TIME_S,
     SAMPLE_SIZE,
-    TICK_DELAY_WEIGHT,
 )
 from stagewire.entry.scheduler.view_index import ViewIndex
 from stagewire.entry.tenancy.fair_share import UsageTable
@@ -97,25 +97,23 @@ class NodeState:
     index: ViewIndex[PipelineView] = field(default_factory=ViewIndex)
     intervals: StatusIntervals = field(default_factory=StatusIntervals)  # That it requests from every pipeline.
     rank: tuple[int, int] = (0, 1)  # Its index among the live entry nodes of its site, and their number.
-    _tick_delay_s: float = 0.0  # The recent mean time for which this node's timers waited for a core.
+    backpressure: Backpressure = field(default_factory=Backpressure)
 
     @property
     def is_starved(self) -> bool:
-        """Whether this node is short of CPU time, so that it reads requests and statuses late (S8)."""
-        return self._tick_delay_s > CHECK_INTERVAL_S / 2
+        return self.backpressure.is_starved
 
     def set_rank(self, index: int, count: int) -> None:
         if (index, count) != self.rank:
             self.rank = index, count
             self.index.record_state_change()
 
-    def record_tick(self, late_s: float) -> None:
-        """The cap keeps a single pause from counting as starvation."""
-        self._tick_delay_s += (min(late_s, 2 * CHECK_INTERVAL_S) - self._tick_delay_s) * TICK_DELAY_WEIGHT
+    def record_tick(self, elapsed_s: float, late_s: float, iteration_s: float) -> None:
+        self.backpressure.record_tick(elapsed_s, late_s, iteration_s)
         self.index.record_lateness(late_s)
         # The pipelines without attempts of this node share `SAMPLE_SIZE` statuses for each tick.
-        round_count = 2 ** math.ceil(math.log2(max(1, len(self.views) / SAMPLE_SIZE)))
-        self.intervals = StatusIntervals(0.0, CHECK_INTERVAL_S * round_count if round_count > 1 else 0.0)
+        other_s = CHECK_INTERVAL_S * len(self.views) / SAMPLE_SIZE if len(self.views) > SAMPLE_SIZE else 0.0
+        self.intervals = StatusIntervals(self.backpressure.interval_s, other_s + self.backpressure.interval_s)
 
 
 class StreamTotals(NamedTuple):

@@ -133,14 +133,14 @@ class PipelineView:
         peak_s = self._get_peak_silence(now)
         timeout_s = max(NOTICEABLE_DELAY_S, settings.SILENCE_FACTOR * peak_s) + self.status.ring_time_s
         if self.attempt_ids and self.attempts_since <= self.progress_at:
-            return timeout_s
+            return timeout_s + (self.heartbeat_time_s if self.status.intervals.subscribed_s else 0.0)
         unheard_s = (
             min(self.attempts_since - self.progress_at, self.status.intervals.other_s) if self.attempt_ids else 0
         )
         return timeout_s + self.heartbeat_time_s + unheard_s
 
     def record_progress(self, now: float) -> None:
-        silence_s = now - self.progress_at
+        silence_s = now - self.progress_at - self.status.intervals.subscribed_s
         is_relevant = settings.SILENCE_FACTOR * silence_s > NOTICEABLE_DELAY_S and bool(self.attempt_ids)
         if is_relevant and self.attempts_since <= self.progress_at and silence_s > self._get_peak_silence(now):
             # One long pause only doubles the timeout.
@@ -177,7 +177,7 @@ class PipelineView:
 
     def record_request(self, now: float) -> bool:
         """Return whether a `RequestStatus` may be sent: an answer to the previous one would be outdated by now."""
-        if is_due := now - self._requested_at >= settings.CHECK_INTERVAL_S + self.status.intervals.subscribed_s:
+        if is_due := now - self._requested_at >= settings.CHECK_INTERVAL_S + self.status.intervals.subscribed_s / 2:
             self._requested_at = now
         return is_due
 

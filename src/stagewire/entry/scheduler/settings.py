@@ -6,6 +6,9 @@ from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_TOKEN_WAIT_S
 # Timers and bounds
 CHECK_INTERVAL_S = 0.1  # The unit of all polling: of streams, of silence and of waiting admissions.
 TICK_DELAY_WEIGHT = 1 / 8  # Of the latest tick, in the mean delay that shows this node to be starved.
+STARVED_LAG_S = CHECK_INTERVAL_S / 2  # Of this node's timers.
+BATCH_ITERATION_COUNT = 8  # A starved node takes a batch once in this many iterations of its event loop.
+MAX_BATCH_INTERVAL_S = 6.0
 CREDIT_INTERVAL_S = 1.0
 CREDIT_TOKENS = 512
 STATUS_TIMEOUT_S = 5.0  # A first stage whose status is this late is unreachable.

@@ -135,7 +135,7 @@ class Attempt:
         return prefill is not None and not (prefill.is_opened or prefill.is_waiting_for_kv)
 
     def renew_credit(self) -> int:
-        self.token_limit = len(self.stream.token_ids) + settings.CREDIT_TOKENS
+        self.token_limit = len(self.stream.token_ids) + self.stream.pool.node.backpressure.credit_count
         return self.token_limit
 
     def prepare_move(self, target: PipelineView) -> None:

@@ -22,7 +22,7 @@ class PeerReport(Message, tag="peer_report"):
 
 
 class _ReceivedReport(NamedTuple):
-    received_at: float
+    expires_at: float
     body: Any
 
 
@@ -38,7 +38,7 @@ class Topic(Generic[T]):
         self._reports: dict[NodeId, _ReceivedReport] = {}
 
     def get_peer_reports(self) -> dict[NodeId, T]:
-        """Return the latest report of each other entry node that sent one within `REPORT_TIMEOUT_S`."""
+        """Return the latest report of each other entry node that sent one within `REPORT_TIMEOUT_S` and its stalls."""
         self.remove_expired_reports()
         return {node_id: report.body for node_id, report in self._reports.items()}
 
@@ -50,14 +50,16 @@ class Topic(Generic[T]):
 
     def store_report(self, node_id: NodeId, body: msgspec.Raw) -> None:
         report = self._decoder.decode(body)
-        self._reports[node_id] = _ReceivedReport(self._get_time(), report)
+        member = self._actor.system.membership.get_member(node_id)
+        timeout_s = REPORT_TIMEOUT_S + (2 * member.stall_s if member else 0.0)
+        self._reports[node_id] = _ReceivedReport(self._get_time() + timeout_s, report)
         self.disconnected_ids.discard(node_id)
         for callback in self.subscribers:
             callback(report)
 
     def remove_expired_reports(self) -> None:
-        oldest_time = self._get_time() - REPORT_TIMEOUT_S
-        self._reports = {node_id: item for node_id, item in self._reports.items() if item.received_at > oldest_time}
+        now = self._get_time()
+        self._reports = {node_id: item for node_id, item in self._reports.items() if item.expires_at > now}
         self.disconnected_ids.intersection_update(self._reports)
 
     def _encode_report(self, report: T) -> PeerReport:
@@ -83,7 +85,7 @@ class PeerExchange(Actor):
     def register_topic(self, name: str, report_type: type[T], build_report: Callable[[], T]) -> Topic[T]:
         """Call `build_report` once every `EXCHANGE_INTERVAL_S`, and send its result to the other entry nodes."""
         if not self._topics:
-            self.call_every(EXCHANGE_INTERVAL_S, self._send_reports)
+            self.call_every(EXCHANGE_INTERVAL_S, self._send_reports, is_deferrable=True)
         topic = self._topics[name] = Topic(self, name, report_type, build_report)
         return topic
 

@@ -277,7 +277,7 @@ class HeadAttemptTable:
     def report_end(
         self, entry: ActorAddress, attempt_id: str, reason: EndReason, positions: PositionRange = (0, 1)
     ) -> None:
-        self.outbox.flush_tokens()
+        self.outbox.flush_tokens(entry)
         self._actor.send(entry, AttemptEnded(attempt_id, reason, positions))
 
     def _renew_reader(self, reader: Reader, token_limit: int, priority: Priority) -> None:
@@ -286,11 +286,12 @@ class HeadAttemptTable:
         attempt.merge_credits(now)
         if attempt.priority is not old_priority:
             self.batcher.update_plan()
-        if token_limit > attempt.token_limit and not attempt.is_closed:
-            attempt.token_limit = token_limit
-            if attempt.is_held:
-                attempt.is_held = False
-                self.batcher.add_token(attempt)
+        # A reader that is short of CPU time lowers its limit.
+        attempt.token_limit = token_limit if len(attempt.readers) == 1 else max(token_limit, attempt.token_limit)
+        output_count = attempt.position_count - attempt.spec.prompt_count
+        if attempt.is_held and not attempt.is_closed and output_count < attempt.token_limit:
+            attempt.is_held = False
+            self.batcher.add_token(attempt)
 
     def _can_admit(self, attempt: HeadAttempt, max_backlog_count: int) -> bool:
         """The positions that it shares with its base are its own work, and no backlog."""

@@ -92,7 +92,7 @@ class PipelineHead:
             self._context.actor.send(entry, answer)
 
     def request_status(self, entry: ActorAddress, request: RequestStatus) -> None:
-        self._publisher.record_request(entry.node_id, request.intervals)
+        self._publisher.record_request(entry, request.intervals)
         self.schedule_status()
 
     def handle_epoch_end(self) -> None:
@@ -154,7 +154,9 @@ class PipelineHead:
             wiring.pipeline, wiring.epoch, fingerprint, site, wiring.members, sampling_fields
         )
         batcher = MicroBatcher(self._clock, wiring, report.cost, self._reporter.worker.accept_batch)
-        return HeadAttemptTable(context, wiring, batcher, self.archive)
+        table = HeadAttemptTable(context, wiring, batcher, self.archive)
+        table.outbox.slow_entries = self._publisher.slow_entries
+        return table
 
     def _set_unready(self) -> None:
         self._status.is_ready = False
@@ -225,7 +227,7 @@ class PipelineHead:
             refusal=self.coordinator.refusal,
         )
         if table is None:
-            self._publisher.publish_status(status, {}, (), self._advanced_at)
+            self._publisher.publish_status(status, None, (), self._advanced_at)
             return
         status.prefills, status.free_block_count = table.list_prefills(), table.count_free_blocks()
         status.other_sequence_count, status.idle_attempt_ids = len(table.attempts), table.list_idle_attempts()
@@ -234,4 +236,4 @@ class PipelineHead:
         progress_at = max(self._advanced_at, table.outbox.progress_at)
         if classed := [attempt for attempt in table.attempts.values() if attempt.priority is not Priority.DEFAULT]:
             status.batch_block_count = status.free_block_count - table.count_free_blocks(Priority.BATCH)
-        self._publisher.publish_status(status, table.outbox.attempt_counts, classed, progress_at)
+        self._publisher.publish_status(status, table.outbox, classed, progress_at)

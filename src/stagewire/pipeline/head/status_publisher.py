@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 from stagewire.actor import Actor, ActorAddress
 from stagewire.pipeline.head.attempt import HeadAttempt
+from stagewire.pipeline.head.token_outbox import TokenOutbox
 from stagewire.pipeline.messages import CachedPrefix, PipelineStatus, StatusIntervals, WiringAnnouncement
+from stagewire.pipeline.names import DISPATCHER_ACTOR_ID
 from stagewire.pipeline.priority import Priority
 from stagewire.transport.interface import NodeId
 
@@ -33,6 +35,7 @@ class StatusPublisher:
 
     def __init__(self, actor: Actor, dispatchers: Mapping[NodeId, ActorAddress]) -> None:
         self.announcement: WiringAnnouncement | None = None
+        self.slow_entries: set[ActorAddress] = set()  # They get their tokens with their statuses.
         self._actor = actor
         self._clock = actor.system.environment.clock
         self._dispatchers = dispatchers
@@ -45,8 +48,9 @@ class StatusPublisher:
     def record_attempt(self, node_id: NodeId, number: int) -> None:
         self._get_recipient(node_id).attempt_number = number
 
-    def record_request(self, node_id: NodeId, intervals: StatusIntervals) -> None:
-        recipient = self._get_recipient(node_id)
+    def record_request(self, entry: ActorAddress, intervals: StatusIntervals) -> None:
+        (self.slow_entries.add if intervals.subscribed_s else self.slow_entries.discard)(entry)
+        recipient = self._get_recipient(entry.node_id)
         recipient.intervals, recipient.has_request = intervals, True
 
     def handle_loss(self, node_id: NodeId) -> None:
@@ -55,11 +59,12 @@ class StatusPublisher:
 
     def remove_entry(self, node_id: NodeId) -> None:
         self._recipients.pop(node_id, None)
+        self.slow_entries.discard(ActorAddress(node_id, DISPATCHER_ACTOR_ID))
 
     def publish_status(
         self,
         status: PipelineStatus,
-        attempt_counts: Mapping[ActorAddress, int],
+        outbox: TokenOutbox | None,
         classed: Sequence[HeadAttempt],
         progress_at: float,
     ) -> None:
@@ -74,7 +79,7 @@ class StatusPublisher:
         state = status.epoch, status.is_ready, status.is_draining, status.blocked_link, status.refusal, *status.failures
         state += tuple(prefix.namespace_hash for prefix in status.running_prefixes)
         for node_id, dispatcher in self._dispatchers.items():
-            recipient, own_count = self._get_recipient(node_id), attempt_counts.get(dispatcher, 0)
+            recipient, own_count = self._get_recipient(node_id), outbox.attempt_counts[dispatcher] if outbox else 0
             if self.announcement is not None and recipient.announcement is not self.announcement:
                 self._announce_wiring(dispatcher, recipient, now)
             if recipient.prefixes is not None:
@@ -93,6 +98,8 @@ class StatusPublisher:
                 )
             status.intervals, status.prefixes = intervals, recipient.prefixes or []
             status.progress_age_s = now - progress_at if intervals.other_s else math.inf
+            if outbox is not None:
+                outbox.flush_held_tokens(dispatcher)
             self._actor.send(dispatcher, status)
             status.prefixes.clear()
             recipient.sent_state, recipient.sent_at, recipient.sent_progress_at = own_state, now, progress_at

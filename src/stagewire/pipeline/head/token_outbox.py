@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Container
 
 from stagewire.actor import Actor, ActorAddress
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
@@ -16,9 +17,11 @@ class TokenOutbox:
     def __init__(self, actor: Actor) -> None:
         self.attempt_counts: Counter[ActorAddress] = Counter()  # By entry node.
         self.progress_at = -math.inf  # When the last micro-batch finished.
+        self.slow_entries: Container[ActorAddress] = ()  # Their tokens wait for `flush_entry`.
         self._actor = actor
         self._clock = actor.system.environment.clock
         self._pending: dict[ActorAddress, list[Token]] = {}
+        self._held: dict[ActorAddress, list[Token]] = {}  # They precede those in `_pending`.
         self._informed: set[ActorAddress] = set()  # In the current progress interval.
         self._next_flush_at = self._next_progress_at = -math.inf
         self._is_flush_scheduled = False
@@ -46,12 +49,22 @@ class TokenOutbox:
         if not self._pending or self._is_flush_scheduled:
             return
         if now >= self._next_flush_at:
-            self.flush_tokens()
+            self._send_pending()
         else:
             self._is_flush_scheduled = True
             self._clock.call_later(self._next_flush_at - now, self._handle_timer)
 
-    def flush_tokens(self) -> None:
+    def flush_tokens(self, entry: ActorAddress | None = None) -> None:
+        """Send the tokens of `entry`, or all, so that the next message cannot overtake them."""
+        self._send_pending()
+        for address in list(self._held) if entry is None else [entry]:
+            self.flush_held_tokens(address)
+
+    def flush_held_tokens(self, entry: ActorAddress) -> None:
+        if tokens := self._held.pop(entry, None):
+            self._actor.send(entry, Tokens(tokens))
+
+    def _send_pending(self) -> None:
         pending, self._pending = self._pending, {}
         if pending:
             interval_s = min(sum(map(len, pending.values())) * INTERVAL_PER_TOKEN_S, MAX_INTERVAL_S)
@@ -59,8 +72,11 @@ class TokenOutbox:
         for entry, tokens in pending.items():
             if tokens:
                 self._informed.add(entry)
-            self._actor.send(entry, Tokens(tokens))
+            if entry in self.slow_entries or entry in self._held:
+                self._held.setdefault(entry, []).extend(tokens)
+            else:
+                self._actor.send(entry, Tokens(tokens))
 
     def _handle_timer(self) -> None:
         self._is_flush_scheduled = False
-        self.flush_tokens()
+        self._send_pending()
