@@ -85,6 +85,36 @@ def test_network_serves_prompts(cluster, name, is_distant):
     assert len(cluster.world.get_events("member_suspected")) == start_count
 
 
+@pytest.mark.parametrize("has_udp", [True, False])
+def test_mapped_port_and_hidden_stages_share_a_router_without_hairpinning(cluster, has_udp):
+    router = create_router()
+    for host in STAGE_HOSTS:
+        cluster.network.routers.add_host(router, host, 31000 if host == "stage-1" else None, has_udp=has_udp)
+    deaths = record_false_deaths(cluster)
+    cluster.start()
+    assert cluster.world.now < 6
+    cluster.world.run_for(40)
+    assert count_relayed_bytes(cluster) == 0
+    assert [get_routes(stage).accepts_connections for stage in cluster.stages] == [False, True, False]
+    assert deaths == []
+
+
+def test_stages_without_udp_rewire_after_their_ports_close(cluster):
+    cluster.network.cut_links(STAGE_HOSTS, tcp=False)
+    cluster.start()
+    cluster.world.run_for(10)
+    routers, translate_address = cluster.network.routers, cluster.network.routers.translate_address
+    routers.translate_address = lambda address, host, is_datagram: (
+        None if address.startswith("stage-") else translate_address(address, host, is_datagram)
+    )
+    cluster.wait_until(lambda: not any(get_routes(stage).accepts_connections for stage in cluster.stages))
+    cluster.find_holder(0, 0).process.kill()
+    cluster.start_stage(0, 0)
+    cluster.world.run_for(1)
+    cluster.wait_until(lambda: cluster.is_ready(1), timeout_s=10)
+    assert count_relayed_bytes(cluster) > 0
+
+
 def test_reachable_network_keeps_no_link(cluster):
     cluster.start()
     cluster.world.run_for(IDLE_TIMEOUT_S + 1)

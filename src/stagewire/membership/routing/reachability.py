@@ -145,12 +145,16 @@ class ReachabilityChecker:
         peer = self._table.records.get(node_id)
         return peer is None or peer.routes.accepts_connections or self._table.local_record.routes.accepts_connections
 
+    def _is_neighbor(self, node_id: NodeId) -> bool:
+        peer = self._table.get_live_peer(node_id)
+        return peer is not None and is_behind_same_router(self._table.local_record, peer)
+
     def _choose_checker(self) -> MemberRecord | None:
         local_record = self._table.local_record
         peers = {
             node_id: peer
             for node_id in self._table.live_ids
-            if (peer := self._table.get_live_peer(node_id)) and not is_behind_same_router(local_record, peer)
+            if (peer := self._table.get_live_peer(node_id)) and not self._is_neighbor(node_id)
             if (peer.routes.accepts_connections or self._links.get_link(node_id)) and self._can_check(node_id)
         }
         self._requested_checker_ids = {
@@ -174,7 +178,13 @@ class ReachabilityChecker:
 
     def _finish_check(self, check: _Check, result: CheckResult) -> None:
         self._check, checker_id = None, check.link.peer_id
-        verdicts = {each: verdict for each, verdict in self._verdicts.items() if self._table.get_live_peer(each)}
+        if self._is_neighbor(checker_id):  # It has learned its router's address since the check began.
+            return
+        verdicts = {
+            each: verdict
+            for each, verdict in self._verdicts.items()
+            if self._table.get_live_peer(each) and not self._is_neighbor(each)
+        }
         verdicts[checker_id] = Verdict(result.failure, check.has_datagram)
         failure = next(filter(None, (each.connection_failure for each in verdicts.values())), None)
         verdict = Verdict(failure, failure is None and any(each.has_datagram for each in verdicts.values()))

@@ -39,8 +39,13 @@ class RelayChooser:
         if new and new.is_live:
             if new.routes.relay_ids:
                 self.user_counts.update(new.routes.relay_ids)
-            if new is not self._table.local_record and is_behind_same_router(self._table.local_record, new):
-                self._neighbor_ids.add(new.node_id)
+            local_record = self._table.local_record
+            if new is not local_record:
+                if is_behind_same_router(local_record, new):
+                    self._neighbor_ids.add(new.node_id)
+            elif old and old.routes.gateway_host != new.routes.gateway_host:
+                peers = filter(None, map(self._table.get_live_peer, self._table.live_ids))
+                self._neighbor_ids = {peer.node_id for peer in peers if is_behind_same_router(new, peer)}
 
     def update_preferences(self) -> None:
         """Rendezvous hashing spreads the nodes over the nearest and cheapest relays of the pool."""

@@ -235,10 +235,10 @@ class Router:
         routes = replace(
             old_routes, accepts_connections=verdict.connection_failure is None, accepts_datagrams=verdict.has_datagram
         )
-        if link.dial_address is not None and not verdict.is_reachable:
+        if link.dial_address is not None and (routes.alternative_addresses or not verdict.is_reachable):
             if not routes.gateway_host and ":" not in link.welcome.observed_host:  # IPv6 needs no translation.
                 routes = replace(routes, gateway_host=link.welcome.observed_host)
-            if link.welcome.is_relay and not routes.relay_ids:
+            if link.welcome.is_relay and not (routes.relay_ids or verdict.is_reachable):
                 routes = replace(routes, relay_ids=(link.peer_id,))
         self._publish_routes(routes)
         if verdict.is_reachable and not link.is_used and len(self._table.live_ids) > 1:
@@ -246,6 +246,10 @@ class Router:
 
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
         self._chooser.handle_member_change(old, new)
+        if old and new and old.routes.accepts_connections and not new.routes.accepts_connections:
+            # `connect` takes an open link as proof that its address can be dialed.
+            for link in [link for link in self.links.list_links(new.node_id) if link.dial_address == new.address]:
+                link.close()
         if new is not None and new.is_live and not (old and old.is_live):
             self.checker.handle_new_member(new)
         if new is not None and new.routes.relay_ids and self._is_running:

@@ -6,9 +6,13 @@ from stagewire.transport.interface import Address
 
 
 def is_behind_same_router(first: MemberRecord, second: MemberRecord) -> bool:
-    """Two nodes that advertise mapped ports of one host reach each other there only if it supports hairpinning."""
-    is_translated = bool(first.routes.alternative_addresses and second.routes.alternative_addresses)
-    return is_translated and parse_address(first.address)[0] == parse_address(second.address)[0]
+    """A node reaches the mapped port of another behind its own router only if that supports hairpinning."""
+    if first.routes.alternative_addresses and second.routes.alternative_addresses:
+        return parse_address(first.address)[0] == parse_address(second.address)[0]
+    mapped, other = (first, second) if first.routes.alternative_addresses else (second, first)
+    if not (mapped.routes.alternative_addresses and other.routes.gateway_host) or other.routes.accepts_connections:
+        return False
+    return other.routes.gateway_host in (parse_address(mapped.address)[0], mapped.routes.gateway_host)
 
 
 def can_send_datagrams(sender: MemberRecord, recipient: MemberRecord) -> bool:
