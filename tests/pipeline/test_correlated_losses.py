@@ -38,12 +38,15 @@ def test_copies_become_fewer_as_the_budget_fills(prompt_count, expected_count):
         assert len(get_attempt(client).standbys) == expected_count
 
 
-def test_copies_that_cost_as_much_as_a_replay_stay_single():
-    model = replace(SMALL_CONFIG.model, activation_bytes=4096, kv_bytes_per_token=4096)
+@pytest.mark.parametrize(
+    ("row_bytes", "prompt_count", "expected_count"), [(512, 40, 1), (512, 4096, 2), (4096, 4096, 1)]
+)
+def test_expensive_copies_are_few(row_bytes, prompt_count, expected_count):
+    model = replace(SMALL_CONFIG.model, activation_bytes=4096, kv_bytes_per_token=row_bytes)
     with SimulatedCluster(0, replace(SMALL_CONFIG, model=model)) as cluster:
         cluster.limit_link_rate(2000)
-        (client,) = start_streams(cluster.start(6), 1)
-        assert len(get_attempt(client).standbys) == 1
+        (client,) = start_streams(cluster.start(4), 1, prompt_count)
+        assert len(get_attempt(client).standbys) == expected_count
 
 
 def test_hedges_go_only_to_pipelines_that_survived(seed=2):

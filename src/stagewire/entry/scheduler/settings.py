@@ -48,6 +48,7 @@ RATE_AVERAGING_TIME_S = 2.5
 # KV copies
 STANDBY_CANDIDATE_COUNT = 5  # Bounds each stage's connections, whatever the size of the cluster.
 MAX_COPY_COST_SHARE = 1 / 16  # Of a replay's time, for all copies after the first.
+MAX_SECOND_COPY_COST_SHARE = 1 / 4  # For a long context, whose replay would be a long pause.
 BASE_COPY_COUNT = 2  # One at another site, and one nearby.
 MAX_STANDBY_SILENCE = 4  # In silence timeouts. A standby that is briefly silent keeps its copies.
 REBALANCE_DELAY_S = 5.0  # A large copy moves only once the reason has lasted this long.

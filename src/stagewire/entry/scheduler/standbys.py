@@ -7,10 +7,12 @@ from stagewire.entry.scheduler.routing import is_much_slower
 from stagewire.entry.scheduler.settings import (
     BASE_COPY_COUNT,
     MAX_COPY_COST_SHARE,
+    MAX_SECOND_COPY_COST_SHARE,
     MAX_STANDBY_SILENCE,
     STANDBY_CANDIDATE_COUNT,
 )
 from stagewire.entry.scheduler.stream import Attempt, Stream
+from stagewire.pipeline.messages import MIN_COSTLY_POSITIONS
 
 
 class _Choices(NamedTuple):
@@ -40,11 +42,11 @@ def list_prefix_holders(stream: Stream, primary: PipelineView) -> list[PipelineV
     if not is_continuation or _is_large(stream, primary):  # Its partner does not change either.
         return []
     views, remote, _ = _get_choices(stream, primary)
-    if any(not view.is_unresponsive for view in remote):
-        views = remote
     holders = [view for view in stream.pool.list_located(stream.locations) if view in views]
     holders = [view for view in holders if not view.is_unresponsive]
-    return sorted(holders, key=lambda view: not stream.locations[view.location])
+    if remote and _count_copies(stream, primary, len(holders)) == 1:
+        holders = [view for view in holders if view in remote]
+    return sorted(holders, key=lambda view: (view not in remote, not stream.locations[view.location]))
 
 
 def select_standbys(
@@ -103,8 +105,9 @@ def _count_copies(stream: Stream, primary: PipelineView, kept_count: int) -> int
     used_share = 1 - primary.status.free_block_count / max(1, cost.kv_capacity)
     is_new = stream.attempt is None and not stream.token_ids and stream.uncached_count > stream.stored_count
     max_count = STANDBY_CANDIDATE_COUNT if is_new else min(max(kept_count, BASE_COPY_COUNT), STANDBY_CANDIDATE_COUNT)
-    affordable_s = MAX_COPY_COST_SHARE * cost.predict_position_time()
-    while count < max_count and count * cost.row_copy_s < affordable_s:
+    copy_share = cost.row_copy_s / cost.predict_position_time()
+    is_worth_two = stream.position_count >= MIN_COSTLY_POSITIONS and copy_share < MAX_SECOND_COPY_COST_SHARE
+    while count < max_count and (count * copy_share < MAX_COPY_COST_SHARE or (count == 1 and is_worth_two)):
         if used_share * 2 ** (count + 1) > (4 / 3 if count < kept_count else 1):
             break
         count += 1
