@@ -1,19 +1,20 @@
 """Subagents that start together compute their common prefix once, and reserve its KV blocks once."""
 
 import pytest
+from msgspec.structs import replace
 
+from stagewire.config import ComputeConfig
 from stagewire.model.interface import SamplingParams
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from tests.support.conversations import CONFIG, PROMPT_COUNT, Conversation, limit_memory
 
 SAMPLING = SamplingParams(max_tokens=40, ignore_eos=True)
-TASK_COUNT = 50
 
 
-def start_subagents(cluster, users=("user",) * 3, interval_s=0.0, prefix_ids=range(PROMPT_COUNT)):
+def start_subagents(cluster, users=("user",) * 3, interval_s=0.0, prefix_ids=range(PROMPT_COUNT), task_count=50):
     subagents = []
     for index, user in enumerate(users):
-        prompt_ids, entry = [*prefix_ids, *[index] * TASK_COUNT], cluster.entries[index % len(cluster.entries)]
+        prompt_ids, entry = [*prefix_ids, *[index] * task_count], cluster.entries[index % len(cluster.entries)]
         subagents.append((prompt_ids, cluster.submit_request(prompt_ids, SAMPLING, entry=entry, user=user)))
         cluster.world.run_for(interval_s)
     return subagents
@@ -33,6 +34,12 @@ def verify_outputs(cluster, subagents):
 def test_subagents_on_different_entry_nodes_compute_their_prefix_once(interval_s):
     with SimulatedCluster(config=CONFIG).start(3) as cluster:
         assert verify_outputs(cluster, start_subagents(cluster, interval_s=interval_s)) == 1
+
+
+def test_waiting_subagents_do_not_drive_the_first_one_to_another_pipeline():
+    with SimulatedCluster(config=replace(CONFIG, compute=ComputeConfig(prefill_delay_ms=5))).start(2) as cluster:
+        assert verify_outputs(cluster, start_subagents(cluster, interval_s=0.1, task_count=220)) == 1
+        assert [event["reason"] for event in cluster.world.get_events("attempt_started")] == ["new"] * 3
 
 
 def test_other_namespace_shares_nothing_with_a_running_prompt():

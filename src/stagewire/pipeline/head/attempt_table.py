@@ -10,6 +10,7 @@ from stagewire.pipeline.head.batcher import DECODE_WINDOW_BYTES, MicroBatcher
 from stagewire.pipeline.head.readers import ReaderTable, build_attachment
 from stagewire.pipeline.head.shared_prefixes import (
     can_share_prefix,
+    compute_effective_deadline,
     find_base,
     is_waiting_for_base,
     remove_base,
@@ -127,7 +128,7 @@ class HeadAttemptTable:
         return [
             Prefill(
                 attempt_id,
-                attempt.compute_deadline(position_time_s) - now,
+                compute_effective_deadline(attempt, position_time_s) - now,
                 attempt.expected_count,
                 attempt.unopened_count is None and not is_waiting_for_base(attempt),
                 now - attempt.waiting_since,

@@ -31,10 +31,20 @@ def is_waiting_for_base(attempt: HeadAttempt) -> bool:
     """A prompt waits if the shared positions are most of its base's work, so that the base's deadline suits it too."""
     if (base := attempt.base) is None or attempt.unopened_count is not None or attempt.is_replay:
         return False
+    if base.is_preemptible or base.priority < attempt.priority:
+        return False
     if base.unopened_count != 0:
-        return not base.is_preemptible
+        return True
     is_most = 2 * (attempt.shared_count - base.start_position) >= base.spec.input_count - base.start_position
-    return is_most and base.processed_position < attempt.shared_count and not base.is_preemptible
+    return is_most and base.processed_position < attempt.shared_count
+
+
+def compute_effective_deadline(attempt: HeadAttempt, position_time_s: float) -> float:
+    """An attempt that waits for its base follows it in the queue, however little is left for itself."""
+    deadline = attempt.compute_deadline(position_time_s)
+    while is_waiting_for_base(attempt) and (base := attempt.base) is not None:
+        attempt, deadline = base, max(deadline, base.compute_deadline(position_time_s) + position_time_s)
+    return deadline
 
 
 def remove_base(removed: HeadAttempt, attempts: Iterable[HeadAttempt]) -> None:
