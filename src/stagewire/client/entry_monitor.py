@@ -23,6 +23,8 @@ from urllib.parse import urlsplit
 import aiohttp
 import msgspec
 
+from stagewire.client.resume_queue import ResumeQueue
+
 MONITOR_INTERVAL_S = 0.02  # Also the shortest silence that causes a probe.
 MAX_SILENCE_S = 0.5  # The longest time between two probes of a silent node with open requests.
 MIN_PROBE_DEADLINE_S = 0.05
@@ -191,6 +193,7 @@ class EntryMonitor:
     """
 
     def __init__(self, entries: Sequence[Entry], session: aiohttp.ClientSession) -> None:
+        self.resume_queue = ResumeQueue()
         self._entries = entries
         self._session = session
         self._task: asyncio.Task[None] | None = None

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 import time
 from collections import deque
 from collections.abc import Mapping
@@ -81,6 +82,7 @@ class EventStream:
         # The query of a GET may set the first index, as `starting_after` does.
         self._order = EventOrder(last_event_id, is_first_index_known="?" not in path)
         self._is_finished = False
+        self._token_at = math.inf  # Of the last token. A stream that has none is resumed last.
         self._unread_events: deque[ServerEvent] = deque()
 
     @property
@@ -137,6 +139,8 @@ class EventStream:
         except CONNECTION_ERRORS as error:
             release_frames(error)
             chunk, has_timed_out = b"", isinstance(error, TimeoutError)
+        if not chunk and self._hedge is None:
+            await self._pool.monitor.resume_queue.wait_for_turn(self._token_at)
         if self._is_finished:  # Another task closed the stream.
             return []
         if not chunk:
@@ -150,6 +154,7 @@ class EventStream:
             self._retries.record_success()
         if events:
             connection.has_events = True
+            self._token_at = math.inf if self.last_event_id is None else entry.chunk_received_at
             self._cancel_hedge()  # It started before these events.
             if entry.health == Health.UNREACHABLE:
                 entry.health = Health.HEALTHY
@@ -238,6 +243,7 @@ class EventStream:
         if not entries:
             return None
         self._pool.monitor.record_takeover()
+        await self._pool.monitor.resume_queue.wait_for_turn(self._token_at)
         try:
             replacement = await self._pool.try_entries(self._open_hedge, entries=entries)
         except ClientError:

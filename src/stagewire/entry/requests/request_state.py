@@ -49,8 +49,11 @@ class RequestState:
         self._notify_subscribers()
 
     def append_tokens(self, token_ids: Sequence[int], logprobs: Sequence[bytes] = ()) -> None:
-        for token_id, token_logprobs in zip(token_ids, logprobs or repeat(b""), strict=False):
-            self.append_token(token_id, token_logprobs)
+        self.token_ids += token_ids
+        self.logprobs += logprobs or repeat(b"", len(token_ids))
+        for token_id in token_ids:
+            self.output_text.append_token(token_id)
+        self._notify_subscribers()
 
     def check_completion(self, outcome: Outcome) -> Outcome:
         """Return `outcome`, or a failure if it is a completion whose text could not be decoded."""
