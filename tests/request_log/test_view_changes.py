@@ -380,3 +380,20 @@ def test_delete_erases_the_prompt_that_a_store_copied_for_a_view_that_was_never_
     cluster.wait_until(lambda: b"secret prompt" in new.disk.image)
     node.run(node.log.erase_request(node.decide_request(request)))
     cluster.wait_until(lambda: b"secret prompt" not in new.disk.image, 15)
+
+
+def test_outcome_that_met_a_sealed_view_does_not_wait_for_a_silent_member(cluster, monkeypatch):
+    async def pause_before_choice(changer, view, vote, *arguments, collect=view_change.ViewChanger._collect_votes):
+        if vote.successor is not None:
+            members[-1].process.pause()
+            decisions.append(members[1].process.spawn(members[1].log.decide_request(request, create_content(), 60)))
+            await asyncio.sleep(0.2)
+        return await collect(changer, view, vote, *arguments)
+
+    request, decisions = cluster.start(6).nodes[0].create_request("key"), []
+    members = cluster.list_members(request)
+    monkeypatch.setattr(view_change.ViewChanger, "_collect_votes", pause_before_choice)
+    members[2].process.kill()
+    cluster.wait_until(lambda: decisions)
+    cluster.wait_until(decisions[0].done, 0.3)
+    assert decisions[0].result().status == "decided"

@@ -1,6 +1,5 @@
 """Reads and writes one request's register by CASPaxos."""
 
-import asyncio
 import math
 from collections.abc import Awaitable, Callable, Collection
 from typing import NamedTuple, TypeVar
@@ -99,7 +98,7 @@ class Proposer:
         context = self._context
         started_at, counter, attempt_count = context.clock.now(), 1, 0
         while (view := self._views.views[group_id]).members:
-            conflict_s = 0.0
+            conflict_s, attempted_view = 0.0, view
             try:
                 if not self._views.list_rival_views(group_id):
                     return await attempt(view, counter)
@@ -118,7 +117,8 @@ class Proposer:
             if is_late or not context.groups.may_answer_soon(view):
                 raise create_unavailable_error(context.groups.describe_group(view).message)
             backoff_s = min(MIN_BACKOFF_S * 2 ** min(attempt_count, 16), MAX_BACKOFF_S + self._get_round_trip_s(view))
-            await asyncio.sleep(conflict_s + backoff_s * context.environment.random.random())
+            delay_s = conflict_s + backoff_s * context.environment.random.random()
+            await context.calls.wait_for_successor(attempted_view, delay_s)
         return Result(None)
 
     def _get_round_trip_s(self, view: View) -> float:
@@ -201,7 +201,8 @@ class Proposer:
             ]
             return SITE_TIMEOUT_S - max(clock.now() - started_at, min(durations_s, default=math.inf))
 
-        return await self._context.calls.call_members(view, operation, get_delay_s)
+        min_count = 1 if len(view.members) == 2 else view.majority
+        return await self._context.calls.call_members(view, operation, get_delay_s, min_count)
 
 
 def _get_registers(replies: dict[StoreId, AnyReply]) -> dict[StoreId, Register]:

@@ -2,7 +2,8 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
 from typing import TypeVar
 
@@ -43,6 +44,8 @@ class StoreCalls:
         self._views = views
         self._rows = rows
         self._clock = actor.system.environment.clock
+        self._view_events: dict[asyncio.Event, str] = {}  # Each is set when the group with that id has a new view.
+        views.subscribers.append(self._handle_view)
         self._batchers = {
             lane: Batcher[Peer, AnyOperation, AnyReply](actor, partial(self._send_operations, lane))
             for lane in (CONTROL_LANE, FETCH_LANE)
@@ -62,11 +65,16 @@ class StoreCalls:
         return reply
 
     async def call_members(
-        self, view: View, operation: AnyOperation, get_delay_s: Callable[[dict[StoreId, AnyReply]], float]
+        self,
+        view: View,
+        operation: AnyOperation,
+        get_delay_s: Callable[[dict[StoreId, AnyReply]], float],
+        min_count: int = 0,
     ) -> dict[StoreId, AnyReply]:
         """Return the replies once `get_delay_s`, the time to wait for further ones, is not positive.
 
-        Raise `QuorumError` if it stays infinite, if a higher ballot exists, or if the view is superseded.
+        Raise `QuorumError` if it stays infinite, if a higher ballot exists, if the view is superseded, or if refusals
+        leave fewer than `min_count` members. None of the last three waits for a silent member.
         """
         replies: dict[StoreId, AnyReply] = {}
         pending: set[StoreId] = set()
@@ -85,15 +93,37 @@ class StoreCalls:
             if peer := self._stores.get_peer(member.store_id):
                 pending.add(member.store_id)
                 self.submit_operation(peer, operation, partial(handle_reply, member.store_id))
-        while (delay_s := get_delay_s(replies)) > 0:
-            if delay_s < math.inf:
-                await wait_for_event(self._clock, event, delay_s)
-            elif ballot_counters or not pending or self._views.views[view.group_id].view_id != view.view_id:
-                raise QuorumError(max(ballot_counters, default=0))
-            else:
-                await event.wait()
-                event.clear()
+        sent_count = len(pending)
+        with self._watch_view(view, event):
+            while (delay_s := get_delay_s(replies)) > 0:
+                is_hopeless = not pending or len(replies) + len(pending) < min(min_count, sent_count)
+                if delay_s < math.inf:
+                    await wait_for_event(self._clock, event, delay_s)
+                elif ballot_counters or is_hopeless or self._views.views[view.group_id].view_id != view.view_id:
+                    raise QuorumError(max(ballot_counters, default=0))
+                else:
+                    await event.wait()
+                    event.clear()
         return dict(replies)
+
+    async def wait_for_successor(self, view: View, timeout_s: float) -> None:
+        """Return once `view` is superseded, or after `timeout_s`."""
+        if self._views.views[view.group_id].view_id == view.view_id:
+            with self._watch_view(view, event := asyncio.Event()):
+                await wait_for_event(self._clock, event, timeout_s)
+
+    @contextmanager
+    def _watch_view(self, view: View, event: asyncio.Event) -> Iterator[None]:
+        self._view_events[event] = view.group_id
+        try:
+            yield
+        finally:
+            del self._view_events[event]
+
+    def _handle_view(self, view: View) -> None:
+        for event, group_id in self._view_events.items():
+            if group_id == view.group_id:
+                event.set()
 
     async def answer_operations(self, sender: StoreId, message: Operations) -> Replies:
         self._views.learn_views(message.views, sender)
