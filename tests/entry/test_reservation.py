@@ -3,13 +3,17 @@
 import pytest
 from msgspec.structs import replace
 
+from stagewire.config import ComputeConfig
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import OverloadedError
 from stagewire.entry.requests.messages import TokenRange
 from stagewire.entry.scheduler.settings import MAX_ADMISSION_WAIT_S
 from stagewire.pipeline.messages import OpenAttempt
+from stagewire.pipeline.priority import Priority
 from stagewire.testing.simulation.client import capture_response
+from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from stagewire.testing.simulation.links import LinkConditions
+from tests.support.closed_loop import Load, run_loads
 from tests.support.entry import EntryCluster
 from tests.support.pipelines import count_processed_positions
 
@@ -109,3 +113,14 @@ def test_duplicate_submission_keeps_the_standby_copies(cluster, submission_count
     cluster.find_holder(state.pipeline, 1).process.kill()
     cluster.wait_until(lambda: state.outcome)
     assert count_processed_positions(cluster) - position_count < 300
+
+
+def test_loss_of_a_pipeline_lowers_the_stream_limit_only_if_it_lasts():
+    with SimulatedCluster(config=replace(SMALL_CONFIG, compute=ComputeConfig(delay_ms=60))).start(2) as cluster:
+        load = Load(cluster, Priority.DEFAULT, 12, max_tokens=6)  # A pipeline's limit is 9.
+        run_loads(cluster, 4, load)
+        cluster.find_holder(0, 1).process.kill()
+        run_loads(cluster, 10, load)
+        assert load.refused_count == 0
+        run_loads(cluster, 10, load)
+        assert load.refused_count > 0

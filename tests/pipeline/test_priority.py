@@ -1,63 +1,18 @@
 """Priority classes in the simulator. All durations are virtual."""
 
-import itertools
-import statistics
-
 import pytest
 from msgspec.structs import replace
 
 from stagewire.config import ComputeConfig, StageConfig
-from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.messages import PROMISED_WAIT_S
 from stagewire.pipeline.priority import Priority
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
+from tests.support.closed_loop import Load, run_loads
 from tests.support.pipelines import find_longest_gap, list_first_token_waits
 
 CONFIG = replace(SMALL_CONFIG, compute=ComputeConfig(delay_ms=20, prefill_delay_ms=1))
 IDLE_TOKEN_TIME_S = 0.06  # Three stages.
 STREAM_LIMIT = 9
-REQUEST_NUMBERS = itertools.count()
-
-
-class Load:
-    """A closed loop of `count` clients, each of which sends another prompt after a refusal."""
-
-    def __init__(self, cluster, priority, count, prompt_count=8, max_tokens=100):
-        self.cluster, self.priority, self.count, self.prompt_count = cluster, priority, count, prompt_count
-        self.sampling = SamplingParams(max_tokens=max_tokens, ignore_eos=True)
-        self.accepted, self.pending, self.refused_count = [], [], 0
-
-    def send_prompts(self):
-        cluster = self.cluster
-        for client in [each for each in self.pending if each.is_accepted or each.error_codes]:
-            self.pending.remove(client)
-            if client.is_accepted:
-                self.accepted.append(client)
-            else:
-                self.refused_count += 1
-                client.disconnect()
-                cluster.clients.remove(client)
-        while len(self.pending) + sum(not client.is_finished for client in self.accepted) < self.count:
-            number = next(REQUEST_NUMBERS)
-            options = {"key": f"request-{number}", "user": str(number % self.count)}
-            prompt_ids = [number % 1000 + 1, *range(self.prompt_count - 1)]
-            self.pending.append(cluster.submit_request(prompt_ids, self.sampling, priority=self.priority, **options))
-
-    def count_tokens(self):
-        return sum(len(client.stream.texts) for client in self.accepted)
-
-    def get_token_time(self):
-        return statistics.mean(gap for client in self.accepted for gap in client.stream.get_token_gaps())
-
-
-def run_loads(cluster, duration_s, *loads):
-    """Return each load's tokens per second."""
-    counts = [load.count_tokens() for load in loads]
-    for _ in range(round(duration_s / 0.25)):
-        for load in loads:
-            load.send_prompts()
-        cluster.world.run_for(0.25)
-    return [(load.count_tokens() - count) / duration_s for load, count in zip(loads, counts, strict=True)]
 
 
 @pytest.mark.parametrize(

@@ -156,6 +156,8 @@ def check_streams(arrival: Arrival) -> Refuse | None:
     """Lower classes do not count, and the callers of one class share what the higher ones leave."""
     pool, priority = arrival.stream.pool, arrival.stream.record.priority
     other_counts, capacity = pool.sum_streams(arrival.views)
+    if not pool.node.config.max_streams_per_pipeline:
+        capacity = round(capacity * min(pool.peak_ratio, settings.MAX_RECOVERY_LOAD))
     counts = [count + sum(pool.usage.stream_counts[index:]) for index, count in enumerate((*other_counts, 0))]
     stream_count, higher_count = counts[priority : priority + 2]
     if not stream_count:

@@ -17,6 +17,7 @@ from stagewire.entry.scheduler.settings import (
     CHECK_INTERVAL_S,
     MIN_UNMEASURED_BLOCKING_COST,
     MIN_UNMEASURED_COST,
+    RECOVERY_TIME_S,
     RETIREMENT_TIME_S,
     SAMPLE_SIZE,
 )
@@ -134,6 +135,9 @@ class ModelPool:
     outage_costs: OutageCostTable
     usage: UsageTable
     views: Sequence[PipelineView] = ()  # Of all its pipelines. No path that runs for each request or tick scans them.
+    peak_ratio: float = 1.0  # Of the usable pipelines within `RECOVERY_TIME_S` to the present ones.
+    _peak_count: int = 0
+    _peak_at: float = -math.inf
     _by_location: dict[Location, PipelineView] = field(default_factory=dict)
     _home: dict[PipelineView, None] = field(default_factory=dict)
     _home_version: int = -1
@@ -208,6 +212,12 @@ class ModelPool:
         others = (view for view in itertools.chain(reversed(index.unused), index.used) if view in members)
         sample += list(itertools.islice((view for view in others if view not in sample), SAMPLE_SIZE - len(sample)))
         return list(dict.fromkeys((*filter(members.__contains__, self.list_located(locations)), *sample)))
+
+    def update_peak(self, now: float) -> None:
+        count = len(self.list_usable())
+        if count >= self._peak_count or now - self._peak_at > RECOVERY_TIME_S:
+            self._peak_count, self._peak_at = count, now
+        self.peak_ratio = self._peak_count / count if count else 1.0
 
     def sum_streams(self, views: Sequence[PipelineView]) -> StreamTotals:
         """If `views` is the same object as in the last call, only the pipelines with a new status are read."""

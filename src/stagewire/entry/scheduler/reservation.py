@@ -34,6 +34,7 @@ class Reservations:
         locations, remote_count = stream.locations.copy(), None
         while not stream.history.is_suspended:  # Otherwise stage 0 took an attempt, whose pipeline was then lost.
             views = stream.list_alternatives() if stream.is_encodable else []
+            stream.pool.update_peak(self._clock.now())
             stream.find_shared_prefix(views)
             stream.update_usage(is_counted=False)
             stream.set_postponement(admission.compute_postponement(stream, views))
