@@ -8,9 +8,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from stagewire.entry.request_log import marker, tables
+from stagewire.entry.request_log import disk_space, marker, tables
 from stagewire.entry.request_log.disk import DATABASE_NAME, DiskError, open_disk
 from stagewire.entry.request_log.store import Store
+from tests.support.disk_log import create_request, create_tombstone, open_log
 
 
 @pytest.fixture(autouse=True)
@@ -96,3 +97,20 @@ async def test_damaged_page_of_a_running_store_resets_its_database(tmp_path):
         assert await store.run_transaction(lambda connection: tables.verify_rows(connection, 0)) == 0
     assert (await read_identity(path.parent))[0] == store_id
     assert len(list(path.parent.glob("*.damaged-*"))) == 1
+
+
+async def test_store_on_a_full_filesystem_is_unwritable_although_small_writes_would_fit(tmp_path, monkeypatch):
+    usage = SimpleNamespace(total=2**24, free=2**23)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+    monkeypatch.setattr(disk_space, "UPDATE_INTERVAL_S", 0)
+    async with open_log(tmp_path) as log:
+        await log.write_registers([create_request("key")])
+        usage.free = 0
+        with pytest.raises(DiskError, match="full"):
+            await log.store.save_time()
+        await log.store.probe_disk()
+        assert not log.store.is_writable
+        await log.write_registers([create_tombstone("key")])
+        usage.free = 2**23
+        await log.store.probe_disk()
+        assert log.store.is_writable

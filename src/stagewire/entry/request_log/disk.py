@@ -276,6 +276,8 @@ def _commit_group(database: _Database, group: list[Transaction]) -> list[Any]:
     connection.executescript(f"BEGIN; {pragma}" if is_durable else "BEGIN")
     results = [transaction.function(connection) for transaction in group]
     has_changes = connection.total_changes != change_count
+    if has_changes and database.size_limiter.is_full and not all(each.reserve_fraction for each in group):
+        raise DiskError("database or disk is full")  # Small writes could reuse free pages, and would hide it.
     if has_changes and not is_durable:
         connection.execute(pragma)
     connection.commit()

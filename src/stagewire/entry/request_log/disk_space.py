@@ -27,6 +27,7 @@ VIEW_CHANGE_RESERVE_FRACTION = 7 / 8  # Only a view change drops tombstones. The
 class SizeLimiter:
     def __init__(self, connection: sqlite3.Connection, database_path: Path) -> None:
         self.checkpoint_bytes = MAX_CHECKPOINT_BYTES  # The size at which the write-ahead log must be truncated.
+        self.is_full = False  # The write-ahead log has less room than the reserve, as after another program's writes.
         self._connection = connection
         self._paths = database_path, database_path.with_name(f"{database_path.name}-wal")
         self._reserve_path = database_path.with_name(f"{database_path.name}-reserve")
@@ -42,8 +43,9 @@ class SizeLimiter:
         if usage.total == 0:  # The filesystem reports no size.
             return
         self.checkpoint_bytes = min(MAX_CHECKPOINT_BYTES, int(usage.total * CHECKPOINT_FILESYSTEM_FRACTION))
-        available_bytes = usage.free + sum(path.stat().st_size for path in self._paths if path.exists())
-        page_count = (available_bytes - 2 * self.checkpoint_bytes) // self._page_bytes
+        database_bytes, wal_bytes = (path.stat().st_size if path.exists() else 0 for path in self._paths)
+        self.is_full = usage.free + wal_bytes < self._get_reserve_bytes()
+        page_count = (usage.free + database_bytes + wal_bytes - 2 * self.checkpoint_bytes) // self._page_bytes
         self._set_page_limit(page_count)
 
     def allocate_reserve(self) -> None:
