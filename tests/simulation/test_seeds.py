@@ -9,18 +9,25 @@ from stagewire.cli.simulate import parse_seed_range, run_simulate
 from stagewire.entry.request_log import view_change
 from stagewire.errors import UsageError
 from stagewire.testing.simulation.run import run_seed
-from stagewire.testing.simulation.shape import FIRST_DEGRADATION_SEED, FIRST_REQUEST_LOG_SEED, FIRST_STORE_SEED
+from stagewire.testing.simulation.shape import (
+    FIRST_DEGRADATION_SEED,
+    FIRST_EXPIRY_SEED,
+    FIRST_REQUEST_LOG_SEED,
+    FIRST_STORE_SEED,
+)
 from tests.support import mutations
 
 DEGRADATION_SEEDS = range(FIRST_DEGRADATION_SEED, FIRST_DEGRADATION_SEED + 100)
 REQUEST_LOG_SEEDS = range(FIRST_REQUEST_LOG_SEED, FIRST_REQUEST_LOG_SEED + 100)
 STORE_SEEDS = range(FIRST_STORE_SEED, FIRST_STORE_SEED + 30)
+EXPIRY_SEEDS = range(FIRST_EXPIRY_SEED, FIRST_EXPIRY_SEED + 12)
 QUICK_SEEDS = (*range(30), *DEGRADATION_SEEDS[:5], *REQUEST_LOG_SEEDS[:3], STORE_SEEDS[0])
 EXTENDED_SEEDS = (
     *range(500),
     *DEGRADATION_SEEDS,
     *REQUEST_LOG_SEEDS,
     *STORE_SEEDS,
+    *EXPIRY_SEEDS,
     100116,
     100167,
     100177,

@@ -59,7 +59,7 @@ class OldRow:
 
     def encode_columns(self, version, stopped_at):
         record, reason = msgspec.structs.asdict(self.record), self.outcome and self.outcome.erasure_reason
-        del record["dropped_prompt_count"], record["digest"]
+        del record["dropped_prompt_count"], record["digest"], record["priority"]
         if version == 1:
             record = dict(list(record.items())[:FORMAT_1_FIELD_COUNT])
         output = [self.token_ids, self.outcome, *([(-1, 0), self.proposal, False] if version == 3 else [])]

@@ -1,6 +1,7 @@
 """A resuming client of one request. It calls `EntryService` as the HTTP routes do, and records what it receives."""
 
 import asyncio
+import math
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
@@ -9,7 +10,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from stagewire.config import MAX_STAGE_COUNT
-from stagewire.entry.errors import EntryError, RequestNotFoundError
+from stagewire.entry.errors import EntryError, RequestErasedError, RequestNotFoundError
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.requests.driver import Phase
 from stagewire.entry.requests.request_state import RequestState, StreamCursor
@@ -45,6 +46,8 @@ class SimulatedClient:
         self.is_cancel_requested = False
         self.is_cancel_acknowledged = False
         self.is_delete_requested = False
+        self.min_expiry_time = math.inf
+        self.has_expired = False  # A resume or a retry found it erased, so the client has stopped.
         self.is_provisional = False  # The end of the stream was marked as one that may differ from the status.
         self.resume_by_id_probability = 0.0  # Otherwise a resume carries the prompt and its digest.
         self.reports = StatusReports()
@@ -69,13 +72,23 @@ class SimulatedClient:
 
     @property
     def is_finished(self) -> bool:
-        return self.stream.outcome != "unfinished"
+        return self.stream.outcome != "unfinished" or self.has_expired
+
+    @property
+    def may_be_erased(self) -> bool:
+        return self.is_delete_requested or self._world.now >= self.min_expiry_time
 
     @property
     def expected_error_code(self) -> str | None:
         """The request's error in a cluster with no fault."""
         offset = self.record.prompt_ids[0] - FIRST_FAILING_TOKEN_ID
         return "generation_failed" if 0 <= offset < MAX_STAGE_COUNT else None
+
+    def is_expected_absence(self, response: Response) -> bool:
+        """An expired request has a tombstone, which shows that it had an outcome."""
+        if self.is_delete_requested:
+            return isinstance(response, RequestNotFoundError)
+        return isinstance(response, RequestErasedError) and self.may_be_erased
 
     def connect(self, entry: EntryMachine | None = None) -> None:
         """Submit or resume the request at `entry`, by default at another entry node than the last one."""
@@ -138,14 +151,14 @@ class SimulatedClient:
             is_unconfirmed = driver is not None and driver.state is response and driver.phase is Phase.UNCONFIRMED
             if response.record.request_id == self.request_id and not (response.is_provisional or is_unconfirmed):
                 self.reports.add_state(response, f"a read at {entry.host} at {self._world.now:.3f} s", expected)
-        elif isinstance(response, RequestNotFoundError) and self.is_delete_requested:
+        elif self.is_expected_absence(response):
             self.reports.add_deletion(f"a read at {entry.host}")
         return response
 
     async def _call_service(self, entry: EntryMachine, method: ServiceMethod) -> Response:
         was_accepted = self.is_accepted
         response = await capture_response(method(self.request_id, self.record.principal))
-        if was_accepted and isinstance(response, RequestNotFoundError) and not self.is_delete_requested:
+        if was_accepted and isinstance(response, RequestNotFoundError) and not self.is_expected_absence(response):
             entry.process.write_event("client_not_found", request_id=self.request_id)
             self.stream.not_found_at = self._world.now
         return response
@@ -179,6 +192,7 @@ class SimulatedClient:
         if isinstance(response, EntryError):
             entry.process.write_event("client_refused", request_id=stream.request_id, code=response.code)
             self.error_codes.append(response.code)
+            self.has_expired = self.is_expected_absence(response)
             self._heard_at = float("-inf")
             return
         request_id = response.record.request_id

@@ -227,6 +227,7 @@ class SimulatedCluster:
     def find_stream_violations(self) -> list[str]:
         """Apply the checks of `stagewire verify` for durability, output and epochs."""
         streams = [client.stream for client in self.clients]
+        retained = (client.stream for client in self.clients if not client.has_expired or client.stream.not_found_at)
         mismatches = (
             checks.describe_mismatch(
                 client.stream, self.reference.generate(client.record.prompt_ids, client.record.sampling)
@@ -235,7 +236,7 @@ class SimulatedCluster:
         )
         return [
             *(f"I4: {message}" for message in checks.find_epoch_violations(self.world.events)),
-            *(f"I7: {message}" for message in checks.find_durability_violations(streams)),
+            *(f"I7: {message}" for message in checks.find_durability_violations(retained)),
             *(f"I8: {message}" for message in (*checks.find_order_violations(streams), *mismatches) if message),
         ]
 

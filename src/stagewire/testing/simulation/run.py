@@ -35,6 +35,7 @@ from stagewire.testing.simulation.storage_checks import (
     find_contradictions,
     find_lookup_violations,
     find_surviving_duplicates,
+    find_unexpired_requests,
     find_unrepaired_requests,
 )
 from stagewire.testing.simulation.view_checks import ViewChecker
@@ -162,6 +163,10 @@ class SeededRun:
         if not self._violations:
             self._world.run_for(max(0.0, healed_at + _RECONNECT_TIME_S - self._world.now))
             self._violations += find_lookup_violations(self.cluster)
+        if self.shape.has_expiry and not self._violations:
+            timeout_s = self.shape.config.entry.retention_s + _RECONNECT_TIME_S
+            self._wait_for_no_violation(lambda: find_unexpired_requests(self.cluster), timeout_s)
+            self._violations += find_lookup_violations(self.cluster)
 
     def _forget_lost_stores(self) -> None:
         """Do what `stagewire status` advises, but only for the addresses of disks that were destroyed."""
@@ -193,7 +198,11 @@ class SeededRun:
         return [f"resume: expected healthy entry nodes and {self.shape.pipeline_count} ready pipelines: {views}"]
 
     def _get_attached_clients(self) -> list[SimulatedClient]:
-        return [client for client in self.cluster.clients if client not in self._workload.detached_clients]
+        return [
+            client
+            for client in self.cluster.clients
+            if not (client in self._workload.detached_clients or client.has_expired)
+        ]
 
     def _have_streams_stopped(self, healed_at: float) -> bool:
         """Return whether every attached client has finished, or no stage has processed anything for too long."""
@@ -210,7 +219,7 @@ class SeededRun:
         while not self._violations:
             lookup = client.look_up(self._random.choice(self.cluster.entries))
             state = lookup.result() if self._world.run_until(lookup.done, _SETTLING_TIMEOUT_S) else None
-            if isinstance(state, RequestState) and state.outcome:
+            if state.outcome if isinstance(state, RequestState) else client.reports.deletion:
                 client.connect()
                 self._world.run_until(lambda: client.is_finished, _SETTLING_TIMEOUT_S)
                 return
@@ -248,6 +257,8 @@ class SeededRun:
             stream = client.stream
             expected_codes = [client.expected_error_code, "stage_unavailable"]
             expected_codes += ["cancelled"] * client.is_cancel_requested
+            if client.has_expired:
+                continue
             if not client.is_accepted:
                 self._violations.append(f"resume: {stream.request_id} was never accepted: {client.error_codes[-3:]}")
             elif stream.error_code not in expected_codes:

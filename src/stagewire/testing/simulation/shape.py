@@ -12,6 +12,7 @@ from stagewire.membership.settings import PLAIN_SWIM_SETTINGS
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.kv_cache.budget import BLOCK_OVERHEAD_BYTES
 from stagewire.pipeline.messages import count_blocks
+from stagewire.pipeline.priority import Priority
 from stagewire.testing.simulation.cluster import Placement
 
 MAX_CONTEXT_TOKENS = 256
@@ -75,6 +76,7 @@ STORE_KINDS = (
     "clock_step",
     "load_hang",
 )
+FIRST_EXPIRY_SEED = 2_000_000  # From this seed on, requests have priority classes, and expire during the run.
 LOSS_KINDS = ("site_loss", "double_loss", "returning_disk")  # Without other faults, these must need no operator.
 
 # Declares a member dead well within its lease. Safety must not depend on the accuracy of failure detection.
@@ -115,6 +117,8 @@ class RunShape:
     site_count: int = 2
     shard_count: int = SHARD_COUNT  # Of the clients' keys. With few, a request finds a group from before the fault.
     targets_stores: bool = False  # Faults hit entry nodes, and clients cancel, read, retry and delete more often.
+    has_expiry: bool = False
+    priorities: tuple[Priority, ...] = ()  # Empty leaves the default.
 
 
 def scale_delays(compute: ComputeConfig, factor: float) -> ComputeConfig:
@@ -138,7 +142,16 @@ def _choose_fault_weights(random: Random, seed: int) -> dict[str, int]:
 
 def choose_shape(seed: int) -> RunShape:
     """Each run enables a random subset of the fault kinds, because one kind can mask the bugs that another finds."""
+    if seed >= FIRST_EXPIRY_SEED:
+        return _choose_expiry_shape(seed)
     return _choose_store_shape(seed) if seed >= FIRST_STORE_SEED else _choose_general_shape(seed)
+
+
+def _choose_expiry_shape(seed: int) -> RunShape:
+    random = Random(f"expiry shape {seed}")
+    shape = random.choice((_choose_store_shape, _choose_general_shape))(seed)
+    config = replace(shape.config, entry=replace(shape.config.entry, retention_s=random.choice((5.0, 15.0, 30.0))))
+    return dataclasses.replace(shape, config=config, has_expiry=True, priorities=tuple(Priority))
 
 
 def _choose_store_shape(seed: int) -> RunShape:

@@ -4,7 +4,6 @@ from collections import Counter
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
-from stagewire.entry.errors import RequestNotFoundError
 from stagewire.entry.request_log.ids import format_request_id, parse_request_id
 from stagewire.entry.request_log.registers import RowState
 from stagewire.entry.requests.request_state import RequestState
@@ -79,18 +78,27 @@ def find_unrepaired_requests(cluster: SimulatedCluster) -> list[str]:
         is_repaired = len(sites) >= expected_count and len(set(sites)) >= min(site_count, 2)
         if sites and client.reports.deletion:
             messages.append(f"I7: {client.request_id} was deleted, and has {len(sites)} fsynced copies")
-        elif not is_repaired and (sites or not client.is_delete_requested):
+        elif not is_repaired and (sites or not client.may_be_erased):
             messages.append(f"I7: {client.request_id} was not repaired, and has fsynced copies at {sites}")
     return messages
 
 
 def find_surviving_duplicates(cluster: SimulatedCluster) -> list[str]:
     """A key may have run once in each group of its shard. Its delete must finally reach all of those runs."""
-    deleted_keys = {client.record.request_id for client in cluster.clients if client.reports.deletion}
+    deleted = (client for client in cluster.clients if client.reports.deletion and client.is_delete_requested)
+    deleted_keys = {client.record.request_id for client in deleted}
     return [
         f"I7: {request_id} has {count} fsynced copies, although a request with its key was deleted"
         for request_id, count in count_durable_copies(entry.disk for entry in cluster.entries).items()
         if parse_request_id(request_id)[0] in deleted_keys
+    ]
+
+
+def find_unexpired_requests(cluster: SimulatedCluster) -> list[str]:
+    """Call it once every request has had an outcome for longer than `retention_s`."""
+    copy_counts = count_durable_copies(entry.disk for entry in cluster.entries)
+    return [
+        f"I7: {request_id} has {count} fsynced copies after its expiry" for request_id, count in copy_counts.items()
     ]
 
 
@@ -116,8 +124,7 @@ def find_lookup_violations(cluster: SimulatedCluster) -> list[str]:
 def _describe_wrong_response(client: SimulatedClient, response: Response, expected: ReferenceOutput) -> str | None:
     """`find_contradictions` compares the status with the end of the stream, and with earlier reads."""
     if not isinstance(response, RequestState):
-        is_expected = client.is_delete_requested and isinstance(response, RequestNotFoundError)
-        return None if is_expected else f"with the error {response.code}: {response.message}"
+        return None if client.is_expected_absence(response) else f"with the error {response.code}: {response.message}"
     expected_statuses = ["completed", "failed"]
     expected_statuses += ["cancelled"] * (client.is_cancel_requested or client.is_delete_requested)
     if response.status not in expected_statuses:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from stagewire.entry.request_log.ids import get_shard
 from stagewire.model.interface import SamplingParams
+from stagewire.pipeline.priority import Priority
 from stagewire.testing.simulation.backend import FIRST_FAILING_TOKEN_ID
 from stagewire.testing.simulation.client import SimulatedClient
 from stagewire.testing.simulation.cluster import SimulatedCluster
@@ -52,7 +53,10 @@ class Workload:
             principal=random.choice(("first", "first", "second")),
             user=f"user-{random.randrange(3)}",
             key=next(self._keys),
+            priority=random.choice(self._shape.priorities) if self._shape.priorities else Priority.DEFAULT,
         )
+        if self._shape.has_expiry:
+            client.min_expiry_time = self._world.now + self._shape.config.entry.retention_s
         client.resume_by_id_probability = 0.5
         client.handle_acceptance = self._handle_acceptance
         for callback in self.submit_callbacks:
