@@ -61,6 +61,12 @@ def test_node_uses_its_home_range_and_hears_the_other_pipelines_at_a_bounded_rat
         assert sum(summary.sequence_count for summary in summaries if summary.ready) == 2 * PIPELINE_COUNT
 
 
+def test_stream_leaves_the_home_range_rather_than_slow_another():
+    with start_cluster(entry_count=6) as cluster:
+        start_streams(cluster, PIPELINE_COUNT // 2, cluster.entries[:1])
+        assert count_streams(cluster)[-1] == 1
+
+
 def test_burst_at_one_node_fills_every_pipeline_before_a_prompt_is_refused():
     with start_cluster(replace(CONFIG, entry=EntryConfig(max_streams_per_pipeline=4)), entry_count=6) as cluster:
         start_streams(cluster, 4 * PIPELINE_COUNT, cluster.entries[:1])

@@ -147,3 +147,16 @@ def test_cold_start_of_480_free_nodes(seed=0):
             cluster.world.run_for(0.01)
         cluster.wait_until(lambda: len({get_name(stage) for stage in cluster.stages} - {None}) == 480, 3)
         wait_for_pipelines(cluster, 60, timeout_s=7)
+
+
+def test_third_planner_rarely_plans_but_acts_if_neither_other_can(seed=0):
+    with open_cluster(seed) as cluster:
+        cluster.start(pipeline_count=2, spare_count=1)
+        cluster.world.run_for(3)
+        *active, passive = sorted(cluster.entries, key=lambda entry: entry.node_id)
+        counts = [entry.node.planner.get_statistics()["planner_plans_total"] for entry in (active[1], passive)]
+        assert counts[0] > counts[1] == 0
+        for entry in active:
+            cluster.network.cut_links(*get_hosts([entry, cluster.stages[-1]]), udp=False)
+        cluster.find_holder(0, 1).process.kill()
+        wait_for_pipelines(cluster, 2, timeout_s=35)

@@ -194,12 +194,16 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
     context = ApiContext(
         service=service,
         dispatcher=SimpleNamespace(
-            describe_pipelines=list, recent_failovers=[], shared_exchanges=exchanges, share_usage=exchanges.append
+            describe_pipelines=list,
+            count_ready_pipelines=int,
+            recent_failovers=[],
+            shared_exchanges=exchanges,
+            share_usage=exchanges.append,
         ),
         membership=SimpleNamespace(
             environment=environment,
             local_record=SimpleNamespace(node_id=environment.node_id, status=None),
-            get_members=list,
+            get_members=lambda role=None: [],
             subscribe=lambda callback: None,
         ),
         models=models,

@@ -16,6 +16,7 @@ from stagewire.api.health import URL_TAG, build_health_body
 from stagewire.api.latency import LatencyMetrics
 from stagewire.api.metrics import METRICS_CONTENT_TYPE, render_metrics
 from stagewire.api.parsing import check_model_id
+from stagewire.pipeline.names import ENTRY_ROLE
 
 _DASHBOARD_HEADERS = {
     "Content-Security-Policy": "default-src 'self'; img-src data:; form-action 'none'; frame-ancestors 'none'",
@@ -69,7 +70,7 @@ class NodeRoutes:
 
     async def _list_entries(self, request: web.Request) -> web.Response:
         self._authenticator.identify_caller(request)
-        members = self._context.membership.get_members()
+        members = self._context.membership.get_members(ENTRY_ROLE)
         urls = {url for member in members if member.is_live and (url := member.tags.get(URL_TAG))}
         return _create_response({"urls": sorted(urls)})
 

@@ -57,6 +57,7 @@ class EntryNode(Node):
             config,
             fingerprints=self.dispatcher.fingerprints,
             describe_pipelines=self.dispatcher.describe_pipelines,
+            count_ready_pipelines=self.dispatcher.count_ready_pipelines,
         )
 
     async def start(self) -> None:

@@ -33,6 +33,9 @@ PROMPT_LENGTH_FACTOR = 2
 # Added to that position. A lower class is overtaken for a bounded time too.
 CLASS_OFFSETS_S = {Priority.BATCH: MAX_QUEUE_TIME_S, Priority.DEFAULT: 0.0, Priority.INTERACTIVE: -MAX_QUEUE_TIME_S / 2}
 MAX_STALL_FACTOR = 3 / 2  # Of a prompt's own time: its longest planned wait, if that exceeds `MAX_TOKEN_WAIT_S`.
+# Frequent tokens leave stage 0 at multiples of this Unix time. An entry node then wakes once for all its pipelines,
+# and handles them with warm caches. Clocks that disagree only lose that gain.
+TOKEN_SLOT_S = 0.01
 MIN_COSTLY_POSITIONS = 4096
 REWRITTEN_BLOCKS = 2  # At the end of a prompt, which a chat template may render differently in the next turn.
 
@@ -301,10 +304,13 @@ class StatusIntervals(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
     subscribed_s: float = 0.0  # While the recipient has attempts on the pipeline. Their tokens wait for its status.
     other_s: float = 0.0
+    prefers_slots: bool = False  # The recipient gets so many tokens that several would share each `TOKEN_SLOT_S`.
 
     def is_close_to(self, other: "StatusIntervals") -> bool:
+        if self == other:
+            return True
         pairs = (self.subscribed_s, other.subscribed_s), (self.other_s, other.other_s)
-        return all(max(pair) <= 3 / 2 * min(pair) for pair in pairs)
+        return self.prefers_slots == other.prefers_slots and all(max(pair) <= 3 / 2 * min(pair) for pair in pairs)
 
 
 class RequestStatus(Message, tag="request_status"):

@@ -1,4 +1,8 @@
-"""The actor on each entry node that decides when to plan. The one with the lowest node id leads."""
+"""The actor on each entry node that decides when to plan. The one with the lowest node id leads.
+
+The next is its backup. In case both fail unnoticed, the others plan while a pipeline is missing, but only once in the
+delay after which they would act.
+"""
 
 import asyncio
 from collections.abc import Callable, Sequence
@@ -52,12 +56,14 @@ class Planner(Actor):
         *,
         fingerprints: Sequence[str],
         describe_pipelines: Callable[[], list[PipelineSummary]],
+        count_ready_pipelines: Callable[[], int],
     ) -> None:
         super().__init__(system, PLANNER_ACTOR_ID)
         self._clock = system.environment.clock
         self._registry = registry
         self._stage_count = config.model.stage_count
         self._describe_pipelines = describe_pipelines
+        self._count_ready_pipelines = count_ready_pipelines
         self._view = ClusterView(self, registry, config, self._schedule_update)
         self._suggestions = SuggestionTracker(self, self._view, self._stage_count)
         self._blocked_links = BlockedLinkMonitor(self, self._view, self._replace_member)
@@ -67,12 +73,12 @@ class Planner(Actor):
         self._model_digests: list[str] = []
         self._plan: Plan = {}  # Computed and not yet submitted.
         self._plan_count = 0
-        self._is_view_complete = False
+        self._is_view_complete = self._is_isolated = False
         self._revivals = QuietPeriod(self._clock, REVIVAL_QUIET_PERIOD_S, MAX_QUIET_PERIOD_S)
         self._deaths = QuietPeriod(self._clock, DEATH_QUIET_PERIOD_S, MAX_QUIET_PERIOD_S)
         self._is_update_scheduled = self._is_plan_stale = False
         self._death_timer: Timer | None = None
-        self._updated_at = self._plan_changed_at = self._connected_at = self._clock.now()
+        self._updated_at = self._plan_changed_at = self._connected_at = self._reviewed_at = self._clock.now()
         self._substitution_due_since: float | None = None
         self._searched_plan_count = 0  # `_plan_count` at the last search that found no substitution.
         self._balanced_slow_pipelines: list[int] | None = None  # None if the view changed since the last rebalancing.
@@ -136,8 +142,16 @@ class Planner(Actor):
 
     def _run_update(self) -> None:
         self._is_update_scheduled = False
-        if self._is_view_complete and not self._revivals.is_active:
+        if not self._is_view_complete or self._revivals.is_active:
+            return
+        if self._is_passive():
+            self._is_plan_stale |= self._view.refresh_candidates()
+        else:
             self._update_plan()
+
+    def _is_passive(self) -> bool:
+        """A planner that reaches no pipeline stays active, because it must find out whether it is isolated."""
+        return self._view.rank > 1 and self._count_ready_pipelines() > 0 and not self._is_isolated
 
     def _update_plan(self) -> None:
         view, now = self._view, self._clock.now()
@@ -179,6 +193,13 @@ class Planner(Actor):
         self._deaths.rearm()
         self._view.partitions.repeat_pings()
         self._view.expire_hold_downs()
+        now = self._clock.now()
+        is_complete = self._count_ready_pipelines() >= len(self._view.candidates) // self._stage_count
+        if self._is_passive() and (is_complete or now - self._reviewed_at < self._view.rank * BACKUP_DELAY_S):
+            self._connected_at = now
+            self._view.links.pause()
+            return
+        self._reviewed_at = now
         self._update_plan()
         summaries = self._describe_pipelines()
         self._publish_isolation(summaries)
@@ -195,8 +216,8 @@ class Planner(Actor):
         is_starved = self.system.membership.local_record.stall_s > 0
         if is_starved or not whole_pipelines or any(summary.is_head_reachable for summary in whole_pipelines):
             self._connected_at = now
-        is_isolated = now - self._connected_at >= BACKUP_DELAY_S
-        publish_advertisement(self.system.membership, replace(self._advertisement, is_isolated=is_isolated))
+        self._is_isolated = now - self._connected_at >= BACKUP_DELAY_S
+        publish_advertisement(self.system.membership, replace(self._advertisement, is_isolated=self._is_isolated))
 
     def _review_speeds(self, summaries: Sequence[PipelineSummary]) -> None:
         self._survey_links(is_idle=not any(summary.sequence_count for summary in summaries))

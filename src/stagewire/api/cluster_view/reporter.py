@@ -81,6 +81,7 @@ class ClusterReporter(Collector):
             ENTRY_ROLE: ExpectedCount(1),
         }
         self._has_adopted_peaks = False
+        self._live_ids: dict[str, list[NodeId]] = {}  # By role, until a member's liveness changes.
         self._history_started_at = self._environment.clock.get_unix_time()
         self._size_file = size_file
         self._saved_size = size_file.load_size() if size_file else None
@@ -91,7 +92,7 @@ class ClusterReporter(Collector):
     def describe_cluster(self) -> ClusterView:
         context, reports = self._context, self._topic.get_peer_reports()
         health_reason, pipelines = context.check_health(), context.dispatcher.describe_pipelines()
-        self._record_pipeline_count(pipelines)
+        self._record_pipeline_count(sum(pipeline.state in ("ready", "other_model") for pipeline in pipelines))
         health_reasons = {node_id: report.health_reason for node_id, report in reports.items()}
         health_reasons[self._environment.node_id] = health_reason
         conditions = _collect_conditions(pipelines, health_reasons, health_reason)
@@ -167,7 +168,7 @@ class ClusterReporter(Collector):
         clock, reports = self._environment.clock, self._topic.get_peer_reports()
         if reports and not self._has_adopted_peaks and not any(map(self._may_predate_drain, reports.values())):
             self._adopt_peaks(list(reports.values()))
-        self._record_pipeline_count(self._context.dispatcher.describe_pipelines())
+        self._record_pipeline_count(self._context.dispatcher.count_ready_pipelines())
         self._count_entry_nodes()
         self.sampler.update_activity()
         self.history.append(self._sum_activities(self._collect_activities()))
@@ -205,8 +206,7 @@ class ClusterReporter(Collector):
             return "unwritable"
         return "backlog" if statistics.get("request_log_has_backlog") else None
 
-    def _record_pipeline_count(self, pipelines: Sequence[PipelineSummary]) -> None:
-        count = sum(pipeline.state in ("ready", "other_model") for pipeline in pipelines)
+    def _record_pipeline_count(self, count: int) -> None:
         expected = self._expected_counts[STAGE_ROLE]
         expected.record_count(count, len(self._list_live_nodes(STAGE_ROLE)), self._environment.clock.now())
         expected.count = min(expected.count, self._context.config.cluster.pipeline_count or expected.count)
@@ -226,7 +226,9 @@ class ClusterReporter(Collector):
                 self._membership.measure_round_trip(node_id, lambda _: record_count(next(answer_counts)), 1)
 
     def _list_live_nodes(self, role: str) -> list[NodeId]:
-        return [record.node_id for record in self._membership.get_members() if record.role == role and record.is_live]
+        if role not in self._live_ids:
+            self._live_ids[role] = [record.node_id for record in self._membership.get_members(role) if record.is_live]
+        return self._live_ids[role]
 
     def _list_spares(self) -> list[Advertisement]:
         return [
@@ -252,6 +254,8 @@ class ClusterReporter(Collector):
         return sorted(events, key=lambda event: event.time, reverse=True)[:MAX_RECENT_EVENTS]
 
     def _handle_member_change(self, old: MemberRecord | None, new: MemberRecord | None) -> None:
+        if bool(old and old.is_live) != bool(new and new.is_live):
+            self._live_ids.clear()
         if new is None or (expected := self._expected_counts.get(new.role)) is None:
             return
         was_live, now = old is not None and old.is_live, self._environment.clock.now()

@@ -231,7 +231,7 @@ class Resumer:
                 self._entry_addresses.add(new.address)
 
     def _list_entry_records(self) -> list[MemberRecord]:
-        return [member for member in self._membership.get_members() if member.role == ENTRY_ROLE]
+        return list(self._membership.get_members(ENTRY_ROLE))
 
     def _lacks_majority(self, request_id: str) -> bool:
         """Return whether most members are known to be unreachable, so that no wait is useful."""

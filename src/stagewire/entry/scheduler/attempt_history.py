@@ -56,6 +56,13 @@ class AttemptHistory:
             return None
         return AttemptSummary(token_count, self.start_position, self.stage_crash_count, self.crashes.positions)
 
+    def record_token(self) -> Self:
+        """Return the history that follows a new token. Most tokens follow no fault, and allocate nothing."""
+        if self.is_isolated or self.losses or self.crashes.fault_count or self.crashed_pipelines:
+            return type(self)()
+        self.start_position, self.attempt_s = -1, 0.0
+        return self
+
     @property
     def stage_crash_count(self) -> int:
         """The most `crashes` that one stage index may have had."""

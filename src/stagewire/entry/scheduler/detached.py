@@ -14,7 +14,10 @@ def decide_preemptions(streams: list[Stream], now: float) -> list[tuple[Stream, 
     oldest, preempted = streams[0], [stream for stream in streams if stream.state is StreamState.PREEMPTED]
     if oldest in preempted:
         return [(oldest, Action.RESUME)]
-    idle_count = sum(view.status.cost.stage_count - view.sequence_count for view in oldest.pool.list_usable())
+    pool, views = oldest.pool, oldest.pool.list_usable()
+    own_count = sum(len(view.attempt_ids) for view in pool.node.index.used.keys() & views)
+    stream_count = max(pool.sum_streams(views).other_counts) + own_count
+    idle_count = len(views) * views[0].status.cost.stage_count - stream_count if views else 0
     if idle_count > 0:  # One at a time, because every entry node sees the same idle stages.
         return [(stream, Action.RESUME) for stream in preempted[:1]]
     running = [stream for stream in streams if stream.state is not StreamState.PREEMPTED]

@@ -83,6 +83,8 @@ class Dispatcher(Actor):
         self._reservations = Reservations(self, self._table, self.streams)
         self._silence_rotation, self._link_rotation = Rotation(self.views.values()), Rotation(self.views.values())
         self._unchecked_s, self._rebalance_at = 0.0, math.inf
+        self._token_count = 0  # Since the last renewal.
+        self._steady_period = -math.inf, 0  # Its end, and the `ViewIndex.version` for which it holds.
         self._ticked_at = self._tick_due_at = self._checked_at = self._clock.now()
         self.call_later(0, self._handle_tick)
         self.call_every(CREDIT_INTERVAL_S, self._renew_attempts)
@@ -151,11 +153,17 @@ class Dispatcher(Actor):
     def has_ready_pipeline(self) -> bool:
         return any(view.is_ready and view.wiring.fingerprint in self.fingerprints for view in self.views.values())
 
+    def count_ready_pipelines(self) -> int:
+        """Count those of all models. Two chains under one number count once."""
+        views = (view for view in self.views.values() if view.is_ready)
+        pool = self.get_pool(self.fingerprints[0])
+        return pool.get_cached("ready_count", lambda: len({view.status.pipeline for view in views}))
+
     def describe_pipelines(self) -> list[PipelineSummary]:
         return summarize_pipelines(self._registry, self.views, self._config.model.stage_count, self.fingerprints)
 
     def get_statistics(self) -> dict[str, float]:
-        ready_count = sum(view.is_ready for view in self.views.values())
+        ready_count = self.count_ready_pipelines()
         return {**self._table.counters, **self._cache_statistics.counters, "pipelines_ready": ready_count}
 
     def receive(self, sender: ActorAddress, message: Any, payload: memoryview | None) -> None:
@@ -220,6 +228,7 @@ class Dispatcher(Actor):
     def _handle_tokens(self, tokens: list[Token]) -> None:
         now, table, min_credit = self._clock.now(), self._table, self._node.backpressure.credit_count // 2
         exhausted: dict[PipelineView, None] = {}
+        self._token_count += len(tokens)
         for token in tokens:
             attempt_id, index, token_id, logprobs = token
             if (attempt := self.attempts.get(attempt_id)) is None or (stream := attempt.stream).hold_token(token):
@@ -344,32 +353,40 @@ class Dispatcher(Actor):
         table, detached = self._table, defaultdict[ModelPool, list[Stream]](list)
         if is_rebalancing := now >= self._rebalance_at:
             self._rebalance_at = math.inf
-        for stream in list(self.streams):
-            stream.check_crashes(self.system.membership, now)
+        steady_until, steady_version = self._steady_period
+        if is_complete := is_rebalancing or now >= steady_until or self._node.index.version != steady_version:
+            self._steady_period = now + settings.STEADY_CHECK_INTERVAL_S, self._node.index.version
+        for stream in self.streams:
             if stream.check_client(now) and stream.attempt is not None:
                 table.send_credits(stream.attempt.view)
+            if stream.is_detached:
+                detached[stream.pool].append(stream)
+        streams = [stream for stream in self.streams if is_complete or not stream.is_steady(now)]
+        for stream in streams:
+            stream.check_crashes(self.system.membership, now)
             if (attempt := stream.attempt) and not attempt.view.is_unresponsive:
                 if attempt.has_token or not stream.token_ids:
                     table.update_standbys(attempt, is_rebalancing=is_rebalancing)
                 table.query_missing_tokens(attempt)
                 if stream.hedge is not None:
                     table.apply_decision(stream, recovery.decide_hedge_result(attempt, stream.hedge, now))
-            if stream.is_detached and not stream.is_stopped:
-                detached[stream.pool].append(stream)
-        for streams in detached.values():
-            for stream, action in decide_preemptions(streams, now):
+        for candidates in detached.values():
+            unfinished = [stream for stream in candidates if not stream.is_stopped]
+            for stream, action in decide_preemptions(unfinished, now) if unfinished else ():
                 table.apply_decision(stream, Decision(action))
-        table.route_streams(self.streams)
+        table.route_streams(streams)
         for view, median in itertools.chain.from_iterable(map(recovery.iterate_medians, self._pools.values())):
             attempts = [attempt for attempt in table.list_attempts(view) if attempt.stream.hedge is None]
             for attempt in attempts:
                 table.apply_decision(attempt.stream, recovery.decide_move(attempt, median, attempts, now))
-        for stream in list(self.streams):
-            stream.advance_timers(now, elapsed_s)
+        for stream in streams:
+            if not stream.is_stopped:
+                stream.advance_timers(now, elapsed_s)
 
     def _renew_attempts(self) -> None:
         """Send credits, follow the entry nodes of this site, and forget the first stages that have gone."""
-        entries = self.system.membership.get_members(ENTRY_ROLE)
+        self._node.record_token_rate(self._token_count / CREDIT_INTERVAL_S)
+        self._token_count, entries = 0, self.system.membership.get_members(ENTRY_ROLE)
         peer_ids = {item.node_id for item in entries if item.is_live and item.site == self._node.site}
         self._node.set_rank(
             sum(node_id < self.address.node_id for node_id in peer_ids), len(peer_ids | {self.address.node_id})

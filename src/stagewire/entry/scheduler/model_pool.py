@@ -15,6 +15,7 @@ from stagewire.entry.scheduler.locations import LocationIndex
 from stagewire.entry.scheduler.pipeline_view import PipelineView
 from stagewire.entry.scheduler.settings import (
     CHECK_INTERVAL_S,
+    MIN_SLOT_TOKENS,
     MIN_UNMEASURED_BLOCKING_COST,
     MIN_UNMEASURED_COST,
     RECOVERY_TIME_S,
@@ -25,7 +26,7 @@ from stagewire.entry.scheduler.view_index import ViewIndex
 from stagewire.entry.tenancy.fair_share import UsageTable
 from stagewire.model.interface import ModelBackend
 from stagewire.pipeline.cost import PipelineCost
-from stagewire.pipeline.messages import Location, PipelineStatus, StatusIntervals, can_admit_blocks
+from stagewire.pipeline.messages import TOKEN_SLOT_S, Location, PipelineStatus, StatusIntervals, can_admit_blocks
 from stagewire.pipeline.priority import Priority
 
 T = TypeVar("T")
@@ -99,6 +100,7 @@ class NodeState:
     intervals: StatusIntervals = field(default_factory=StatusIntervals)  # That it requests from every pipeline.
     rank: tuple[int, int] = (0, 1)  # Its index among the live entry nodes of its site, and their number.
     backpressure: Backpressure = field(default_factory=Backpressure)
+    _prefers_slots: bool = False
 
     @property
     def is_starved(self) -> bool:
@@ -109,12 +111,18 @@ class NodeState:
             self.rank = index, count
             self.index.record_state_change()
 
+    def record_token_rate(self, tokens_per_s: float) -> None:
+        """The lower threshold for the end keeps the preference from oscillating."""
+        self._prefers_slots = tokens_per_s * TOKEN_SLOT_S * (2 if self._prefers_slots else 1) >= MIN_SLOT_TOKENS
+
     def record_tick(self, elapsed_s: float, late_s: float, iteration_s: float) -> None:
         self.backpressure.record_tick(elapsed_s, late_s, iteration_s)
         self.index.record_lateness(late_s)
         # The pipelines without attempts of this node share `SAMPLE_SIZE` statuses for each tick.
         other_s = CHECK_INTERVAL_S * len(self.views) / SAMPLE_SIZE if len(self.views) > SAMPLE_SIZE else 0.0
-        self.intervals = StatusIntervals(self.backpressure.interval_s, other_s + self.backpressure.interval_s)
+        self.intervals = StatusIntervals(
+            self.backpressure.interval_s, other_s + self.backpressure.interval_s, self._prefers_slots
+        )
 
 
 class StreamTotals(NamedTuple):

@@ -58,7 +58,8 @@ class PipelineView:
     _late_s: float = 0.0  # `index.late_s` at the last check for silence.
     _peak_silence_s: float = 0.0  # Between two signs of progress, while this entry node had attempts here.
     _peak_at: float = 0.0
-    _stream_limit: int | None = None  # For the current costs.
+    _stream_limit: int = 1
+    _has_new_cost: bool = True  # Since `_stream_limit` was computed.
     _token_times: dict[int, float] = field(default_factory=dict)  # By stream count, for the current status.
 
     @property
@@ -115,13 +116,18 @@ class PipelineView:
 
     def get_stream_limit(self, config: EntryConfig) -> int:
         """Return the number of streams at which the token time reaches the longest acceptable one."""
-        if self._stream_limit is None:
+        if self._has_new_cost:
             cost, counts = self.status.cost, range(1, MAX_RUNNING_ATTEMPTS + 1)
             default_s = max(
                 settings.READING_TOKEN_TIME_S, settings.MAX_SLOWDOWN * (cost.stage_count * cost.predict_occupancy(1))
             )
             max_s = max(config.token_interval_target_s or default_s, cost.predict_round_trip())
-            limit = config.max_streams_per_pipeline or bisect.bisect_right(counts, max_s, key=self.predict_token_time)
+            limit, self._has_new_cost = config.max_streams_per_pipeline or self._stream_limit, False
+            if not (
+                config.max_streams_per_pipeline
+                or self.predict_token_time(limit) <= max_s < self.predict_token_time(limit + 1)
+            ):
+                limit = bisect.bisect_right(counts, max_s, key=self.predict_token_time)
             self._stream_limit = max(1, limit)
         return self._stream_limit
 
@@ -159,7 +165,7 @@ class PipelineView:
         self.status_received.set()
         if is_new or status.cost != old.cost:
             self._token_times.clear()
-            self._stream_limit = None
+            self._has_new_cost = True
         unreported, self.unreported = self.unreported, []
         for attempt in unreported:
             if attempt.number > status.attempt_number and not is_new:

@@ -9,6 +9,7 @@ from stagewire.entry.scheduler.settings import (
     GUEST_STREAM_COUNT,
     HORIZON_TOKENS,
     LONG_WAIT_S,
+    MAX_HOME_SLOWDOWN,
     MAX_SHARED_OWN_TIME_S,
     PREFERRED_WAIT_FACTOR,
     REMOTE_COST_FACTOR,
@@ -145,9 +146,8 @@ def rank_pipelines(stream: Stream, views: list[PipelineView], now: float) -> lis
     home, locations = stream.pool.get_home_views(), [*stream.locations, stream.preferred_location or ()]
     for view in stream.pool.sample_views(views, locations):
         estimate = estimate_next_token(view, stream, now)
-        count = _weigh_sequences(view, stream.priority) + (
-            0 if view in home or view.location in locations else GUEST_STREAM_COUNT
-        )
+        count = _weigh_sequences(view, stream.priority)
+        count += 0 if view in home or view.location in locations else _count_guest_streams(view)
         token_s = _sum_token_times(view, count + 1) - _sum_token_times(view, count)
         # The random term keeps entry nodes with equal views from all choosing one pipeline.
         noise_s = random.random() * view.status.cost.predict_occupancy(1)
@@ -156,6 +156,13 @@ def rank_pipelines(stream: Stream, views: list[PipelineView], now: float) -> lis
         routes.append(Route(view, estimate, wait_s + estimate.imposed_s + horizon * token_s + noise_s))
     routes = _add_site_costs(stream, routes)
     return sorted(routes, key=lambda route: (stream.history.count_failures(route.view), route.cost_s))
+
+
+def _count_guest_streams(view: PipelineView) -> float:
+    """Return the streams by which a home pipeline may exceed `view`: as many as leave the token time nearly equal."""
+    max_s = MAX_HOME_SLOWDOWN * view.next_token_time_s
+    counts = range(GUEST_STREAM_COUNT, 0, -1)
+    return next((count for count in counts if view.predict_token_time(view.sequence_count + 1 + count) <= max_s), 1 / 2)
 
 
 def _add_site_costs(stream: Stream, routes: list[Route]) -> list[Route]:

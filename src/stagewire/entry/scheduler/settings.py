@@ -5,9 +5,11 @@ from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_TOKEN_WAIT_S
 
 # Timers and bounds
 CHECK_INTERVAL_S = 0.1  # The unit of all polling: of streams, of silence and of waiting admissions.
+STEADY_CHECK_INTERVAL_S = 0.5  # Of a stream that advances, while no pipeline changes its state.
 TICK_DELAY_WEIGHT = 1 / 8  # Of the latest tick, in the mean delay that shows this node to be starved.
 STARVED_LAG_S = CHECK_INTERVAL_S / 2  # Of this node's timers.
 BATCH_ITERATION_COUNT = 8  # A starved node takes a batch once in this many iterations of its event loop.
+MIN_SLOT_TOKENS = 6  # Tokens are worth delaying to a common slot if that many would share one.
 MAX_BATCH_INTERVAL_S = 6.0
 CREDIT_INTERVAL_S = 1.0
 CREDIT_TOKENS = 512
@@ -44,6 +46,7 @@ LONG_WAIT_S = 1.0  # A prompt's longer wait is priced by its square, so long pro
 PREFERRED_WAIT_FACTOR = 3 / 4  # Outweighs the differences between entry nodes' views, but not another long prompt.
 SAMPLE_SIZE = 12  # The pipelines that a choice estimates, as in Sparrow, and the unused ones that a tick checks.
 GUEST_STREAM_COUNT = 2  # Added to the load of a pipeline outside the node's home range. One would break only ties.
+MAX_HOME_SLOWDOWN = 5 / 4  # Of the token time, for the sake of the home range.
 REMOTE_COST_FACTOR = 2.0  # A request leaves its entry node's site once that would cost it this many times as much.
 RATE_AVERAGING_TIME_S = 2.5
 

@@ -316,6 +316,17 @@ class Stream:
         is_shared = self.is_reserving and view.location in self.shared_prefix.locations
         return self.block_count - is_shared * self.shared_prefix.position_count // BLOCK_POSITIONS
 
+    def is_steady(self, now: float) -> bool:
+        """Return whether it has a recent token and complete copies, so that its check can wait."""
+        attempt = self.attempt
+        return (
+            attempt is not None
+            and attempt.checked_standbys_since >= attempt.standbys_since > -math.inf
+            and now - self.waiting_since < settings.STEADY_CHECK_INTERVAL_S
+            and self.hedge is None
+            and attempt.move_target is None
+        )
+
     def is_recently_orphaned(self, now: float) -> bool:
         """Return whether a fault may have cost the request its client within `FAULT_RECONNECT_TIME_S`."""
         return now - self._orphaned_at <= FAULT_RECONNECT_TIME_S
@@ -469,7 +480,7 @@ class Stream:
             self._finish("stop")
         elif self._listener is not None:
             self.token_ids.append(token_id)
-            self.waiting_since, self.history = now, AttemptHistory()
+            self.waiting_since, self.history = now, self.history.record_token()
             if not index:
                 self.update_usage()
             self.stall_timer.reset()

@@ -216,7 +216,7 @@ class HeadAttemptTable:
             return
         batcher, now = self.batcher, self._clock.now()
         batcher.finish_batch(message.number, now)
-        has_new_block = False
+        has_new_block = has_first_token = False
         for attempt_id, index, token_id, logprobs in message.tokens:
             if (attempt := self.attempts.get(attempt_id)) is None:
                 continue
@@ -224,7 +224,7 @@ class HeadAttemptTable:
                 self.outbox.add_token(reader.entry, (reader.attempt_id, index, token_id, logprobs))
             record_token(attempt, token_id, logprobs)
             if not attempt.has_token:
-                attempt.has_token, attempt.first_token_at = True, now
+                attempt.has_token, attempt.first_token_at, has_first_token = True, now, True
                 self._announce_prefix(attempt)
             if token_id is None or index + 1 >= attempt.spec.sampling.max_tokens:
                 attempt.has_end_token = token_id is None
@@ -239,7 +239,7 @@ class HeadAttemptTable:
             self._preempt_for_growth()
         self._start_followers()
         batcher.send_batches()
-        self.outbox.report_progress(now)
+        self.outbox.report_progress(now, is_urgent=has_first_token)
 
     def check_deadlines(self) -> None:
         now, batcher = self._clock.now(), self.batcher

@@ -155,7 +155,7 @@ class PipelineHead:
         )
         batcher = MicroBatcher(self._clock, wiring, report.cost, self._reporter.worker.accept_batch)
         table = HeadAttemptTable(context, wiring, batcher, self.archive)
-        table.outbox.slow_entries = self._publisher.slow_entries
+        table.outbox.intervals = self._publisher.intervals
         return table
 
     def _set_unready(self) -> None:

@@ -3,7 +3,7 @@
 import math
 from collections import Counter, deque
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -20,7 +20,6 @@ MAX_KEPT_PREFIXES = 1024
 
 @dataclass(slots=True)
 class _Recipient:
-    intervals: StatusIntervals = field(default_factory=StatusIntervals)
     attempt_number: int = -1
     announcement: WiringAnnouncement | None = None  # The one that it has been sent.
     prefixes: list[CachedPrefix] | None = None  # For its next status. None until it has been sent the kept ones.
@@ -35,7 +34,7 @@ class StatusPublisher:
 
     def __init__(self, actor: Actor, dispatchers: Mapping[NodeId, ActorAddress]) -> None:
         self.announcement: WiringAnnouncement | None = None
-        self.slow_entries: set[ActorAddress] = set()  # They get their tokens with their statuses.
+        self.intervals: dict[ActorAddress, StatusIntervals] = {}  # As each entry node has requested them.
         self._actor = actor
         self._clock = actor.system.environment.clock
         self._dispatchers = dispatchers
@@ -49,9 +48,7 @@ class StatusPublisher:
         self._get_recipient(node_id).attempt_number = number
 
     def record_request(self, entry: ActorAddress, intervals: StatusIntervals) -> None:
-        (self.slow_entries.add if intervals.subscribed_s else self.slow_entries.discard)(entry)
-        recipient = self._get_recipient(entry.node_id)
-        recipient.intervals, recipient.has_request = intervals, True
+        self.intervals[entry], self._get_recipient(entry.node_id).has_request = intervals, True
 
     def handle_loss(self, node_id: NodeId) -> None:
         if recipient := self._recipients.get(node_id):
@@ -59,7 +56,7 @@ class StatusPublisher:
 
     def remove_entry(self, node_id: NodeId) -> None:
         self._recipients.pop(node_id, None)
-        self.slow_entries.discard(ActorAddress(node_id, DISPATCHER_ACTOR_ID))
+        self.intervals.pop(ActorAddress(node_id, DISPATCHER_ACTOR_ID), None)
 
     def publish_status(
         self,
@@ -84,7 +81,8 @@ class StatusPublisher:
                 self._announce_wiring(dispatcher, recipient, now)
             if recipient.prefixes is not None:
                 recipient.prefixes += prefixes
-            intervals, own_state = recipient.intervals, (state, recipient.attempt_number, own_count > 0)
+            intervals = self.intervals.get(dispatcher) or StatusIntervals()
+            own_state = state, recipient.attempt_number, own_count > 0
             # After a status that showed old progress, new progress is reported at once.
             elapsed_s = max(now - recipient.sent_at, progress_at - recipient.sent_progress_at)
             is_due = elapsed_s >= (intervals.subscribed_s if own_count else intervals.other_s)
