@@ -9,24 +9,26 @@ from stagewire.model.llama.architecture import Architecture, Array
 from stagewire.model.llama.feed_forward import StoredMatrix
 from stagewire.model.llama.feed_forward_steps import add_feed_forward
 from stagewire.model.llama.kernels import attention, projections, rows
-from stagewire.model.llama.kernels.matmul import TILE_ROWS
+from stagewire.model.llama.kernels.amx import AMX_ROWS
 from stagewire.model.llama.kv_cache import KvLayout
 from stagewire.model.llama.network import Network
 from stagewire.model.llama.weights import WeightLoader
 
-MAX_BATCH_ROWS = 20 * TILE_ROWS  # Bounds the buffers. Reading the weights is a small share of such a batch's time.
-MAX_LOGIT_ROWS = 3 * TILE_ROWS
+MAX_BATCH_ROWS = 8 * AMX_ROWS  # Their inputs fit the second-level cache, and reading the weights is a small share.
+MAX_EXPERT_BATCH_ROWS = 2 * MAX_BATCH_ROWS  # Each expert gets only a part of them.
+MAX_LOGIT_ROWS = 2 * AMX_ROWS
 
 
 class Decoder(Network):
     def __init__(
         self, architecture: Architecture, loader: WeightLoader, thread_count: int | None, layers: range
     ) -> None:
-        super().__init__(architecture, loader, thread_count, MAX_BATCH_ROWS)
+        max_rows = MAX_EXPERT_BATCH_ROWS if architecture.list_mixtures() else MAX_BATCH_ROWS
+        super().__init__(architecture, loader, thread_count, max_rows)
         self.segment_rows = attention.compute_segment_rows(self.query_group_size)
-        self._segments = np.zeros((MAX_BATCH_ROWS, len(projections.Segment._fields)), np.int64)
+        self._segments = np.zeros((max_rows, len(projections.Segment._fields)), np.int64)
         self._position_bytes = KvLayout(architecture, len(layers)).row_bytes
-        self._positions = np.zeros(MAX_BATCH_ROWS, np.int64)
+        self._positions = np.zeros(max_rows, np.int64)
         self._rotations = self.get_buffer("rotations", architecture.rotary_size).values
         frequencies = architecture.rope.compute_frequencies(architecture.rotary_size)
         amplitude = float(architecture.rope.compute_amplitude())
@@ -71,7 +73,7 @@ class Decoder(Network):
             if multipliers.attention is None
             else float(multipliers.attention),
             queries=self.get_buffer("rotated_queries", query_size).values,
-            max_rows=MAX_BATCH_ROWS,
+            max_rows=self.max_rows,
         )
         norm_names = ["q_norm", "k_norm"] if options.has_qk_norm else []
         arguments = projections.Projections(

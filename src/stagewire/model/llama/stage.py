@@ -8,7 +8,7 @@ import numpy as np
 from stagewire.model.interface import KvBlock, KvCache, Sample, SamplingState
 from stagewire.model.llama.architecture import ACTIVATION_TYPE, Architecture, Array
 from stagewire.model.llama.kv_cache import KvLayout, LlamaCache
-from stagewire.model.llama.layers import MAX_BATCH_ROWS, MAX_LOGIT_ROWS, Decoder, OutputHead
+from stagewire.model.llama.layers import MAX_LOGIT_ROWS, Decoder, OutputHead
 from stagewire.model.llama.packed_weights import PackedWeights
 from stagewire.model.llama.sampling import TokenSampler
 from stagewire.model.llama.weight_formats import WEIGHT_FORMATS
@@ -83,7 +83,9 @@ class LlamaStage:
     def _split_batch(
         self, caches: Sequence[LlamaCache], position_counts: Sequence[int]
     ) -> Iterator[tuple[list[tuple[int, int, int, int]], list[int]]]:
-        """Yield the fields of each `Segment` and the position of each row, for `MAX_BATCH_ROWS` rows at a time."""
+        """Yield the fields of each `Segment` and the position of each row, for each of the fewest equal passes."""
+        pass_count = -(-sum(position_counts) // self._decoder.max_rows)
+        pass_rows = -(-sum(position_counts) // max(1, pass_count))
         segments: list[tuple[int, int, int, int]] = []
         positions: list[int] = []
         for cache, position_count in zip(caches, position_counts, strict=True):
@@ -92,11 +94,11 @@ class LlamaStage:
                 raise ValueError(f"the sequence has {stop} positions, but the model's limit is {self._max_positions}")
             block_table = cache.reserve_rows(position_count)
             while start < stop:
-                count = min(stop - start, self._decoder.segment_rows, MAX_BATCH_ROWS - len(positions))
+                count = min(stop - start, self._decoder.segment_rows, pass_rows - len(positions))
                 segments.append((len(positions), count, start, block_table))
                 positions += range(start, start + count)
                 start += count
-                if len(positions) == MAX_BATCH_ROWS:
+                if len(positions) == pass_rows:
                     yield segments, positions
                     segments, positions = [], []
         if positions:

@@ -7,10 +7,8 @@ nobody. It yields its core while it waits, and between runs the workers sleep, s
 
 import ctypes
 import functools
-import queue
 import struct
 import sys
-import threading
 from collections.abc import Callable
 from typing import Annotated, Any, NamedTuple
 
@@ -19,9 +17,9 @@ from numba import types
 
 from stagewire.model.llama.kernels.compiler import BytePointer, Int64Pointer, compile_function, inline, load_function
 from stagewire.model.llama.kernels.intrinsics import Pointer, add_atomically, call_function, load_atomically
+from stagewire.model.llama.kernels.workers import start_jobs
 
 _yield_core = types.ExternalFunction("sched_yield", types.int32())
-_Job = tuple[Callable[..., None], tuple[Any, ...], object]  # A function, its arguments, and the memory that they name.
 
 
 class Task(NamedTuple):
@@ -81,9 +79,12 @@ class Program:
         # A late worker may read the counters after this call has returned, so each run has its own.
         counters = (ctypes.c_int64 * (len(self._steps) * thread_count + 1))()
         arguments = self._steps_address, len(self._steps), counters, row_count, segment_count, thread_count
-        for thread_index in range(1, thread_count):
-            _get_worker_queue(thread_index).put((self._run_steps, (*arguments, thread_index), self._steps))
-        self._run_steps(*arguments, 0)
+
+        def run_thread(thread_index: int) -> None:  # It also keeps the steps alive.
+            self._run_steps(*arguments, thread_index)
+
+        start_jobs([functools.partial(run_thread, thread_index) for thread_index in range(1, thread_count)])
+        run_thread(0)
 
 
 def _pack_argument(value: Any) -> bytes:
@@ -92,18 +93,6 @@ def _pack_argument(value: Any) -> bytes:
     if isinstance(value, np.ndarray):
         value = value.ctypes.data
     return struct.pack("d" if isinstance(value, float) else "q", value)
-
-
-@functools.cache
-def _get_worker_queue(thread_index: int) -> queue.SimpleQueue[_Job]:
-    def run_jobs() -> None:
-        while True:
-            function, arguments, _ = jobs.get()
-            function(*arguments)
-
-    jobs: queue.SimpleQueue[_Job] = queue.SimpleQueue()
-    threading.Thread(target=run_jobs, name=f"kernel-{thread_index}", daemon=True).start()
-    return jobs
 
 
 @inline
