@@ -45,9 +45,12 @@ def _add_mixture(network: Network, mixture: MixtureOfExperts) -> None:
     slot_rows = network.get_buffer("expert_hidden", hidden_size, router.active_count)
     gates, values = (network.get_buffer(name, size, router.active_count) for name in ("gates", "intermediate"))
     transfer = experts.Transfer(routes, network.normalized.values, slot_rows.values, slot_rows.stride)
-    network.program.add_step(experts.scatter_row, transfer, tasks_per_row=1)
+    if not all(matrix.matrix_format.input_format for matrix in gate + up):
+        network.program.add_step(experts.scatter_row, transfer, tasks_per_row=1)
+    network.add_input_step(network.normalized, gate + up, slot_rows, routes.slots)
     _add_expert_products(network, routes, slot_rows, (gate, gates), (up, values))
     _add_gating(network, gates, values)
+    network.add_input_step(values, down)
     _add_expert_products(network, routes, values, (down, slot_rows))
     network.program.add_step(experts.combine_row, transfer._replace(rows=network.hidden.values), tasks_per_row=1)
 
@@ -98,7 +101,6 @@ def _add_expert_products(
     network: Network, routes: experts.Routes, inputs: Buffer, *products: tuple[tuple[PackedMatrix, ...], Buffer]
 ) -> None:
     """Multiply each slot of `inputs` by its expert's matrix of each product."""
-    network.add_input_step(inputs, [matrix for matrices, _ in products for matrix in matrices])
     for index, (matrices, outputs) in enumerate(products):
         calls = []
         for expert, matrix in enumerate(matrices):

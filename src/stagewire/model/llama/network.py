@@ -2,6 +2,7 @@
 
 import math
 import mmap
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numba
@@ -14,11 +15,12 @@ from stagewire.model.llama.kernels.amx import AMX_ROWS
 from stagewire.model.llama.kernels.matmul import TILE_ROWS, Multiplication
 from stagewire.model.llama.kernels.program import Program
 from stagewire.model.llama.kernels.quantization import (
-    TASK_COLUMNS,
+    MAX_TASKS,
+    STRIP_COLUMNS,
     InputFormat,
     Quantization,
     QuantizedRows,
-    quantize_columns,
+    quantize_strips,
 )
 from stagewire.model.llama.weight_formats import pad_size
 from stagewire.model.llama.weights import PackedMatrix, WeightLoader
@@ -100,19 +102,38 @@ class Network:
         for index, (matrix, outputs) in enumerate(products):
             self.active_bytes += matrix.panels.nbytes
             arguments = self.create_multiplication(inputs, matrix, outputs)
-            self.program.add_step(
-                matrix.matrix_format.kernel, arguments, fixed_tasks=len(matrix.panels), is_independent=index > 0
-            )
+            kernel, panels = matrix.matrix_format.kernel, matrix.panels
+            self.program.add_step(kernel, arguments, fixed_tasks=len(panels), is_independent=index > 0)
 
-    def add_input_step(self, inputs: Buffer, matrices: list[PackedMatrix]) -> None:
-        """Prepare `inputs` for products with `matrices`, if their format needs that."""
+    def add_input_step(
+        self,
+        inputs: Buffer,
+        matrices: Sequence[PackedMatrix],
+        outputs: Buffer | None = None,
+        output_rows: Array | None = None,
+    ) -> None:
+        """Quantize `inputs` for the products with those `matrices` that need it.
+
+        With `outputs`, each row becomes several rows of that buffer, whose indexes are in `output_rows`.
+        """
+        outputs = outputs or inputs
         input_formats = {input_format for matrix in matrices if (input_format := matrix.matrix_format.input_format)}
         for index, input_format in enumerate(input_formats):
-            if input_format not in inputs.quantized:
-                inputs.quantized[input_format] = _create_quantized_rows(inputs, input_format)
-            outputs, task_count = inputs.quantized[input_format], -(-inputs.stride // TASK_COLUMNS)
-            quantization = Quantization(inputs.values, inputs.stride, inputs.expansion, input_format, outputs)
-            self.program.add_step(quantize_columns, quantization, fixed_tasks=task_count, is_independent=index > 0)
+            if input_format not in outputs.quantized:
+                outputs.quantized[input_format] = _create_quantized_rows(outputs, input_format)
+            quantization = Quantization(
+                inputs=inputs.values,
+                stride=inputs.stride,
+                expansion=inputs.expansion,
+                input_format=input_format,
+                outputs=outputs.quantized[input_format],
+                copy_count=outputs.expansion // inputs.expansion,
+                output_rows=np.arange(len(inputs.values), dtype=np.int64) if output_rows is None else output_rows,
+            )
+            strip_count = -(-inputs.stride // STRIP_COLUMNS) * inputs.expansion
+            self.program.add_step(
+                quantize_strips, quantization, tasks_per_row=strip_count, max_tasks=MAX_TASKS, is_independent=index > 0
+            )
 
     def create_multiplication(
         self, inputs: Buffer, matrix: PackedMatrix, outputs: Buffer, first_row: Array = _ROW_ZERO

@@ -8,7 +8,7 @@ from typing import Annotated, NamedTuple
 
 import numpy as np
 
-from stagewire.model.llama.kernels.compiler import BytePointer, Float32Pointer, Int32Pointer, inline
+from stagewire.model.llama.kernels.compiler import BytePointer, Float32Pointer, Int32Pointer, Int64Pointer, inline
 from stagewire.model.llama.kernels.intrinsics import (
     Pointer,
     Tile,
@@ -16,6 +16,7 @@ from stagewire.model.llama.kernels.intrinsics import (
     find_magnitude_bits,
     load_vector,
     multiply_add,
+    prefetch_elements,
     reinterpret_bits,
     store_tile,
     sum_integers,
@@ -25,7 +26,8 @@ from stagewire.model.llama.kernels.layouts import GROUP_SIZE
 from stagewire.model.llama.kernels.program import Task
 from stagewire.model.llama.kernels.rows import ROUNDING_OFFSET
 
-TASK_COLUMNS = 4 * GROUP_SIZE
+STRIP_COLUMNS = 4 * GROUP_SIZE
+MAX_TASKS = 128
 
 _MIN_MAGNITUDE_BITS = np.float32(2.0**-60).view(np.int32)  # Of a group, so that its scale has a finite reciprocal.
 _ROUNDING_BITS = ROUNDING_OFFSET.view(np.int32)
@@ -55,6 +57,8 @@ class Quantization(NamedTuple):
     expansion: int  # The number of rows for each row of a batch.
     input_format: InputFormat
     outputs: QuantizedRows
+    copy_count: int  # Of each row.
+    output_rows: Int64Pointer  # For each copy of each row.
 
 
 @inline
@@ -63,36 +67,42 @@ def find_largest_magnitude(values: Tile) -> np.float32:
 
 
 @inline
-def _quantize_group(step: Quantization, index: int, values: Tile, scale_factor: float) -> None:
+def _quantize_group(step: Quantization, row: int, group: int, values: Tile, scale_factor: float) -> None:
     outputs, input_format, largest = step.outputs, step.input_format, find_largest_magnitude(values)
     rounded = reinterpret_bits(multiply_add(values, np.float32(_MAX_INT8) / largest, ROUNDING_OFFSET))
-    if input_format.integer_bytes == 1:
-        store_tile(outputs.integers + index * input_format.group_size, rounded)
-    else:
-        store_tile(cast_pointer(outputs.integers, np.int16) + index * input_format.group_size, rounded)
     scale, total = largest * np.float32(scale_factor), np.int16(sum_integers(rounded))
-    outputs.scales[index], outputs.negated_sums[index] = scale, np.float32(-total) * scale
-    outputs.initial_sums[index] = _ROUNDING_BITS - input_format.zero_point * total
+    for copy in range(row * step.copy_count, (row + 1) * step.copy_count):
+        index = group * outputs.row_capacity + step.output_rows[copy]
+        if input_format.integer_bytes == 1:
+            store_tile(outputs.integers + index * input_format.group_size, rounded)
+        else:
+            store_tile(cast_pointer(outputs.integers, np.int16) + index * input_format.group_size, rounded)
+        outputs.scales[index], outputs.negated_sums[index] = scale, np.float32(-total) * scale
+        outputs.initial_sums[index] = _ROUNDING_BITS - input_format.zero_point * total
 
 
-def quantize_columns(arguments: Annotated[Pointer, Quantization], task: Task) -> None:
-    """Quantize `TASK_COLUMNS` columns of all rows."""
+def quantize_strips(arguments: Annotated[Pointer, Quantization], task: Task) -> None:
+    """A strip is `STRIP_COLUMNS` columns of a row. A task takes those of adjacent rows, whose outputs are adjacent."""
     step = arguments[0]
-    group_size, start = step.input_format.group_size, task.number * TASK_COLUMNS
-    first_group, group_count = start // group_size, min(TASK_COLUMNS, step.stride - start) // group_size
-    for row in range(task.row_count * step.expansion):
-        for group in range(first_group, first_group + group_count):
-            inputs, index = (
-                step.inputs + (row * step.stride + group * group_size),
-                group * step.outputs.row_capacity + row,
-            )
+    group_size, row_count = step.input_format.group_size, task.row_count * step.expansion
+    strip_count = -(-step.stride // STRIP_COLUMNS) * row_count
+    task_count, strip_groups, group_count = (
+        min(strip_count, MAX_TASKS),
+        STRIP_COLUMNS // group_size,
+        step.stride // group_size,
+    )
+    for strip in range(strip_count * task.number // task_count, strip_count * (task.number + 1) // task_count):
+        row, first_group = strip % row_count, strip // row_count * strip_groups
+        prefetch_elements(step.inputs + ((row + 2) * step.stride + first_group * group_size), STRIP_COLUMNS)
+        for group in range(first_group, min(first_group + strip_groups, group_count)):
+            inputs = step.inputs + (row * step.stride + group * group_size)
             if group_size == GROUP_SIZE:
                 values = transform_hadamard(load_vector(inputs, GROUP_SIZE))
-                _quantize_group(step, index, values, 1 / _MAX_INT8 / GROUP_SIZE)  # It normalizes both transforms.
+                _quantize_group(step, row, group, values, 1 / _MAX_INT8 / GROUP_SIZE)  # It normalizes both transforms.
             elif group_size == 32:
-                _quantize_group(step, index, load_vector(inputs, 32), 1 / _MAX_INT8)
+                _quantize_group(step, row, group, load_vector(inputs, 32), 1 / _MAX_INT8)
             else:
-                _quantize_group(step, index, load_vector(inputs, 16), 1 / _MAX_INT8)
+                _quantize_group(step, row, group, load_vector(inputs, 16), 1 / _MAX_INT8)
 
 
 @inline
