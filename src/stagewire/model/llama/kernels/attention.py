@@ -1,7 +1,7 @@
 """Causal attention over KV blocks, which it reads in place.
 
 A task reads one head's keys and then its values once, for all queries of a segment. It takes `CHUNK` positions and as
-many dimensions at a time, and converts them to a float matrix that stays in the first-level cache. Each sum still adds
+many dimensions at a time, as a matrix that the first tile of queries converts to floats for the others. Each sum adds
 its terms in index order. The only memory that grows with the context is one segment's scores for each thread.
 """
 
@@ -18,6 +18,7 @@ from stagewire.model.llama.kernels.intrinsics import (
     convert_to_float,
     create_tile,
     load_column,
+    load_parts,
     load_tile,
     load_vector,
     mask_lanes,
@@ -53,17 +54,25 @@ class _Chunk(NamedTuple):
     offset: int  # In each block.
 
 
+class _Product(NamedTuple):
+    """The terms of a sum are dimensions for the keys, and positions for the values. The lanes are the others."""
+
+    source: _Chunk  # Its offset includes the first dimension.
+    is_keys: int
+    term_count: int
+    term_stride: int  # In a block.
+    matrix: Float32Pointer  # Receives the source as floats, if several tiles need them.
+    keeps_floats: int
+    upcoming: _Chunk
+
+
 class _Queries(NamedTuple):
-    """The queries of a task, and its scratch memory. Each array but `matrix` has a row for each query."""
+    """The queries of a task, and their state. Each array has a row for each query."""
 
     query_count: int
     first_position: int
-    values: Float32Pointer
-    matrix: Float32Pointer
     maxima: Float32Pointer  # Of each lane's scores.
     totals: Float32Pointer  # Of each lane's softmax numerators.
-    sums: Float32Pointer  # For each `CHUNK` dimensions.
-    scores: Float32Pointer  # For each chunk, with a further row for the values' scales.
 
 
 def compute_segment_rows(group_size: int) -> int:
@@ -91,46 +100,67 @@ def _locate_block(chunk: _Chunk, block_index: int) -> Pointer:
 
 
 @inline
+def _locate_part(product: _Product, term: int, lane: int) -> Pointer:
+    """Lanes past the head's size read other integers of the block, and their results are not used."""
+    if product.is_keys:
+        return _locate_block(product.source, lane // LANES) + term * LANES
+    return _locate_block(product.source, term // LANES) + lane
+
+
+@inline
 def _add_tile(
-    shape: Tile, sums: Pointer, factors: Pointer, stride: int, matrix: Pointer, depth: int, upcoming: _Chunk, rate: int
+    shape: Tile,
+    product: _Product,
+    sums: Pointer,
+    factors: Pointer,
+    stride: int,
+    lane: int,
+    is_first: bool,
+    prefetch: tuple[int, int],
 ) -> None:
-    """Each term prefetches `rate` / 256 further elements of one block of `upcoming`."""
+    """`prefetch` has an offset in the blocks of `product.upcoming` and its increase for each term, both times 256."""
     tile = load_tile(sums, CHUNK, shape)
-    for start in range(0, depth, LANES):
-        prefetched = _locate_block(upcoming, start // LANES)
-        for index in range(start, min(start + LANES, depth)):
-            prefetch_elements(prefetched + ((index - start) * rate >> 8), PANEL_LANES)
-            row = load_vector(matrix + index * CHUNK, PANEL_LANES)
-            tile = multiply_add(load_column(factors + index, stride, tile), row, tile)
+    for start in range(0, product.term_count, LANES):
+        prefetched, count = _locate_block(product.upcoming, start // LANES), min(LANES, product.term_count - start)
+        floats, parts = product.matrix + (start * CHUNK + lane), (prefetched, prefetched, prefetched, prefetched)
+        if is_first:
+            first, second = _locate_part(product, start, lane), _locate_part(product, start, lane + LANES)
+            parts = (
+                first,
+                second,
+                _locate_part(product, start, lane + 2 * LANES),
+                _locate_part(product, start, lane + 3 * LANES),
+            )
+        for index in range(count):
+            prefetch_elements(prefetched + (prefetch[0] + index * prefetch[1] >> 8), PANEL_LANES)
+            if is_first:
+                row = convert_to_float(load_parts(parts, index * product.term_stride, LANES, PANEL_LANES))
+                if product.keeps_floats:
+                    store_tile(floats + index * CHUNK, row)
+            else:
+                row = load_vector(floats + index * CHUNK, PANEL_LANES)
+            tile = multiply_add(load_column(factors + (start + index), stride, tile), row, tile)
     store_tile(sums, tile, CHUNK)
 
 
 @inline
 def _add_products(
-    queries: _Queries, sums: Pointer, factors: Pointer, stride: int, depth: int, upcoming: _Chunk, scores: Pointer
+    product: _Product, query_count: int, sums: Pointer, factors: Pointer, stride: int, scores: Pointer
 ) -> None:
-    """Add `depth` columns of `factors` times as many rows of `queries.matrix` to `sums`.
+    """Add each row of `factors` times the source to its row of `sums`.
 
-    Meanwhile prefetch `CHUNK` * `LANES` elements of each block of `upcoming`, and the `scores` of the next chunk.
+    Meanwhile prefetch as much of `product.upcoming`, and the `scores` of the next chunk.
     """
-    rate, progress = 256 * PANEL_LANES // queries.query_count, 0
+    rate, progress = 256 * PANEL_LANES // query_count, 0
     for lane in range(0, CHUNK, PANEL_LANES):
         row = 0
-        while row < queries.query_count:
-            left_count = queries.query_count - row
+        while row < query_count:
+            left_count = query_count - row
             row_count = TILE_ROWS if left_count >= TILE_ROWS else 4 if left_count >= 4 else min(left_count, 2)
             for index in range(row, row + row_count):
                 prefetch_elements(scores + (index * CHUNK + lane), PANEL_LANES)
-            part = _Chunk(upcoming.blocks, upcoming.position_count, upcoming.offset + (progress >> 8))
-            operands = (
-                sums + (row * CHUNK + lane),
-                factors + row * stride,
-                stride,
-                queries.matrix + lane,
-                depth,
-                part,
-                rate * row_count,
-            )
+            prefetch = progress, rate * row_count
+            operands = product, sums + (row * CHUNK + lane), factors + row * stride, stride, lane, row == 0, prefetch
             if row_count == TILE_ROWS:
                 _add_tile(create_tile(TILE_ROWS, PANEL_LANES), *operands)
             elif row_count == 4:
@@ -140,25 +170,6 @@ def _add_products(
             else:
                 _add_tile(create_tile(1, PANEL_LANES), *operands)
             row, progress = row + row_count, progress + rate * row_count * LANES
-
-
-@inline
-def _convert_keys(chunk: _Chunk, dimension: int, depth: int, matrix: Pointer) -> None:
-    for block_index in range(_CHUNK_BLOCKS):
-        keys = _locate_block(chunk, block_index) + dimension * LANES
-        for index in range(depth):
-            row = convert_to_float(load_vector(keys + index * LANES, LANES))
-            store_tile(matrix + (index * CHUNK + block_index * LANES), row)
-
-
-@inline
-def _convert_values(chunk: _Chunk, dimension: int, head_size: int, matrix: Pointer) -> None:
-    """Lanes past the head's size read other integers of the block, and their results are not used."""
-    for start in range(0, chunk.position_count, LANES):
-        values = _locate_block(chunk, start // LANES) + dimension
-        for index in range(min(LANES, chunk.position_count - start)):
-            row = convert_to_float(load_vector(values + index * head_size, CHUNK))
-            store_tile(matrix + (start + index) * CHUNK, row)
 
 
 @inline
@@ -219,15 +230,13 @@ def attend_segment(arguments: Annotated[Pointer, Attention], task: Task) -> None
     maxima = matrix + CHUNK * CHUNK
     totals, sums = maxima + count * LANES, maxima + 2 * count * LANES
     values = heads.queries + (kv_head * heads.max_rows + segment.first_row) * heads.group_size * heads.size
-    queries = _Queries(count, segment.first_position, values, matrix, maxima, totals, sums, sums + sum_count)
+    queries = _Queries(count, segment.first_position, maxima, totals)
     _fill_rows(maxima, count * LANES, -np.inf)
     _fill_rows(totals, count * LANES + sum_count, 0.0)
     for is_keys in (1, 0):
         for start in range(0, position_count, CHUNK):
-            chunk, scores = (
-                _locate_chunk(heads, task, task.number, start, is_keys),
-                queries.scores + start * (count + 1),
-            )
+            chunk = _locate_chunk(heads, task, task.number, start, is_keys)
+            scores = sums + (sum_count + start * (count + 1))  # A further row has the values' scales.
             if start + CHUNK < position_count:
                 upcoming = _locate_chunk(heads, task, task.number, start + CHUNK, is_keys)
             else:
@@ -244,13 +253,16 @@ def attend_segment(arguments: Annotated[Pointer, Attention], task: Task) -> None
             for dimension in range(0, heads.size, CHUNK):
                 if is_keys:
                     targets, factors, stride = scores, values + dimension, heads.size
-                    depth = min(CHUNK, heads.size - dimension)
-                    _convert_keys(chunk, dimension, depth, matrix)
+                    offset, term_count, term_stride = dimension * LANES, min(CHUNK, heads.size - dimension), LANES
                 else:
-                    targets, factors, stride, depth = sums + dimension * count, scores, CHUNK, chunk.position_count
-                    _convert_values(chunk, dimension, heads.size, matrix)
+                    targets, factors, stride = sums + dimension * count, scores, CHUNK
+                    offset, term_count, term_stride = dimension, chunk.position_count, heads.size
+                source = _Chunk(chunk.blocks, chunk.position_count, chunk.offset + offset)
                 part = _Chunk(upcoming.blocks, upcoming.position_count, upcoming.offset + dimension * LANES)
-                _add_products(queries, targets, factors, stride, depth, part, scores + (count + 1) * CHUNK)
+                product = _Product(
+                    source, is_keys, term_count, term_stride, matrix, int(count not in (1, 2, 4, TILE_ROWS)), part
+                )
+                _add_products(product, count, targets, factors, stride, scores + (count + 1) * CHUNK)
             if is_keys:
                 _scale_scores(heads, queries, chunk, start, scores)
         _reduce_maxima(queries)

@@ -18,6 +18,7 @@ from stagewire.model.llama.kernels.emitters import (
     TileType,
     broadcast_scalar,
     call_llvm,
+    concatenate_parts,
     define_operation,
     emit_prefetch,
     get_part,
@@ -59,6 +60,19 @@ def create_tile(row_count: Any, lane_count: Any) -> Lowering:
 def load_vector(pointer: Any, lane_count: Any) -> Lowering:
     tile = TileType(pointer.dtype, 1, lane_count.literal_value)
     return tile, lambda builder, address, _: cgutils.pack_array(builder, [load_row(builder, address, tile.row_type)])
+
+
+@define_operation
+def load_parts(pointers: Any, offset: Any, part_lanes: Any, lane_count: Any) -> Lowering:
+    """Return `part_lanes` elements from `offset` of each of the first `pointers`, as one vector."""
+    part, tile = (TileType(pointers.dtype.dtype, 1, count.literal_value) for count in (part_lanes, lane_count))
+
+    def emit(builder: Any, addresses: Any, index: Any, *_: Any) -> Any:
+        starts = cgutils.unpack_tuple(builder, addresses)[: tile.lane_count // part.lane_count]
+        parts = [load_row(builder, builder.gep(start, [index]), part.row_type) for start in starts]
+        return cgutils.pack_array(builder, [concatenate_parts(builder, parts)])
+
+    return tile, emit
 
 
 @define_operation
