@@ -6,6 +6,7 @@ import random
 import re
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -18,21 +19,37 @@ from stagewire.model.llama.families import parse_architecture
 from stagewire.model.llama.kernels import compiler
 from stagewire.model.llama.kernels.emitters import TARGET
 from stagewire.model.llama.stage import LlamaStage
+from tests.support.long_contexts import check_long_contexts
 from tests.support.models import CONFIG_JSON, EXPERT_CHANGES
 
 pytestmark = pytest.mark.extended
 
 AVX2 = "+avx2,+fma,+f16c"
+AVX512 = f"{AVX2},+avx512f,+avx512bw"
 TOKEN_IDS = list(range(150))
 EXPERT_MODELS = [pytest.param({"model_type": name, **changes}, id=name) for name, changes in EXPERT_CHANGES.items()]
-SELF_TEST_SCRIPT = """
+INT8_SCRIPT = """
 from stagewire.model.llama.self_test import check_arithmetic
 check_arithmetic("int8", ["experts", "yarn"])
+"""
+SELF_TEST_SCRIPT = f"""{INT8_SCRIPT}
 check_arithmetic("checkpoint", ["experts", "yarn"])
+check_arithmetic("int4", ["experts", "Q4_K"])  # With int8, these have each code width and each kind of header.
+from tests.support.long_contexts import check_long_contexts
+check_long_contexts()
+"""
+# The cache treats all kernels alike, and this one compiles quickly.
+ROUNDING_SCRIPT = """
+import numpy as np
+from stagewire.model.llama.kernels.compiler import load_function
+from stagewire.model.llama.kernels.weight_quantization import quantize_evenly
+weights, codes, scale = np.ones(64, np.float32), np.zeros(64, np.uint8), np.zeros(1, np.int16)
+load_function(quantize_evenly)(weights.ctypes.data, 1, 32, codes.ctypes.data, scale.ctypes.data)
+assert codes.tolist() == [63] + [32] * 63
 """
 
 
-@pytest.fixture(params=["checkpoint", "int8"])
+@pytest.fixture(params=["checkpoint", "int8", "int4"])
 def create_stage(request):
     def create(layer_indexes=range(6), thread_count=1, **changes):
         architecture = parse_architecture(CONFIG_JSON | changes)
@@ -48,10 +65,9 @@ def forward_tokens(stage, cache, token_ids):
     return activations
 
 
-def start_self_test(**variables):
-    return subprocess.Popen(
-        [sys.executable, "-c", SELF_TEST_SCRIPT], env=os.environ | variables, stdout=subprocess.PIPE
-    )
+def start_script(script, **variables):
+    options = {"cwd": Path(__file__).parents[3], "env": os.environ | variables, "stdout": subprocess.PIPE}
+    return subprocess.Popen([sys.executable, "-c", script], **options)
 
 
 @pytest.mark.parametrize("chunk_size", [1, 2, 3, 5, 7, 16, 33])
@@ -118,12 +134,21 @@ def test_wrong_sizes_are_refused_before_a_kernel_runs(create_stage):
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="names x86 instruction sets")
-@pytest.mark.parametrize("features", ["", AVX2, f"{AVX2},+avxvnni", f"{AVX2},+avx512f,+avx512bw"])
+@pytest.mark.parametrize("features", ["", AVX2, f"{AVX2},+avxvnni", AVX512, f"{AVX512},+avx512vnni"])
 def test_self_test_digest_is_independent_of_the_instruction_set(features):
     if not set(re.findall(r"\+\w+", features)) <= set(TARGET[2].split(",")):
         pytest.skip("this CPU lacks the instructions")
-    with start_self_test(NUMBA_CPU_NAME="x86-64", NUMBA_CPU_FEATURES=features) as process:
+    with start_script(SELF_TEST_SCRIPT, NUMBA_CPU_NAME="x86-64", NUMBA_CPU_FEATURES=features) as process:
         assert process.wait() == 0
+
+
+def test_long_contexts_have_the_bits_of_earlier_releases():
+    check_long_contexts()
+
+
+@pytest.mark.parametrize("weight_format", self_test.ARITHMETIC_DIGESTS)
+def test_self_test_passes_with_every_feature(weight_format):
+    self_test.check_arithmetic(weight_format, list(self_test.FEATURE_DIGESTS))
 
 
 def test_self_test_refuses_other_results(monkeypatch):
@@ -141,19 +166,19 @@ def test_self_test_covers_the_experts(monkeypatch):
 
 def test_concurrent_processes_compile_once_and_survive_a_damaged_cache(tmp_path):
     variables = {"NUMBA_CACHE_DIR": str(tmp_path), "NUMBA_DEBUG_CACHE": "1"}
-    processes = [start_self_test(**variables) for _ in range(3)]
+    processes = [start_script(INT8_SCRIPT, **variables) for _ in range(3)]
     output = b"".join(process.communicate()[0] for process in processes)
     assert [process.returncode for process in processes] == [0, 0, 0]
     assert output.count(b"data saved") == len(list(tmp_path.rglob("*.nbc"))) > 0
     for path in tmp_path.rglob("*.nbc"):
         path.write_bytes(b"")
-    with start_self_test(NUMBA_CACHE_DIR=str(tmp_path)) as process:
+    with start_script(ROUNDING_SCRIPT, NUMBA_CACHE_DIR=str(tmp_path)) as process:
         assert process.wait() == 0
 
 
 def test_kernels_compile_without_a_writable_cache(tmp_path):
     (tmp_path / "file").touch()
-    with start_self_test(NUMBA_CACHE_DIR=str(tmp_path / "file")) as process:
+    with start_script(ROUNDING_SCRIPT, NUMBA_CACHE_DIR=str(tmp_path / "file")) as process:
         assert process.wait() == 0
 
 

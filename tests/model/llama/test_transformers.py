@@ -265,6 +265,8 @@ def test_smollm2_logits_agree_with_the_unsplit_model(torch, transformers):
     np.testing.assert_allclose(logits, expected_logits, atol=1e-2)  # As docs/models.md states.
     int8_logits = compute_split_logits(create_backend(replace(config, weight_format="int8")), 8, token_ids)
     assert compute_divergences(torch, expected_logits, int8_logits).mean() < 5e-3
+    int4_logits = compute_split_logits(create_backend(replace(config, weight_format="int4")), 8, token_ids)
+    assert compute_divergences(torch, expected_logits, int4_logits).mean() < 0.5  # It is 0.36 for this small model.
 
 
 def test_stage_needs_only_its_own_shards(save_random_model, tmp_path):

@@ -5,10 +5,13 @@ import pytest
 
 pytest.importorskip("numba")
 
+from stagewire.model.llama.families import parse_architecture
 from stagewire.model.llama.feed_forward import StoredMatrix
 from stagewire.model.llama.kernels.layouts import BLOCK_LAYOUTS
-from stagewire.model.llama.self_test import generate_blocks, multiply_rows
-from stagewire.model.llama.weight_formats import MATRIX_FORMATS, WEIGHT_FORMATS
+from stagewire.model.llama.self_test import PseudorandomTensors, generate_blocks, multiply_rows
+from stagewire.model.llama.stage import LlamaStage
+from stagewire.model.llama.weight_formats import MATRIX_FORMATS, WEIGHT_FORMATS, WeightFormat
+from tests.support.models import CONFIG_JSON
 
 pytestmark = pytest.mark.extended
 
@@ -69,3 +72,22 @@ def test_blocks_are_converted_only_to_fewer_bits(weight_format, layout_name, is_
     matrix_format = WEIGHT_FORMATS[weight_format].select_format(stored, blocks)
     assert matrix_format.name == expected_name
     assert compute_relative_error(multiply_rows(matrix_format, blocks, inputs), inputs @ blocks.dequantize().T) < 0.1
+
+
+@pytest.mark.parametrize(("kv_head_count", "attention_names"), [(4, ["v_proj"]), (2, ["k_proj", "v_proj"])])
+def test_int4_keeps_the_sensitive_matrices_in_6_bits(monkeypatch, kv_head_count, attention_names):
+    """The self-test has too few layers to notice another rule, so a change here needs other digests for int4."""
+
+    def record_format(weight_format, stored, weights):
+        matrix_format = select_format(weight_format, stored, weights)
+        names.setdefault(matrix_format.name, set()).add(stored.tensor_name)
+        return matrix_format
+
+    names, select_format = {}, WeightFormat.select_format
+    monkeypatch.setattr(WeightFormat, "select_format", record_format)
+    architecture = parse_architecture(CONFIG_JSON | {"num_hidden_layers": 12, "num_key_value_heads": kv_head_count})
+    LlamaStage(architecture, PseudorandomTensors(), range(1, 12), None, "int4")
+    expected = {f"model.layers.{layer}.self_attn.{name}.weight" for layer in range(1, 12) for name in attention_names}
+    expected |= {f"model.layers.{layer}.mlp.down_proj.weight" for layer in (1, 10, 11)}
+    assert names.keys() == {"int4", "int6"}
+    assert names["int6"] == {*expected, "lm_head.weight"}
