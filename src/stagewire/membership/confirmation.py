@@ -54,6 +54,6 @@ class PredecessorMonitor:
             if record.status is MemberStatus.ALIVE:
                 remaining_count -= 1
                 if is_mass_failure:
-                    self._prober.probe_member(record)
+                    self._prober.probe_during_failure(record)
             elif self._suspicions.needs_local_report(record.node_id):
                 self._prober.probe_indirectly(record)

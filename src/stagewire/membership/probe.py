@@ -5,6 +5,7 @@ port gives the process `min_indirect_timeout_s` or more to answer. Otherwise the
 """
 
 import bisect
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -83,6 +84,13 @@ class Prober:
         if probe and on_success:
             probe.success_callbacks.append(on_success)
 
+    def probe_during_failure(self, target: MemberRecord) -> None:
+        """Start a probe whose direct phase waits for one round trip only, because `target` has probably failed too."""
+        if target.node_id not in self._probes and self._take_probe_slot(target.node_id):
+            bound_s = self._channel.get_round_trip_bound_s(target.node_id)
+            timeout_s = max(bound_s, self._settings.min_short_probe_timeout_s) * self._awareness.local_health_multiplier
+            self._start_probe(target, max_timeout_s=timeout_s)
+
     def probe_after_close(self, target: MemberRecord, *, is_refused: bool) -> None:
         """Start a probe that skips the rest of its direct phase once the port of `target` has refused a connection."""
         self.probe_member(target)
@@ -137,12 +145,14 @@ class Prober:
         self._next_probe_times[node_id] = now + self._settings.min_probe_timeout_s
         return True
 
-    def _start_probe(self, target: MemberRecord, *, is_periodic: bool = False) -> _Probe:
+    def _start_probe(
+        self, target: MemberRecord, *, is_periodic: bool = False, max_timeout_s: float = math.inf
+    ) -> _Probe:
         node_id, on_ack = target.node_id, self._on_ack if is_periodic else None
         sequence = self._channel.send_ping(target.address, node_id, on_ack, is_periodic=is_periodic)
         bound_s = self._channel.get_round_trip_bound_s(node_id)
         timeout_s = compute_probe_timeout(self._settings, bound_s, self._awareness.local_health_multiplier)
-        timer = ReplyTimer(self._awareness, timeout_s, lambda: self._start_indirect_phase(probe))
+        timer = ReplyTimer(self._awareness, min(timeout_s, max_timeout_s), lambda: self._start_indirect_phase(probe))
         probe = self._probes[node_id] = _Probe(target, sequence, timer)
         return probe
 

@@ -8,6 +8,7 @@ class MembershipSettings(msgspec.Struct, frozen=True, kw_only=True):
     # Bounds of the direct probe's timeout, which follows the target's measured round trip.
     min_probe_timeout_s: float = 0.5
     max_probe_timeout_s: float = 2.0
+    min_short_probe_timeout_s: float = 0.1  # Replaces the minimum while several other members are unreachable.
     # Bounds of the indirect probe's timeout for an open port. It follows the round trips to the target and the relays.
     min_indirect_timeout_s: float = 1.5
     max_indirect_timeout_s: float = 4.0
