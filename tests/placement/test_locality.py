@@ -42,6 +42,27 @@ def test_no_pipeline_crosses_sites_in_any_start_order(is_site_named, placement, 
         assert_placement_is_stable(cluster, 10)
 
 
+def test_survivors_regroup_within_their_sites(seed=0):
+    """The survivors of the two sites would also complete each other's pipelines, with no change of a stage index."""
+    with open_cluster(seed, stage_count=2) as cluster:
+        for site in ("east", "west"):
+            cluster.start_entry(site=site)
+            for _ in range(4):
+                cluster.start_stage(site=site)
+        cluster.wait_until(lambda: cluster.is_ready(4))
+        cluster.world.run_for(5)
+        for stage in cluster.stages:
+            if get_name(stage).stage == (stage.site == "east"):
+                stage.process.kill()
+
+        def has_regrouped():
+            pipelines = get_ready_pipelines(cluster).values()
+            assert all(first.site == second.site for first, second in pipelines)
+            return len(pipelines) == 2
+
+        cluster.wait_until(has_regrouped, 5)
+
+
 @pytest.mark.parametrize("placement", ["stage", "free"])
 def test_nodes_that_move_to_relay_links_are_concentrated(placement, seed=0):
     with open_cluster(seed, stage_count=4) as cluster:

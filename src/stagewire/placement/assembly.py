@@ -16,7 +16,7 @@ from stagewire.placement.layout import Candidate, Layout
 GroupKey = Callable[[Candidate], Any]
 _get_locality: GroupKey = operator.attrgetter("locality")
 _get_private_network: GroupKey = operator.attrgetter("latency_group", "private_network")
-_GROUP_KEYS: tuple[GroupKey, ...] = (lambda node: node.latency_group, lambda node: node.site, lambda node: 0)
+_GROUP_KEYS: tuple[GroupKey, ...] = (lambda node: node.latency_group, lambda node: node.site)
 
 
 class Limits(NamedTuple):
@@ -25,6 +25,7 @@ class Limits(NamedTuple):
     closed_pipelines: Collection[int] = ()  # These are never filled. Their members regroup under other numbers.
     max_interrupted_count: int | None = None  # Whole pipelines that one plan should rewire. None is no limit.
     number_sequence: tuple[int, int] = (0, 1)  # The start and the step of the numbers for new pipelines.
+    may_span_sites: bool = True  # Whether the nodes that no site's own pipelines need complete further ones.
 
 
 class _Supply:
@@ -70,6 +71,7 @@ class Assembly:
     def __init__(self, layout: Layout, limits: Limits, pipelines: Sequence[int], spares: Sequence[Candidate]) -> None:
         self._layout = layout
         self._stages = range(layout.stage_count)
+        self._group_keys = (*_GROUP_KEYS, lambda node: 0) if limits.may_span_sites else _GROUP_KEYS
         self._pool = {node.node_id: node for node in (*spares, *layout.list_members(pipelines)) if node.is_movable}
         # For each pipeline, the members that cannot move, by stage index.
         self._fixed_members = {
@@ -96,7 +98,7 @@ class Assembly:
         for nodes in (trusted, list(self._pool.values())):
             self._assemble_groups((node for node in nodes if node.link_group is not None), _get_locality)
             self._assemble_groups((node for node in nodes if node.private_network), _get_private_network)
-            for get_key in _GROUP_KEYS:
+            for get_key in self._group_keys:
                 self._assemble_groups(nodes, get_key)
 
     def is_unused(self, node: Candidate) -> bool:

@@ -175,7 +175,8 @@ class Planner(Actor):
     def _compute_plan(self, max_interrupted_count: int | None, **options: Any) -> Plan:
         limits = self._limits._replace(max_interrupted_count=max_interrupted_count)
         nodes = list(self._view.candidates.values())
-        if self._death_timer is not None:
+        if self._death_timer is not None:  # An index change may yet complete a pipeline within its site.
+            limits = limits._replace(may_span_sites=False)
             nodes = [replace(node, required_stage=node.name.stage) if node.name else node for node in nodes]
         return plan_models(nodes, self._model_digests, self._stage_count, limits, **options)
 
