@@ -2,10 +2,12 @@
 
 import pytest
 
+from stagewire.api.cluster_view.routes import describe_route
 from stagewire.membership import MembershipSettings
 from stagewire.node.seed_file import SeedFile, get_default_state_directory
 from stagewire.testing.simulation.links import LinkConditions
 from tests.api.test_cluster_view import ObservedCluster
+from tests.support.known_bugs import KnownBugError, expect_symptom
 from tests.support.networks import hide_hosts
 
 SEEDS = ["entry-0:7000", "entry-1:7000", "entry-2:7000"]
@@ -51,6 +53,17 @@ def test_status_counts_no_spare_that_nobody_can_reach(cluster):
     assert [stage.node.describe_health()["reason"] for stage in cluster.stages] == ["no_relay"] * 3
     assert "stagewire relay" in cluster.wait_for_problem("unable to work").message
     assert cluster.wait_for_problem("No pipeline has formed").remedy.startswith("Start 3 stage nodes")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a spare checks its TCP port only when a peer dials it")
+def test_status_counts_no_spare_that_has_lost_tcp(cluster):
+    cluster.start()
+    spare = cluster.start_stage()
+    cluster.world.run_for(15)
+    cluster.network.cut_links(spare.host, udp=False)
+    cluster.world.run_for(60)
+    with expect_symptom():
+        assert describe_route(cluster.entries[0].node.membership.get_member(spare.node_id)).kind == "unreachable"
 
 
 def test_status_shows_how_each_node_is_reached(cluster):
