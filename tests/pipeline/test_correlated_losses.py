@@ -59,12 +59,16 @@ def test_hedges_go_only_to_pipelines_that_survived(seed=2):
         assert find_longest_gap(clients) < 0.4
 
 
-def test_replays_spread_over_pipelines_that_return_later_and_the_longest_starts_first():
+@pytest.mark.parametrize("waiting_prompt_count", [0, 4])
+def test_replays_spread_over_pipelines_that_return_later_and_the_longest_starts_first(waiting_prompt_count):
     prompt_counts = [*[200] * 8, 1600]
     with SimulatedCluster(0, replace(SMALL_CONFIG, compute=ComputeConfig(5, 2))).start(2) as cluster:
         sampling = SamplingParams(max_tokens=1000, ignore_eos=True)
         clients = [cluster.submit_request([index] * count, sampling) for index, count in enumerate(prompt_counts)]
         cluster.wait_until(lambda: all(client.stream.texts for client in clients))
+        for index in range(waiting_prompt_count):
+            cluster.submit_request([100 + index] * 500, sampling)
+        cluster.world.run_for(0.2)
         for stage in cluster.stages:
             stage.process.kill()
         cluster.world.run_for(3)

@@ -297,6 +297,7 @@ class Prefill(msgspec.Struct, array_like=True, gc=False):
     total_count: int = 0  # With the finished positions.
     preceding_count: int = 0  # Unsent positions of other inputs before its next one. 0 while it has any in flight.
     priority: Priority = Priority.DEFAULT
+    is_replay: bool = False
 
 
 class StatusIntervals(msgspec.Struct, array_like=True, frozen=True, gc=False):

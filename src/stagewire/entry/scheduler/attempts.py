@@ -194,7 +194,9 @@ class AttemptTable:
         position_time_s = status.cost.estimate_position_time(view.sequence_count + 1)
         offset_s = compute_queue_offset(count * position_time_s, stream.is_replay, stream.priority)
         due_in_s, waited_s = stream.due_at + offset_s - view.received_at, now - stream.waiting_since
-        prefill = Prefill(attempt_id, due_in_s, count, False, waited_s, False, count, priority=stream.priority)
+        prefill = Prefill(
+            attempt_id, due_in_s, count, False, waited_s, False, count, 0, stream.priority, stream.is_replay
+        )
         running_prefix = None
         if stream.can_share_prefix:
             running_prefix = describe_running_prefix(stream.cache_namespace, stream.packed_prompt)

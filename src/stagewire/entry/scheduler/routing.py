@@ -88,8 +88,10 @@ def estimate_next_token(
         if prefill.due_in_s <= due_in_s:
             queue_s = finish_s
         else:
-            allowed_s = _compute_allowed_wait(prefill.total_count * position_time_s)
-            imposed_s, slack_s = imposed_s + own_s, min(slack_s, allowed_s - prefill.waited_s - finish_s - own_s)
+            imposed_s += own_s
+            if prefill.is_replay or not stream.is_replay:  # A replay delays the prompts of whichever pipeline runs it.
+                allowed_s = _compute_allowed_wait(prefill.total_count * position_time_s)
+                slack_s = min(slack_s, allowed_s - prefill.waited_s - finish_s - own_s)
     # The last chunk of a long input, or all of a short one, passes the stages one after another.
     last_count = min(own_count, BLOCK_POSITIONS)
     pass_s = cost.predict_round_trip(0, last_count) - last_count * position_time_s

@@ -136,6 +136,7 @@ class HeadAttemptTable:
                 attempt.spec.input_count - attempt.start_position,
                 preceding_counts.get(attempt, 0),
                 attempt.priority,
+                attempt.is_replay,
             )
             for attempt_id, attempt in self.attempts.items()
             if not attempt.has_token
