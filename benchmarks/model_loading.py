@@ -1,6 +1,6 @@
 """Times a stage node from its start until it claims its name, and the pause of a stream while a stage is replaced.
 
-python -m benchmarks.model_loading load MODEL --weight-format int8 [--baseline OTHER_PYTHON]
+python -m benchmarks.model_loading load MODEL --weight-format int8
 python -m benchmarks.model_loading replace MODEL
 
 `benchmarks.random_checkpoints` writes large models.
@@ -8,13 +8,17 @@ python -m benchmarks.model_loading replace MODEL
 
 import argparse
 import contextlib
+import hashlib
+import http.server
 import itertools
 import json
+import math
 import os
 import shutil
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import urllib.request
 from collections.abc import Iterator
@@ -28,7 +32,8 @@ from stagewire.config import Config, ModelConfig
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.launcher.processes import PortAllocator
 from stagewire.model.backends import create_backend
-from stagewire.model.llama.records import get_user_cache_directory
+from stagewire.model.llama.directory_manifest import Manifest
+from stagewire.model.llama.records import get_user_cache_directory, read_record
 from stagewire.transport.keys import generate_cluster_key
 
 CASES = {
@@ -36,8 +41,47 @@ CASES = {
     "files": "a new machine with the files and the kernels",
     "restart": "a restart",
     "reboot": "a restart without the page cache",
+    "baseline": "a restart with the interpreter --baseline",
     "peer": "a new machine with only the manifest, beside a peer",
+    "hub": "a new machine that downloads from a local server, and has no compiled kernels",
+    "ranges": "the same beside the preceding and the following stage",
 }
+
+
+class HubHandler(http.server.BaseHTTPRequestHandler):
+    """Serves `server.directory` as the Hub does, at `server.bytes_per_s` for all connections together."""
+
+    def do_HEAD(self) -> tuple[Path, range] | None:
+        directory, commit = self.server.directory, "a" * 40
+        if self.path.startswith("/api/"):
+            siblings = [{"rfilename": path.name} for path in directory.iterdir()]
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps({"id": "owner/model", "sha": commit, "siblings": siblings}).encode())
+            return None
+        path = directory / self.path.rpartition("/")[2]
+        checksums = read_record(directory / "model.stagewire-manifest", Manifest).get(path.name)
+        first, last = self.headers.get("Range", f"bytes=0-{path.stat().st_size - 1}").removeprefix("bytes=").split("-")
+        self.send_response(206 if "Range" in self.headers else 200)
+        self.send_header("X-Repo-Commit", commit)
+        self.send_header("ETag", checksums.digest if checksums else hashlib.sha256(path.read_bytes()).hexdigest())
+        self.send_header("Content-Length", str(len(offsets := range(int(first), int(last) + 1))))
+        self.end_headers()
+        return path, offsets
+
+    def do_GET(self) -> None:
+        if response := self.do_HEAD():
+            (path, offsets), server = response, self.server
+            with path.open("rb") as file:
+                for offset in offsets[:: 2**22]:
+                    byte_count = min(2**22, offsets.stop - offset)
+                    server.free_at = max(server.free_at, time.perf_counter()) + byte_count / server.bytes_per_s
+                    time.sleep(max(0, server.free_at - time.perf_counter()))
+                    server.sent_bytes += self.connection.sendfile(file, offset, byte_count)
+                    server.sent_at = time.perf_counter()
+
+    def log_message(self, *arguments: object) -> None:
+        pass
 
 
 def evict_pages(directory: Path) -> None:
@@ -64,14 +108,18 @@ class LoadBenchmark:
     def run_cases(self) -> None:
         create_backend(ModelConfig("transformers", self._options.model))  # It writes the manifest.
         with self._start_node(["relay", "--listen", self._seed], "node_started"):
-            self._measure_case("files")  # It compiles the kernels.
+            self._measure_case(
+                "baseline" if self._options.cases == ["baseline"] else "files"
+            )  # It compiles the kernels.
             for _, case in itertools.product(range(self._options.repeats), self._options.cases):
                 print(json.dumps({"case": case} | self._measure_case(case)), flush=True)
-                if self._options.baseline and case == "restart":
-                    with self._start_stage(self._options.model, python=self._options.baseline) as result:
-                        print(json.dumps({"case": "baseline"} | result), flush=True)
 
     def _measure_case(self, case: str) -> dict[str, float]:
+        if case == "baseline":
+            with self._start_stage(self._options.model, python=self._options.baseline) as result:
+                return result
+        if case in ("hub", "ranges"):
+            return self._measure_download(has_neighbors=case == "ranges")
         model, variables = Path(self._options.model), {}
         with contextlib.ExitStack() as stack:
             if case == "compile":
@@ -88,14 +136,33 @@ class LoadBenchmark:
             wait_for_weight_cache(self._weight_directory)
         return result
 
+    def _measure_download(self, has_neighbors: bool) -> dict[str, float]:
+        with contextlib.ExitStack() as stack:
+            server = stack.enter_context(http.server.ThreadingHTTPServer(("127.0.0.1", 0), HubHandler))
+            server.directory, server.bytes_per_s = Path(self._options.model), math.inf
+            server.free_at = server.sent_bytes = 0
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            stack.callback(server.shutdown)
+            variables = {"HF_ENDPOINT": f"http://127.0.0.1:{server.server_port}", "NO_PROXY": "127.0.0.1"}
+            for stage in (self._options.stage - 1, self._options.stage + 1) if has_neighbors else ():
+                with tempfile.TemporaryDirectory() as home:
+                    shutil.rmtree(self._weight_directory, ignore_errors=True)
+                    stack.enter_context(self._start_stage("owner/model", stage=stage, HF_HOME=home, **variables))
+            shutil.rmtree(self._weight_directory, ignore_errors=True)
+            server.bytes_per_s, server.sent_bytes = self._options.download_mb_s * 1e6, 0
+            variables["HF_HOME"] = variables["NUMBA_CACHE_DIR"] = stack.enter_context(tempfile.TemporaryDirectory())
+            result = stack.enter_context(self._start_stage("owner/model", **variables))
+            after_s = time.perf_counter() - server.sent_at
+            return result | {"download_gb": round(server.sent_bytes / 1e9, 2), "after_download_s": round(after_s, 2)}
+
     def _start_stage(
-        self, model: object, pipeline: int = 0, python: str = sys.executable, **variables: str
+        self, model: object, pipeline: int = 0, stage: int | None = None, python: str = sys.executable, **variables: str
     ) -> contextlib.AbstractContextManager[dict[str, float]]:
         values = {"backend": "transformers", "name": str(model), "weight_format": self._options.weight_format}
         lines = [f"{key} = {json.dumps(value)}\n" for key, value in values.items()]
         (config_path := self._directory / "config.toml").write_text("".join(["[model]\n", *lines]))
         arguments = ["stage", "--listen", f"127.0.0.1:{self._ports.allocate_port()}", "--config", str(config_path)]
-        arguments += ["--stage", str(self._options.stage), "--pipeline", str(pipeline)]
+        arguments += ["--stage", str(self._options.stage if stage is None else stage), "--pipeline", str(pipeline)]
         return self._start_node(arguments, "name_claimed", python, **variables)
 
     @contextlib.contextmanager
@@ -174,8 +241,11 @@ def main() -> None:
     parser.add_argument("model", help="A directory or a GGUF file.")
     parser.add_argument("--weight-format", default="checkpoint")
     parser.add_argument("--stage", type=int, default=3, help="Of 8.")
-    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES), help=str(CASES))
-    parser.add_argument("--baseline", help="The interpreter of another version, which alternates with `restart`.")
+    parser.add_argument(
+        "--cases", nargs="+", choices=CASES, default=[case for case in CASES if case != "baseline"], help=str(CASES)
+    )
+    parser.add_argument("--baseline", help="The interpreter of another version.")
+    parser.add_argument("--download-mb-s", type=float, default=250)
     parser.add_argument("--tokens", type=int, default=100)
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()

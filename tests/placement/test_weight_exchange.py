@@ -42,6 +42,9 @@ class Loader(ActorNode):
         self.sent_count += 1
         return self.weights.parts[part_index] if key == self.weights.key else None
 
+    def get_checksums(self, file_name):
+        return self.host.encode() if self.has_downloaded and file_name == "shared" else None
+
     def advertise(self, **fields):
         self.run(publish_advertisement, self.membership, Advertisement(compute_model_digest("model"), **fields))
 
@@ -109,6 +112,16 @@ def test_stalled_downloads_do_not_block_another_node(world, stalled_count, timeo
         Loader(world, host).advertise(loading_stage=0, load_progress="downloading 10%")
     loader = Loader(world, "c")
     wait_for_loads(world, [loader.start_load(download_s=0)], timeout_s)
+
+
+def test_checksums_come_from_the_nearest_stage_that_has_them(world):
+    peers = [Loader(world, "a").finish_download(), Loader(world, "b").finish_download(), Loader(world, "c")]
+    for peer, stage_index in zip(peers, [0, 5, 4], strict=True):
+        peer.advertise(loaded_stage=stage_index)
+    loader = Loader(world, "d")
+    world.run_for(3)
+    results = [loader.process.run_until_complete(loader.exchange.find_checksums(3, name)) for name in ("shared", "own")]
+    assert results == [b"b", None]
 
 
 def test_progress_is_advertised_until_the_load_ends():

@@ -28,7 +28,10 @@ class HubHandler(http.server.BaseHTTPRequestHandler):
             body = commits[commit][path.rpartition("/")[2]]
         is_large = path.endswith((".safetensors", ".gguf"))
         digest = hashlib.sha256(body) if is_large else hashlib.sha1(b"blob %d\0%b" % (len(body), body))
-        self.send_response(200)
+        if byte_range := self.headers["Range"]:
+            first, last = byte_range.removeprefix("bytes=").split("-")
+            body = body[int(first) : int(last) + 1 if last else None]
+        self.send_response(206 if byte_range else 200)
         self.send_header("X-Repo-Commit", commit)
         self.send_header("ETag", f'"{digest.hexdigest()}"')
         self.send_header("Content-Length", str(len(body)))

@@ -29,6 +29,9 @@ class WeightPeers(Protocol):
     def fetch_weights(self, stage_index: int, receiver: WeightReceiver, *, is_site_only: bool) -> Future[None]:
         """Fill `receiver`, until it is complete or no peer can add to it. Any thread may call this."""
 
+    def fetch_checksums(self, stage_index: int, file_name: str) -> Future[bytes | None]:
+        """Return the result of `get_checksums` on some peer with the same fingerprint."""
+
 
 @runtime_checkable
 class WeightSharer(Protocol):
@@ -40,3 +43,6 @@ class WeightSharer(Protocol):
 
     def get_weight_part(self, key: str, part_index: int) -> memoryview | None:
         """Return a part of the loaded stage's weights, or None if they have another key."""
+
+    def get_checksums(self, file_name: str) -> bytes | None:
+        """Return what verifies single ranges of a file of the model, if this node knows that."""

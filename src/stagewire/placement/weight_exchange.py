@@ -1,9 +1,12 @@
 """Copies a stage's weights from a node that has loaded them, so that not every node downloads them."""
 
 import asyncio
+import contextlib
 import enum
 from collections import deque
+from collections.abc import Coroutine
 from concurrent.futures import Future
+from typing import Any, TypeVar
 
 from stagewire.actor import Actor, ActorAddress, ActorSystem, CallError, Message
 from stagewire.membership.records import MemberRecord, MemberStatus
@@ -27,6 +30,8 @@ DOWNLOADER_TIMEOUT_S = 60.0  # Nodes stop waiting for one whose advertised progr
 GOSSIP_DELAY_S = 2.0  # Until nodes that began to load together know of each other.
 POLL_INTERVAL_S = 0.25
 QUEUE_DELAY_S = NOTICEABLE_DELAY_S / 20  # That the parts may add to the sender's link, which carries tokens too.
+CHECKSUM_PEER_COUNT = 16
+_Result = TypeVar("_Result")
 _DEPENDENT_PHASES = ("waiting", "fetching")
 
 
@@ -41,6 +46,10 @@ class FetchWeightPart(Message, tag="fetch_weight_part"):
     part_index: int
 
 
+class FetchChecksums(Message, tag="fetch_checksums"):
+    file_name: str
+
+
 class WeightPart(Message, tag="weight_part"):
     status: PartStatus
     data: bytes = b""
@@ -49,7 +58,7 @@ class WeightPart(Message, tag="weight_part"):
 class WeightExchange(Actor):
     """The `WeightPeers` of a stage node. A peer that fails, or sends a wrong part, is not asked again in that load."""
 
-    message_types = (FetchWeightPart,)
+    message_types = (FetchWeightPart, FetchChecksums)
 
     def __init__(self, system: ActorSystem, sharer: WeightSharer, fingerprint: str) -> None:
         super().__init__(system, WEIGHT_ACTOR_ID)
@@ -62,12 +71,21 @@ class WeightExchange(Actor):
         sharer.connect_peers(self)
 
     def fetch_weights(self, stage_index: int, receiver: WeightReceiver, *, is_site_only: bool) -> Future[None]:
-        async def run_task() -> None:
-            await self.spawn_task(self.fetch_from_peers(stage_index, receiver, is_site_only))
+        return self._submit_task(self.fetch_from_peers(stage_index, receiver, is_site_only))
+
+    def fetch_checksums(self, stage_index: int, file_name: str) -> Future[bytes | None]:
+        return self._submit_task(self.find_checksums(stage_index, file_name))
+
+    def _submit_task(self, coroutine: Coroutine[Any, Any, _Result]) -> Future[_Result]:
+        async def run_task() -> _Result:
+            return await self.spawn_task(coroutine)
 
         return asyncio.run_coroutine_threadsafe(run_task(), self._loop)
 
-    async def handle_call(self, sender: ActorAddress, message: FetchWeightPart) -> WeightPart:
+    async def handle_call(self, sender: ActorAddress, message: FetchWeightPart | FetchChecksums) -> WeightPart:
+        if isinstance(message, FetchChecksums):
+            checksums = self._sharer.get_checksums(message.file_name)
+            return WeightPart(PartStatus.SENT, checksums) if checksums else WeightPart(PartStatus.UNAVAILABLE)
         if (part := self._sharer.get_weight_part(message.key, message.part_index)) is None:
             return WeightPart(PartStatus.UNAVAILABLE)
         now = self._environment.clock.now()
@@ -76,6 +94,20 @@ class WeightExchange(Actor):
             return WeightPart(PartStatus.BUSY)
         self._request_times = times | {sender.node_id: now}
         return WeightPart(PartStatus.SENT, bytes(part))
+
+    async def find_checksums(self, stage_index: int, file_name: str) -> bytes | None:
+        """A file of which a stage needs only a part has also been read by an adjacent stage, so those come first."""
+        peers = [
+            (abs(peer.loaded_stage - stage_index), self._environment.random.random(), record.node_id)
+            for record, peer in self._list_peers(is_site_only=False)
+            if peer.loaded_stage is not None
+        ]
+        for *_, node_id in sorted(peers)[:CHECKSUM_PEER_COUNT]:
+            with contextlib.suppress(CallError):
+                address, request = ActorAddress(node_id, WEIGHT_ACTOR_ID), FetchChecksums(file_name)
+                if data := (await self.call(address, request, WeightPart, PART_TIMEOUT_S, WEIGHT_LANES[0])).data:
+                    return data
+        return None
 
     async def fetch_from_peers(self, stage_index: int, receiver: WeightReceiver, is_site_only: bool) -> None:
         await self._membership.wait_until_synced()

@@ -1,9 +1,12 @@
 """What a load reads, hashes and keeps on disk. Needs the extra `transformers`."""
 
+import contextlib
+import gc
 import json
 import os
 import shutil
 import threading
+import weakref
 from concurrent.futures import Future
 
 import numpy as np
@@ -12,7 +15,7 @@ import pytest
 from stagewire.config import ModelConfig
 from stagewire.errors import UsageError
 from stagewire.model.backends import create_backend
-from tests.support.hub import select_hub, serve_hub
+from tests.support.hub import HubHandler, select_hub, serve_hub
 from tests.support.models import CONFIG_JSON
 
 pytestmark = pytest.mark.extended
@@ -20,7 +23,7 @@ safetensors_numpy = pytest.importorskip("safetensors.numpy")
 
 from huggingface_hub import constants  # noqa: E402
 
-from stagewire.model.llama import file_digests, stage_loader  # noqa: E402
+from stagewire.model.llama import file_digests, packed_weights, stage_loader  # noqa: E402
 
 SIZE, STAGE_COUNT = 256, 3
 CONFIG = CONFIG_JSON | {
@@ -94,8 +97,8 @@ def hashed_sizes(monkeypatch):
 
 
 class Peer:
-    def __init__(self, backend, is_in_site=True):
-        self.backend, self.stage, self.is_in_site = backend, backend.load_stage(1), is_in_site
+    def __init__(self, backend, is_in_site=True, stage_index=1):
+        self.backend, self.stage, self.is_in_site = backend, backend.load_stage(stage_index), is_in_site
 
     def fetch_weights(self, stage_index, receiver, *, is_site_only):
         while (self.is_in_site or not is_site_only) and (indexes := receiver.list_missing_parts()):
@@ -103,6 +106,10 @@ class Peer:
             if not all(part and receiver.store_part(index, bytes(part)) for index, part in parts.items()):
                 break
         (future := Future()).set_result(None)
+        return future
+
+    def fetch_checksums(self, stage_index, file_name):
+        (future := Future()).set_result(self.backend.get_checksums(file_name))
         return future
 
 
@@ -214,6 +221,27 @@ def test_peer_replaces_the_files_unless_its_memory_is_damaged(tmp_path, fault, i
         backend.load_stage(1)
 
 
+def test_failed_attempts_and_unloaded_stages_free_their_memory_without_the_garbage_collector(tmp_path, monkeypatch):
+    def map_slab(byte_count):
+        references.append(weakref.ref(slab := np.zeros(byte_count, np.uint8)))
+        return slab
+
+    peer = Peer(open_backend(write_model(tmp_path, is_sharded=True), weight_cache_mib=0), is_in_site=False)
+    (backend := open_backend(tmp_path)).connect_peers(peer)
+    damage_file(tmp_path / "1.safetensors", -1)
+    monkeypatch.setattr(packed_weights, "_map_slab", map_slab)
+    monkeypatch.setattr(stage_loader, "check_arithmetic", lambda *arguments: None)
+    references = []
+    gc.disable()
+    try:
+        stage = load_stage(backend)
+        assert [reference() is not None for reference in references] == [False] * (len(references) - 1) + [True]
+        del stage
+        assert references[-1]() is None and len(references) > 1
+    finally:
+        gc.enable()
+
+
 def test_hub_is_asked_only_for_shards_that_neither_a_peer_nor_the_disk_has(
     tmp_path, monkeypatch, hashed_sizes, expected_output
 ):
@@ -241,3 +269,40 @@ def test_hub_is_asked_only_for_shards_that_neither_a_peer_nor_the_disk_has(
         assert load_on_machine("second", Peer(backend))[1] == []
         damage_file(next((tmp_path / "first").glob("*/snapshots/*/1.safetensors")), -1)
         assert load_on_machine("first")[1] == ["1.safetensors"]
+
+
+@pytest.mark.parametrize("fault", [None, "cut", "rate limit", "wrong bytes", "no ranges"])
+def test_checksums_of_another_stage_limit_the_download_to_own_bytes(tmp_path, monkeypatch, fault, expected_output):
+    """After a wrong range, the whole file is downloaded and compared with the Hub's digest."""
+
+    def send_body(handler):
+        is_range = "Range" in handler.headers
+        if fault == "no ranges":
+            del handler.headers["Range"]
+        body = handler.do_HEAD()
+        if is_range and len(body) > LAYER_BYTES // 2 and fault in pending_faults - {"rate limit", "no ranges"}:
+            body = body[:-99999] if fault == "cut" else body[:-99999] + bytes(99999)
+            pending_faults.clear()
+        sizes.append(len(body))
+        with contextlib.suppress(ConnectionError):
+            handler.wfile.write(body)
+
+    def select_error(method, path):
+        if method == "GET" and path.endswith(".safetensors") and "rate limit" in pending_faults:
+            return pending_faults.clear() or (429, {})
+
+    files = {path.name: path.read_bytes() for path in write_model(tmp_path / "model").iterdir()}
+    sizes, pending_faults = [], set()
+    monkeypatch.setattr(HubHandler, "do_GET", send_body)
+    with serve_hub({"a" * 40: files}, select_error) as variables:
+        select_hub(monkeypatch, variables)
+        monkeypatch.setattr(constants, "HF_HUB_CACHE", str(tmp_path / "first"))
+        peer = Peer(open_backend("owner/model"), stage_index=0)
+        monkeypatch.setattr(constants, "HF_HUB_CACHE", str(tmp_path / "second"))
+        (backend := open_backend("owner/model")).connect_peers(peer)
+        sizes.clear()
+        pending_faults.add(fault or "no ranges")
+        assert compute_output(backend.load_stage(1)) == expected_output
+    is_partial = sum(sizes) < LAYER_BYTES + 4 * file_digests.CHUNK_BYTES
+    assert is_partial == (fault not in ("wrong bytes", "no ranges"))
+    assert pending_faults <= {"no ranges"}

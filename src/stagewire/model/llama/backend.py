@@ -85,5 +85,8 @@ class TransformersBackend:
         weights = self._loaded_weights.get(key)
         return weights.parts[part_index] if weights and 0 <= part_index < len(weights.parts) else None
 
+    def get_checksums(self, file_name: str) -> bytes | None:
+        return files.get_checksums(file_name) if isinstance(files := get_stored_files(self._files), HubFiles) else None
+
     def import_block(self, data: memoryview, previous: KvBlock | None) -> KvBlock:
         return create_block([data])

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from stagewire.errors import UsageError
 from stagewire.model.llama.architecture import Array
 from stagewire.model.llama.blocks import QuantizedBlocks
-from stagewire.model.llama.file_digests import WeightFile
+from stagewire.model.llama.file_digests import VerifiedFile
 from stagewire.model.llama.files import StoredFiles
 from stagewire.model.llama.load_monitor import current_monitor, map_parallel
 
@@ -23,6 +23,7 @@ _EMBEDDING, _HEAD, _NORM = "model.embed_tokens.weight", "lm_head.weight", "model
 class StoredTensor(NamedTuple):
     file_name: str
     offset: int
+    byte_count: int
     type_name: str
     shape: tuple[int, ...]
 
@@ -33,7 +34,7 @@ class Checkpoint(abc.ABC):
     def __init__(self, files: StoredFiles) -> None:
         self.files = files
         self.file_names: dict[str, str] = {}  # By tensor name.
-        self._open_files: dict[str, WeightFile] = {}
+        self._open_files: dict[str, VerifiedFile] = {}
         self._loaded_names: set[str] = set()
         self._empty_rows: dict[tuple[object, ...], Array | QuantizedBlocks] = {}
         self._lock = threading.Lock()
@@ -61,19 +62,30 @@ class Checkpoint(abc.ABC):
         self._loaded_names.add(name := self._get_stored_name(name))
         return self.locate_tensor(name)
 
-    def list_stage_files(self, layer_indexes: range, layer_count: int) -> list[str]:
+    def list_stage_tensors(self, layer_indexes: range, layer_count: int) -> list[str]:
         matrix_names = [name for name in (_EMBEDDING, _HEAD) if self.has_tensor(name)]
         names = matrix_names[:1] if layer_indexes.start == 0 else []
         names += [*matrix_names[-1:], _NORM] if layer_indexes.stop == layer_count else []
         names = [self._get_stored_name(name) for name in names if self.has_tensor(name)]
-        return sorted({self.file_names[name] for name in (*names, *self._list_layer_tensors(layer_indexes))})
+        return names + self._list_layer_tensors(layer_indexes)
+
+    def list_files(self, tensor_names: list[str]) -> list[str]:
+        return sorted({self.file_names[name] for name in tensor_names})
+
+    def prefetch_tensors(self, names: list[str]) -> None:
+        self.open_files(file_names := self.list_files(names))
+        tensors = list(map(self.locate_tensor, names))
+        for file_name in file_names:
+            self._open_files[file_name].prefetch_ranges(
+                range(item.offset, item.offset + item.byte_count) for item in tensors if item.file_name == file_name
+            )
 
     def open_files(self, file_names: list[str]) -> None:
         """Download and verify several files at once."""
         new_names = [name for name in file_names if name not in self._open_files]
         self._open_files |= zip(new_names, map_parallel(self.files.open_weights, new_names), strict=True)
 
-    def open_file(self, file_name: str) -> WeightFile:
+    def open_file(self, file_name: str) -> VerifiedFile:
         if file_name not in self._open_files:
             with self._lock:
                 self.open_files([file_name])

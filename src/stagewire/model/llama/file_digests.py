@@ -2,9 +2,8 @@
 
 import hashlib
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Protocol
 
 import msgspec
 import numpy as np
@@ -69,43 +68,42 @@ class FileDigests:
         return cache[key]
 
 
-class WeightFile(Protocol):
-    size: int
-
-    def read_bytes(self, offset: int, byte_count: int) -> Array:
-        """Any thread may call this. It raises `UsageError`."""
-
-
 class VerifiedFile:
-    """A `WeightFile` that returns only bytes that belong to the digest of `checksums`."""
+    """Returns only bytes that belong to the digest of `checksums`. Any thread may read, and gets `UsageError`."""
 
     def __init__(self, path: Path, checksums: FileChecksums) -> None:
         self.size = checksums.size
-        self._path = path
+        self.path = path
         self._chunks = checksums.chunks
 
     def read_bytes(self, offset: int, byte_count: int) -> Array:
         if offset + byte_count > self.size:
-            raise UsageError(f"{self._path} is truncated: it has {self.size} bytes, expected {offset + byte_count}")
+            raise UsageError(f"{self.path} is truncated: it has {self.size} bytes, expected {offset + byte_count}")
         first_chunk, skipped_bytes = divmod(offset, CHUNK_BYTES)
         stop = min(-(-(offset + byte_count) // CHUNK_BYTES) * CHUNK_BYTES, self.size)
         buffer = np.empty(stop - first_chunk * CHUNK_BYTES, np.uint8)
         try:
-            with self._path.open("rb") as file:
-                file.seek(first_chunk * CHUNK_BYTES)
-                for index, start in enumerate(range(0, len(buffer), CHUNK_BYTES), first_chunk):
-                    chunk = buffer.data[start : start + CHUNK_BYTES]
-                    expected_checksum = self._chunks[index * CHECKSUM_BYTES : (index + 1) * CHECKSUM_BYTES]
-                    if file.readinto(chunk) < len(chunk) or xxh3_64_digest(chunk) != expected_checksum:
-                        raise DamagedFileError(
-                            f"{self._path} changed after the model fingerprint was computed, at byte "
-                            f"{index * CHUNK_BYTES}: restore the file, or restart the process if it is another model"
-                        )
+            data = buffer.data[: self.read_chunks(first_chunk * CHUNK_BYTES, buffer.data)]
         except OSError as error:
-            raise DamagedFileError(f"cannot read {self._path}: {error.strerror}") from error
+            raise DamagedFileError(f"cannot read {self.path}: {error.strerror}") from error
+        for index, start in enumerate(range(0, len(buffer), CHUNK_BYTES), first_chunk):
+            expected_checksum = self._chunks[index * CHECKSUM_BYTES : (index + 1) * CHECKSUM_BYTES]
+            if xxh3_64_digest(data[start : start + CHUNK_BYTES]) != expected_checksum:
+                raise DamagedFileError(
+                    f"{self.path} changed after the model fingerprint was computed, near byte {index * CHUNK_BYTES}: "
+                    "restore the file. If it is another model, delete any *.stagewire-manifest beside it and restart"
+                )
         return buffer[skipped_bytes : skipped_bytes + byte_count]
 
+    def iterate_chunks(self) -> Iterator[bytes]:
+        for offset in range(0, self.size, CHUNK_BYTES):
+            yield self.read_bytes(offset, min(CHUNK_BYTES, self.size - offset)).tobytes()
 
-def iterate_chunks(file: WeightFile) -> Iterator[bytes]:
-    for offset in range(0, file.size, CHUNK_BYTES):
-        yield file.read_bytes(offset, min(CHUNK_BYTES, file.size - offset)).tobytes()
+    def prefetch_ranges(self, byte_ranges: Iterable[range]) -> None:
+        """Announce the later reads."""
+
+    def read_chunks(self, offset: int, buffer: memoryview) -> int:
+        """Return the number of unverified bytes that were read into `buffer`."""
+        with self.path.open("rb") as file:
+            file.seek(offset)
+            return file.readinto(buffer)

@@ -5,7 +5,7 @@ from typing import Protocol, TypeVar
 import msgspec
 
 from stagewire.errors import UsageError
-from stagewire.model.llama.file_digests import WeightFile
+from stagewire.model.llama.file_digests import VerifiedFile
 
 CONFIG_FILE = "config.json"
 GENERATION_CONFIG_FILE = "generation_config.json"
@@ -53,8 +53,8 @@ class StoredFiles(ModelFiles, Protocol):
     def is_local(self, file_name: str) -> bool:
         """Return whether this machine has the file, intact or not."""
 
-    def open_weights(self, file_name: str) -> WeightFile:
-        """Download the file if necessary."""
+    def open_weights(self, file_name: str) -> VerifiedFile:
+        """Download the file, or the parts that are read, if necessary."""
 
     def distrust_files(self) -> None:
         """After a `DamagedFileError`, make `open_weights` verify each file as a whole, if it can replace one."""

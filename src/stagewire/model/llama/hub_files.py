@@ -4,6 +4,7 @@ import contextlib
 import functools
 import logging
 from collections.abc import Callable, Generator
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any
 
@@ -25,7 +26,8 @@ from stagewire.model.llama.hub_commits import (
 )
 from stagewire.model.llama.hub_retries import TransientHubError, retry_hub_operation, translate_hub_errors
 from stagewire.model.llama.load_monitor import current_monitor
-from stagewire.model.llama.records import read_record, replace_file, write_record
+from stagewire.model.llama.partial_file import PartialFile
+from stagewire.model.llama.records import decode_record, encode_record, read_record, replace_file, write_record
 
 _NO_CHECKSUM = (
     "matches no checksum in the cache (restart with access to the Hub, copy the cache again with its blobs, or set "
@@ -57,7 +59,9 @@ class HubFiles:
         self._commit = retry_hub_operation(f"look up {repository}", lambda: select_commit(repository, revision))
         self.identity = self._commit.sha
         self._digests = FileDigests()
-        self._trusts_records = True
+        self._checksums: dict[str, FileChecksums] = {}  # By file name.
+        self._trusts_checksums = True
+        self._fetch_checksums: Callable[[str], bytes | None] = lambda file_name: None
         self._expected_digests: dict[str, str] = {}
         self._fetched_names: set[str] = set()  # Of the files whose digest came from the Hub.
         self._unverified_config_digest: str | None = None
@@ -94,35 +98,67 @@ class HubFiles:
     def is_local(self, file_name: str) -> bool:
         return self._get_snapshot_path(file_name).is_file()
 
+    def begin_load(self, fetch_checksums: Callable[[str], bytes | None]) -> None:
+        """`fetch_checksums` returns what a peer's `get_checksums` does."""
+        self._fetch_checksums, self._trusts_checksums = fetch_checksums, True
+        for file_name in self._commit.file_names:
+            if checksums := read_record(self._get_checksums_path(file_name), FileChecksums):
+                self._checksums[file_name] = checksums
+
+    def get_checksums(self, file_name: str) -> bytes | None:
+        return encode_record(self._checksums[file_name]) if file_name in self._checksums else None
+
     def open_weights(self, file_name: str) -> VerifiedFile:
-        """The Hub has only the digest of a whole file, so the first load of a file hashes all of it."""
+        """The Hub has only the digest of a whole file, so some node downloads and hashes all of it once."""
         self.confirm_absence(file_name)
-        record_path = get_record_directory(self.name, self.identity) / "chunks" / file_name
-        is_recorded = self._trusts_records and not self._unverified_config_digest and self.is_local(file_name)
-        if is_recorded and (checksums := read_record(record_path, FileChecksums)):
-            return VerifiedFile(self._get_snapshot_path(file_name), checksums)
+        path = self._get_snapshot_path(file_name)
+        if self._trusts_checksums and self.has_file(file_name) and not self._unverified_config_digest:
+            is_local, checksums = self.is_local(file_name), self._checksums.get(file_name)
+            if checksums is None and not is_local:
+                checksums = decode_record(self._fetch_checksums(file_name) or b"", FileChecksums)
+            if checksums and is_local:
+                return VerifiedFile(path, checksums)
+            if checksums:
+                self._record_checksums(file_name, checksums)
+                stream_range = functools.partial(self.stream_file, file_name)
+                return PartialFile(path, checksums, stream_range, get_cache_directory(self.name))
+        return self._open_whole_file(file_name)
+
+    def _open_whole_file(self, file_name: str) -> VerifiedFile:
         if (path := self.find_file(file_name)) is None:
             raise create_absence_error(self, file_name)
         with translate_hub_errors(f"cannot read {path}"):
             checksums = self._digests.compute_checksums(path, like_digest=self._expected_digests[file_name])
             if checksums.digest != self._expected_digests[file_name]:
                 raise ValueError("it has changed since its verification")
-        write_record(record_path, checksums)
+        self._record_checksums(file_name, checksums)
         return VerifiedFile(path, checksums)
 
     def distrust_files(self) -> None:
-        self._trusts_records = False
+        self._trusts_checksums = False
         self._digests.clear_cache()  # Damage on a disk changes no metadata.
 
-    def stream_file(self, file_name: str) -> Generator[bytes, None, None]:
-        """Yield unverified bytes from the start of the file, until the caller stops. Raises `TransientHubError` too."""
+    def stream_file(self, file_name: str, byte_range: range | None = None) -> Generator[bytes, None, None]:
+        """Yield unverified bytes until the caller stops. Raises `TransientHubError` too."""
         url, timeout_s = hf_hub_url(self.name, file_name, revision=self.identity), constants.HF_HUB_DOWNLOAD_TIMEOUT
+        headers = (
+            {"Range": f"bytes={byte_range[0]}-{byte_range[-1]}", "Accept-Encoding": "identity"} if byte_range else {}
+        )
         with (
-            translate_hub_errors(f"cannot download the start of {file_name} of the model {self.name!r}"),
-            get_session().stream("GET", url, headers=build_hf_headers(), timeout=timeout_s) as response,
+            translate_hub_errors(f"cannot download a part of {file_name} of the model {self.name!r}"),
+            get_session().stream("GET", url, headers=build_hf_headers() | headers, timeout=timeout_s) as response,
         ):
             hf_raise_for_status(response)
+            if byte_range and response.status_code != HTTPStatus.PARTIAL_CONTENT:
+                raise ValueError("the server ignores ranges")
             yield from response.iter_bytes()
+
+    def _record_checksums(self, file_name: str, checksums: FileChecksums) -> None:
+        self._checksums[file_name] = checksums
+        write_record(self._get_checksums_path(file_name), checksums)
+
+    def _get_checksums_path(self, file_name: str) -> Path:
+        return get_record_directory(self.name, self.identity) / "chunks" / file_name
 
     def _get_snapshot_path(self, file_name: str) -> Path:
         return get_cache_directory(self.name) / "snapshots" / self.identity / file_name

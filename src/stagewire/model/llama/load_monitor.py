@@ -72,8 +72,8 @@ def start_thread(function: Callable[[], _Result]) -> Future[_Result]:
     return result
 
 
-def map_parallel(function: Callable[[_Item], _Result], items: Iterable[_Item]) -> list[_Result]:
-    """Call `function` on all cores. After an error, start no further call, and raise it once the others have ended."""
+def map_parallel(function: Callable[[_Item], _Result], items: Iterable[_Item], thread_count: int = 0) -> list[_Result]:
+    """By default, use all cores. After an error, start no further call, and raise it once the others have ended."""
     indexed_items, monitor = list(enumerate(items)), current_monitor.get()
     pending, results, errors = iter(indexed_items), dict[int, _Result](), list[Exception]()
 
@@ -85,8 +85,7 @@ def map_parallel(function: Callable[[_Item], _Result], items: Iterable[_Item]) -
         except Exception as error:
             errors.append(error)
 
-    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    futures = [start_thread(process_items) for _ in range(min(limit_core_count(core_count), len(indexed_items)) - 1)]
+    futures = [start_thread(process_items) for _ in range(min(thread_count or _count_cores(), len(indexed_items)) - 1)]
     process_items()
     for future in futures:
         future.result()
@@ -96,3 +95,7 @@ def map_parallel(function: Callable[[_Item], _Result], items: Iterable[_Item]) -
     finally:
         errors.clear()
     return [results[index] for index, _ in indexed_items]
+
+
+def _count_cores() -> int:
+    return limit_core_count(len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1)

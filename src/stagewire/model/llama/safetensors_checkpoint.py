@@ -48,14 +48,14 @@ class SafetensorsCheckpoint(Checkpoint):
     def locate_tensor(self, name: str) -> StoredTensor:
         if (tensor := self._read_header(self.file_names[name]).get(name)) is None:
             raise UsageError(f"{self.file_names[name]} of the model {self.files.name!r} has no tensor {name}")
+        return tensor
+
+    def read_rows(self, name: str, tensor: StoredTensor, rows: range) -> Array:
         if tensor.type_name not in _FLOAT_TYPES and not (self._quantization and tensor.type_name in _FP8_VALUES):
             raise UsageError(
                 f"tensor {name} is {tensor.type_name}: expected {', '.join(_FLOAT_TYPES)}, or "
                 f"{' or '.join(_FP8_VALUES)} with a quantization_config"
             )
-        return tensor
-
-    def read_rows(self, name: str, tensor: StoredTensor, rows: range) -> Array:
         dtype, row_size = _FLOAT_TYPES.get(tensor.type_name, np.dtype(np.uint8)), math.prod(tensor.shape[-1:])
         row_bytes = row_size * dtype.itemsize
         data = self.open_file(tensor.file_name).read_bytes(
@@ -115,4 +115,4 @@ def _locate_entry(name: str, entry: _HeaderEntry, file_name: str, data_offset: i
         item_bytes = _FLOAT_TYPES[entry.dtype].itemsize if entry.dtype in _FLOAT_TYPES else 1
         if start < 0 or stop - start != math.prod(entry.shape) * item_bytes:
             raise ValueError(f"tensor {name} of shape {entry.shape} has the offsets {entry.data_offsets}")
-    return StoredTensor(file_name, data_offset + start, entry.dtype, entry.shape)
+    return StoredTensor(file_name, data_offset + start, stop - start, entry.dtype, entry.shape)

@@ -6,6 +6,7 @@ import functools
 import hashlib
 from collections.abc import Sequence
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -18,6 +19,7 @@ from stagewire.model.llama.files import ModelFiles
 from stagewire.model.llama.gguf.checkpoint import GgufCheckpoint
 from stagewire.model.llama.gguf.config import ROPE_DIVISORS_TENSOR
 from stagewire.model.llama.gguf.files import GgufFiles
+from stagewire.model.llama.hub_files import HubFiles
 from stagewire.model.llama.load_monitor import LoadMonitor, LoadSupersededError, current_monitor, start_thread
 from stagewire.model.llama.model_source import get_stored_files
 from stagewire.model.llama.packed_weights import INDEX_PART, PackedWeights
@@ -31,6 +33,7 @@ from stagewire.model.weight_sharing import PART_BYTES, WeightPeers
 from stagewire.transport.event_log import StderrEventLog
 
 _POLL_INTERVAL_S = 0.05
+_Result = TypeVar("_Result")
 
 
 class StageSpec(msgspec.Struct, frozen=True):
@@ -57,6 +60,8 @@ class StageLoader:
 
     def load_stage(self) -> LlamaStage:
         try:
+            if isinstance(self._stored_files, HubFiles):
+                self._stored_files.begin_load(functools.partial(_fetch_checksums, self._peers, self._spec.stage_index))
             self._cache.read_weights(self._name, weights := PackedWeights(self._key))
             if weights.is_complete:
                 return self._build_stage(weights, None)
@@ -68,15 +73,12 @@ class StageLoader:
         return stage
 
     def _load_uncached_stage(self) -> LlamaStage:
-        if self._has_local_files():
-            try:
-                return self._pack_stage()
-            except DamagedFileError:
-                self._stored_files.distrust_files()
+        if self._has_local_files() and (stage := self._pack_intact_stage()):
+            return stage
         if stage := self._fetch_stage(is_site_only=True):
             return stage
         try:
-            return self._pack_stage()
+            return self._pack_intact_stage() or self._pack_stage()
         except UsageError as error:
             message = str(error)  # The error's traceback refers to the weights.
         if stage := self._fetch_stage(is_site_only=False):
@@ -89,15 +91,25 @@ class StageLoader:
             is_gguf = isinstance(self._files, GgufFiles)
             if not is_gguf and not (name := select_weights_file(files, architecture)).endswith(".index.json"):
                 return files.is_local(name)
-            return all(map(files.is_local, self._list_files(open_checkpoint(self._files, architecture))))
+            checkpoint = open_checkpoint(self._files, architecture)
+            return all(map(files.is_local, checkpoint.list_files(self._list_tensors(checkpoint))))
         return False
 
-    def _list_files(self, checkpoint: Checkpoint) -> list[str]:
-        return checkpoint.list_stage_files(self._spec.layers, self._spec.architecture.num_hidden_layers)
+    def _list_tensors(self, checkpoint: Checkpoint) -> list[str]:
+        return checkpoint.list_stage_tensors(self._spec.layers, self._spec.architecture.num_hidden_layers)
+
+    def _pack_intact_stage(self) -> LlamaStage | None:
+        try:
+            return self._pack_stage()
+        except DamagedFileError as error:
+            _write_event("model_file_failed", stage=self._spec.stage_index, detail=str(error))
+            self._stored_files.distrust_files()
+            return None
 
     def _pack_stage(self) -> LlamaStage:
+        current_monitor.get().begin_phase("verifying")
         checkpoint = open_checkpoint(self._files, self._spec.architecture)
-        checkpoint.open_files(self._list_files(checkpoint))
+        checkpoint.prefetch_tensors(self._list_tensors(checkpoint))
         stage = self._build_stage(PackedWeights(self._key), checkpoint)
         checkpoint.check_unused_tensors(self._spec.layers)
         stage.weights.seal()
@@ -109,13 +121,7 @@ class StageLoader:
         monitor, weights = current_monitor.get(), PackedWeights(self._key)
         monitor.begin_phase("waiting")
         receiver = _ReportingReceiver(weights, monitor)
-        future = self._peers.fetch_weights(self._spec.stage_index, receiver, is_site_only=is_site_only)
-        try:
-            while not concurrent.futures.wait([future], _POLL_INTERVAL_S).done:
-                monitor.check_superseded()
-        finally:
-            future.cancel()
-        monitor.begin_phase("verifying")
+        _wait_for_peers(self._peers.fetch_weights(self._spec.stage_index, receiver, is_site_only=is_site_only))
         return self._build_stage(weights, None) if weights.is_complete else None
 
     def _prepare_stage(self) -> TokenSampler | None:
@@ -148,8 +154,7 @@ class StageLoader:
             with contextlib.suppress(LoadSupersededError):
                 self._cache.write_weights(self._name, weights)
         except OSError as error:
-            with contextlib.closing(StderrEventLog(node_id="")) as log:
-                log.write_event("weight_cache_failed", stage=self._spec.stage_index, detail=str(error))
+            _write_event("weight_cache_failed", stage=self._spec.stage_index, detail=str(error))
 
 
 class _ReportingReceiver:
@@ -171,6 +176,24 @@ def open_checkpoint(files: ModelFiles, architecture: Architecture) -> Checkpoint
     if isinstance(files, GgufFiles):
         return GgufCheckpoint(files, architecture)
     return SafetensorsCheckpoint(get_stored_files(files), architecture)
+
+
+def _fetch_checksums(peers: WeightPeers | None, stage_index: int, file_name: str) -> bytes | None:
+    return _wait_for_peers(peers.fetch_checksums(stage_index, file_name)) if peers else None
+
+
+def _wait_for_peers(future: concurrent.futures.Future[_Result]) -> _Result:
+    try:
+        while not concurrent.futures.wait([future], _POLL_INTERVAL_S).done:
+            current_monitor.get().check_superseded()
+        return future.result()
+    finally:
+        future.cancel()
+
+
+def _write_event(event: str, **fields: object) -> None:
+    with contextlib.closing(StderrEventLog(node_id="")) as log:
+        log.write_event(event, **fields)
 
 
 @functools.cache

@@ -81,7 +81,7 @@ class GgufCheckpoint(Checkpoint):
 
 def _translate_tensor(file_name: str, name: str, tensor: GgufTensor) -> dict[str, StoredTensor]:
     """A layer's tensor without a translation keeps its name inside the layer, where the stage refuses it."""
-    stored = StoredTensor(file_name, tensor.offset, tensor.type_name, tensor.shape)
+    stored = StoredTensor(file_name, tensor.offset, compute_tensor_bytes(tensor), tensor.type_name, tensor.shape)
     if not (match := _LAYER_TENSOR.fullmatch(name)):
         module, _, suffix = name.partition(".")
         if name != ROPE_DIVISORS_TENSOR and (module not in _MODULES or suffix != "weight"):
@@ -89,10 +89,10 @@ def _translate_tensor(file_name: str, name: str, tensor: GgufTensor) -> dict[str
         return {f"{_MODULES.get(module, module)}.{suffix}": stored}
     layer, module, suffix = f"model.layers.{match[1]}", match[2], match[3]
     if (experts := _EXPERTS_MODULE.fullmatch(module)) and suffix == "weight" and len(tensor.shape) == 3:
-        expert_bytes = compute_tensor_bytes(tensor) // tensor.shape[0]
+        expert_bytes = stored.byte_count // tensor.shape[0]
         return {
             f"{layer}.mlp.experts.{index}.{experts[1]}_proj.weight": stored._replace(
-                offset=tensor.offset + index * expert_bytes, shape=tensor.shape[1:]
+                offset=tensor.offset + index * expert_bytes, byte_count=expert_bytes, shape=tensor.shape[1:]
             )
             for index in range(tensor.shape[0])
         }

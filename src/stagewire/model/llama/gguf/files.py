@@ -10,7 +10,7 @@ import msgspec
 
 from stagewire.errors import UsageError
 from stagewire.model.chat import JsonObject
-from stagewire.model.llama.file_digests import WeightFile, iterate_chunks
+from stagewire.model.llama.file_digests import VerifiedFile
 from stagewire.model.llama.files import (
     CONFIG_FILE,
     GENERATION_CONFIG_FILE,
@@ -20,7 +20,7 @@ from stagewire.model.llama.files import (
 )
 from stagewire.model.llama.gguf import tokenizer
 from stagewire.model.llama.gguf.config import build_config
-from stagewire.model.llama.gguf.header import GgufHeader, parse_header
+from stagewire.model.llama.gguf.header import GgufHeader, compute_tensor_bytes, parse_header
 from stagewire.model.llama.hub_commits import get_record_directory
 from stagewire.model.llama.hub_files import HubFiles
 from stagewire.model.llama.hub_retries import retry_hub_operation
@@ -80,7 +80,7 @@ class GgufFiles:
     def find_file(self, file_name: str) -> _TranslatedFile | None:
         return self._files.get(file_name)
 
-    def check_header(self, file_name: str, file: WeightFile) -> None:
+    def check_header(self, file_name: str, file: VerifiedFile) -> None:
         """Compare the header from which the fingerprint was computed with that of the verified file."""
         header = self._parse_file(file_name, file)
         if header.digest != self.headers[file_name].digest:
@@ -110,8 +110,12 @@ class GgufFiles:
         self._record_header(file_name, header)
         return header
 
-    def _parse_file(self, file_name: str, file: WeightFile) -> GgufHeader:
-        return parse_header(iterate_chunks(file), f"{file_name} of the model {self.name!r}")
+    def _parse_file(self, file_name: str, file: VerifiedFile) -> GgufHeader:
+        header = parse_header(file.iterate_chunks(), f"{file_name} of the model {self.name!r}")
+        size = max((tensor.offset + compute_tensor_bytes(tensor) for tensor in header.tensors.values()), default=0)
+        if size > file.size:
+            raise UsageError(f"{file.path} is truncated: it has {file.size} bytes, expected {size}")
+        return header
 
     def _record_header(self, file_name: str, header: GgufHeader) -> None:
         if isinstance(files := self.stored_files, HubFiles):
