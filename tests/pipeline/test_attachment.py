@@ -53,6 +53,26 @@ def test_takeover_computes_no_position_again_and_moves_no_block(silent, resume_d
         assert_no_attempt_remains(cluster)
 
 
+def test_members_wait_for_a_client_while_the_others_still_arrive_but_not_for_ever():
+    with EntryCluster().start() as cluster:
+        entry, sampling = cluster.entries[0], SamplingParams(200, ignore_eos=True)
+        *clients, absent = [cluster.submit_request(sampling=sampling, entry=entry) for _ in range(4)]
+        cluster.wait_until(lambda: all(len(client.stream.texts) > 60 for client in cluster.clients))
+        for client in cluster.clients:
+            client.disconnect()
+        entry.process.kill()
+        for client in clients:
+            cluster.world.run_for(1.1)
+            client.connect()
+        cluster.world.run_for(1.3)
+        assert [event["reason"] for event in cluster.world.get_events("request_taken_over")] == 3 * ["resume"] + [
+            "orphan"
+        ]
+        absent.connect()
+        cluster.verify_completion()
+        assert count_processed_positions(cluster) == count_needed_positions(cluster.clients)
+
+
 def test_takeover_continues_a_prefill():
     config = replace(SMALL_CONFIG, model=replace(SMALL_CONFIG.model, max_context_tokens=8000))
     with EntryCluster(config=config, stall_timeout_s=1).start(2) as cluster:

@@ -26,8 +26,10 @@ from stagewire.entry.stall_timer import advance_checkpoint
 from stagewire.transport.interface import NodeId
 
 SILENT_DRIVER_TIMEOUT_S = 2.0
-# A lost driver that had a client counts as silent, so the client resumes first and the request is taken over once.
-LOST_DRIVER_TIMEOUT_S = 0.5  # Of one without a client. Plus up to one tick.
+LOST_DRIVER_TIMEOUT_S = 0.5  # Plus up to one tick.
+# For a lost driver's client to resume first, so that the request is taken over once. Stage 0 keeps the attempt running
+# for more than twice as long.
+CLIENT_WAIT_S = 2.0
 STALLED_DRIVER_TIMEOUT_S = 3.0  # The driver's node receives no token, and this node is not stalled.
 ANNOUNCEMENT_LIFETIME_S = 2.0  # Of a resume or a cancel.
 FOLLOWER_RETENTION_S = 10.0  # Without a row in this store.
@@ -48,6 +50,7 @@ class FollowerTable:
     def __init__(self, context: RequestContext) -> None:
         self.followers: dict[str, Follower] = {}
         self._context = context
+        self._resumed_at: dict[NodeId, float] = {}  # When a client last resumed any request of each driver.
 
     def add_follower(self, request_id: str) -> Follower:
         if request_id not in self.followers:
@@ -80,6 +83,8 @@ class FollowerTable:
         if (follower := self.followers.get(query.request_id)) is None:
             return [QueryReply(query.query_id, TokenRange(""), [])]
         now = self._context.get_running_time()
+        if query.client_owner:
+            self._resumed_at |= {driver_id: now for driver_id in follower.drivers if driver_id != node_id}
         times = follower.client_times | ({(node_id, query.client_owner): now} if query.client_owner else {})
         follower.client_times = {key: time for key, time in times.items() if now - time < ANNOUNCEMENT_LIFETIME_S}
         is_cancelling = now - follower.cancelled_at < ANNOUNCEMENT_LIFETIME_S
@@ -145,6 +150,8 @@ class FollowerTable:
         return count
 
     def advance_timers(self, elapsed_s: float, advancing_models: set[str]) -> None:
+        min_time = self._context.get_running_time() - FOLLOWER_RETENTION_S
+        self._resumed_at = {node_id: time for node_id, time in self._resumed_at.items() if time > min_time}
         for follower in self.followers.values():
             statuses = [driver.status for driver in follower.drivers.values()]
             is_avoidable = bool(statuses) and all(
@@ -157,20 +164,28 @@ class FollowerTable:
     def is_orphan(self, follower: Follower) -> bool:
         """Return whether it is this member's turn to take the request over."""
         now, drivers = self._context.get_running_time(), follower.drivers
-        overdue_s = max(
-            now - follower.heard_at - SILENT_DRIVER_TIMEOUT_S, follower.avoidable_stall_s - STALLED_DRIVER_TIMEOUT_S
-        )
+        if now - follower.heard_at <= LOST_DRIVER_TIMEOUT_S and not follower.avoidable_stall_s:
+            return False
+        client_wait_s = max(map(self._get_client_wait_s, drivers.values()), default=0.0)
+        silence_s = now - follower.heard_at - max(SILENT_DRIVER_TIMEOUT_S, client_wait_s)
+        overdue_s = max(silence_s, follower.avoidable_stall_s - STALLED_DRIVER_TIMEOUT_S)
         if overdue_s > 0:  # The driver may only be slow.
             overdue_s -= self._context.get_stall_allowance_s(drivers or self._context.list_members(follower.request_id))
         if drivers:
-            has_client = any(driver.status.has_client for driver in drivers.values())
-            timeout_s = SILENT_DRIVER_TIMEOUT_S if has_client else LOST_DRIVER_TIMEOUT_S
-            overdue_s = max(overdue_s, now - max(driver.lost_at for driver in drivers.values()) - timeout_s)
+            lost_s = now - max(driver.lost_at for driver in drivers.values())
+            overdue_s = max(overdue_s, lost_s - max(LOST_DRIVER_TIMEOUT_S, client_wait_s))
         return overdue_s > 0 and overdue_s > self._get_rank(follower.request_id, drivers) * RANK_DELAY_S
 
     def is_obsolete(self, follower: Follower) -> bool:
         """Return whether no driver has reported for so long that its client, if any, has resumed elsewhere."""
         return self._context.get_running_time() - follower.heard_at > FOLLOWER_RETENTION_S
+
+    def _get_client_wait_s(self, driver: KnownDriver) -> float:
+        """The wait grows while the driver's other clients still arrive, because this one may queue behind them."""
+        if not driver.status.has_client:
+            return 0.0
+        extension_s = self._resumed_at.get(driver.status.node_id, driver.heard_at) - driver.heard_at
+        return CLIENT_WAIT_S + min(max(extension_s, 0.0), CLIENT_WAIT_S)
 
     def _get_rank(self, request_id: str, driver_ids: Iterable[NodeId]) -> int:
         """Order the members differently for each request, which spreads a lost node's requests over them."""
