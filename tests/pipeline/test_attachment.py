@@ -5,6 +5,7 @@ from array import array
 import pytest
 from msgspec.structs import replace
 
+from stagewire.config import Config, StageConfig
 from stagewire.model.interface import SamplingParams
 from stagewire.pipeline.head.attempt import HeadAttempt
 from stagewire.pipeline.head.attempt_table import CREDIT_TIMEOUT_S
@@ -71,6 +72,22 @@ def test_members_wait_for_a_client_while_the_others_still_arrive_but_not_for_eve
         absent.connect()
         cluster.verify_completion()
         assert count_processed_positions(cluster) == count_needed_positions(cluster.clients)
+
+
+def test_new_prompt_does_not_take_the_kv_capacity_of_an_attempt_that_awaits_its_client():
+    model = replace(SMALL_CONFIG.model, max_context_tokens=6000)
+    with EntryCluster(config=Config(model=model, stage=StageConfig(kv_budget_mib=0.25))).start() as cluster:
+        client = cluster.submit_request([7] * 5000, SamplingParams(200, ignore_eos=True))
+        cluster.wait_until(lambda: len(client.stream.texts) > 60)
+        client.disconnect()
+        client.entry.process.kill()
+        cluster.world.run_for(0.6)
+        cluster.submit_request([8] * 5000, SAMPLING)
+        cluster.world.run_for(0.6)
+        client.connect()
+        cluster.verify_completion()
+        assert count_processed_positions(cluster) == count_needed_positions(cluster.clients)
+        assert cluster.world.get_events("attempt_attached")
 
 
 def test_takeover_continues_a_prefill():

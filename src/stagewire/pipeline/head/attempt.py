@@ -58,10 +58,10 @@ class HeadAttempt:
             self.start_position = self.processed_position = self.shared_count
 
     def merge_credits(self, now: float) -> None:
-        """Call it after each change of `readers`. Without one, it keeps its class but yields its KV capacity."""
+        """Call it after each change of `readers`. Without one, it keeps its class and so its KV capacity."""
         self.renewed_at = max((reader.renewed_at for reader in self.readers), default=now)
         self.priority = max((reader.priority for reader in self.readers), default=self.priority)
-        self.is_preemptible = not self.readers or (self.priority is Priority.BATCH and not self._is_owed_turn(now))
+        self.is_preemptible = self.priority is Priority.BATCH and not self._is_owed_turn(now)
 
     def _is_owed_turn(self, now: float) -> bool:
         """After a long wait for a token, it keeps its KV capacity for its class's share of that time."""
