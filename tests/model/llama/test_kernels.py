@@ -8,6 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import filelock
 import numpy as np
 import pytest
 
@@ -187,7 +188,7 @@ def test_locked_cache_delays_only_the_first_kernel(tmp_path, monkeypatch):
         target[0] = 1
 
     monkeypatch.setenv("NUMBA_CACHE_DIR", str(tmp_path))
-    with compiler._lock_cache_directory():
+    with filelock.FileLock(compiler.create_cache_lock("write_one").lock_file):
         for timeout_s in (0.1, 3600):
             monkeypatch.setattr(compiler, "LOCK_TIMEOUT_S", timeout_s)
             assert compiler._compile_function.__wrapped__(write_one).address

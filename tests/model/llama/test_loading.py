@@ -5,6 +5,7 @@ import gc
 import json
 import os
 import shutil
+import subprocess
 import threading
 import weakref
 from concurrent.futures import Future
@@ -21,9 +22,10 @@ from tests.support.models import CONFIG_JSON
 pytestmark = pytest.mark.extended
 safetensors_numpy = pytest.importorskip("safetensors.numpy")
 
+import filelock  # noqa: E402
 from huggingface_hub import constants  # noqa: E402
 
-from stagewire.model.llama import file_digests, packed_weights, stage_loader  # noqa: E402
+from stagewire.model.llama import file_digests, packed_weights, precompilation, stage_loader  # noqa: E402
 
 SIZE, STAGE_COUNT = 256, 3
 CONFIG = CONFIG_JSON | {
@@ -306,3 +308,25 @@ def test_checksums_of_another_stage_limit_the_download_to_own_bytes(tmp_path, mo
     is_partial = sum(sizes) < LAYER_BYTES + 4 * file_digests.CHUNK_BYTES
     assert is_partial == (fault not in ("wrong bytes", "no ranges"))
     assert pending_faults <= {"no ranges"}
+
+
+def test_slow_kernels_are_compiled_by_one_group_of_processes_unless_they_are_cached(monkeypatch):
+    def count_processes():
+        processes.clear()
+        with precompilation.compile_in_parallel("int8", []):
+            assert [process.wait() for process in processes] == [0] * len(processes)
+        return len(processes)
+
+    def start_process(*arguments, **options):
+        processes.append(popen(*arguments, **options))
+        return processes[-1]
+
+    processes, popen = [], subprocess.Popen
+    monkeypatch.setattr(precompilation.subprocess, "Popen", start_process)
+    monkeypatch.setattr(precompilation, "count_cores", lambda: 2)
+    count_processes()
+    assert count_processes() == 0, "the processes have not filled the cache"
+    monkeypatch.setattr(precompilation, "is_cached", lambda kernel: False)
+    assert count_processes() == 2
+    with filelock.FileLock(precompilation.create_cache_lock("processes").lock_file):
+        assert count_processes() == 0

@@ -85,7 +85,7 @@ def map_parallel(function: Callable[[_Item], _Result], items: Iterable[_Item], t
         except Exception as error:
             errors.append(error)
 
-    futures = [start_thread(process_items) for _ in range(min(thread_count or _count_cores(), len(indexed_items)) - 1)]
+    futures = [start_thread(process_items) for _ in range(min(thread_count or count_cores(), len(indexed_items)) - 1)]
     process_items()
     for future in futures:
         future.result()
@@ -97,5 +97,5 @@ def map_parallel(function: Callable[[_Item], _Result], items: Iterable[_Item], t
     return [results[index] for index, _ in indexed_items]
 
 
-def _count_cores() -> int:
+def count_cores() -> int:
     return limit_core_count(len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1)

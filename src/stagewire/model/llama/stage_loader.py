@@ -23,6 +23,7 @@ from stagewire.model.llama.hub_files import HubFiles
 from stagewire.model.llama.load_monitor import LoadMonitor, LoadSupersededError, current_monitor, start_thread
 from stagewire.model.llama.model_source import get_stored_files
 from stagewire.model.llama.packed_weights import INDEX_PART, PackedWeights
+from stagewire.model.llama.precompilation import compile_in_parallel
 from stagewire.model.llama.safetensors_checkpoint import SafetensorsCheckpoint, select_weights_file
 from stagewire.model.llama.sampling import TokenSampler, load_sampler
 from stagewire.model.llama.self_test import check_arithmetic
@@ -127,7 +128,8 @@ class StageLoader:
     def _prepare_stage(self) -> TokenSampler | None:
         spec, monitor = self._spec, current_monitor.get()
         token = current_monitor.set(LoadMonitor())  # The self-test loads models of its own.
-        check_arithmetic(spec.weight_format, spec.features)
+        with compile_in_parallel(spec.weight_format, spec.features):
+            check_arithmetic(spec.weight_format, spec.features)
         current_monitor.reset(token)
         monitor.check_superseded()
         return load_sampler(self._files) if spec.layers.stop == spec.architecture.num_hidden_layers else None

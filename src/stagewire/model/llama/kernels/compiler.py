@@ -15,6 +15,7 @@ import filelock
 import llvmlite
 import numba
 from numba import types
+from numba.core.compiler_lock import global_compiler_lock
 
 from stagewire.model.llama.kernels.amx import HAS_AMX
 from stagewire.model.llama.kernels.emitters import TARGET
@@ -28,7 +29,7 @@ BytePointer = Annotated[Pointer, types.int8]
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _OPTIONS = {"error_model": "numpy", "_nrt": False}  # No exceptions and no allocation, so nothing needs the GIL.
-LOCK_TIMEOUT_S = 10.0  # About the time in which a process compiles all kernels itself.
+LOCK_TIMEOUT_S = 10.0  # Twice the time that the slowest kernel takes to compile.
 _blocked_directories: set[Path] = set()  # A paused process may hold their locks, so later kernels do not wait again.
 
 
@@ -69,7 +70,7 @@ def _convert_annotations(owner: Any) -> list[Any]:
 def _compile_function(function: Callable[..., None]) -> Any:
     signature = types.void(*_convert_annotations(function))
     # An unusable cache costs only time: the directory may be read-only, full or locked, or a file truncated.
-    with contextlib.suppress(Exception), _lock_cache_directory() as directory:
+    with contextlib.suppress(Exception), _lock_cache_entry(function.__name__) as directory:
         try:
             return numba.cfunc(signature, cache=True, **_OPTIONS)(function)
         except Exception:
@@ -79,24 +80,43 @@ def _compile_function(function: Callable[..., None]) -> Any:
     return numba.cfunc(signature, **_OPTIONS)(function)
 
 
-@contextlib.contextmanager
-def _lock_cache_directory() -> Iterator[Path]:
-    """Direct numba to this build's cache. While one process compiles, the others wait for its result.
+def get_cache_directory() -> Path:
+    """numba's own key omits the files of the functions that a kernel calls."""
+    root = os.environ.get("NUMBA_CACHE_DIR") or os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache"
+    return Path(root, "stagewire", "kernels", _compute_build_digest())
 
-    numba's own key omits the files of the functions that a kernel calls, and its index is unsafe with two writers.
-    """
+
+@functools.cache
+def _compute_build_digest() -> str:
     digest = hashlib.sha256(repr((TARGET, HAS_AMX, sys.version, numba.__version__, llvmlite.__version__)).encode())
     for path in sorted(Path(__file__).parent.glob("*.py")):
         digest.update(path.read_bytes())
-    root = os.environ.get("NUMBA_CACHE_DIR") or os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache"
-    directory = Path(root, "stagewire", "kernels", digest.hexdigest()[:16])
-    directory.mkdir(parents=True, exist_ok=True)
+    return digest.hexdigest()[:16]
+
+
+def is_cached(function: Callable[..., None]) -> bool:
+    return any(get_cache_directory().glob(f"*/*.{function.__name__}-*.nbi"))
+
+
+def create_cache_lock(name: str) -> filelock.BaseFileLock:
+    """The lock is reentrant. Raises `OSError`."""
+    get_cache_directory().mkdir(parents=True, exist_ok=True)
+    return filelock.FileLock(get_cache_directory() / f"{name}.lock", is_singleton=True)
+
+
+@contextlib.contextmanager
+def _lock_cache_entry(name: str) -> Iterator[Path]:
+    """Direct numba to this build's cache. While one process compiles a kernel, the others wait for its result.
+
+    numba's index of a function is unsafe with two writers.
+    """
+    directory = get_cache_directory()
     try:
-        lock = filelock.FileLock(directory / "lock").acquire(0 if directory in _blocked_directories else LOCK_TIMEOUT_S)
+        lock = create_cache_lock(name).acquire(0 if directory in _blocked_directories else LOCK_TIMEOUT_S)
     except filelock.Timeout:
         _blocked_directories.add(directory)
         raise
-    with lock:
+    with lock, global_compiler_lock:
         previous_directory, numba.config.CACHE_DIR = numba.config.CACHE_DIR, str(directory)
         try:
             yield directory
