@@ -124,3 +124,15 @@ def test_loss_of_a_pipeline_lowers_the_stream_limit_only_if_it_lasts():
         assert load.refused_count == 0
         run_loads(cluster, 10, load)
         assert load.refused_count > 0
+
+
+def test_burst_of_one_user_on_all_entry_nodes_leaves_the_reserve_to_other_callers():
+    config = replace(SMALL_CONFIG, entry=replace(SMALL_CONFIG.entry, max_streams_per_pipeline=20))
+    with SimulatedCluster(config=config).start(2) as cluster:
+        cluster.network.add_conditions(LinkConditions(delay_s=0.005))
+        clients = [cluster.submit_request([index], entry=cluster.entries[index % 3]) for index in range(90)]
+        cluster.world.run_for(0.24)  # A refused client retries later.
+        assert 34 <= sum(client.is_accepted for client in clients) <= 37
+        other = cluster.submit_request(principal="other")
+        cluster.wait_until(lambda: other.is_accepted or other.error_codes)
+        assert other.is_accepted

@@ -201,6 +201,13 @@ class RunningPrefix(msgspec.Struct, array_like=True, frozen=True, gc=False):
     hashes: dict[int, int]  # By block count, longest first.
 
 
+class AdmissionLimits(msgspec.Struct, array_like=True, frozen=True):
+    """Stage 0 declines a request that is not yet accepted if it has more than these, or if KV blocks lack (S3)."""
+
+    backlog_count: int  # Waiting positions.
+    sequence_count: int  # Attempts of the request's class and the higher ones.
+
+
 class OpenAttempt(EpochMessage, tag="open_attempt"):
     fingerprint: str
     spec: SequenceSpec
@@ -209,8 +216,7 @@ class OpenAttempt(EpochMessage, tag="open_attempt"):
     deadline: Deadline
     prefix: CachedPrefix | None  # Announced at the first token and at the end. None in a private namespace.
     priority: Priority = Priority.DEFAULT  # `Credits` report later changes.
-    # Set while the request is not yet accepted. Stage 0 declines it if more positions wait, or if KV blocks lack (S3).
-    max_backlog_count: int | None = None
+    limits: AdmissionLimits | None = None  # Set while the request is not yet accepted.
     # The request may crash a stage before this position. A pipeline runs one such attempt at a time, until it is past.
     crash_position: int = 0
     running_prefix: RunningPrefix | None = None

@@ -19,13 +19,19 @@ from stagewire.entry.scheduler.routing import (
     rank_pipelines,
 )
 from stagewire.entry.scheduler.stream import Stream
-from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_RUNNING_ATTEMPTS, MAX_TOKEN_WAIT_S, can_admit_blocks
+from stagewire.pipeline.messages import (
+    MAX_QUEUE_TIME_S,
+    MAX_RUNNING_ATTEMPTS,
+    MAX_TOKEN_WAIT_S,
+    AdmissionLimits,
+    can_admit_blocks,
+)
 from stagewire.pipeline.priority import Priority
 
 
 class Admit(NamedTuple):
     view: PipelineView | None = None  # None during an outage.
-    max_backlog_count: int = 0  # As in `OpenAttempt`.
+    limits: AdmissionLimits | None = None
     min_stored_count: float = 0  # The prompt is in time only if the stages confirm this many cached positions.
 
 
@@ -152,19 +158,29 @@ def check_outage(arrival: Arrival) -> Admit | Refuse | None:
     return Refuse(f"no pipeline is ready, and the waiting requests leave no {stream.block_count} free KV blocks")
 
 
-def check_streams(arrival: Arrival) -> Refuse | None:
-    """Lower classes do not count, and the callers of one class share what the higher ones leave."""
+class StreamLoad(NamedTuple):
+    stream_count: int  # Of the new request's class and the higher ones.
+    higher_count: int
+    capacity: int
+    reserve: int
+
+
+def measure_streams(arrival: Arrival) -> StreamLoad:
     pool, priority = arrival.stream.pool, arrival.stream.record.priority
     other_counts, capacity = pool.sum_streams(arrival.views)
     if not pool.node.config.max_streams_per_pipeline:
         capacity = round(capacity * min(pool.peak_ratio, settings.MAX_RECOVERY_LOAD))
     counts = [count + sum(pool.usage.stream_counts[index:]) for index, count in enumerate((*other_counts, 0))]
-    stream_count, higher_count = counts[priority : priority + 2]
+    return StreamLoad(counts[priority], counts[priority + 1], capacity, round(capacity * settings.RESERVE_FRACTION))
+
+
+def check_streams(arrival: Arrival) -> Refuse | None:
+    """Lower classes do not count, and the callers of one class share what the higher ones leave."""
+    pool, (stream_count, higher_count, capacity, reserve) = arrival.stream.pool, measure_streams(arrival)
     if not stream_count:
         return None
     if stream_count >= capacity:
         return Refuse(f"the cluster is at its limit of {capacity} streams")
-    reserve = round(capacity * settings.RESERVE_FRACTION)
     if stream_count < capacity - reserve or stream_count <= higher_count:
         return None
     shared_count = max(0, capacity - reserve - higher_count)
@@ -207,7 +223,15 @@ def check_queue(arrival: Arrival) -> Admit | Wait | Refuse:
             max_missing_count = _compute_headroom(stream, estimate) / estimate.position_time_s
             min_stored_count = max(1, stored_count - max_missing_count)
     free_count = min(free_count, headroom_s / estimate.position_time_s)
-    return Admit(view, view.backlog_count + int(free_count), min_stored_count)
+    limits = AdmissionLimits(view.backlog_count + int(free_count), _compute_sequence_limit(arrival, view))
+    return Admit(view, limits, min_stored_count)
+
+
+def _compute_sequence_limit(arrival: Arrival, view: PipelineView) -> int:
+    """Other entry nodes may add only this pipeline's part of the free streams, so a burst on all keeps the limit."""
+    stream_count, _, capacity, reserve = measure_streams(arrival)
+    free_count = capacity - stream_count - (reserve if stream_count < capacity - reserve else 0)
+    return view.count_sequences(arrival.stream.priority) + max(0, free_count - 1) // len(arrival.views)
 
 
 RULES = (check_memory, check_outage, check_streams, check_blocks, check_queue)

@@ -20,6 +20,7 @@ from stagewire.entry.scheduler.standbys import (
 from stagewire.entry.scheduler.stream import Attempt, AttemptReason, Stream, StreamState
 from stagewire.pipeline.messages import (
     MAX_SEQUENCE_POSITIONS,
+    AdmissionLimits,
     AttemptAttached,
     CloseAttempt,
     Credits,
@@ -97,11 +98,11 @@ class AttemptTable:
             attempt.stream.set_next_reason(reason)
         self.route_streams([attempt.stream for attempt in attempts], target)
 
-    def start_attempt(self, stream: Stream, view: PipelineView, max_backlog_count: int | None = None) -> Attempt:
-        """Open the attempt that appends to `stream`. `max_backlog_count` is as in `OpenAttempt`."""
+    def start_attempt(self, stream: Stream, view: PipelineView, limits: AdmissionLimits | None = None) -> Attempt:
+        """Open the attempt that appends to `stream`. `limits` is as in `OpenAttempt`."""
         # An interrupted stream gets its standbys later, so that their copies do not compete with its replay.
         standbys = None if stream.token_ids else select_standbys(stream, view, list_prefix_holders(stream, view))
-        self._promote_attempt(attempt := self._open_attempt(stream, view, stream.reason, standbys, max_backlog_count))
+        self._promote_attempt(attempt := self._open_attempt(stream, view, stream.reason, standbys, limits))
         return attempt
 
     def record_start(self, attempt: Attempt) -> None:
@@ -184,7 +185,7 @@ class AttemptTable:
         view: PipelineView,
         reason: AttemptReason,
         standbys: list[PipelineView] | None = None,
-        max_backlog_count: int | None = None,
+        limits: AdmissionLimits | None = None,
     ) -> Attempt:
         """With `standbys` None, the stages make no copies yet."""
         record, status, config = stream.record, view.status, stream.pool.node.config
@@ -229,7 +230,7 @@ class AttemptTable:
         request = OpenAttempt(
             status.pipeline, status.epoch, record.fingerprint, spec, token_limit, number, deadline, prefix
         )
-        request.priority, request.max_backlog_count = stream.priority, max_backlog_count
+        request.priority, request.limits = stream.priority, limits
         request.crash_position = stream.history.crashes.positions[1] if stream.history.may_crash_stage else 0
         request.running_prefix = running_prefix
         self._actor.send(view.head, request)

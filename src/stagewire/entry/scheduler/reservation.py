@@ -45,7 +45,7 @@ class Reservations:
             if isinstance(decision, Wait):
                 await asyncio.sleep(decision.delay_s)
             elif decision.view is not None:
-                attempt = self._table.start_attempt(stream, decision.view, decision.max_backlog_count)
+                attempt = self._table.start_attempt(stream, decision.view, decision.limits)
                 if await self._confirm_attempt(attempt, decision):
                     return
                 self._table.close_attempt(attempt)

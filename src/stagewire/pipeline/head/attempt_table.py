@@ -23,6 +23,7 @@ from stagewire.pipeline.messages import (
     MAX_RUNNING_ATTEMPTS,
     MAX_TOKEN_WAIT_S,
     PROMISED_WAIT_S,
+    AdmissionLimits,
     AttemptEnded,
     CachedPrefix,
     CloseAttempt,
@@ -101,7 +102,7 @@ class HeadAttemptTable:
             return
         attempt = HeadAttempt(spec, request, request.token_limit, now, now, request.priority)
         find_base(attempt, self.attempts.values())
-        if request.max_backlog_count is not None and not self._can_admit(attempt, request.max_backlog_count):
+        if request.limits is not None and not self._can_admit(attempt, request.limits):
             self.report_end(entry, spec.attempt_id, EndReason.DECLINED)
             return
         self.attempts[spec.attempt_id] = attempt
@@ -109,7 +110,7 @@ class HeadAttemptTable:
         self.reader_table.add_reader(attempt, entry, request, now)
         attempt.merge_credits(now)
         self._waiting.append(attempt)
-        if request.max_backlog_count is not None and is_waiting_for_base(attempt):  # Admission may wait for this.
+        if request.limits is not None and is_waiting_for_base(attempt):  # Admission may wait for this.
             self._actor.send(entry, PrefixReused(spec.attempt_id, attempt.shared_count))
         self._start_waiting_attempts()
 
@@ -295,14 +296,15 @@ class HeadAttemptTable:
             attempt.is_held = False
             self.batcher.add_token(attempt)
 
-    def _can_admit(self, attempt: HeadAttempt, max_backlog_count: int) -> bool:
+    def _can_admit(self, attempt: HeadAttempt, limits: AdmissionLimits) -> bool:
         """The positions that it shares with its base are its own work, and no backlog."""
         backlog_count = sum(item.expected_count for item in self.attempts.values() if not item.has_token)
         if (base := attempt.base) is not None and not base.has_token:
             backlog_count -= min(base.expected_count, max(0, attempt.shared_count - base.processed_position))
         block_count = attempt.reserved_block_count - attempt.shared_count // BLOCK_POSITIONS
         has_blocks = can_admit_blocks(self.batcher.cost, self.count_free_blocks(attempt.priority), block_count)
-        return has_blocks and backlog_count <= max_backlog_count
+        sequence_count = sum(item.priority >= attempt.priority for item in self.attempts.values())
+        return has_blocks and backlog_count <= limits.backlog_count and sequence_count <= limits.sequence_count
 
     def _start_followers(self) -> None:
         if self._waiting and any(attempt.base is not None for attempt in self._waiting):

@@ -46,7 +46,7 @@ class ReaderTable:
 
     def find_attempt(self, request: OpenAttempt) -> HeadAttempt | None:
         """A reservation and a retry after a failed pass each need an attempt of their own."""
-        is_separate = request.max_backlog_count is not None or request.spec.is_isolated
+        is_separate = request.limits is not None or request.spec.is_isolated
         return None if is_separate else self._attempts.get(request.spec.request_id)
 
     def add_reader(self, attempt: HeadAttempt, entry: ActorAddress, request: OpenAttempt, now: float) -> Reader:
