@@ -57,6 +57,7 @@ class ManualStream:
 
     status = "running"
     is_stopped = False
+    pipeline = 0
 
     def get_checkpoint(self):
         return Checkpoint(0, 1, 0.0, 0)
@@ -158,29 +159,39 @@ async def measure_loop_lag(results):
     results["loop_lag"] = summarize_durations(lags_s)
 
 
-def create_record():
+def create_record(prompt_ids=PROMPT_IDS):
     request_id = f"chatcmpl-{secrets.token_hex(16)}"
-    return RequestRecord(request_id, "principal", "user", time.time(), FINGERPRINT, PROMPT_IDS, SamplingParams(512))
+    return RequestRecord(request_id, "principal", "user", time.time(), FINGERPRINT, prompt_ids, SamplingParams(512))
 
 
-async def measure_acceptance(service, is_idempotent, duration_s=5.0, client_count=64):
+def get_peer_cpu_s():
+    return sum(sum(process.cpu_times()[:2]) for process in psutil.Process().children())
+
+
+async def measure_acceptance(service, is_idempotent, arguments, duration_s=5.0):
     """Each request is accepted, receives one token and completes, which makes two replicated writes."""
+    prompt_ids = random.Random(0).choices(range(32000), k=arguments.prompt_tokens)
+    await asyncio.sleep(1)
+    peer_cpu_started_at = get_peer_cpu_s()
     listeners, durations_s = service.actor.driver_table.dispatcher.listeners, []
     deadline, cpu_started_at = time.perf_counter() + duration_s, time.process_time()
 
     async def run_client():
         while (started_at := time.perf_counter()) < deadline:
-            state = await service.submit_request(create_record(), is_idempotent=is_idempotent)
+            state = await service.submit_request(create_record(prompt_ids), is_idempotent=is_idempotent)
             durations_s.append(time.perf_counter() - started_at)
             assert len(state.recorded_on) >= 2
             listener = listeners.pop(state.record.request_id)
             listener.handle_token(1, b"")
+            await asyncio.sleep(arguments.pause_ms / 2000)
             listener.handle_finish("stop")
+            await asyncio.sleep(arguments.pause_ms / 2000)
 
-    await asyncio.gather(*(run_client() for _ in range(client_count)))
+    await asyncio.gather(*(run_client() for _ in range(arguments.client_count)))
     return {
         "accepted_per_s": round(len(durations_s) / duration_s),
         "cpu_us_per_request": round((time.process_time() - cpu_started_at) / len(durations_s) * 1e6),
+        "peer_cpu_us_per_request": round((get_peer_cpu_s() - peer_cpu_started_at) / 2 / len(durations_s) * 1e6),
         "acceptance": summarize_durations(durations_s),
     }
 
@@ -321,9 +332,9 @@ def measure_simulated_cluster(entry_count, request_count, idle_duration_s=60.0):
         }
 
 
-async def run_case(case, directory, request_count):
+async def run_case(case, directory, arguments):
     if case == "retained":
-        return await measure_retained_log(directory, request_count)
+        return await measure_retained_log(directory, arguments.request_count)
     results = {}
     async with open_service(directory / "a") as service:
         with start_peers(directory, get_address(service)):
@@ -331,7 +342,7 @@ async def run_case(case, directory, request_count):
             async with measure_loop_lag(results):
                 is_idempotent = case == "accept-idempotent"
                 results |= await (
-                    measure_tokens(service) if case == "tokens" else measure_acceptance(service, is_idempotent)
+                    measure_tokens(service) if case == "tokens" else measure_acceptance(service, is_idempotent, arguments)
                 )
     return results
 
@@ -341,13 +352,16 @@ def main():
     parser.add_argument("case", choices=["accept", "accept-idempotent", "tokens", "retained", "simulated"])
     parser.add_argument("--request-count", type=int, default=100_000, help="for `retained` and `simulated`")
     parser.add_argument("--entry-count", type=int, default=64, help="for `simulated`")
+    parser.add_argument("--client-count", type=int, default=64, help="for `accept` and `accept-idempotent`")
+    parser.add_argument("--pause-ms", type=float, default=0, help="of a client, so that no operations are batched")
+    parser.add_argument("--prompt-tokens", type=int, default=len(PROMPT_IDS))
     arguments = parser.parse_args()
     if arguments.case == "simulated":
         print(json.dumps(measure_simulated_cluster(arguments.entry_count, arguments.request_count)))
         return
     os.environ["STAGEWIRE_CLUSTER_KEY"] = generate_cluster_key()
     with tempfile.TemporaryDirectory() as directory:
-        print(json.dumps(run_event_loop(run_case(arguments.case, Path(directory), arguments.request_count))))
+        print(json.dumps(run_event_loop(run_case(arguments.case, Path(directory), arguments))))
 
 
 if __name__ == "__main__":
