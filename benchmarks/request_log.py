@@ -342,7 +342,9 @@ async def run_case(case, directory, arguments):
             async with measure_loop_lag(results):
                 is_idempotent = case == "accept-idempotent"
                 results |= await (
-                    measure_tokens(service) if case == "tokens" else measure_acceptance(service, is_idempotent, arguments)
+                    measure_tokens(service)
+                    if case == "tokens"
+                    else measure_acceptance(service, is_idempotent, arguments)
                 )
     return results
 

@@ -160,3 +160,16 @@ def test_id_without_a_request_can_get_a_tombstone(cluster):
     for _ in range(2):
         second.run(second.log.write_tombstone(location.request_id))
         assert first.read_request(location).status == "erased"
+
+
+def test_decision_shares_the_next_commit_and_is_recorded_without_one(cluster, monkeypatch):
+    first, member, _ = cluster.start().nodes
+    keys, markers = generate_keys(0), []
+    first.complete_request(next(keys))
+    cluster.world.run_for(1)
+    monkeypatch.setattr(member.log.context.store._disk, "write_marker", markers.append)  # Once for each change.
+    for key in itertools.islice(keys, 10):
+        request = first.complete_request(key)
+    assert len(markers) <= 2 * 10 + 1
+    cluster.world.run_for(0.25)
+    assert member.list_row_states(request) == [RowState.DECIDED]

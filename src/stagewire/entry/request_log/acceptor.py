@@ -64,7 +64,7 @@ class Acceptor:
             self._adopt_view(timed_view.view, timed_view.time_s - context.store_time_s)
 
     def flush(self) -> None:
-        self._write_registers()
+        self.write_registers()
         tables.write_groups(self.connection, self._changed_groups.values())
 
     def run_operations(self, operations: Sequence[AnyOperation]) -> list[AnyReply | None]:
@@ -124,7 +124,7 @@ class Acceptor:
         tables.delete_undecided_rows(self.connection, view.group_id, includes_live=True)
         return tables.delete_decided_rows(self.connection, view.group_id, math.inf) > 0
 
-    def _write_registers(self) -> None:
+    def write_registers(self) -> None:
         keys, self._changed_keys = list(self._changed_keys), {}
         rows = [tables.encode_row(self.groups[key[0]].view, self._registers[key]) for key in keys]
         tables.replace_rows(self.connection, [key for key in keys if key in self._stored_keys], rows)
@@ -164,7 +164,7 @@ class Acceptor:
         for register in self.load_registers((group_id, key) for key in staged):
             if not register.is_decided:
                 self._put_register(group_id, staged[register.key])
-        self._write_registers()
+        self.write_registers()
 
     def _read_undecided_registers(self, group_id: str) -> list[tuple[int, Register]]:
         """Return each with its `staged_for`. A staged row takes its body from another row, unless that was damaged."""
@@ -261,7 +261,7 @@ class Acceptor:
     def _list_undecided_registers(self, state: GroupState) -> list[Register]:
         """Staged rows are a copy of the sealed view, and may be the last one. They outrank the rows of older views."""
         connection, group_id = self.connection, state.view.group_id
-        self._write_registers()
+        self.write_registers()
         undecided = self._read_undecided_registers(group_id)
         registers = [
             each for view_id in state.staged_offsets for staged_for, each in undecided if staged_for == view_id
@@ -277,7 +277,7 @@ class Acceptor:
         if not self._has_member_incarnation(successor):
             return None
         if successor.view_id not in state.staged_offsets:
-            self._write_registers()
+            self.write_registers()
             sizes = tables.read_running_sizes(self.connection, stage.group_id) if stage.registers else {}
             others = [each for each in stage.registers if each.body_id not in sizes]
             known = self.load_registers((stage.group_id, register.key) for register in others)

@@ -11,7 +11,7 @@ from stagewire.entry.request_log.acceptor import Acceptor, AcceptorContext, Regi
 from stagewire.entry.request_log.disk import DiskError
 from stagewire.entry.request_log.disk_space import ERASURE_RESERVE_FRACTION
 from stagewire.entry.request_log.interface import RowChange
-from stagewire.entry.request_log.log_messages import AnyOperation, AnyReply, RegisterReply
+from stagewire.entry.request_log.log_messages import AnyOperation, AnyReply, Publish, RegisterReply
 from stagewire.entry.request_log.registers import Register
 from stagewire.entry.request_log.store import Store
 from stagewire.entry.request_log.tables import GroupState
@@ -26,6 +26,9 @@ class LocalRows:
         self.groups: dict[str, GroupState] = {}  # As of the last transaction.
         self.unfinished_groups: dict[str, str] = {}  # The group id of each unfinished request of a member.
         self.subscribers: list[Callable[[RowChange], None]] = []
+        # That an outcome is decided needs no fsync of its own. The next transaction records it, before anything else.
+        self.publications: list[Publish] = []
+        self.publication_added = asyncio.Event()
         self._store = store
         self._views = views
         views.subscribers.append(self._handle_view)
@@ -56,11 +59,16 @@ class LocalRows:
         store = self._store
         if reserve_fraction:
             await store.prepare_transaction()
+        publications, self.publications = self.publications, []
+        group_ids = [*group_ids, *(each.group_id for each in publications)]
         views = {group_id: self._views.get_timed_view(group_id) for group_id in group_ids}
         context = AcceptorContext(store.store_id, store.incarnation, store.get_time_s(), store.is_writable, views)
 
         def run_function(connection: sqlite3.Connection) -> tuple[T, Acceptor]:
             acceptor = Acceptor(connection, context)
+            if publications:
+                acceptor.run_operations(publications)
+                acceptor.write_registers()
             result = function(acceptor)
             acceptor.flush()
             return result, acceptor
@@ -78,7 +86,12 @@ class LocalRows:
         index_lists: dict[float, list[int]] = {}
         store_id = self._store.store_id
         for index, operation in enumerate(operations):
-            if operation.group_id in self._views.views and not self._views.list_rival_views(operation.group_id):
+            if operation.group_id not in self._views.views or self._views.list_rival_views(operation.group_id):
+                continue
+            if isinstance(operation, Publish) and not operation.value.erasure_reason and self._store.is_writable:
+                self.publications.append(operation)
+                self.publication_added.set()
+            else:
                 index_lists.setdefault(operation.reserve_fraction, []).append(index)
 
         async def run_part(reserve_fraction: float, indexes: list[int]) -> None:
@@ -96,7 +109,7 @@ class LocalRows:
 
         if len(index_lists) == 1:
             await run_part(*index_lists.popitem())
-        else:
+        elif index_lists:
             await asyncio.gather(*(run_part(*item) for item in index_lists.items()))
         return replies
 

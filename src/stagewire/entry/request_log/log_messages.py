@@ -60,7 +60,7 @@ class Accept(Prepare):
 
 
 class Publish(Operation):
-    """`value` is decided."""
+    """`value` is decided. Only a tombstone gets a reply other than None."""
 
     key: str
     value: Value

@@ -10,7 +10,7 @@ from stagewire.entry.request_log import tables
 from stagewire.entry.request_log.acceptor import Acceptor
 from stagewire.entry.request_log.directory import wait_for_event
 from stagewire.entry.request_log.disk import DiskError
-from stagewire.entry.request_log.disk_space import VIEW_CHANGE_RESERVE_FRACTION
+from stagewire.entry.request_log.disk_space import DECISION_RESERVE_FRACTION, VIEW_CHANGE_RESERVE_FRACTION
 from stagewire.entry.request_log.interface import MIN_STORE_COUNT, StoreId
 from stagewire.entry.request_log.log_context import LogContext
 from stagewire.entry.request_log.log_messages import CopyMode
@@ -19,6 +19,7 @@ from stagewire.entry.request_log.transfer import RowTransfer
 from stagewire.entry.request_log.views import View
 
 MAINTENANCE_INTERVAL_S = 1.0
+PUBLICATION_DELAY_S = 0.1  # For which a `Publish` waits for another transaction, at least.
 TRUNCATION_INTERVAL_S = 10.0  # The write-ahead log keeps overwritten content at most this long.
 VERIFICATION_PAUSE_S = 60.0  # Between two passes over all rows.
 ANTI_ENTROPY_INTERVAL_S = 10.0
@@ -46,6 +47,7 @@ class Maintenance:
             self._store.watchdog.monitor_disk(),
             self._maintain_store(),
             self._save_views(),
+            self._write_publications(),
             self._verify_rows(),
             self._pull_rows(),
             self._hand_over_rows(),
@@ -138,6 +140,17 @@ class Maintenance:
                 self._unsaved_groups |= dict.fromkeys(group_ids)
                 await asyncio.sleep(MAINTENANCE_INTERVAL_S)
                 self._save_requested.set()
+
+    async def _write_publications(self) -> None:
+        rows = self._rows
+        while True:
+            await rows.publication_added.wait()
+            rows.publication_added.clear()
+            publications = rows.publications
+            await asyncio.sleep(PUBLICATION_DELAY_S)
+            if publications and rows.publications is publications:  # No transaction has started meanwhile.
+                with suppress(DiskError):
+                    await rows.run_transaction([], lambda acceptor: None, DECISION_RESERVE_FRACTION)
 
     async def _verify_rows(self) -> None:
         row_id = 0
