@@ -5,7 +5,6 @@ import zlib
 
 SHARD_COUNT = 64
 GROUP_ID_LENGTH = 10  # Hexadecimal digits.
-ID_SUFFIX_PATTERN = f"g[0-9a-f]{{{GROUP_ID_LENGTH + 4}}}"
 
 _ID_PATTERN = re.compile(f"(.+)g([0-9a-f]{{{GROUP_ID_LENGTH}}})[0-9a-f]{{4}}", re.DOTALL)
 
