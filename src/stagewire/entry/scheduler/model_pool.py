@@ -227,6 +227,17 @@ class ModelPool:
             self._peak_count, self._peak_at = count, now
         self.peak_ratio = self._peak_count / count if count else 1.0
 
+    def sample_recent_views(self) -> list[PipelineView]:
+        """Return up to `SAMPLE_SIZE` usable pipelines that are typical of all, and whose statuses are recent."""
+        if len(views := self.list_usable()) <= SAMPLE_SIZE:
+            return views
+        index, members = self.node.index, self.get_cached("usable_set", lambda: set(views))
+        used = [view for view in index.used if view in members]
+        sample = self.node.random.sample(used, round(SAMPLE_SIZE * len(used) / len(views)))
+        return sample + list(
+            itertools.islice(filter(members.__contains__, reversed(index.unused)), SAMPLE_SIZE - len(sample))
+        )
+
     def sum_streams(self, views: Sequence[PipelineView]) -> StreamTotals:
         """If `views` is the same object as in the last call, only the pipelines with a new status are read."""
         changed = self.node.index.pop_changed(self.fingerprint)

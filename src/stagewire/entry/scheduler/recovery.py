@@ -127,8 +127,7 @@ def _must_defer_attempt(stream: Stream, view: PipelineView, now: float) -> bool:
 def iterate_medians(pool: ModelPool) -> Iterator[tuple[PipelineView, PipelineView]]:
     """Yield each pipeline that has attempts, and the median of the others. The fastest of many would be an outlier."""
     used = [view for view in pool.node.index.used if view.is_responsive and view.wiring.fingerprint == pool.fingerprint]
-    targets = pool.list_usable() if used else []
-    targets = pool.node.random.sample(targets, settings.SAMPLE_SIZE) if len(targets) > settings.SAMPLE_SIZE else targets
+    targets = pool.sample_recent_views() if used else []
     targets = sorted(targets, key=lambda view: view.next_token_time_s + view.backlog_count * view.position_time_s)
     for view in used:
         if others := [other for other in targets if other is not view]:

@@ -241,7 +241,9 @@ class HeadAttemptTable:
             self._preempt_for_growth()
         self._start_followers()
         batcher.send_batches()
-        self.outbox.report_progress(now, is_urgent=has_first_token)
+        # Prompts have their own connections, so they advance while that of the tokens awaits a retransmission.
+        if message.tokens or not batcher.has_overdue_tokens(now):
+            self.outbox.report_progress(now, is_urgent=has_first_token)
 
     def check_deadlines(self) -> None:
         now, batcher = self._clock.now(), self.batcher

@@ -130,6 +130,10 @@ class MicroBatcher:
         counts = accumulate((item.spec.input_count - item.sent_position for item in self._prompts), initial=0)
         return {attempt: count for attempt, count in zip(self._prompts, counts, strict=False) if attempt not in running}
 
+    def has_overdue_tokens(self, now: float) -> bool:
+        oldest = next((sent for sent in self.in_flight.values() if not sent.is_bulk), None)
+        return oldest is not None and now - oldest.sent_at > self.token_time_s + NOTICEABLE_DELAY_S
+
     def finish_batch(self, number: int, now: float) -> None:
         if (sent := self.in_flight.pop(number, None)) is None:
             return

@@ -102,7 +102,8 @@ class StatusPublisher:
             status.prefixes.clear()
             recipient.sent_state, recipient.sent_at, recipient.sent_progress_at = own_state, now, progress_at
             if intervals.other_s and not own_count:  # The jitter spreads the statuses of all pipelines over time.
-                recipient.sent_at -= self._actor.system.environment.random.random() * intervals.other_s / 2
+                max_jitter_s = intervals.other_s if recipient.has_request else intervals.other_s / 2
+                recipient.sent_at -= self._actor.system.environment.random.random() * max_jitter_s
             recipient.has_request = False
         self._kept_prefixes += kept
 
