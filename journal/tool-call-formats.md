@@ -64,3 +64,10 @@ have their own templates.
 - **Fix:** The grammar and the parser accept `<tool_call>[` after any text.
 - **Test:** `test_granite_call_may_follow_text_on_its_line`
 - **Rejected:** A newline in the history. It would not help where the model chooses this form by itself.
+
+## Arguments before the name
+
+Granite 3.1 wrote `arguments` before `name` in 19 of 20 prompts without a grammar. With the name forced first, 2 of those 19 calls
+had other arguments: one misspelled Reykjavík, and one had a better label. Accepting that order was considered and not built.
+The arguments would have to match the union of all tools' schemas, and the name would then be forced to a tool whose schema they
+fit. A model that forgets a required key would so call another tool, which is worse than a valid call of the right one.
