@@ -71,12 +71,13 @@ On 480 rented machines whose hosts lost 1 to 55% of their CPU time to other tena
 rejection. Meanwhile the leader used 0.82 cores against its peers' 0.62, and accepted a prompt in 0.52 s against 0.12 s.
 
 A slow host merges with nobody, so it goes on to other single hosts. All of them chose the same eight, and waited for those:
-the last 200 rounds had about ten probes each. A single host without votes is now skipped while it is busy.
+the last 200 rounds had about ten probes each. Offline, with 64 probes at once:
 
-| Offline, 480 hosts, 64 probes at once | Rounds before | Rounds now | Probes before | Probes now |
-|---|---|---|---|---|
-| One group; hosts' and probes' rates vary log-normally; 6 runs | 317 to 435 | 107 to 176 | 4,600 to 7,500 | 4,700 to 7,700 |
-| Three groups with slow senders; 2 runs | 65, 72 | 63, 67 | 2,500, 2,400 | 3,200, 3,600 |
+| Skip a busy single host without votes | 480 hosts whose rates vary log-normally, 6 runs: rounds | 3 groups with slow senders, 2 runs: probes | Errors in 900 surveys of 96 hosts |
+|---|---|---|---|
+| Never | 317 to 435 | 2,500; 2,400 | 0 |
+| Always | 107 to 176 | 3,200; 3,600 | 3 |
+| Once a host is separated from every large cluster. Kept. | 109 to 197 | 2,500; 2,400 | 0 |
 
-The price is the last column, and 1 and 12 ungrouped hosts where there were 3 and 1. Each round still counts all probes again,
-which takes up to 38 ms of the leader's event loop.
+Waiting for the same few hosts is what lets clusters grow at the start. Each round still counts all probes again, which takes up
+to 40 ms of the leader's event loop.

@@ -72,14 +72,16 @@ class LinkClassifier:
             if members := [host for host in members if counts[host] < limits.get(host, MAX_FAILURE_COUNT)]:
                 idle_hosts[root] = [host for host in random.sample(members, len(members)) if host not in busy_hosts]
                 idle_hosts[root].sort(key=fast_senders.__contains__)  # The last one is probed first.
+        large_roots = [root for root in idle_hosts if len(clusters[root]) * 2 * MAX_GROUP_COUNT >= len(hosts)]
         links = []
         for root in sorted(idle_hosts, key=lambda root: -max([0, *votes[root].values()])):
             if root in self.known_groups or not idle_hosts[root]:
                 continue
             sums = {other: total / _get_weight(clusters[root], clusters[other]) for other, total in votes[root].items()}
             others = (other for other in idle_hosts if other != root and sums.get(other, 0) > SEPARATION_VOTES)
-            # A single host without votes is like any other, so a busy one is not awaited.
-            others = (other for other in others if idle_hosts[other] or other in sums or len(clusters[other]) > 1)
+            if large_roots and all(sums.get(other, 0) <= SEPARATION_VOTES for other in large_roots):
+                # It is probably slow to every host. One single host without votes is then like any other.
+                others = (other for other in others if idle_hosts[other] or other in sums or len(clusters[other]) > 1)
             options = list(itertools.islice(others, MAX_GROUP_COUNT))
             # A large cluster is more likely to be the right one. If it is busy, only one with as many votes will do.
             options.sort(key=lambda other: -sums.get(other, 0) - math.log10(len(clusters[other])))
