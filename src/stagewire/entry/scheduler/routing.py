@@ -31,7 +31,6 @@ class Estimate(NamedTuple):
     queue_s: float  # For the inputs that precede it, and for KV capacity.
     service_s: float  # For the request's own fetch, replay and pass.
     imposed_s: float  # The sum of its delays to the inputs that it overtakes.
-    imposed_cost_s: float  # The same, priced like its own wait.
     slack_s: float  # What those inputs could wait in addition, and still be in time.
     position_time_s: float
 
@@ -82,7 +81,6 @@ def estimate_next_token(
         if own.is_opened:
             own_count, restore_s = own.position_count, 0.0
     own_s, queue_s, finish_s, imposed_s, slack_s = own_count * position_time_s, 0.0, 0.0, 0.0, math.inf
-    imposed_cost_s = 0.0
     for prefill in sorted(status.prefills, key=attrgetter("due_in_s")):
         if attempt and prefill.attempt_id == attempt.running_id:
             continue
@@ -90,16 +88,15 @@ def estimate_next_token(
         if prefill.due_in_s <= due_in_s:
             queue_s = finish_s
         else:
-            wait_s, is_peer = prefill.waited_s + finish_s, prefill.priority >= priority
             imposed_s += own_s
-            imposed_cost_s += _price_wait(stream, wait_s + own_s) - _price_wait(stream, wait_s) if is_peer else own_s
             if prefill.is_replay or not stream.is_replay:  # A replay delays the prompts of whichever pipeline runs it.
-                slack_s = min(slack_s, _compute_allowed_wait(prefill.total_count * position_time_s) - wait_s - own_s)
+                allowed_s = _compute_allowed_wait(prefill.total_count * position_time_s)
+                slack_s = min(slack_s, allowed_s - prefill.waited_s - finish_s - own_s)
     # The last chunk of a long input, or all of a short one, passes the stages one after another.
     last_count = min(own_count, BLOCK_POSITIONS)
     pass_s = cost.predict_round_trip(0, last_count) - last_count * position_time_s
     queue_s += 0.0 if has_capacity else MAX_QUEUE_TIME_S
-    return Estimate(queue_s, restore_s + own_s + pass_s, imposed_s, imposed_cost_s, slack_s, position_time_s)
+    return Estimate(queue_s, restore_s + own_s + pass_s, imposed_s, slack_s, position_time_s)
 
 
 def measure_shared_load(stream: Stream, assumed_rate: float, now: float) -> SharedLoad:
@@ -114,11 +111,6 @@ def measure_shared_load(stream: Stream, assumed_rate: float, now: float) -> Shar
     return SharedLoad(
         max_count, cluster_count, max(index.get_prefill_rate(now), assumed_rate), len(index.busy), priority
     )
-
-
-def _price_wait(stream: Stream, wait_s: float) -> float:
-    """Return the cost of a wait that the route of `stream` causes, to itself or to an input that it overtakes."""
-    return wait_s if stream.token_ids else wait_s * max(1.0, wait_s / LONG_WAIT_S)
 
 
 def _compute_allowed_wait(own_s: float) -> float:
@@ -162,8 +154,8 @@ def rank_pipelines(stream: Stream, views: list[PipelineView], now: float) -> lis
         # The random term keeps entry nodes with equal views from all choosing one pipeline.
         noise_s = random.random() * view.status.cost.predict_occupancy(1)
         wait_s = estimate.total_s * (PREFERRED_WAIT_FACTOR if view.location == stream.preferred_location else 1.0)
-        wait_s = _price_wait(stream, wait_s) + estimate.imposed_cost_s
-        routes.append(Route(view, estimate, wait_s + horizon * token_s + noise_s))
+        wait_s *= 1.0 if stream.token_ids else max(1.0, wait_s / LONG_WAIT_S)
+        routes.append(Route(view, estimate, wait_s + estimate.imposed_s + horizon * token_s + noise_s))
     routes = _add_site_costs(stream, routes)
     return sorted(routes, key=lambda route: (stream.history.count_failures(route.view), route.cost_s))
 
