@@ -115,6 +115,7 @@ def test_duplicate_submission_keeps_the_standby_copies(cluster, submission_count
     assert count_processed_positions(cluster) - position_count < 300
 
 
+@pytest.mark.extended
 def test_loss_of_a_pipeline_lowers_the_stream_limit_only_if_it_lasts():
     with SimulatedCluster(config=replace(SMALL_CONFIG, compute=ComputeConfig(delay_ms=60))).start(2) as cluster:
         load = Load(cluster, Priority.DEFAULT, 12, max_tokens=6)  # A pipeline's limit is 9.

@@ -4,11 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.config import ComputeConfig, StageConfig
+from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.pipeline.kv_cache.budget import BLOCK_OVERHEAD_BYTES
 from stagewire.pipeline.messages import PROMISED_WAIT_S
 from stagewire.pipeline.priority import Priority
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from tests.support.closed_loop import Load, run_loads
-from tests.support.pipelines import find_longest_gap, list_first_token_waits
+from tests.support.pipelines import find_longest_gap, get_attempt_reasons, list_first_token_waits
 
 CONFIG = replace(SMALL_CONFIG, compute=ComputeConfig(delay_ms=20, prefill_delay_ms=1))
 IDLE_TOKEN_TIME_S = 0.06  # Three stages.
@@ -16,7 +18,11 @@ STREAM_LIMIT = 9
 
 
 @pytest.mark.parametrize(
-    ("low", "high"), [(Priority.BATCH, Priority.DEFAULT), (Priority.DEFAULT, Priority.INTERACTIVE)]
+    ("low", "high"),
+    [
+        (Priority.BATCH, Priority.DEFAULT),
+        pytest.param(Priority.DEFAULT, Priority.INTERACTIVE, marks=pytest.mark.extended),
+    ],
 )
 def test_flood_fills_an_idle_pipeline_and_yields_it_at_once(low, high):
     with SimulatedCluster(config=CONFIG).start() as cluster:
@@ -41,6 +47,7 @@ def test_every_class_keeps_its_share_of_a_saturated_pipeline():
         assert find_longest_gap(loads[0].accepted) < 3
 
 
+@pytest.mark.extended
 def test_batch_prompts_delay_neither_prompts_nor_tokens_of_a_higher_class():
     with SimulatedCluster(config=CONFIG).start() as cluster:
         flood = Load(cluster, Priority.BATCH, 8, prompt_count=500, max_tokens=2)
@@ -53,23 +60,38 @@ def test_batch_prompts_delay_neither_prompts_nor_tokens_of_a_higher_class():
         assert max(list_first_token_waits(flood.accepted)) < 15
 
 
-@pytest.mark.extended
-def test_batch_streams_yield_their_kv_blocks_and_still_get_tokens_in_time():
-    model = replace(CONFIG.model, max_context_tokens=140, max_output_tokens=100)
-    config = replace(CONFIG, model=model, stage=StageConfig(kv_budget_mib=0.02))
-    with SimulatedCluster(config=config).start() as cluster:
-        flood = Load(cluster, Priority.BATCH, 6, prompt_count=40, max_tokens=100)
+def create_kv_bound_cluster(pipeline_count):
+    """A pipeline has KV blocks for four requests of 100 + 100 tokens."""
+    model = replace(CONFIG.model, max_context_tokens=200, max_output_tokens=100)
+    budget_mib = 53 * (BLOCK_POSITIONS * model.kv_bytes_per_token + BLOCK_OVERHEAD_BYTES) / 2**20
+    config = replace(CONFIG, model=model, stage=StageConfig(kv_budget_mib=budget_mib))
+    return SimulatedCluster(config=config).start(pipeline_count)
+
+
+def test_batch_leaves_half_of_the_kv_blocks_and_no_stream_loses_its_own():
+    with create_kv_bound_cluster(1) as cluster:
+        flood, users = Load(cluster, Priority.BATCH, 3, 100), Load(cluster, Priority.DEFAULT, 2, 100)
         run_loads(cluster, 2, flood)
-        assert flood.refused_count and len(flood.accepted) > 1
-        users = Load(cluster, Priority.DEFAULT, len(flood.accepted), prompt_count=40, max_tokens=100)
-        run_loads(cluster, 5, users)
+        assert flood.refused_count and len(flood.accepted) == 2
+        run_loads(cluster, 3, flood, users)
         assert users.refused_count == 0
-        token_count = flood.count_tokens()
-        run_loads(cluster, 35, users)
-        assert flood.count_tokens() - token_count > 10 * len(flood.accepted)
-        assert cluster.world.get_events("attempt_started", reason="preempted")
+        users.count = 4
+        run_loads(cluster, 12, users)
+        assert users.refused_count and all(client.is_finished for client in flood.accepted[:2])
         cluster.verify_completion()
-        assert find_longest_gap(cluster.clients) < PROMISED_WAIT_S / 2
+        assert get_attempt_reasons(cluster) == {"new"} and find_longest_gap(cluster.clients) < 1
+
+
+@pytest.mark.extended
+def test_interrupted_stream_takes_the_kv_blocks_of_a_batch_stream():
+    with create_kv_bound_cluster(2) as cluster:
+        flood, users = Load(cluster, Priority.BATCH, 4, 100), Load(cluster, Priority.DEFAULT, 4, 100)
+        run_loads(cluster, 1.5, flood)
+        run_loads(cluster, 1.5, users)
+        assert len(flood.accepted) == len(users.accepted) == 4
+        cluster.find_holder(0, 1).process.kill()
+        cluster.verify_completion()
+        assert find_longest_gap(users.accepted) < 1 and find_longest_gap(flood.accepted) < PROMISED_WAIT_S / 2
 
 
 def test_class_survives_the_loss_of_its_pipeline_and_of_its_entry_node():

@@ -6,28 +6,27 @@ from stagewire.model.interface import SamplingParams
 
 
 class Load:
-    """A closed loop of `count` clients, each of which sends another prompt after a refusal."""
+    """A closed loop of `count` clients. A refused one retries."""
 
     def __init__(self, cluster, priority, count, prompt_count=8, max_tokens=100):
         self.cluster, self.priority, self.count, self.prompt_count = cluster, priority, count, prompt_count
-        self.sampling = SamplingParams(max_tokens=max_tokens, ignore_eos=True)
-        self.accepted, self.pending, self.refused_count = [], [], 0
+        self.sampling, self.clients = SamplingParams(max_tokens=max_tokens, ignore_eos=True), []
+
+    @property
+    def accepted(self):
+        return [client for client in self.clients if client.is_accepted]
+
+    @property
+    def refused_count(self):
+        return sum(len(client.error_codes) for client in self.clients)
 
     def send_prompts(self):
-        cluster = self.cluster
-        for client in [each for each in self.pending if each.is_accepted or each.error_codes]:
-            self.pending.remove(client)
-            if client.is_accepted:
-                self.accepted.append(client)
-            else:
-                self.refused_count += 1
-                client.disconnect()
-                cluster.clients.remove(client)
-        while len(self.pending) + sum(not client.is_finished for client in self.accepted) < self.count:
-            number = len(self.accepted) + len(self.pending) + self.refused_count
-            options = {"key": f"request-{self.priority.name}-{number}", "user": str(number % self.count)}
-            prompt_ids = [number % 1000, self.priority.value, *range(self.prompt_count - 2)]
-            self.pending.append(cluster.submit_request(prompt_ids, self.sampling, priority=self.priority, **options))
+        while sum(not client.is_finished for client in self.clients) < self.count:
+            number = len(self.cluster.clients)
+            prompt_ids, user = [number, *range(self.prompt_count - 1)], str(len(self.clients) % self.count)
+            self.clients.append(
+                self.cluster.submit_request(prompt_ids, self.sampling, user=user, priority=self.priority)
+            )
 
     def count_tokens(self):
         return sum(len(client.stream.texts) for client in self.accepted)

@@ -12,7 +12,7 @@ from stagewire.actor import ActorAddress, Message
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.pipeline.cost import PipelineCost
 from stagewire.pipeline.kv_usage import KvUsage
-from stagewire.pipeline.priority import Priority
+from stagewire.pipeline.priority import BATCH_MEMORY_FRACTION, Priority
 from stagewire.pipeline.speed import StageSpeed
 from stagewire.transport.interface import NodeId
 
@@ -87,16 +87,16 @@ def is_private_namespace(cache_namespace: str, request_id: str) -> bool:
     return request_id.startswith(cache_namespace)
 
 
-def can_admit_blocks(cost: PipelineCost, free_count: int, block_count: int) -> bool:
+def can_admit_blocks(
+    cost: PipelineCost, free_count: int, block_count: int, priority: Priority = Priority.DEFAULT
+) -> bool:
     """Return whether a pipeline with `free_count` unreserved blocks may take a new request of `block_count`.
 
     A stage evicts copies for its own blocks. So half of its capacity stays free, unless a replay would be in time.
     """
-    used_count = cost.kv_capacity - free_count + block_count
-    replay_count = count_replayable_blocks(cost, block_count)
-    return free_count >= cost.kv_capacity or used_count <= min(
-        max(cost.kv_capacity / 2, replay_count), cost.kv_capacity
-    )
+    max_count = min(max(cost.kv_capacity / 2, count_replayable_blocks(cost, block_count)), cost.kv_capacity)
+    max_count *= BATCH_MEMORY_FRACTION if priority is Priority.BATCH else 1.0
+    return free_count >= cost.kv_capacity or cost.kv_capacity - free_count + block_count <= max_count
 
 
 def compute_queue_offset(own_time_s: float, is_replay: bool, priority: Priority) -> float:
@@ -215,7 +215,8 @@ class OpenAttempt(EpochMessage, tag="open_attempt"):
     number: int  # Increases with each attempt of the sender.
     deadline: Deadline
     prefix: CachedPrefix | None  # Announced at the first token and at the end. None in a private namespace.
-    priority: Priority = Priority.DEFAULT  # `Credits` report later changes.
+    priority: Priority = Priority.DEFAULT  # `Credits` report later changes of this and of the next field.
+    is_preemptible: bool = False  # It has no client, so no token is due, and it yields its KV capacity at once.
     limits: AdmissionLimits | None = None  # Set while the request is not yet accepted.
     # The request may crash a stage before this position. A pipeline runs one such attempt at a time, until it is past.
     crash_position: int = 0
@@ -227,6 +228,7 @@ class Credits(Message, tag="credits"):
 
     token_limits: dict[str, int]
     priorities: dict[str, Priority]  # Of the attempts whose class is not the default.
+    preemptible_ids: list[str]
 
 
 class SetStandbys(Message, tag="set_standbys"):
@@ -350,15 +352,11 @@ class PipelineStatus(EpochMessage, tag="pipeline_status"):
     kv_usage: KvUsage = KvUsage()
     other_batch_count: int = 0  # Of `other_sequence_count`.
     other_interactive_count: int = 0
-    batch_block_count: int = 0  # Of `free_block_count`: those that the lowest class has reserved, and yields.
 
     def count_other_sequences(self, min_priority: Priority) -> int:
         if min_priority is Priority.INTERACTIVE:
             return self.other_interactive_count
         return self.other_sequence_count - self.other_batch_count * (min_priority is Priority.DEFAULT)
-
-    def count_free_blocks(self, priority: Priority) -> int:
-        return self.free_block_count - self.batch_block_count * (priority is Priority.BATCH)
 
     @property
     def ring_time_s(self) -> float:

@@ -5,6 +5,10 @@ from typing import Literal
 
 PriorityName = Literal["batch", "default", "interactive"]
 
+# The lowest class is admitted only below this fraction of a limit on prompts or KV blocks. It cannot yield those,
+# because it would need a replay for every token that is due.
+BATCH_MEMORY_FRACTION = 1 / 2
+
 
 class Priority(enum.IntEnum):
     """The values are part of the request log's format."""

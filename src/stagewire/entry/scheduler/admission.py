@@ -26,7 +26,7 @@ from stagewire.pipeline.messages import (
     AdmissionLimits,
     can_admit_blocks,
 )
-from stagewire.pipeline.priority import Priority
+from stagewire.pipeline.priority import BATCH_MEMORY_FRACTION, Priority
 
 
 class Admit(NamedTuple):
@@ -95,9 +95,7 @@ class Arrival:
         if len(self.views) <= settings.SAMPLE_SIZE or (choice and self._is_feasible(*choice)):
             return choice
         # No prompt waits or is refused for the load of a sample.
-        roomiest = heapq.nlargest(
-            settings.SAMPLE_SIZE // 2, self.views, lambda view: view.status.count_free_blocks(self.stream.priority)
-        )
+        roomiest = heapq.nlargest(settings.SAMPLE_SIZE // 2, self.views, attrgetter("status.free_block_count"))
         idlest = heapq.nsmallest(settings.SAMPLE_SIZE // 2, self.views, attrgetter("backlog_count"))
         choices = choice, self._choose_route(list(dict.fromkeys(roomiest + idlest)))
         return max(filter(None, choices), key=lambda item: (self._is_feasible(*item), item[1]), default=None)
@@ -114,8 +112,9 @@ class Arrival:
             if route.estimate.service_s <= max_s
             and can_admit_blocks(
                 route.view.status.cost,
-                route.view.status.count_free_blocks(stream.priority),
+                route.view.status.free_block_count,
                 stream.count_new_blocks(route.view),
+                stream.priority,
             )
         ]
         feasible = [item for item in headrooms if self._is_feasible(*item)]
@@ -128,7 +127,7 @@ class Arrival:
 def check_memory(arrival: Arrival) -> Refuse | None:
     record, usage = arrival.stream.record, arrival.stream.pool.node.usage
     limit = settings.MAX_PROMPT_TOKENS * (1 - settings.RESERVE_FRACTION * any(usage.get_user_usage(record)))
-    limit *= settings.BATCH_MEMORY_FRACTION if record.priority is Priority.BATCH else 1.0
+    limit *= BATCH_MEMORY_FRACTION if record.priority is Priority.BATCH else 1.0
     if usage.total.prompt_count and usage.total.prompt_count + len(record.prompt_ids) > limit:
         return Refuse(f"this entry node holds {usage.total.prompt_count} prompt tokens of unfinished requests")
     return None

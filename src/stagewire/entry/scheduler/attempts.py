@@ -78,6 +78,8 @@ class AttemptTable:
             case Action.PREEMPT, _:
                 stream.preempt()
                 self.close_attempts(stream)
+            case Action.KEEP_BLOCKS, _:
+                stream.keep_blocks()
             case Action.RESUME, _:
                 stream.resume(self._clock.now())
                 self.route_streams([stream])
@@ -154,7 +156,8 @@ class AttemptTable:
             priorities: dict[str, Priority] = {
                 key: priority for key, priority in view.attempt_ids.items() if priority is not Priority.DEFAULT
             }
-            self._actor.send(view.head, Credits(token_limits, priorities))
+            preemptible_ids = [item.attempt_id for item in attempts if item.stream.is_preemptible]
+            self._actor.send(view.head, Credits(token_limits, priorities, preemptible_ids))
 
     def query_missing_tokens(self, attempt: Attempt) -> None:
         """Ask for the tokens that only a lost entry node had. It may have moved the request to any pipeline."""
@@ -230,7 +233,7 @@ class AttemptTable:
         request = OpenAttempt(
             status.pipeline, status.epoch, record.fingerprint, spec, token_limit, number, deadline, prefix
         )
-        request.priority, request.limits = stream.priority, limits
+        request.priority, request.is_preemptible, request.limits = stream.priority, stream.is_preemptible, limits
         request.crash_position = stream.history.crashes.positions[1] if stream.history.may_crash_stage else 0
         request.running_prefix = running_prefix
         self._actor.send(view.head, request)

@@ -7,6 +7,7 @@ from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.recovery import Action
 from stagewire.entry.scheduler.stream import Stream, StreamState
 from stagewire.entry.tenancy.abandonment import DetachedRequest, select_abandoned_ids
+from stagewire.pipeline.messages import MAX_QUEUE_TIME_S
 
 
 def decide_preemptions(streams: list[Stream], now: float) -> list[tuple[Stream, Action]]:
@@ -14,6 +15,8 @@ def decide_preemptions(streams: list[Stream], now: float) -> list[tuple[Stream, 
     oldest, preempted = streams[0], [stream for stream in streams if stream.state is StreamState.PREEMPTED]
     if oldest in preempted:
         return [(oldest, Action.RESUME)]
+    if oldest.is_preemptible and now - oldest.waiting_since > MAX_QUEUE_TIME_S:
+        return [(oldest, Action.KEEP_BLOCKS)]  # So that every request reaches an outcome under any load.
     pool, views = oldest.pool, oldest.pool.list_usable()
     own_count = sum(len(view.attempt_ids) for view in pool.node.index.used.keys() & views)
     stream_count = max(pool.sum_streams(views).other_counts) + own_count

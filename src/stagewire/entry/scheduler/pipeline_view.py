@@ -246,10 +246,7 @@ class PipelineView:
     def _add_load(self, attempt: UnreportedAttempt) -> None:
         self.unreported.append(attempt)
         self.status.prefills.append(attempt.prefill)
-        if attempt.prefill.priority is Priority.BATCH:
-            self.status.batch_block_count += attempt.block_count
-        else:
-            self.status.free_block_count -= attempt.block_count
+        self.status.free_block_count -= attempt.block_count
         self.status.running_prefixes += filter(None, [attempt.running_prefix])
         self.backlog_count += attempt.prefill.position_count
 

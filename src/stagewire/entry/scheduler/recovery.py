@@ -33,6 +33,7 @@ class Action(enum.Enum):
     MOVE = enum.auto()  # To the target, or else to the best pipeline.
     PREEMPT = enum.auto()
     RESUME = enum.auto()  # After a preemption.
+    KEEP_BLOCKS = enum.auto()
 
 
 class Decision(NamedTuple):

@@ -207,6 +207,7 @@ class Stream:
         self.was_interrupted = False  # A fault has ended one of its attempts.
         self.hedge_count = self.move_count = self._bypass_count = 0
         self.detached_since = math.inf  # Since when it has had no client.
+        self.is_preemptible = False  # It has no client, and yields its KV capacity.
         self.is_handed_over = False  # It was released for another entry node, which may attach to its attempt.
         self._orphaned_at = now if self.is_taken_over else -math.inf  # A fault may have cost it its client.
         self._early_tokens: list[Token] = []  # Received before the listener could take them.
@@ -383,6 +384,10 @@ class Stream:
     def preempt(self) -> None:
         self.state, self.reason = StreamState.PREEMPTED, AttemptReason.PREEMPTED
 
+    def keep_blocks(self) -> None:
+        """It keeps its KV capacity, as the rest of its class does, until a client has come and gone."""
+        self.is_preemptible = False
+
     def resume(self, now: float) -> None:
         self.state, self.waiting_since = StreamState.WAITING, now
 
@@ -400,7 +405,7 @@ class Stream:
     def check_client(self, now: float) -> bool:
         """Return whether its client has left or returned since the last call."""
         if has_changed := not self.is_stopped and self.is_awaited == self.is_detached:
-            self.detached_since = math.inf if self.is_detached else now
+            self.is_preemptible, self.detached_since = (False, math.inf) if self.is_detached else (True, now)
             self.state = StreamState.WAITING if self.state is StreamState.PREEMPTED else self.state
             self.update_usage()
         if not self.is_detached and now - self._orphaned_at > settings.RECONNECT_TIME_S:

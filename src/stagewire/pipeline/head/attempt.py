@@ -5,10 +5,8 @@ from array import array
 from dataclasses import dataclass, field
 
 from stagewire.actor import ActorAddress
-from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, OpenAttempt, SequenceSpec, compute_queue_offset
+from stagewire.pipeline.messages import OpenAttempt, SequenceSpec, compute_queue_offset
 from stagewire.pipeline.priority import Priority
-
-MIN_DECODE_FACTOR = 2  # An attempt decodes for this multiple of its `setup_s` before another may preempt it.
 
 
 @dataclass(slots=True, eq=False)
@@ -20,6 +18,7 @@ class Reader:
     attempt: "HeadAttempt"
     renewed_at: float
     priority: Priority
+    is_preemptible: bool
 
 
 @dataclass(slots=True, eq=False)
@@ -58,16 +57,11 @@ class HeadAttempt:
             self.start_position = self.processed_position = self.shared_count
 
     def merge_credits(self, now: float) -> None:
-        """Call it after each change of `readers`. Without one, it keeps its class and so its KV capacity."""
+        """Call it after each change of `readers`. Without one, it keeps its class and its KV capacity."""
         self.renewed_at = max((reader.renewed_at for reader in self.readers), default=now)
         self.priority = max((reader.priority for reader in self.readers), default=self.priority)
-        self.is_preemptible = self.priority is Priority.BATCH and not self._is_owed_turn(now)
-
-    def _is_owed_turn(self, now: float) -> bool:
-        """After a long wait for a token, it keeps its KV capacity for its class's share of that time."""
-        waited_s = min(now, self.first_token_at) - self.waiting_since
-        turn_s = max(MIN_DECODE_FACTOR * self.setup_s, self.priority.min_share * waited_s)
-        return waited_s > MAX_QUEUE_TIME_S and now - self.first_token_at < turn_s
+        if self.readers:
+            self.is_preemptible = all(reader.is_preemptible for reader in self.readers)
 
     @property
     def position_count(self) -> int:

@@ -5,7 +5,7 @@ import msgspec
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
-from stagewire.pipeline.head.attempt import MIN_DECODE_FACTOR, HeadAttempt, Reader
+from stagewire.pipeline.head.attempt import HeadAttempt, Reader
 from stagewire.pipeline.head.batcher import DECODE_WINDOW_BYTES, MicroBatcher
 from stagewire.pipeline.head.readers import ReaderTable, build_attachment
 from stagewire.pipeline.head.shared_prefixes import (
@@ -19,6 +19,7 @@ from stagewire.pipeline.head.shared_prefixes import (
 from stagewire.pipeline.head.token_outbox import TokenOutbox
 from stagewire.pipeline.kv_cache.block_fetcher import MAX_FETCH_SILENCE_S
 from stagewire.pipeline.messages import (
+    CLASS_OFFSETS_S,
     MAX_QUEUE_TIME_S,
     MAX_RUNNING_ATTEMPTS,
     MAX_TOKEN_WAIT_S,
@@ -58,6 +59,7 @@ from stagewire.pipeline.wiring.fence import Wiring
 # reader, and otherwise pauses, as its entry node may only be slow.
 CREDIT_TIMEOUT_S = 5.0
 LOST_BATCH_FACTOR = 20  # Multiples of the time that all work in flight needs, after which a micro-batch is lost.
+MIN_DECODE_FACTOR = 2  # An attempt decodes for this multiple of its `setup_s` before another may preempt it.
 MIN_DUE_DECODE_FACTOR = 1 / 2  # Of its measured setup, if only that gives the other a token within `PROMISED_WAIT_S`.
 PREEMPTION_MARGIN_S = 2.0  # Before `PROMISED_WAIT_S`.
 
@@ -96,11 +98,11 @@ class HeadAttemptTable:
         if (running := self.reader_table.find_attempt(request)) and (reply := build_attachment(running, request)):
             self._actor.send(entry, reply)
             reader = self.reader_table.add_reader(running, entry, request, now)
-            self._renew_reader(reader, request.token_limit, request.priority)
+            self._renew_reader(reader, request.token_limit, request.priority, request.is_preemptible)
             self._start_waiting_attempts()
             self.batcher.send_batches()
             return
-        attempt = HeadAttempt(spec, request, request.token_limit, now, now, request.priority)
+        attempt = HeadAttempt(spec, request, request.token_limit, now, now, request.priority, request.is_preemptible)
         find_base(attempt, self.attempts.values())
         if request.limits is not None and not self._can_admit(attempt, request.limits):
             self.report_end(entry, spec.attempt_id, EndReason.DECLINED)
@@ -108,15 +110,14 @@ class HeadAttemptTable:
         self.attempts[spec.attempt_id] = attempt
         self.reader_table.add_attempt(attempt)
         self.reader_table.add_reader(attempt, entry, request, now)
-        attempt.merge_credits(now)
         self._waiting.append(attempt)
         if request.limits is not None and is_waiting_for_base(attempt):  # Admission may wait for this.
             self._actor.send(entry, PrefixReused(spec.attempt_id, attempt.shared_count))
         self._start_waiting_attempts()
 
-    def count_free_blocks(self, priority: Priority = Priority.DEFAULT) -> int:
-        """The blocks of preemptible attempts count as free for the classes above theirs."""
-        attempts = {item for item in self.attempts.values() if priority is Priority.BATCH or not item.is_preemptible}
+    def count_free_blocks(self) -> int:
+        """Attempts without a client yield their blocks, so those count as free."""
+        attempts = {item for item in self.attempts.values() if not item.is_preemptible}
         return self.batcher.cost.kv_capacity - sum_blocks(attempts, _count_reserved_blocks)
 
     def list_running_prefixes(self) -> list[RunningPrefix]:
@@ -153,9 +154,11 @@ class HeadAttemptTable:
         return [attempt_id for attempt_id, attempt in self.attempts.items() if attempt not in active]
 
     def grant_credits(self, entry: ActorAddress, credits: Credits) -> None:
+        preemptible_ids = set(credits.preemptible_ids)
         for attempt_id, token_limit in credits.token_limits.items():
             if reader := self.reader_table.readers.get(attempt_id):
-                self._renew_reader(reader, token_limit, credits.priorities.get(attempt_id, Priority.DEFAULT))
+                priority = credits.priorities.get(attempt_id, Priority.DEFAULT)
+                self._renew_reader(reader, token_limit, priority, attempt_id in preemptible_ids)
             else:
                 self.report_end(entry, attempt_id, EndReason.EXPIRED)
         self._start_waiting_attempts()
@@ -285,9 +288,9 @@ class HeadAttemptTable:
         self.outbox.flush_tokens(entry)
         self._actor.send(entry, AttemptEnded(attempt_id, reason, positions))
 
-    def _renew_reader(self, reader: Reader, token_limit: int, priority: Priority) -> None:
+    def _renew_reader(self, reader: Reader, token_limit: int, priority: Priority, is_preemptible: bool) -> None:
         attempt, now, old_priority = reader.attempt, self._clock.now(), reader.attempt.priority
-        reader.renewed_at, reader.priority = now, priority
+        reader.renewed_at, reader.priority, reader.is_preemptible = now, priority, is_preemptible
         attempt.merge_credits(now)
         if attempt.priority is not old_priority:
             self.batcher.update_plan()
@@ -304,7 +307,7 @@ class HeadAttemptTable:
         if (base := attempt.base) is not None and not base.has_token:
             backlog_count -= min(base.expected_count, max(0, attempt.shared_count - base.processed_position))
         block_count = attempt.reserved_block_count - attempt.shared_count // BLOCK_POSITIONS
-        has_blocks = can_admit_blocks(self.batcher.cost, self.count_free_blocks(attempt.priority), block_count)
+        has_blocks = can_admit_blocks(self.batcher.cost, self.count_free_blocks(), block_count, attempt.priority)
         sequence_count = sum(item.priority >= attempt.priority for item in self.attempts.values())
         return has_blocks and backlog_count <= limits.backlog_count and sequence_count <= limits.sequence_count
 
@@ -335,7 +338,11 @@ class HeadAttemptTable:
             item.may_crash_stage and item.unopened_count is not None for item in self.attempts.values()
         ):
             candidates = [item for item in candidates if not item.may_crash_stage]
-        return min(candidates, key=lambda item: (item.is_preemptible, item.waiting_since), default=None)
+        return min(
+            candidates,
+            key=lambda item: (item.is_preemptible, item.waiting_since + CLASS_OFFSETS_S[item.priority]),
+            default=None,
+        )
 
     def _has_room(self, attempt: HeadAttempt) -> bool:
         """No attempt starts that `_preempt_for_copies` would end (S8)."""
@@ -379,7 +386,7 @@ class HeadAttemptTable:
         return [attempt for attempt in self.attempts.values() if attempt.unopened_count is not None]
 
     def _choose_victim(self, waiting: HeadAttempt) -> HeadAttempt | None:
-        """Preemptible attempts yield at once. Others take turns only to keep the promise of a token in 30 s.
+        """Attempts without a client yield at once. Others take turns only to keep the promise of a token in 30 s.
 
         Admission reserves KV, so that happens only after a fault, or if many outputs outgrow their reserves.
         """
@@ -387,6 +394,10 @@ class HeadAttemptTable:
             return None
         running, now = self._list_running_attempts(), self._clock.now()
         victims = [attempt for attempt in running if attempt.is_preemptible]
+        if not victims and waiting.priority is not Priority.BATCH:
+            victims = [
+                item for item in running if item.priority is Priority.BATCH and _has_finished_turn(item, now, False)
+            ]
         if not victims and now - waiting.waiting_since > MAX_QUEUE_TIME_S:
             position_time_s = self.batcher.cost.estimate_position_time(len(running) - 1, waiting.remaining_count / 2)
             pause_s = now - waiting.waiting_since + waiting.remaining_count * position_time_s

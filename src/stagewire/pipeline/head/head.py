@@ -234,6 +234,5 @@ class PipelineHead:
         status.prefixes, table.prefixes, status.finished_count = table.prefixes, [], table.batcher.finished_count
         status.running_prefixes = table.list_running_prefixes()
         progress_at = max(self._advanced_at, table.outbox.progress_at)
-        if classed := [attempt for attempt in table.attempts.values() if attempt.priority is not Priority.DEFAULT]:
-            status.batch_block_count = status.free_block_count - table.count_free_blocks(Priority.BATCH)
+        classed = [attempt for attempt in table.attempts.values() if attempt.priority is not Priority.DEFAULT]
         self._publisher.publish_status(status, table.outbox, classed, progress_at)
