@@ -1,4 +1,4 @@
-"""Compare versions and the bare ring in turn, under closed-loop `chat` on a list of hosts.
+"""Compare versions and the bare ring in turn, under closed-loop `chat` or `agent` on a list of hosts.
 
 Start the same `run` command on every host, with only --host-index different, and the same COMPARE_HOSTS_SECRET in
 the environment. Then copy each host's output to DIRECTORY/HOST, and run `report DIRECTORY`.
@@ -37,6 +37,8 @@ RUN_HELP = f"""The keys of --run and --defaults, with their defaults. Times are 
   restart=3       from a fault to its node's restart; a paused node is killed then
   stop=6          for the open streams after the load
   seed=0          of the requests and victims; each round adds 1
+  conversations=0 of the `agent` workload, beside the `chat` streams. A multiple of --client-count
+  config.SECTION.KEY=VALUE  a setting of the nodes, with a TOML value
   env.NAME=VALUE  an environment variable of the nodes"""
 
 
@@ -59,6 +61,12 @@ def execute_runs(arguments):
         raise UsageError(f"--host-index {arguments.host_index} is not an index of the {len(hosts)} hosts")
     if len(stage_hosts) < arguments.pipelines * STAGE_COUNT:
         raise UsageError(f"{len(hosts)} hosts are too few for --entry-count, --client-count and --pipelines")
+    host_ranges = hosts[: arguments.entry_count], stage_hosts
+    arguments.sites = {
+        host: index * arguments.site_count // len(members)
+        for members in host_ranges
+        for index, host in enumerate(members)
+    }
     ranking_s = get_ranking_duration(len(stage_hosts)) if arguments.rank_links else 0
     runs = build_timetable(arguments, arguments.start_at + ranking_s)
     if arguments.host_index == 0 or arguments.dry_run:
@@ -75,7 +83,8 @@ def execute_runs(arguments):
     ranking_path = arguments.data_directory / "link-ranking.json"
     if arguments.rank_links:
         ranking_path.write_text(json.dumps(rank_hosts(arguments)))
-    ranked_hosts = load_ranking(ranking_path, stage_hosts)
+    is_ranking_needed = any(run.options.placement == "pinned" for run in runs) or ranking_path.exists()
+    ranked_hosts = load_ranking(ranking_path, stage_hosts) if is_ranking_needed else stage_hosts
     error_count = 0
     for run_index, run in enumerate(runs):
         for error in HostRun(arguments, run, run_index, ranked_hosts, secret).execute():
@@ -98,6 +107,7 @@ def main():
     run.add_argument("--data-directory", type=Path, required=True)
     run.add_argument("--entry-count", type=int, default=9, help="the first hosts run an entry node")
     run.add_argument("--client-count", type=int, default=6, help="the next hosts run the load")
+    run.add_argument("--site-count", type=int, default=1, help="each role's hosts form this many equal ranges")
     run.add_argument("--pipelines", type=int, default=12)
     run.add_argument("--run", action="append", default=[], metavar="NAME:KEY=VALUE,...")
     run.add_argument("--defaults", default="", metavar="KEY=VALUE,...", help="for every run")

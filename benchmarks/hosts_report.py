@@ -20,6 +20,7 @@ from hosts_timing import describe_timing, list_placements
 from stagewire.errors import UsageError
 from stagewire.launcher.event_logs import load_event_logs, select_events
 from stagewire.launcher.processes import get_core_count
+from stagewire.testing.cache_reuse import compute_hit_share, count_reusable_positions
 from stagewire.testing.history import COMPACT_HISTORY_FILE_NAME, FaultRecord, load_history
 from stagewire.testing.report import build_report, summarize_durations
 
@@ -169,6 +170,24 @@ def describe_phases(run, history, events, count_between):
         )
 
 
+def describe_conversations(run, history):
+    """Yield the reuse and the waits of the later turns that were open in each period."""
+    reusable_counts = count_reusable_positions(history.accepted_streams)
+    turns = [
+        item for item in history.accepted_streams if "session_id" in item.body and reusable_counts[item.request_id]
+    ]
+    periods = [("fault-free", run.window_start, run.window_end)]
+    for name, start, end in periods + [(phase.kind, phase.start, phase.end) for phase in run.phases]:
+        sent = [turn for turn in turns if start <= turn.sent_at < end]
+        waits_s = [(turn.token_times or [turn.ended_at])[0] - turn.sent_at for turn in sent]
+        hit_share = compute_hit_share([turn for turn in sent if turn.outcome == "completed"], reusable_counts)
+        gaps = format_durations(measure_window(turns, start, end).longest_gaps, "p50", "max")
+        yield (
+            f"later turns, {name}: {len(sent)} sent; reuse {'-' if hit_share is None else f'{hit_share:.1%}'}; "
+            f"first p50/max {format_durations(waits_s, 'p50', 'max')}; longest gap p50/max {gaps}"
+        )
+
+
 def describe_worst_streams(run, history, events, placements, count):
     """Times are seconds after the start of the run."""
     hosts = {event["node_id"]: event["address"].rpartition(":")[0] for event in select_events(events, "node_started")}
@@ -253,6 +272,8 @@ def summarize_run(directories, worst_count, has_timing):
     startup, count_between = describe_events(run, events)
     summary.details += [startup, f"fault-free: {count_between(run.window_start, run.window_end)}"]
     summary.details += describe_phases(run, history, events, count_between)
+    if run.options.conversations:
+        summary.details += describe_conversations(run, history)
     summary.details += describe_worst_streams(run, history, events, placements, worst_count)
     if has_timing:
         summary.details += describe_timing(run, results, history, events, placements)

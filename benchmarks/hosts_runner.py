@@ -102,7 +102,8 @@ class HostRun:
         self.output_directory = arguments.output_directory / run.directory_name
         self.log_path = self.data_directory / "events.log"
         # Without a limit, enough spares would form a further pipeline.
-        self.config_text = f"[cluster]\npipeline_count = {run.pipeline_count}\n" if run.options.spares else ""
+        settings = run.options.config | ({"cluster.pipeline_count": run.pipeline_count} if run.options.spares else {})
+        self.config_text = "".join(f"{key} = {value}\n" for key, value in settings.items())
         self.cluster_key = b64encode(hashlib.sha256(f"cluster/{run.directory_name}/{secret}".encode()).digest())
         self.api_key = hashlib.sha256(f"api/{run.directory_name}/{secret}".encode()).hexdigest()
         self.role = (
@@ -127,7 +128,9 @@ class HostRun:
             for sample_at in (self.run.window_start, self.run.window_end):
                 sleep_until(sample_at)
                 self.result.counters.append(self.read_counters())
-            for fault_at, phase, victims in list_faults(self.run, self.entry_hosts, self.stage_hosts):
+            for fault_at, phase, victims in list_faults(
+                self.run, self.entry_hosts, self.stage_hosts, self.arguments.sites
+            ):
                 if self.host in victims:
                     sleep_until(fault_at)
                     self.inject_fault(phase)
@@ -159,6 +162,8 @@ class HostRun:
         command += ["--listen", f"{listen_host}:{self.port}", "--advertise", f"{self.host}:{self.port}"]
         command += ["--seeds", ",".join(f"{host}:{self.port}" for host in self.entry_hosts[:SEED_COUNT])]
         command += ["--config", config_path]
+        if self.arguments.site_count > 1:
+            command += ["--site", f"site-{self.arguments.sites[self.host]}"]
         if self.role == "entry":
             command += ["--http", f"{listen_host}:{self.http_port}", "--data-dir", self.data_directory / "entry"]
         else:
@@ -190,6 +195,8 @@ class HostRun:
         stream_count, host_count = STREAMS_PER_PIPELINE * self.run.pipeline_count, len(self.client_hosts)
         return [
             WorkloadSpec(
+                name="agent" if self.run.options.conversations else "chat",
+                conversation_count=self.run.options.conversations // host_count or None,
                 stream_count=len(range(index, stream_count, host_count)),
                 seed=self.run.options.seed * host_count + index,
                 first_prompt_tokens=DECODE_PROMPT_TOKENS,

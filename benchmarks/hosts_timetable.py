@@ -21,6 +21,7 @@ FAULT_SPACINGS_S = {
     "entry-kill": 8,
     "entry-silent": 8,
     "mass-loss": 20,
+    "site-loss": 40,
     "external": 60,
 }
 MASS_LOSS_SHARE = 0.1
@@ -40,6 +41,8 @@ class RunOptions(msgspec.Struct, forbid_unknown_fields=True):
     restart: Seconds = 3
     stop: Seconds = 6
     seed: Annotated[int, msgspec.Meta(ge=0)] = 0
+    conversations: Annotated[int, msgspec.Meta(ge=0)] = 0
+    config: dict[str, str] = {}
     environment: dict[str, str] = {}
 
 
@@ -83,10 +86,12 @@ def parse_run(text, defaults=""):
     name, _, pairs = text.partition(":")
     if not name or "/" in name:
         raise UsageError(f"--run {text!r}: expected a name without a slash before the colon")
-    values = {"environment": {}}
+    values = {"config": {}, "environment": {}}
+    tables = {"config": values["config"], "env": values["environment"]}
     for pair in filter(None, f"{defaults},{pairs}".split(",")):
         key, _, value = pair.partition("=")
-        (values["environment"] if key.startswith("env.") else values)[key.removeprefix("env.")] = value
+        prefix, _, table_key = key.partition(".")
+        tables.get(prefix, values)[table_key if prefix in tables else key] = value
     try:
         return name, msgspec.convert(values, RunOptions, strict=False)
     except msgspec.ValidationError as error:
@@ -116,6 +121,8 @@ def build_timetable(arguments, start):
     for round_index, text in itertools.product(range(arguments.rounds), arguments.run):
         name, options = parse_run(text, arguments.defaults)
         options.seed += round_index
+        if options.conversations % arguments.client_count:
+            raise UsageError(f"--run {text!r}: conversations is no multiple of --client-count {arguments.client_count}")
         host_count = arguments.entry_count + arguments.client_count + arguments.pipelines * STAGE_COUNT
         if options.source == BARE_SOURCE:
             options = msgspec.structs.replace(options, placement="pinned", faults="none", startup=2, stop=0)
@@ -135,7 +142,7 @@ def build_timetable(arguments, start):
     return runs
 
 
-def list_faults(run, entry_hosts, stage_hosts):
+def list_faults(run, entry_hosts, stage_hosts, sites):
     """Yield the time, the phase and the victims of each fault. No host is drawn twice before all have been drawn."""
     generator = random.Random(run.options.seed)
     entries, stages = (itertools.cycle(generator.sample(hosts, len(hosts))) for hosts in (entry_hosts, stage_hosts))
@@ -143,6 +150,8 @@ def list_faults(run, entry_hosts, stage_hosts):
         for index in range(phase.count):
             if phase.kind == "mass-loss":
                 victims = [next(entries), *itertools.islice(stages, round(len(stage_hosts) * MASS_LOSS_SHARE))]
+            elif phase.kind == "site-loss":  # From the last site downward, because the first has the seeds.
+                victims = [host for host, site in sites.items() if site == max(sites.values()) - index]
             elif phase.kind == "external":
                 victims = []
             else:

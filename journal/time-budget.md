@@ -61,3 +61,21 @@ The bare ring reaches only 5% more, so a cheaper hop cannot close the gap. More 
 - After the mass loss, the worst streams had been hedged to one pipeline with a slow last stage, and left it after 2.7 to 5.7 s.
   The stream limit fell to between 630 and 800 for ten seconds, and 115 prompts got 429.
 - One entry machine stalled for 0.47 s without any fault, and its 84 clients moved to other entry nodes.
+
+## Tried: a squared price for the prompts that a new one overtakes
+
+The slowest first tokens were long prompts that later, shorter ones overtook, while a third of the pipelines had no prompt at all.
+Routing prices a prompt's own wait by its square, but the wait that it imposes linearly. Commit 3462b85 squared both.
+
+| Three pairs, linear; squared | First token p50 (s) | First token p99 (s) | Tokens/s |
+|---|---|---|---|
+| Simulator, 20 pipelines with unequal links | 1.21, 1.11, 1.24; 1.36, 1.23, 1.41 | 14.3, 14.1, 17.8; 6.1, 4.3, 17.2 | 1% fewer |
+| 160 machines, alternating | 0.94, 1.02, 0.97; 1.03, 1.16, 1.00 | 4.4, 4.8, 5.6; 4.7, 4.5, 4.7 | 3,144, 2,988, 3,046; 2,985, 2,817, 2,959 |
+
+It did what was intended: other prompts' positions before the slowest 1% fell from 1,900-4,700 to 200-1,100. But the streams were
+spread less evenly, and the long prompts' own 3 s on the link remained. It was removed, because it lost tokens/s in every pair.
+
+## Long conversations across three sites
+
+The question: do conversations of 110,000 tokens, with KV rows of 8 KiB, survive the loss of a site over links with real delays and
+limited bandwidth? The simulator passes it, but has neither TCP nor the CPU time of a copy.
