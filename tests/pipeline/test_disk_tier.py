@@ -11,7 +11,7 @@ from stagewire.config import EntryConfig, StageConfig
 from stagewire.launcher.local_cluster import LocalCluster
 from stagewire.pipeline.host import SystemHost, SystemScratchFile
 from stagewire.pipeline.kv_cache.block_sender import MAX_FETCH_LAG_S
-from stagewire.pipeline.kv_cache.disk_tier import SPACE_CHECK_INTERVAL_S
+from stagewire.pipeline.kv_cache.disk_tier import SPACE_CHECK_INTERVAL_S, compute_disk_share
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.host import SimulatedHost, SimulatedScratchFile
 from tests.support.conversations import CONFIG, PROMPT_COUNT, ROW_BYTES, Conversation, limit_memory, sum_statistic
@@ -133,6 +133,14 @@ def test_small_disk_keeps_the_latest_conversations(disk_mib):
         assert host.scratch_file.file_bytes <= (3.5 if disk_mib is None else 7) * CONVERSATION_BYTES
         assert conversations[-3].run_turn() == 0
         assert conversations[0].run_turn() > 0
+
+
+@pytest.mark.parametrize(("stage_count", "writing_count", "expected_bytes"), [(1, 1, 500), (4, 4, 500), (4, 1, 200)])
+def test_stages_of_one_machine_fill_up_to_half_of_its_disk(stage_count, writing_count, expected_bytes):
+    sizes = [0] * writing_count
+    for index in [*range(writing_count)] * 50:
+        sizes[index] = compute_disk_share(sizes[index], 1000 - sum(sizes), stage_count)
+    assert sum(sizes) == pytest.approx(expected_bytes)
 
 
 @pytest.mark.extended

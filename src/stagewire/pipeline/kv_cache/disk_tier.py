@@ -46,6 +46,11 @@ class _Extent(NamedTuple):
     secret: bytes
 
 
+def compute_disk_share(file_bytes: int, free_bytes: float, stage_count: int) -> float:
+    """The stages of a machine use at most half of the space that other files leave. Theirs count as equally large."""
+    return (file_bytes + free_bytes / stage_count) / 2
+
+
 class DiskTier:
     def __init__(self, context: StageContext, manager: BlockManager, budget: MemoryBudget) -> None:
         self._slot_bytes = BLOCK_POSITIONS * context.backend.kv_bytes_per_token + _TAG_BYTES
@@ -157,14 +162,13 @@ class DiskTier:
                 self._manager.erase_from_disk(block.key)
 
     async def _update_budget(self, file: ScratchFile) -> None:
-        """The stages of a machine use at most half of the space that its other files leave."""
         free_bytes = await self._run_job(file.read_free_bytes())
         self._max_file_bytes, self._checked_at = 0, self._clock.now()
         if free_bytes is None:
             return
         if self._budget_mib is None:
             index_count = self._manager.capacity * self._budget.block_bytes * MAX_INDEX_SHARE / INDEX_ENTRY_BYTES
-            share_bytes = (self._file_bytes + free_bytes) / 2 / self._budget.count_machine_stages()
+            share_bytes = compute_disk_share(self._file_bytes, free_bytes, self._budget.count_machine_stages())
             self._max_file_bytes = min(share_bytes, (self._manager.capacity + index_count) * self._slot_bytes)
         else:
             share_bytes = (self._file_bytes + free_bytes) * MAX_DISK_SHARE
