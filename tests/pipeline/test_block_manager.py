@@ -3,7 +3,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from stagewire.pipeline.kv_cache.block_manager import DISK_RETENTION_S, RETENTION_S, BlockManager, compute_root_key
+from stagewire.pipeline.kv_cache.block_manager import (
+    DISK_RETENTION_S,
+    RELEASE_SLICE_BLOCKS,
+    RETENTION_S,
+    BlockManager,
+    compute_root_key,
+)
 
 
 def create_manager(capacity):
@@ -34,6 +40,35 @@ def test_new_copies_evict_the_blocks_of_the_least_recently_extended_request():
     manager.retain_blocks("abandoned", [(b"abandoned-0", b""), (b"abandoned-1", b"")])
     manager.retain_blocks("live", [(b"live-1", b""), (b"live-2", b"")])
     assert set(manager.blocks) == {b"abandoned-0", b"live-0", b"live-1", b"live-2"}
+
+
+@pytest.mark.parametrize("is_expendable", [False, True])
+@pytest.mark.parametrize("runs_callbacks", [False, True])
+def test_long_request_is_released_in_slices_and_loses_its_last_blocks_first(is_expendable, runs_callbacks):
+    keys, callbacks = [index.to_bytes(2) for index in range(3 * RELEASE_SLICE_BLOCKS)], []
+    manager, clock = create_manager(len(keys) + 1)
+    clock.call_soon = callbacks.append
+    manager.retain_blocks("live", [(b"copy", b"")])
+    manager.retain_blocks("long", [(key, b"") for key in keys])
+    manager.release_request("long", is_expendable=is_expendable)
+    for index, callback in enumerate(callbacks if runs_callbacks else ()):
+        callback()
+        assert sum(manager.blocks[key].request_id is None for key in keys) == (index + 1) * RELEASE_SLICE_BLOCKS
+    manager.set_capacity(101)
+    assert set(manager.blocks) == {b"copy", *keys[:100]}
+
+
+def test_request_that_retains_its_blocks_again_during_their_release_keeps_them():
+    entries, callbacks = [(index.to_bytes(2), b"") for index in range(2 * RELEASE_SLICE_BLOCKS)], []
+    manager, clock = create_manager(len(entries))
+    clock.call_soon = callbacks.append
+    manager.retain_blocks("long", entries)
+    manager.release_request("long")
+    manager.retain_blocks("long", entries)
+    for callback in callbacks:
+        callback()
+    assert manager.count_retained_blocks(-1) == [len(entries)]
+    assert {block.request_id for block in manager.blocks.values()} == {"long"}
 
 
 def test_prefix_ends_at_the_first_absent_block():

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from stagewire.config import EntryConfig
 from stagewire.pipeline.host import MemoryPool
+from stagewire.pipeline.kv_cache import block_chain
 from stagewire.pipeline.kv_cache.conversations import CONTINUATION_TIME_S, MAX_REMOTE_WAIT_S
 from stagewire.testing.simulation.cluster import SimulatedCluster
 from stagewire.testing.simulation.host import SimulatedHost
@@ -76,6 +77,16 @@ def test_conversation_survives_the_drains_of_both_holders(is_simultaneous):
             cluster.wait_until(lambda stage=stage: is_simultaneous or stage not in cluster.stages)
         cluster.wait_until(lambda: len(cluster.stages) == 1, 10)
         assert conversation.run_turn() == 0
+
+
+def test_next_turn_hashes_only_its_new_blocks_unless_an_earlier_token_differs(monkeypatch):
+    with SimulatedCluster(config=ONE_STAGE_CONFIG).start(2) as cluster:
+        conversation, calls, compute_key = start_conversation(cluster), [], block_chain.compute_block_key
+        monkeypatch.setattr(block_chain, "compute_block_key", lambda *values: calls.append(1) or compute_key(*values))
+        assert conversation.run_turn() == 0
+        assert len(calls) < 8
+        conversation.prompt_ids[PROMPT_COUNT // 2] += 1
+        assert conversation.run_turn() >= PROMPT_COUNT // 2
 
 
 def test_stages_that_all_drain_do_not_wait_for_each_other():

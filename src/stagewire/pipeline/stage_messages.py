@@ -111,6 +111,7 @@ class Conversation(msgspec.Struct, array_like=True, frozen=True):
     expires_at: float  # Of the blocks.
     kept_until: float  # After that, a lost copy is not restored.
     is_sender_leaving: bool = False  # The sender drains, so the recipient becomes the only holder.
+    stable_digest: bytes = b""  # Of the tokens of those blocks, so that the next turn need not hash each of them.
 
     def shift_times(self, offset_s: float) -> "Conversation":
         return msgspec.structs.replace(

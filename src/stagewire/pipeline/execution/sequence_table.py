@@ -59,7 +59,8 @@ class SequenceTable:
         root_key = compute_root_key(self._context.backend.fingerprint, wiring.stage, spec.cache_namespace)
         chain = BlockChain(spec.request_id, root_key, array("I", spec.packed_token_ids))
         chain.cache_lifetime_s = min(spec.cache_lifetime_s, RETENTION_S) if spec.is_private else spec.cache_lifetime_s
-        keys = chain.compute_keys(spec.input_count - 1)  # The last position is never reused: its output is needed.
+        end_position = spec.input_count - 1  # The last position is never reused: its output is needed.
+        keys = chain.compute_keys(end_position, self.conversations.find_keys(chain, end_position))
         source_ids = self._select_peers(wiring, spec.block_sources)
         chain.stage_index, chain.source_ids = wiring.stage, set(source_ids)
         sequence = self.sequences[spec.attempt_id] = Sequence(spec, spec.input_count, chain)

@@ -1,6 +1,8 @@
 """The KV state of one sequence on one stage, as far as it has passed the fence."""
 
+import hashlib
 from array import array
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from stagewire.model.interface import BLOCK_POSITIONS
@@ -23,12 +25,19 @@ class BlockChain:
     def last_key(self) -> bytes:
         return self.blocks[-1].key if self.blocks else self.root_key
 
-    def compute_keys(self, end_position: int) -> list[bytes]:
-        """Return the keys of the blocks that follow `blocks` and end at or before `end_position`."""
-        key, keys = self.last_key, []
-        for end in range((len(self.blocks) + 1) * BLOCK_POSITIONS, end_position + 1, BLOCK_POSITIONS):
+    def compute_keys(self, end_position: int, known_keys: Sequence[bytes] = ()) -> list[bytes]:
+        """Return the keys of the blocks that follow `blocks` and end at or before `end_position`.
+
+        `known_keys` are the first of them.
+        """
+        key, keys = known_keys[-1] if known_keys else self.last_key, list(known_keys)
+        for end in range((len(self.blocks) + len(keys) + 1) * BLOCK_POSITIONS, end_position + 1, BLOCK_POSITIONS):
             keys.append(key := compute_block_key(key, self.token_ids[end - BLOCK_POSITIONS : end].tobytes()))
         return keys
+
+    def compute_digest(self, block_count: int) -> bytes:
+        """Two chains with equal digests have equal keys for their first `block_count` blocks."""
+        return hashlib.sha256(self.root_key + self.token_ids[: block_count * BLOCK_POSITIONS].tobytes()).digest()
 
     def pack_unsealed_token_ids(self, count: int) -> bytes:
         start = len(self.blocks) * BLOCK_POSITIONS

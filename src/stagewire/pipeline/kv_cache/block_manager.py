@@ -4,7 +4,7 @@ import hashlib
 import itertools
 import json
 import math
-from collections import OrderedDict, defaultdict
+from collections import OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -17,6 +17,7 @@ from stagewire.transport.interface import Clock
 
 RETENTION_S = 120.0
 DISK_RETENTION_S = 60.0  # For expired blocks. Their request may have ended unnoticed, with `store: false`.
+RELEASE_SLICE_BLOCKS = 512  # About a millisecond of work, between which tokens pass.
 MAX_IDLE_REQUEST_COUNT = 128  # For each block, which many requests with a common prefix may share.
 
 
@@ -78,6 +79,7 @@ class BlockManager:
         self._unwritten_cached: OrderedDict[bytes, None] = OrderedDict()
         self._unwritten_live: OrderedDict[bytes, None] = OrderedDict()
         self._retentions: OrderedDict[str, _Retention] = OrderedDict()  # In their order of eviction.
+        self._releases: deque[tuple[str, list[bytes], bool]] = deque()  # Arguments for `_release_blocks`.
         self._checked_keys: defaultdict[int, dict[bytes, None]] = defaultdict(dict)  # By `Block.checked_at`.
 
     def set_capacity(self, capacity: int) -> None:
@@ -160,21 +162,16 @@ class BlockManager:
 
         No later prompt looks for expendable blocks here, so they are evicted before all others, and never written.
         """
-        keys = self._retentions.pop(request_id, _Retention()).keys
+        keys = list(self._retentions.pop(request_id, _Retention()).keys)
         self.row_copies.pop(request_id, None)
-        expendable_keys = []
-        for key in reversed(keys):
-            if (block := self.get_block(key)) is None:
-                continue
-            block.is_prefix |= not is_expendable
-            if block.request_id == request_id:
-                block.request_id = None
-                if block.pin_count == 0:
-                    self._cache_block(block)
-                    if not block.is_prefix:
-                        expendable_keys.append(key)
-        for key in reversed(expendable_keys):
-            (self._cached if key in self.blocks else self._spilled_cached).move_to_end(key, last=False)
+        if len(keys) <= RELEASE_SLICE_BLOCKS:
+            self._release_blocks(request_id, keys, is_expendable)
+        else:
+            starts = range(0, len(keys), RELEASE_SLICE_BLOCKS)
+            if not self._releases:
+                self._clock.call_soon(self._continue_releases)
+            for start in starts if is_expendable else reversed(starts):
+                self._releases.append((request_id, keys[start : start + RELEASE_SLICE_BLOCKS], is_expendable))
         self._evict_blocks()
 
     def expire_blocks(self) -> None:
@@ -225,6 +222,30 @@ class BlockManager:
                 self._cancel_check(block)
             self.handle_erasure(key)
 
+    def _continue_releases(self) -> None:
+        if self._releases:
+            self._release_blocks(*self._releases.popleft())
+            self._evict_blocks()
+        if self._releases:
+            self._clock.call_soon(self._continue_releases)
+
+    def _finish_releases(self) -> None:
+        while self._releases:
+            self._release_blocks(*self._releases.popleft())
+
+    def _release_blocks(self, request_id: str, keys: list[bytes], is_expendable: bool) -> None:
+        expendable_keys = []
+        for block in filter(None, map(self.get_block, reversed(keys))):
+            block.is_prefix |= not is_expendable
+            if block.request_id == request_id:
+                block.request_id = None
+                if block.pin_count == 0:
+                    self._cache_block(block)
+                    if not block.is_prefix:
+                        expendable_keys.append(block.key)
+        for key in reversed(expendable_keys):
+            (self._cached if key in self.blocks else self._spilled_cached).move_to_end(key, last=False)
+
     def _add_pin(self, block: Block) -> None:
         self.pinned_count += block.pin_count == 0
         block.pin_count += 1
@@ -245,6 +266,8 @@ class BlockManager:
         return available
 
     def _retain_blocks(self, request_id: str, blocks: Iterable[Block], lifetime_s: float) -> None:
+        if any(release[0] == request_id for release in self._releases):
+            self._finish_releases()
         retention = self._retentions.setdefault(request_id, _Retention())
         self._retentions.move_to_end(request_id)
         retention.renewed_at, retention.is_erased = self._clock.now(), False
@@ -324,6 +347,8 @@ class BlockManager:
     def _evict_blocks(self) -> None:
         if 2 * len(self.blocks) <= self.capacity:
             return
+        if len(self.blocks) - len(self._cached) > self.capacity:
+            self._finish_releases()
         self.handle_pressure()
         while self._cached and len(self.blocks) > self.capacity:
             self._evict_block(self.blocks[next(iter(self._cached))])

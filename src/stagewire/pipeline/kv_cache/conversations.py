@@ -3,6 +3,7 @@
 A stage that remains the only holder makes another copy. It needs no pipeline and no entry node for that.
 """
 
+import itertools
 import math
 from collections import deque
 from dataclasses import dataclass, field
@@ -26,6 +27,7 @@ from stagewire.pipeline.stage_messages import Conversation, ConversationHeld
 from stagewire.transport.interface import NodeId
 
 CONTINUATION_TIME_S = 900.0  # After a longer pause the blocks stay cached, but a lost copy is not restored.
+MAX_COMPARED_COUNT = 8  # Of one namespace's conversations. More digests would cost as much as the keys that they save.
 MAX_REMOTE_WAIT_S = 10.0  # For a copy to another site. Then one within the site is better than none.
 
 
@@ -62,6 +64,16 @@ class ConversationKeeper:
         """Return their number, and that of those without a copy."""
         return len(self._holdings), sum(holding.holder_id is None for holding in self._holdings.values())
 
+    def find_keys(self, chain: BlockChain, end_position: int) -> list[bytes]:
+        """Return the keys that `chain` has in common with an earlier turn, up to `end_position`."""
+        conversations = (holding.conversation for holding in reversed(self._holdings.values()))
+        candidates = (item for item in conversations if item.root_key == chain.root_key)
+        for item in itertools.islice(candidates, MAX_COMPARED_COUNT):
+            count = item.stable_count
+            if count * BLOCK_POSITIONS <= end_position and chain.compute_digest(count) == item.stable_digest:
+                return item.keys[:count]
+        return []
+
     def start_handover(self) -> None:
         """Have each other holder confirm that it stays. It then restores the copy that this stage takes away."""
         self._is_leaving = True
@@ -87,6 +99,7 @@ class ConversationKeeper:
             stable_count,
             ended_at + chain.cache_lifetime_s,
             ended_at + min(chain.cache_lifetime_s, CONTINUATION_TIME_S),
+            stable_digest=chain.compute_digest(stable_count),
         )
         former_ids = {*self.remove_earlier_turns(conversation), *chain.source_ids} - {standby_id}
         holding = self._holdings[keys[stable_count - 1]] = _Holding(conversation, ended_at)
