@@ -66,6 +66,30 @@ def test_subagents_continue_the_prefix_of_a_cancelled_one():
         assert all(client.stream.cached_tokens > 0 for _, client in others)
 
 
+def count_computed_prefixes(cluster):
+    return cluster.find_holder(0, 0).node.get_statistics()["positions_processed_total"] // PROMPT_COUNT
+
+
+def test_one_subagent_continues_the_prefix_after_the_first_client_has_left():
+    with SimulatedCluster(config=CONFIG).start(1) as cluster:
+        (_, first), *others = start_subagents(cluster, ("user",) * 6, 0.05)
+        first.disconnect()
+        verify_outputs(cluster, others)
+        assert count_computed_prefixes(cluster) == 1
+
+
+def test_subagents_that_lost_all_blocks_replay_their_prefix_once():
+    with SimulatedCluster(config=CONFIG).start(1) as cluster:
+        subagents = start_subagents(cluster, ("user",) * 4)
+        cluster.wait_until(lambda: all(client.stream.texts for _, client in subagents))
+        assert not any(client.is_finished for _, client in subagents)
+        for stage in cluster.stages:
+            stage.process.kill()
+            cluster.start_stage(stage.stage_index, 0)
+        verify_outputs(cluster, subagents)
+        assert count_computed_prefixes(cluster) == 1
+
+
 def test_waiting_subagents_survive_the_loss_of_their_pipeline():
     with SimulatedCluster(config=CONFIG).start(2) as cluster:
         subagents = start_subagents(cluster, interval_s=0.2)

@@ -319,6 +319,9 @@ class HeadAttemptTable:
         while self._waiting:
             if (attempt := self._choose_waiting_attempt()) is None:
                 return
+            find_base(attempt, self._list_running_attempts())  # Another may have started its prefix meanwhile.
+            if is_waiting_for_base(attempt):
+                continue
             if not self._has_room(attempt):
                 if (victim := self._choose_victim(attempt)) is None:
                     return

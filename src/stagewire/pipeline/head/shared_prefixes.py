@@ -1,6 +1,7 @@
 """Attempts of one namespace compute a long common prefix once, and reserve its KV blocks once.
 
-Each attempt has at most one `base`, with which it shares `shared_count` positions. So the attempts form a forest.
+Each attempt has at most one `base`, with which it shares `shared_count` positions. The base of a started
+attempt has started too, and never depends on it, so the attempts form a forest.
 """
 
 from collections.abc import Callable, Collection, Iterable
@@ -13,30 +14,25 @@ from stagewire.pipeline.messages import MIN_COSTLY_POSITIONS
 
 
 def can_share_prefix(attempt: HeadAttempt) -> bool:
-    """An attempt that may fail or yield must not hold up another."""
-    is_healthy = not (attempt.spec.is_isolated or attempt.may_crash_stage or attempt.is_preemptible)
-    return is_healthy and attempt.spec.input_count > MIN_COSTLY_POSITIONS
+    """An attempt that may fail must not hold up another."""
+    return attempt.spec.input_count > MIN_COSTLY_POSITIONS and not (attempt.spec.is_isolated or attempt.may_crash_stage)
 
 
 def find_base(attempt: HeadAttempt, others: Iterable[HeadAttempt]) -> None:
-    """Choose the oldest of `others` that has the longest prefix of the new `attempt`."""
+    """Prefer one of `others` for which the unopened `attempt` would wait, then the longest prefix, then the oldest."""
     if can_share_prefix(attempt):
         others = (item for item in others if item.spec.cache_namespace == attempt.spec.cache_namespace)
-        counts = {item: _count_common_positions(attempt, item) for item in others if can_share_prefix(item)}
-        if counts and counts[base := max(counts, key=counts.__getitem__)] >= MIN_COSTLY_POSITIONS:
-            attempt.set_base(base, counts[base])
+        counts = ((item, _count_common_positions(attempt, item)) for item in others if can_share_prefix(item))
+        candidates = [(item, count) for item, count in counts if count >= MIN_COSTLY_POSITIONS]
+        best = max(candidates, key=lambda item: (_should_wait(attempt, *item), item[1]), default=(None, 0))
+        attempt.set_base(*best)
+    else:
+        attempt.set_base(None, 0)
 
 
 def is_waiting_for_base(attempt: HeadAttempt) -> bool:
-    """A prompt waits if the shared positions are most of its base's work, so that the base's deadline suits it too."""
-    if (base := attempt.base) is None or attempt.unopened_count is not None or attempt.is_replay:
-        return False
-    if base.is_preemptible or base.priority < attempt.priority:
-        return False
-    if base.unopened_count != 0:
-        return True
-    is_most = 2 * (attempt.shared_count - base.start_position) >= base.spec.input_count - base.start_position
-    return is_most and base.processed_position < attempt.shared_count
+    base = attempt.base
+    return base is not None and attempt.unopened_count is None and _should_wait(attempt, base, attempt.shared_count)
 
 
 def compute_effective_deadline(attempt: HeadAttempt, position_time_s: float) -> float:
@@ -48,11 +44,11 @@ def compute_effective_deadline(attempt: HeadAttempt, position_time_s: float) -> 
 
 
 def remove_base(removed: HeadAttempt, attempts: Iterable[HeadAttempt]) -> None:
-    """The attempt that shares the most with `removed` replaces it. The new counts are lower bounds."""
+    """The follower that shares the most, if possible a started one, replaces it. The new counts are lower bounds."""
     if followers := [attempt for attempt in attempts if attempt.base is removed]:
-        successor = max(followers, key=lambda attempt: attempt.shared_count)
+        successor = max(followers, key=lambda attempt: (attempt.unopened_count is not None, attempt.shared_count))
         for attempt in followers:
-            attempt.set_base(successor, attempt.shared_count)
+            attempt.set_base(successor, min(attempt.shared_count, successor.shared_count))
         successor.set_base(removed.base, min(successor.shared_count, removed.shared_count))
     removed.base = None
 
@@ -61,6 +57,14 @@ def sum_blocks(attempts: Collection[HeadAttempt], count_blocks: Callable[[HeadAt
     """Count a block that two of `attempts` share only once."""
     shared = (item.shared_count for item in attempts if item.base is not None and item.base in attempts)
     return sum(map(count_blocks, attempts)) - sum(count // BLOCK_POSITIONS for count in shared)
+
+
+def _should_wait(attempt: HeadAttempt, base: HeadAttempt, shared_count: int) -> bool:
+    """It waits if the shared positions are most of the work of `base`, and the deadline of `base` suits it too."""
+    if (base.priority, base.is_replay) < (attempt.priority, attempt.is_replay):
+        return False
+    is_most = 2 * (shared_count - base.start_position) >= base.spec.input_count - base.start_position
+    return base.unopened_count != 0 or (is_most and base.processed_position < shared_count)
 
 
 def _count_common_positions(attempt: HeadAttempt, other: HeadAttempt) -> int:
