@@ -10,11 +10,13 @@ encryption, HTTP and garbage collection. The last line of the output is JSON.
 import argparse
 import asyncio
 import cProfile
+import functools
 import gc
 import json
 import os
 import pstats
 import random
+import sqlite3
 import statistics
 import time
 from collections import Counter
@@ -89,6 +91,13 @@ def use_static_membership(cluster):
     type(cluster).entries = property(lambda _: entries)  # The original scans every machine for each connection.
 
 
+class UncopiedConnection(sqlite3.Connection):
+    """The simulated disk copies the whole database at each commit, for a power loss. A real one does not."""
+
+    def serialize(self):
+        return b""
+
+
 def start_reports(entry):
     """Start the periodic reports of `serve_api`, which the simulator omits."""
     node = entry.node
@@ -133,9 +142,9 @@ def run_timed(scheduler, duration_s, cpu_times, profiles):
         if loop in profiles:
             profiles[loop].runcall(handle.callback, *handle.arguments)
         elif loop in cpu_times:
-            started_s = time.perf_counter()
+            started_s = time.thread_time()
             handle.callback(*handle.arguments)
-            cpu_times[loop] += time.perf_counter() - started_s
+            cpu_times[loop] += time.thread_time() - started_s
         else:
             handle.callback(*handle.arguments)
     asyncio._set_running_loop(None)
@@ -157,6 +166,7 @@ def count_messages(counts, addresses):
 def main():
     options = parse_options()
     gc.disable()  # A collection would scan the objects of all simulated processes.
+    sqlite3.connect = functools.partial(sqlite3.connect, factory=UncopiedConnection)
     cluster = create_cluster(options.seed, Config(model=ModelConfig(stage_count=1)))
     cluster.network._MAX_CACHED_LINKS, world = 5_000_000, cluster.world
     use_static_membership(cluster)

@@ -316,10 +316,8 @@ class StatusIntervals(msgspec.Struct, array_like=True, frozen=True, gc=False):
     prefers_slots: bool = False  # The recipient gets so many tokens that several would share each `TOKEN_SLOT_S`.
 
     def is_close_to(self, other: "StatusIntervals") -> bool:
-        if self == other:
-            return True
         pairs = (self.subscribed_s, other.subscribed_s), (self.other_s, other.other_s)
-        return self.prefers_slots == other.prefers_slots and all(max(pair) <= 3 / 2 * min(pair) for pair in pairs)
+        return self == other or all(max(pair) <= 3 / 2 * min(pair) for pair in pairs)
 
 
 class RequestStatus(Message, tag="request_status"):

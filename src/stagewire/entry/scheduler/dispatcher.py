@@ -393,7 +393,8 @@ class Dispatcher(Actor):
         )
         for view in self._node.index.used:
             self._table.send_credits(view)
-            if not view.status.intervals.is_close_to(self._node.intervals):
+            granted, intervals = view.status.intervals, self._node.intervals
+            if granted.prefers_slots != intervals.prefers_slots or not granted.is_close_to(intervals):
                 self._request_status(view)
         for view in self._link_rotation.pop_views(round(SAMPLE_SIZE * CREDIT_INTERVAL_S / CHECK_INTERVAL_S)):
             if self._registry.resolve_name(str(StageName(view.status.pipeline, 0))) == view.head:

@@ -93,7 +93,7 @@ class PipelineHead:
 
     def request_status(self, entry: ActorAddress, request: RequestStatus) -> None:
         self._publisher.record_request(entry, request.intervals)
-        self.schedule_status()
+        self._publish_status()
 
     def handle_epoch_end(self) -> None:
         self._set_unready()

@@ -26,7 +26,6 @@ class _Recipient:
     sent_state: object = None  # What its last status said, apart from the load and the progress.
     sent_at: float = -math.inf
     sent_progress_at: float = -math.inf
-    has_request: bool = False
 
 
 class StatusPublisher:
@@ -39,6 +38,7 @@ class StatusPublisher:
         self._clock = actor.system.environment.clock
         self._dispatchers = dispatchers
         self._recipients: dict[NodeId, _Recipient] = {}
+        self._requester: ActorAddress | None = None  # The next status answers it, and is not news for the others.
         self._kept_prefixes: deque[tuple[float, CachedPrefix]] = deque(maxlen=MAX_KEPT_PREFIXES)  # With their times.
 
     def stop(self) -> None:
@@ -48,7 +48,8 @@ class StatusPublisher:
         self._get_recipient(node_id).attempt_number = number
 
     def record_request(self, entry: ActorAddress, intervals: StatusIntervals) -> None:
-        self.intervals[entry], self._get_recipient(entry.node_id).has_request = intervals, True
+        """`publish_status` must follow."""
+        self.intervals[entry], self._requester = intervals, entry
 
     def handle_loss(self, node_id: NodeId) -> None:
         if recipient := self._recipients.get(node_id):
@@ -75,6 +76,7 @@ class StatusPublisher:
         kept = [(now, prefix) for prefix in prefixes if prefix.standbys]  # A miss of one of these would be costly.
         state = status.epoch, status.is_ready, status.is_draining, status.blocked_link, status.refusal, *status.failures
         state += tuple(prefix.namespace_hash for prefix in status.running_prefixes)
+        requester, self._requester = self._requester, None
         for node_id, dispatcher in self._dispatchers.items():
             recipient, own_count = self._get_recipient(node_id), outbox.attempt_counts[dispatcher] if outbox else 0
             if self.announcement is not None and recipient.announcement is not self.announcement:
@@ -85,8 +87,9 @@ class StatusPublisher:
             own_state = state, recipient.attempt_number, own_count > 0
             # After a status that showed old progress, new progress is reported at once.
             elapsed_s = max(now - recipient.sent_at, progress_at - recipient.sent_progress_at)
-            is_due = elapsed_s >= (intervals.subscribed_s if own_count else intervals.other_s)
-            if not (is_due or kept or recipient.has_request or own_state != recipient.sent_state):
+            interval_s = intervals.subscribed_s if own_count else intervals.other_s
+            is_due = dispatcher == requester if requester else elapsed_s >= interval_s
+            if not (is_due or kept or own_state != recipient.sent_state):
                 continue
             status.attempt_number, status.other_sequence_count = recipient.attempt_number, sequence_count - own_count
             if classed:
@@ -102,9 +105,8 @@ class StatusPublisher:
             status.prefixes.clear()
             recipient.sent_state, recipient.sent_at, recipient.sent_progress_at = own_state, now, progress_at
             if intervals.other_s and not own_count:  # The jitter spreads the statuses of all pipelines over time.
-                max_jitter_s = intervals.other_s if recipient.has_request else intervals.other_s / 2
+                max_jitter_s = intervals.other_s if requester else intervals.other_s / 2
                 recipient.sent_at -= self._actor.system.environment.random.random() * max_jitter_s
-            recipient.has_request = False
         self._kept_prefixes += kept
 
     def _get_recipient(self, node_id: NodeId) -> _Recipient:
