@@ -15,7 +15,8 @@ import numpy as np
 
 from stagewire.model.block_pool import create_block
 from stagewire.model.interface import BLOCK_POSITIONS
-from stagewire.model.llama.self_test import PseudorandomTensors, parse_architecture
+from stagewire.model.llama.families import parse_architecture
+from stagewire.model.llama.self_test import PseudorandomTensors
 from stagewire.model.llama.stage import LlamaStage
 
 LAYER_COUNT, HIDDEN_SIZE = 4, 128

@@ -39,6 +39,11 @@ check_arithmetic("int4", ["experts", "Q4_K"])  # With int8, these have each code
 from tests.support.long_contexts import check_long_contexts
 check_long_contexts()
 """
+# Only the products of integers depend on VNNI. These layouts have each code width.
+INTEGER_SCRIPT = """
+from stagewire.model.llama.self_test import FEATURE_DIGESTS, compute_feature_digest
+assert all(compute_feature_digest("int8", name) == FEATURE_DIGESTS[name]["int8"] for name in ["Q8_0", "Q6_K", "Q4_0"])
+"""
 # The cache treats all kernels alike, and this one compiles quickly.
 ROUNDING_SCRIPT = """
 import numpy as np
@@ -139,7 +144,8 @@ def test_wrong_sizes_are_refused_before_a_kernel_runs(create_stage):
 def test_self_test_digest_is_independent_of_the_instruction_set(features):
     if not set(re.findall(r"\+\w+", features)) <= set(TARGET[2].split(",")):
         pytest.skip("this CPU lacks the instructions")
-    with start_script(SELF_TEST_SCRIPT, NUMBA_CPU_NAME="x86-64", NUMBA_CPU_FEATURES=features) as process:
+    script = INTEGER_SCRIPT if "vnni" in features else SELF_TEST_SCRIPT
+    with start_script(script, NUMBA_CPU_NAME="x86-64", NUMBA_CPU_FEATURES=features) as process:
         assert process.wait() == 0
 
 
