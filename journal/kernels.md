@@ -27,7 +27,8 @@ lost 20 to 30%, so the weights are one sequential stream in huge pages.
 | Attention of 120 positions at 32,000, 135M | 31 GMAC/s, and 1 MiB of added memory | 80 to 105 |
 | A pass of a tiny model, which is Python's share | 18 us for one sequence, 30 us for four | |
 
-Long prompts are furthest from the bound, because each tile of 6 queries reads the head's whole context again.
+Long prompts were furthest from the bound, because each tile of 6 queries read the head's whole context again.
+[long-context-attention.md](long-context-attention.md) and [integer-matrices.md](integer-matrices.md) continue from here.
 
 ## Design
 

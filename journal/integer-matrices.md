@@ -1,0 +1,121 @@
+# 4-bit weights, published blocks and AMX
+
+## Problem
+
+A token reads every active weight once, and the `int8` kernel was already at the memory's bandwidth, so only fewer bytes
+could make a stream faster. Most published checkpoints are quantized, and a second rounding would add to their error.
+Prompts reached 9% of what AMX can do.
+
+Figures are from 4 virtual cores of a Xeon (Emerald Rapids), whose other 28 ran other work at a load average of 15 to
+75. The cores appear to be hyperthreads: the same C loop took 113 or 190 ns, depending on the hour. Compare only within
+a table, whose variants ran alternately unless it says otherwise.
+
+## Roofline
+
+C loops on the 4 cores: 43 to 50 GB/s of reads, 2.4 TOPS with VNNI, and 8 to 17 TOPS with AMX. The unit below is the
+time in which one core multiplies 64 x 64 weights by all rows.
+
+| Bound | int4 | int8 |
+|---|---|---|
+| Memory, at 50 GB/s | 174 ns | 338 ns |
+| AMX's products alone, for each 16 rows | 22 ns | 22 ns |
+| With the loads and stores of its registers | 66 ns | 66 ns |
+| With the scaling of each group of 64, best C loop | 113 ns | 113 ns |
+
+| Measured, ns (one run) | 1 row | 4 | 16 | 32 | 120 |
+|---|---|---|---|---|---|
+| int4 | 179 | 189 | 251 | 322 | 1,154 |
+| int8 | 323 | 339 | 333 | 409 | 1,232 |
+| Q4_0 | 190 | 193 | 318 | 550 | 1,998 |
+| Q4_K | 197 | 213 | 342 | 582 | 2,193 |
+| Q6_K | 271 | 329 | 581 | 933 | 3,493 |
+| Q8_0 | 317 | 339 | 425 | 541 | 2,007 |
+| int4, VNNI without AMX | 203 | 236 | 528 | | 4,083 |
+| int4, AVX2 | 261 | 495 | 1,737 | | 13,485 |
+| int8, AVX2 | 449 | 630 | 2,286 | | 14,985 |
+
+Up to 4 rows are at the memory's bound. 120 rows reach 78% of the best C loop, but only 15% of AMX's products, because
+every 64 inputs have their own scales: the sums leave the registers after each instruction. No order of the loops
+overlapped that with the vector work (66 + 48 ns, in seven orders). One scale for 256 inputs would about halve the time,
+at 25% more squared error and 4% fewer bytes. It was not built: `int8` must keep its bits, and it would pad every
+dimension to 256.
+
+## One kernel for all layouts
+
+A `BlockLayout` is a compile-time constant, so one source gives nine kernels. GGUF blocks keep their codes and both
+levels of their scales. A float16 scale and minimum for each group would have been simpler, but 5 bits instead of 4.6.
+Their inputs are rounded to 8 bits for each group without a Hadamard transform, as in llama.cpp.
+
+- Levels are below 128, so AVX2 can use `vpmaddubsw` without saturation: 3 instructions for 32 products instead of 4.
+- An integer sum starts at the bits of 1.5 x 2^23, so one fused multiply-add both converts and scales it, with the same
+  rounding as before. That is 3 vector instructions for 16 sums instead of 4.
+
+## AMX
+
+| Step | int4, 16 rows | 32 rows | 120 rows |
+|---|---|---|---|
+| Groups in the outer loop, all rows' sums in memory (separate run) | 331 | 416 | 1,511 |
+| Software pipelining of the tiles (separate run) | 370 | 423 | 1,577 |
+| Bands of 16 rows | 323 | 487 | 1,645 |
+| Bands of 32 rows | 317 | 416 | 1,372 |
+| The same without prefetches (a later run, as the next line) | 382 | 457 | 1,389 |
+| Prefetches between the AMX instructions too (chosen) | 282 | 349 | 1,194 |
+
+Wrong guesses: that the latency from a tile's store to its load was the limit, so pipelining would help; and that 30 KiB
+of sums fit the first-level cache. They do in an idle core, but beside a busy hyperthread the C loop went from 120 to
+190 ns, while one with 4 KiB of sums stayed near 117.
+
+With the first version alone, 120 rows of SmolLM2-1.7B's `int8` layers took 72 ms instead of 164, and 16 rows 23 instead
+of 34. That includes the new attention.
+
+## The 4-bit format
+
+Each group of 64 goes through `int8`'s Hadamard transform, which makes it nearly Gaussian, and gets the best of 6 scales
+for a table of 16 levels. The squared error of Gaussian values is 0.0067 with 5 candidates and 0.0065 with 16.
+
+KL divergence from `checkpoint`, over 765 positions of the project's documentation. llama.cpp's is from its own F16.
+
+| In 6 bits | SmolLM2-1.7B | MiB | Granite 1B | 135M |
+|---|---|---|---|---|
+| Nothing | 0.238 | 867 | | |
+| The head | 0.174 | 891 | 0.150 | 0.223 |
+| The head, in 8 bits | 0.169 | 915 | | |
+| Head, `v_proj` | 0.116 | 915 | 0.093 | 0.148 |
+| Head, `v_proj`, `k_proj` | 0.110 | 939 | **0.084** | 0.135 |
+| Head, `v_proj`, `o_proj` | 0.114 | 939 | | |
+| Head, `v_proj`, `down_proj` of the first eighth | 0.084 | 927 | 0.094 | 0.143 |
+| The same and of the last eighth | **0.075** | 939 | 0.090 | 0.127 |
+| Head, `v_proj`, every `down_proj` | 0.059 | 1,011 | | |
+| llama.cpp Q4_0 | 0.123 | 943 | 0.199 | |
+| llama.cpp Q4_K_M | 0.091 | 1,005 | 0.107 | |
+
+The plan was 8 bits for the sensitive matrices, but 6 remove 93% as much error with half the further bytes. The rule
+takes the head, `v_proj`, `k_proj` where query heads share it, and the outer `down_proj` except those of routed experts.
+
+A scale that keeps each group's mean product, instead of the least squared error, changed nothing (0.1166 and 0.1160).
+The prototype had 0.135 where this has 0.169, with nearly the same levels. Three early `down_proj` cause a
+fifth of the divergence, so the rounding of a few weights probably decides that difference.
+
+Rounding is slow: 0.2 G weights/s on one core, against 0.65 for `int8`. A binary search for the level and shorter sums
+took it from 7.1 to 3.8 ns for each weight.
+
+## Around the products
+
+| Change | Its own gain |
+|---|---|
+| Threads wake on disjoint cores | In half of Granite's passes through HTTP, two of the 4 threads had shared a core from start to end: 12 ms instead of 9.5. One stream went from 74 to 86 tokens/s. A benchmark without the entry node and the client does not show it. |
+| Equal passes of at most 128 rows, or 256 with experts | A chunk of 128 positions had been 120 rows and then 8, which took 36 ms beside 225. Granite's prompt went from 1,075 to 1,300 tokens/s, together with the line above. |
+| A row is quantized once for all its experts | Copying and quantizing went from 15% of a pass of 120 rows to 7%. |
+| A thread that waits for a step prefetches its next panels | 0 to 2% for one row, with 64 KiB to 1 MB. Dropped. |
+
+## Equal bits
+
+`checkpoint` and `int8` keep their digests. All formats and layouts give the same digests with AMX, AVX-512 (with and
+without VNNI), AVX2 (with and without AVX-VNNI) and baseline x86-64, and with numba 0.61. They also do with CPython and
+numba for aarch64 under qemu, as Neoverse N1 (`sdot`) and as Cortex-A72. No Arm hardware was timed.
+
+## Compiling
+
+The kernels of a dense `int8` model take 1.7 times as long to compile as before (12.2 s against 7.2 s on a busy core, and
+6.5 s on a quieter one). Each further layout adds about 2.5 s. LLVM is only a third of that, and the rest is numba's
+Python, spread over its passes. A process compiles only the layouts that its model has.
