@@ -100,11 +100,23 @@ def _locate_block(chunk: _Chunk, block_index: int) -> Pointer:
 
 
 @inline
-def _locate_part(product: _Product, term: int, lane: int) -> Pointer:
-    """Lanes past the head's size read other integers of the block, and their results are not used."""
+def _locate_scales(heads: Heads, keys: _Chunk, block_index: int) -> Pointer:
+    return cast_pointer(_locate_block(keys, block_index) + LANES * heads.size, np.float32)
+
+
+@inline
+def _locate_parts(product: _Product, term: int, lane: int) -> tuple[Pointer, Pointer, Pointer, Pointer]:
+    """Return the addresses of each `LANES` lanes of a term that is a multiple of `LANES`.
+
+    Lanes past the head's size read other integers of the block, and their results are not used.
+    """
+    source = product.source
     if product.is_keys:
-        return _locate_block(product.source, lane // LANES) + term * LANES
-    return _locate_block(product.source, term // LANES) + lane
+        index, offset = lane // LANES, term * LANES
+        first, second = _locate_block(source, index) + offset, _locate_block(source, index + 1) + offset
+        return first, second, _locate_block(source, index + 2) + offset, _locate_block(source, index + 3) + offset
+    first = _locate_block(source, term // LANES) + lane
+    return first, first + LANES, first + 2 * LANES, first + 3 * LANES
 
 
 @inline
@@ -122,15 +134,7 @@ def _add_tile(
     tile = load_tile(sums, CHUNK, shape)
     for start in range(0, product.term_count, LANES):
         prefetched, count = _locate_block(product.upcoming, start // LANES), min(LANES, product.term_count - start)
-        floats, parts = product.matrix + (start * CHUNK + lane), (prefetched, prefetched, prefetched, prefetched)
-        if is_first:
-            first, second = _locate_part(product, start, lane), _locate_part(product, start, lane + LANES)
-            parts = (
-                first,
-                second,
-                _locate_part(product, start, lane + 2 * LANES),
-                _locate_part(product, start, lane + 3 * LANES),
-            )
+        floats, parts = product.matrix + (start * CHUNK + lane), _locate_parts(product, start, lane)
         for index in range(count):
             prefetch_elements(prefetched + (prefetch[0] + index * prefetch[1] >> 8), PANEL_LANES)
             if is_first:
@@ -176,7 +180,7 @@ def _add_products(
 def _scale_scores(heads: Heads, queries: _Queries, keys: _Chunk, start: int, scores: Pointer) -> None:
     """Apply the keys' scales, update the maxima, and copy the values' scales."""
     for block_index in range(-(-keys.position_count // LANES)):
-        scales = cast_pointer(_locate_block(keys, block_index) + LANES * heads.size, np.float32)
+        scales = _locate_scales(heads, keys, block_index)
         factors = load_vector(scales + LANES, LANES) * np.float32(heads.score_multiplier)
         address, maxima = scores + block_index * LANES, queries.maxima
         for row in range(queries.query_count // heads.group_size):
@@ -233,6 +237,7 @@ def attend_segment(arguments: Annotated[Pointer, Attention], task: Task) -> None
     queries = _Queries(count, segment.first_position, maxima, totals)
     _fill_rows(maxima, count * LANES, -np.inf)
     _fill_rows(totals, count * LANES + sum_count, 0.0)
+    has_several_tiles = int(count not in (1, 2, 4, TILE_ROWS))
     for is_keys in (1, 0):
         for start in range(0, position_count, CHUNK):
             chunk = _locate_chunk(heads, task, task.number, start, is_keys)
@@ -245,9 +250,7 @@ def attend_segment(arguments: Annotated[Pointer, Attention], task: Task) -> None
             if is_keys:
                 _fill_rows(scores, count * CHUNK, 0.0)
                 for block_index in range(_CHUNK_BLOCKS):
-                    prefetch_elements(
-                        cast_pointer(_locate_block(chunk, block_index) + LANES * heads.size, np.float32), _SCALE_COUNT
-                    )
+                    prefetch_elements(_locate_scales(heads, chunk, block_index), _SCALE_COUNT)
             else:
                 _convert_scores(heads, queries, chunk, start, scores)
             for dimension in range(0, heads.size, CHUNK):
@@ -259,19 +262,16 @@ def attend_segment(arguments: Annotated[Pointer, Attention], task: Task) -> None
                     offset, term_count, term_stride = dimension, chunk.position_count, heads.size
                 source = _Chunk(chunk.blocks, chunk.position_count, chunk.offset + offset)
                 part = _Chunk(upcoming.blocks, upcoming.position_count, upcoming.offset + dimension * LANES)
-                product = _Product(
-                    source, is_keys, term_count, term_stride, matrix, int(count not in (1, 2, 4, TILE_ROWS)), part
-                )
+                product = _Product(source, is_keys, term_count, term_stride, matrix, has_several_tiles, part)
                 _add_products(product, count, targets, factors, stride, scores + (count + 1) * CHUNK)
             if is_keys:
                 _scale_scores(heads, queries, chunk, start, scores)
-        _reduce_maxima(queries)
+        if is_keys:
+            _reduce_maxima(queries)
     for index in range(count):
         row, head = segment.first_row + index // heads.group_size, kv_head * heads.group_size + index % heads.group_size
-        outputs, total = (
-            step.outputs + (row * step.output_stride + head * heads.size),
-            sum_lanes(load_vector(totals + index * LANES, LANES)),
-        )
+        outputs = step.outputs + (row * step.output_stride + head * heads.size)
+        total = sum_lanes(load_vector(totals + index * LANES, LANES))
         for dimension in range(0, heads.size, CHUNK):
             for lane in range(min(CHUNK, heads.size - dimension)):
                 outputs[dimension + lane] = sums[dimension * count + index * CHUNK + lane] / total

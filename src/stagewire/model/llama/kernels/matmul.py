@@ -1,4 +1,4 @@
-"""Multiplies a batch of rows by a weight matrix of floats, and has what the kernels of `integer_matmul` share.
+"""Multiplies a batch of rows by a weight matrix of floats. `integer_matmul` shares the loop over the tiles.
 
 A matrix is stored in panels of `PANEL_LANES` outputs, input by input, so a pass reads its weights once and in order.
 Each lane owns one output. A float panel has the shape (inputs, lanes).
