@@ -12,6 +12,7 @@ import numpy as np
 from stagewire.model.llama.kernels.codes import PANEL_LANES
 from stagewire.model.llama.kernels.compiler import Float32Pointer, Int16Pointer, inline
 from stagewire.model.llama.kernels.intrinsics import (
+    CACHE_LINE_BYTES,
     Pointer,
     Tile,
     cast_pointer,
@@ -34,6 +35,7 @@ from stagewire.model.llama.kernels.rows import LANES, compute_exp, sum_lanes
 
 CHUNK = 64
 _CHUNK_BLOCKS = CHUNK // LANES
+_LINE_ELEMENTS = CACHE_LINE_BYTES // 2
 _SCALE_COUNT = 2 * LANES
 _SEGMENT_QUERIES = 10 * TILE_ROWS  # Their arithmetic takes several times as long as reading the keys and values.
 
@@ -134,16 +136,21 @@ def _add_tile(
     tile = load_tile(sums, CHUNK, shape)
     for start in range(0, product.term_count, LANES):
         prefetched, count = _locate_block(product.upcoming, start // LANES), min(LANES, product.term_count - start)
-        floats, parts = product.matrix + (start * CHUNK + lane), _locate_parts(product, start, lane)
-        for index in range(count):
-            prefetch_elements(prefetched + (prefetch[0] + index * prefetch[1] >> 8), PANEL_LANES)
-            if is_first:
+        floats, column = product.matrix + (start * CHUNK + lane), factors + start
+        if is_first:
+            parts = _locate_parts(product, start, lane)
+            for index in range(count):
+                prefetch_elements(prefetched + (prefetch[0] + index * prefetch[1] >> 8), PANEL_LANES)
                 row = convert_to_float(load_parts(parts, index * product.term_stride, LANES, PANEL_LANES))
                 if product.keeps_floats:
                     store_tile(floats + index * CHUNK, row)
-            else:
+                tile = multiply_add(load_column(column + index, stride, tile), row, tile)
+        else:
+            for offset in range(prefetch[0] >> 8, prefetch[0] + LANES * prefetch[1] >> 8, _LINE_ELEMENTS):
+                prefetch_elements(prefetched + offset, _LINE_ELEMENTS)
+            for index in range(count):
                 row = load_vector(floats + index * CHUNK, PANEL_LANES)
-            tile = multiply_add(load_column(factors + (start + index), stride, tile), row, tile)
+                tile = multiply_add(load_column(column + index, stride, tile), row, tile)
     store_tile(sums, tile, CHUNK)
 
 
