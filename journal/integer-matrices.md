@@ -92,6 +92,9 @@ KL divergence from `checkpoint`, over 765 positions of the project's documentati
 The plan was 8 bits for the sensitive matrices, but 6 remove 93% as much error with half the further bytes. The rule
 takes the head, `v_proj`, `k_proj` where query heads share it, and the outer `down_proj` except those of routed experts.
 
+On other text (Python's language reference, 1,020 positions), which played no part in the choice, Granite's divergences
+were 0.060 for `int4` and 0.0018 for `int8`, against 0.138 for Q4_0, 0.085 for Q4_K_M and 0.0028 for Q8_0.
+
 A scale that keeps each group's mean product, instead of the least squared error, changed nothing (0.1166 and 0.1160).
 The prototype had 0.135 where this has 0.169, with nearly the same levels. Three early `down_proj` cause a
 fifth of the divergence, so the rounding of a few weights probably decides that difference.

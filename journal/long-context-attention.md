@@ -23,7 +23,18 @@ queries, and may now cross KV blocks. Its scores take 244 bytes for each positio
 
 ## Measurements
 
-ATTENTION_TABLE
+`benchmarks/model_attention.py`, in ms for 4 layers with Llama 3.1 8B's heads, at a load average of 35. Both versions
+print the same digest.
+
+| Rows at positions | 0.4.3 | This design | Ratio |
+|---|---|---|---|
+| 1 at 8,000 | 5.1; 5.1; 5.3 | 3.6; 3.4; 3.6 | 1.4; 1.5; 1.5 |
+| 1 at 32,000 | 37.3; 36.7; 38.1 | 17.7; 16.5; 17.2 | 2.1; 2.2; 2.2 |
+| 120 at 8,000 | 401; 385; 338 | 223; 190; 217 | 1.8; 2.0; 1.6 |
+| 120 at 32,000 | 1,895; 1,789; 1,504 | 873; 762; 773 | 2.2; 2.3; 1.9 |
+
+A separate loop for the tiles that convert nothing then gave 707; 748; 692 ms against 794; 748; 697. On a quieter host,
+the first version took 548 ms (460 GFLOPS) against 1,320.
 
 Single changes, for one row at 32,000 positions, with heads (32, 8, 128) / (32, 32, 64):
 
