@@ -77,7 +77,8 @@ class HubHandler(http.server.BaseHTTPRequestHandler):
                     byte_count = min(2**22, offsets.stop - offset)
                     server.free_at = max(server.free_at, time.perf_counter()) + byte_count / server.bytes_per_s
                     time.sleep(max(0, server.free_at - time.perf_counter()))
-                    server.sent_bytes += self.connection.sendfile(file, offset, byte_count)
+                    self.connection.sendfile(file, offset, byte_count)
+                    server.sent_bytes += byte_count
                     server.sent_at = time.perf_counter()
 
     def log_message(self, *arguments: object) -> None:
