@@ -8,7 +8,7 @@
   ETag comes from the cache's link, a record or the Hub. The model API's checksums were the first choice, but a mirror
   omitted them.
 - **Test:** `test_damaged_cached_file_is_refused_offline_and_downloaded_again_online`
-- **Cost:** Each load hashes the stage's shards.
+- **Cost:** Each load hashed the stage's shards, until [checksums of chunks](weight-loading.md) replaced that.
 - **Later:** [Copied caches](copied-model-cache.md).
 
 ## A rate limit ended a node

@@ -140,9 +140,14 @@ class WeightExchange(Actor):
         ]
 
     def _rank_holders(self, holders: list[MemberRecord]) -> list[MemberRecord]:
-        """A spare serves no stream that the copy could delay."""
-        site, random = self._membership.local_record.site, self._environment.random
-        return sorted(holders, key=lambda record: (record.site != site, bool(record.claims), random.random()))
+        """The nearest come first, and among them the spares, which serve no stream that the copy could delay."""
+
+        def compute_rank(record: MemberRecord) -> tuple[bool, int, bool, float]:
+            distance = count_lanes(self._membership.get_round_trip_s(record.node_id) or 0.0)
+            is_remote = record.site != self._membership.local_record.site
+            return is_remote, distance, bool(record.claims), self._environment.random.random()
+
+        return sorted(holders, key=compute_rank)
 
     def _count_preceding_loads(
         self,

@@ -20,10 +20,11 @@ from tests.support.hub import HubHandler, select_hub, serve_hub
 from tests.support.models import CONFIG_JSON
 
 pytestmark = pytest.mark.extended
-safetensors_numpy = pytest.importorskip("safetensors.numpy")
+pytest.importorskip("numba")
 
 import filelock  # noqa: E402
 from huggingface_hub import constants  # noqa: E402
+from safetensors import numpy as safetensors_numpy  # noqa: E402
 
 from stagewire.model.llama import file_digests, packed_weights, precompilation, stage_loader  # noqa: E402
 

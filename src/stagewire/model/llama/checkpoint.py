@@ -6,12 +6,22 @@ import re
 import threading
 from typing import NamedTuple
 
+import ml_dtypes
+import numpy as np
+
 from stagewire.errors import UsageError
 from stagewire.model.llama.architecture import Array
 from stagewire.model.llama.blocks import QuantizedBlocks
 from stagewire.model.llama.file_digests import VerifiedFile
 from stagewire.model.llama.files import StoredFiles
 from stagewire.model.llama.load_monitor import current_monitor, map_parallel
+
+# Safetensors and GGUF have the same names for them.
+FLOAT_TYPES: dict[str, np.dtype] = {
+    "F32": np.dtype("<f4"),
+    "F16": np.dtype("<f2"),
+    "BF16": np.dtype(ml_dtypes.bfloat16),
+}
 
 _LAYER_PREFIX = re.compile(r"(?:model\.)?layers\.(\d+)\.")
 # The transformers library also ignores a bias that config.json disables, and the buffers that old versions saved.

@@ -10,8 +10,7 @@ from huggingface_hub import get_session
 from huggingface_hub.utils import parse_ratelimit_headers
 
 from stagewire.errors import UsageError
-from stagewire.model.llama.load_monitor import LoadSupersededError, current_monitor
-from stagewire.transport.event_log import StderrEventLog
+from stagewire.model.llama.load_monitor import LoadSupersededError, current_monitor, write_event
 
 MAX_BACKOFF_S = 60.0
 MAX_ADVISED_DELAY_S = 600  # Twice the window of the Hub's rate limit.
@@ -40,8 +39,7 @@ def retry_hub_operation(description: str, operation: Callable[[], _Result]) -> _
             return operation()
         except TransientHubError as error:
             detail, delay_s = str(error), compute_retry_delay(error.response.headers, attempt_index)
-        with contextlib.closing(StderrEventLog(node_id="")) as log:  # A node gets its id after its first requests.
-            log.write_event("hub_request_delayed", operation=description, detail=detail, delay_s=round(delay_s, 1))
+        write_event("hub_request_delayed", operation=description, detail=detail, delay_s=round(delay_s, 1))
         current_monitor.get().sleep(delay_s)
         attempt_index += 1
 

@@ -1,5 +1,6 @@
 """The state that the threads of one load share: its progress, and whether the node still needs it."""
 
+import contextlib
 import contextvars
 import os
 import threading
@@ -9,6 +10,7 @@ from typing import TypeVar
 
 from stagewire.model.cgroups import limit_core_count
 from stagewire.model.weight_sharing import LoadPhase, LoadProgress
+from stagewire.transport.event_log import StderrEventLog
 
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
@@ -53,6 +55,11 @@ class LoadMonitor:
 
 
 current_monitor = contextvars.ContextVar("load_monitor", default=LoadMonitor())  # noqa: B039
+
+
+def write_event(event: str, **fields: object) -> None:
+    with contextlib.closing(StderrEventLog(node_id="")) as log:  # A node gets its id after its first requests.
+        log.write_event(event, **fields)
 
 
 def start_thread(function: Callable[[], _Result]) -> Future[_Result]:

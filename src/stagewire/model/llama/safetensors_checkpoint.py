@@ -8,7 +8,7 @@ import numpy as np
 
 from stagewire.errors import UsageError
 from stagewire.model.llama.architecture import Architecture, Array
-from stagewire.model.llama.checkpoint import Checkpoint, StoredTensor
+from stagewire.model.llama.checkpoint import FLOAT_TYPES, Checkpoint, StoredTensor
 from stagewire.model.llama.files import (
     WEIGHT_INDEX_FILE,
     WEIGHTS_FILE,
@@ -18,7 +18,6 @@ from stagewire.model.llama.files import (
     require_file,
 )
 
-_FLOAT_TYPES = {"F32": np.dtype("<f4"), "F16": np.dtype("<f2"), "BF16": np.dtype(ml_dtypes.bfloat16)}
 _FP8_VALUES = {
     type_name: np.arange(256, dtype=np.uint8).view(dtype).astype(np.float32)
     for type_name, dtype in {"F8_E4M3": ml_dtypes.float8_e4m3fn, "F8_E5M2": ml_dtypes.float8_e5m2}.items()
@@ -51,18 +50,18 @@ class SafetensorsCheckpoint(Checkpoint):
         return tensor
 
     def read_rows(self, name: str, tensor: StoredTensor, rows: range) -> Array:
-        if tensor.type_name not in _FLOAT_TYPES and not (self._quantization and tensor.type_name in _FP8_VALUES):
+        if tensor.type_name not in FLOAT_TYPES and not (self._quantization and tensor.type_name in _FP8_VALUES):
             raise UsageError(
-                f"tensor {name} is {tensor.type_name}: expected {', '.join(_FLOAT_TYPES)}, or "
+                f"tensor {name} is {tensor.type_name}: expected {', '.join(FLOAT_TYPES)}, or "
                 f"{' or '.join(_FP8_VALUES)} with a quantization_config"
             )
-        dtype, row_size = _FLOAT_TYPES.get(tensor.type_name, np.dtype(np.uint8)), math.prod(tensor.shape[-1:])
+        dtype, row_size = FLOAT_TYPES.get(tensor.type_name, np.dtype(np.uint8)), math.prod(tensor.shape[-1:])
         row_bytes = row_size * dtype.itemsize
         data = self.open_file(tensor.file_name).read_bytes(
             tensor.offset + rows.start * row_bytes, len(rows) * row_bytes
         )
         values: Array = np.require(data.view(dtype), requirements="A").reshape(len(rows), row_size)
-        if tensor.type_name in _FLOAT_TYPES:
+        if tensor.type_name in FLOAT_TYPES:
             return values
         weights: Array = _FP8_VALUES[tensor.type_name].take(values)
         weights *= self._read_scales(name, tensor.shape, rows)
@@ -111,8 +110,8 @@ def select_weights_file(files: StoredFiles, architecture: Architecture) -> str:
 
 def _locate_entry(name: str, entry: _HeaderEntry, file_name: str, data_offset: int) -> StoredTensor:
     start, stop = entry.data_offsets
-    if entry.dtype in _FLOAT_TYPES or entry.dtype in _FP8_VALUES:
-        item_bytes = _FLOAT_TYPES[entry.dtype].itemsize if entry.dtype in _FLOAT_TYPES else 1
+    if entry.dtype in FLOAT_TYPES or entry.dtype in _FP8_VALUES:
+        item_bytes = FLOAT_TYPES[entry.dtype].itemsize if entry.dtype in FLOAT_TYPES else 1
         if start < 0 or stop - start != math.prod(entry.shape) * item_bytes:
             raise ValueError(f"tensor {name} of shape {entry.shape} has the offsets {entry.data_offsets}")
     return StoredTensor(file_name, data_offset + start, stop - start, entry.dtype, entry.shape)

@@ -20,7 +20,13 @@ from stagewire.model.llama.gguf.checkpoint import GgufCheckpoint
 from stagewire.model.llama.gguf.config import ROPE_DIVISORS_TENSOR
 from stagewire.model.llama.gguf.files import GgufFiles
 from stagewire.model.llama.hub_files import HubFiles
-from stagewire.model.llama.load_monitor import LoadMonitor, LoadSupersededError, current_monitor, start_thread
+from stagewire.model.llama.load_monitor import (
+    LoadMonitor,
+    LoadSupersededError,
+    current_monitor,
+    start_thread,
+    write_event,
+)
 from stagewire.model.llama.model_source import get_stored_files
 from stagewire.model.llama.packed_weights import INDEX_PART, PackedWeights
 from stagewire.model.llama.precompilation import compile_in_parallel
@@ -31,7 +37,6 @@ from stagewire.model.llama.stage import LlamaStage
 from stagewire.model.llama.weight_cache import WeightCache
 from stagewire.model.llama.weight_formats import get_packing_key
 from stagewire.model.weight_sharing import PART_BYTES, WeightPeers
-from stagewire.transport.event_log import StderrEventLog
 
 _POLL_INTERVAL_S = 0.05
 _Result = TypeVar("_Result")
@@ -103,7 +108,7 @@ class StageLoader:
         try:
             return self._pack_stage()
         except DamagedFileError as error:
-            _write_event("model_file_failed", stage=self._spec.stage_index, detail=str(error))
+            write_event("model_file_failed", stage=self._spec.stage_index, detail=str(error))
             self._stored_files.distrust_files()
             return None
 
@@ -156,7 +161,7 @@ class StageLoader:
             with contextlib.suppress(LoadSupersededError):
                 self._cache.write_weights(self._name, weights)
         except OSError as error:
-            _write_event("weight_cache_failed", stage=self._spec.stage_index, detail=str(error))
+            write_event("weight_cache_failed", stage=self._spec.stage_index, detail=str(error))
 
 
 class _ReportingReceiver:
@@ -191,11 +196,6 @@ def _wait_for_peers(future: concurrent.futures.Future[_Result]) -> _Result:
         return future.result()
     finally:
         future.cancel()
-
-
-def _write_event(event: str, **fields: object) -> None:
-    with contextlib.closing(StderrEventLog(node_id="")) as log:
-        log.write_event(event, **fields)
 
 
 @functools.cache

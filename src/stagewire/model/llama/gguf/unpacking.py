@@ -9,27 +9,23 @@ from gguf.constants import GGML_QUANT_SIZES, GGMLQuantizationType
 
 from stagewire.model.llama.architecture import Array
 from stagewire.model.llama.blocks import QuantizedBlocks
+from stagewire.model.llama.checkpoint import FLOAT_TYPES
 from stagewire.model.llama.kernels.compiler import load_function
 from stagewire.model.llama.kernels.layouts import BLOCK_LAYOUTS
 from stagewire.model.llama.kernels.packing import add_code_bits
 
-_FLOAT_TYPES: dict[str, np.dtype] = {
-    "F32": np.dtype("<f4"),
-    "F16": np.dtype("<f2"),
-    "BF16": np.dtype(ml_dtypes.bfloat16),
-}
 _Fields = dict[str, Array]  # Of `QuantizedBlocks`, with one row for each block.
 
 
 def is_supported(type_name: str) -> bool:
     """The gguf library has a class for each type that it can dequantize."""
-    return type_name in _FLOAT_TYPES or hasattr(quants, type_name)
+    return type_name in FLOAT_TYPES or hasattr(quants, type_name)
 
 
 def unpack_rows(data: Array, type_name: str) -> Array | QuantizedBlocks:
     """`data` has the bytes of each row. A type without kernels becomes bfloat16, which is more precise than any."""
-    if type_name in _FLOAT_TYPES:
-        return data.view(_FLOAT_TYPES[type_name])
+    if type_name in FLOAT_TYPES:
+        return data.view(FLOAT_TYPES[type_name])
     if type_name not in BLOCK_LAYOUTS:
         weights: Array = quants.dequantize(data, GGMLQuantizationType[type_name]).astype(ml_dtypes.bfloat16)
         return weights
