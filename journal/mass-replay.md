@@ -8,7 +8,7 @@ to 47 s, and the last 64 s. Emptied pipelines admitted 212,000 positions of new 
 third of the nodes remains. The bound is the time at which all 8 new pipelines are ready (about 6 s), plus the lost positions over
 the links' total rate. That rate leaves out the tokens of resumed streams, which take 16 to 45% of a link. The bound rounds each
 stream down to whole blocks, so it is slightly high. The test allows the bound plus the time of the longest input (4 s), and
-at most 40 s. A run of over 30 s is an expected failure. Where the bound itself exceeds 30 s, no schedule can meet it.
+at most 30 s.
 
 ## Changes
 
@@ -46,15 +46,56 @@ fell from 43.2, 47.9, 43.6, 45.1 to 30.8, 35.6, 29.7, 26.6, for bounds of 29.9, 
   30.0, 24.2 s and as many moves. That is within the noise, so it was removed.
 - **Checking inputs from their opening**, not from 0.5 s later, gained nothing.
 
+## A second round
+
+[More copies](copy-count.md) halved the replays, which exposed the schedule. Seconds above the test's bound, with each change added to those above it:
+
+| Code | replays-2 | with_prompts-2 | replays-1 | replays-3 | replays-4 |
+|---|---|---|---|---|---|
+| Five copies | 4.0 | 2.7 | | | |
+| A queued replay moves for a gain of 0.25 s, with no comparison with the median | 7.4 | 3.3 | | | |
+| So does any restarted input, and short replays count in the achieved rate | 1.8 | 6.6 | 2.4 | 3.4 | |
+| The longest replay starts first | 1.7 | 2.5 | 1.3 | 2.1 | |
+| The required gain grows linearly with the moves, in place of doubling | 1.2 | 2.6 | 1.9 | 2.9 | 3.0 |
+| Bytes that bypass the window count in a link's rate | 1.5 | | | | 1.0 |
+
+The last two rows are from a later base commit. Each change alters the random draws, so differences under 1 s are noise.
+
+- **Wrong guess: the move rule was too cautious.** A bolder one alone was worse. The pipeline that got the streams first measured 3 positions/s
+  instead of 250, and no rule sends work to that. Short replays take the decode lane, so they delayed the chunks without counting as work.
+- **The same error in a link's rate.** A small KV frame behind megabytes of short replays showed a link at 1/20 of its rate. Only bulk frames
+  measure a link, and it got none afterwards, so two of eight pipelines stayed unused. Ignoring every sample beside a short replay changed
+  nothing, because large batches of tokens have the same effect. A sample now counts the bypassing bytes if they exceed its own.
+- **Replays waited behind each other while other pipelines ran prompts.** A move had to spare the prompts that it overtook, which had waited longer.
+  With 49,500 positions on 4 pipelines, the last stream resumed after 33.8 s, for a bound of 21.4 s. A replay's move now considers only other replays.
+  A run with 52,300 positions then took 25.3 s, for a bound of 21.7 s.
+- **Hedges.** The first pipeline to fall silent hedged to any other, so most hedges of a mass loss went to broken ones. A hedge now needs progress after
+  the latest fault, unless every other pipeline in use has shown it. Abandoned hedges fell from 14 and 25 to 1 and 3 in `random-cut`.
+- **Failed: moving a hedge like a restarted input.** A stream's stored positions still describe its silent attempt, so every other pipeline seemed free.
+  All eight hedges of a test moved together, and back. The longest pause was 11.6 s, where staying would have taken about 6 s.
+
+### Regrouping
+
+Seconds from the cut of a random third of 96 idle stages until all possible pipelines work, for three seeds:
+
+| Code | Larger side | Smaller side |
+|---|---|---|
+| Before | 3.8, 4.0, 3.8 | 6.3, 6.5, 6.0 |
+| While several members are unreachable, a probe's direct phase lasts one round trip | 3.4, 3.6, 3.5 | 6.0, 6.0, 6.1 |
+| Suspecting most peers no longer triples the verification of a confirmed unreachable port | 3.4, 3.6, 3.5 | 4.4, 4.1, 4.1 |
+
+The 3.5 s are 1.1 s to the first suspicions, 0.8 s to the others, 1.1 s of verification and the planner's quiet period of 0.5 s. The leases of lost members
+need 1.7 s in any case. A shorter verification would risk false deaths on machines that stall for 0.5 s.
+
 ## What remains
 
-- Three of the eight runs exceed 30 s although their bound is below it. Inputs run in the order of their last token, so a long one
-  may be the last, and cannot be divided.
-- The first pipeline that is ready still gets every stream, and the others idle for 0.2 to 1 s of the total rate. Its link then
-  measures a tenth of its rate or less for a few seconds.
-- A client's hedge to a second entry node opens a second replay. The simulated client does not hedge, so this is not measured, and
-  neither are takeovers without a client.
+FINAL_TABLE
+
+- If the smaller side loses every block, the links bound its recovery. Prompts that were queued at the cut run after the replays, and can wait over 30 s.
+- The first pipeline that is ready still gets every stream. Their short replays take about 1 s.
+- A link that answers many fetches measures only its share of the machine's uplink. The estimate stays low until the next prompt or an idle period.
+- A client's hedge to a second entry node opens a second replay. The simulated client does not hedge, so this is not measured.
 - The planner sometimes drains regrouped pipelines in the middle of the replays.
-- None of this has been repeated on real machines. With 72 stages in network namespaces of one machine
+- The second round has not been repeated on real machines. Before it, with 72 stages in network namespaces of one machine
   (`stagewire chaos --pipelines 9 --entries 6 --placement free --faults random-partition --fault-duration 60 --seed 7702`),
   172 interrupted streams resumed within 20.9 s.

@@ -64,3 +64,13 @@ which the stages could dial each other.
 With the default load and `--faults relay --seed 3`, there was no false death and no wrong token, but `verify` failed: a
 prompt of 4,086 tokens waited 42 s for its first token. After 17 s of prefill it was moved to another pipeline with the
 reason `rebalance`, and its prefill took 25 s more. That is not fixed.
+
+## A mapped port beside a hidden node, and a port that closes
+
+Two nodes counted as behind one router only if both had mapped ports. So a node without an inbound port dialed its own router's public
+port, which needs hairpinning, and in 3 of 4 runs their pipeline never wired. As a checker it also made the other give up a working port.
+Its observed source address now identifies the router, and the verdicts of such neighbours are discarded.
+
+`Router.connect` took an open link as proof that its address could be dialed. After a firewall began to drop new connections, the old link stayed
+open, and no pipeline could rewire for 57 to over 120 s. A node now closes the links that it dialed to a peer that gives up its port.
+With real routers in namespaces, the first case is ready in 3 s, and the second pauses for 1.6 s.

@@ -5,8 +5,9 @@ from msgspec.structs import replace
 
 from stagewire.config import ComputeConfig, StageConfig
 from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
+from stagewire.pipeline.stage_messages import StoreBlocks
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
-from tests.support.pipelines import count_processed_positions, find_longest_gap, start_streams
+from tests.support.pipelines import count_processed_positions, find_longest_gap, intercept_bulk_frames, start_streams
 
 PROMPT_COUNT = 640
 SMALL_ROW_CONFIG = replace(
@@ -57,6 +58,41 @@ def test_hedges_go_only_to_pipelines_that_survived(seed=2):
         cluster.verify_completion()
         assert {event["pipeline"] for event in cluster.world.get_events("attempt_started", reason="silence")} == {6, 7}
         assert find_longest_gap(clients) < 0.4
+
+
+def test_replay_starts_once_the_only_holder_is_declared_dead(monkeypatch):
+    """For a replay this long, a fetch waits 10 s for a silent source."""
+    with SimulatedCluster(0, replace(SMALL_CONFIG, compute=ComputeConfig(5, 50))).start(2) as cluster:
+        node_ids = [cluster.find_holder(pipeline, 1).node_id for pipeline in range(2)]
+        intercept_bulk_frames(
+            monkeypatch, StoreBlocks, lambda link, data: None if link.address.node_id in node_ids else data
+        )
+        (client,) = start_streams(cluster, 1, 900)
+        attempt = get_attempt(client)
+        stream, (standby,) = attempt.stream, attempt.standbys
+        cluster.find_holder(attempt.view.status.pipeline, 1).process.kill(silent=True)
+
+        def has_started():
+            return any(
+                item and item.view is standby and item.start_position == 0 for item in (stream.attempt, stream.hedge)
+            )
+
+        cluster.wait_until(has_started, 4)
+
+
+@pytest.mark.parametrize(("lost_count", "max_stream_count"), [(3, 7), (1, 8)])
+def test_streams_spread_over_the_regrouped_pipelines_after_a_mass_loss_only(cluster, lost_count, max_stream_count):
+    start_streams(cluster.start(6), 36, max_tokens=1000)
+    for pipeline in range(lost_count):
+        cluster.find_holder(pipeline, 1).process.kill()
+    cluster.world.run_for(0.5)
+    for pipeline in range(lost_count):
+        cluster.start_stage(1, pipeline)
+    cluster.wait_until(lambda: cluster.is_ready(6))
+    cluster.world.run_for(2)
+    counts = [len(cluster.find_holder(pipeline, 1).node.stage.worker.sequences) for pipeline in range(6)]
+    assert max(counts) <= max_stream_count
+    assert len(cluster.world.get_events("attempt_started", reason="rebalance")) <= (20 if lost_count > 1 else 0)
 
 
 @pytest.mark.parametrize("waiting_prompt_count", [0, 4])

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.config import EntryConfig
+from stagewire.entry.scheduler.settings import STANDBY_CANDIDATE_COUNT
 from stagewire.pipeline.host import MemoryPool
 from stagewire.pipeline.kv_cache import block_chain
 from stagewire.pipeline.kv_cache.conversations import CONTINUATION_TIME_S, MAX_REMOTE_WAIT_S
@@ -125,14 +126,19 @@ def test_survivors_of_broken_pipelines_supply_their_blocks_after_they_are_regrou
 def test_later_turns_replace_the_earlier_ones_and_send_only_their_new_blocks():
     with SimulatedCluster(config=CONFIG).start(6) as cluster:
         conversation = start_conversation(cluster)
+
+        def count_copies():
+            names = "kv_copied_bytes_total", "kv_restored_bytes_total", "kv_fetched_bytes_total"
+            return sum(sum_statistic(cluster, name) for name in names) / CONVERSATION_BYTES / CONFIG.model.stage_count
+
+        first_count = count_copies()
+        assert first_count < STANDBY_CANDIDATE_COUNT + 0.1
         for _ in range(5):
             assert conversation.run_turn() == 0
             cluster.world.run_for(2)
             assert sum_statistic(cluster, "kv_conversations") == 2 * CONFIG.model.stage_count
             assert sum_statistic(cluster, "kv_conversations_without_copy") == 0
-        names = "kv_copied_bytes_total", "kv_restored_bytes_total", "kv_fetched_bytes_total"
-        copy_count = sum(sum_statistic(cluster, name) for name in names) / CONVERSATION_BYTES
-        assert copy_count < 2.2 * CONFIG.model.stage_count  # A stream has up to two standbys.
+        assert count_copies() - first_count < 0.2
 
 
 @pytest.mark.extended

@@ -99,14 +99,16 @@ def can_admit_blocks(
     return free_count >= cost.kv_capacity or cost.kv_capacity - free_count + block_count <= max_count
 
 
-def compute_queue_offset(own_time_s: float, is_replay: bool, priority: Priority) -> float:
+def compute_queue_offset(own_time_s: float, is_replay: bool, was_interrupted: bool, priority: Priority) -> float:
     """Return what stage 0 adds to an input's deadline. A replay precedes every prompt that can still wait (S2).
 
     Long replays start first, because the short ones that remain can be spread evenly. One that is late in any case
-    overtakes none. One of the lowest class precedes only the prompts of that class.
+    overtakes none. One of the lowest class precedes only the prompts of that class. The prompts that a fault has
+    interrupted follow in the same order, unless one would fill the queue by itself.
     """
     if not is_replay:
-        return CLASS_OFFSETS_S[priority] + PROMPT_LENGTH_FACTOR * own_time_s
+        is_longest_first = was_interrupted and priority is not Priority.BATCH and own_time_s < MAX_QUEUE_TIME_S
+        return CLASS_OFFSETS_S[priority] + (-1 if is_longest_first else PROMPT_LENGTH_FACTOR) * own_time_s
     if priority is Priority.BATCH:
         return CLASS_OFFSETS_S[priority]
     return CLASS_OFFSETS_S[priority] - MAX_TOKEN_WAIT_S - (own_time_s if own_time_s < MAX_TOKEN_WAIT_S else 0.0)
@@ -181,6 +183,7 @@ class Deadline(msgspec.Struct, array_like=True):
     remaining_s: float
     allowed_s: float  # From the request's previous token, or from its arrival.
     token_interval_s: float | None = None  # As configured. It sets the share of prompts.
+    was_interrupted: bool = False  # By a fault.
 
 
 class CachedPrefix(msgspec.Struct, array_like=True, frozen=True):

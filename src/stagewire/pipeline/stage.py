@@ -273,6 +273,8 @@ class StageActor(Actor):
             self._dispatchers[new.node_id] = ActorAddress(new.node_id, DISPATCHER_ACTOR_ID)
         elif old is not None:
             self._dispatchers.pop(old.node_id, None)
+            if old.is_live and new is not None and not new.is_live:  # Its connections may stay open for seconds.
+                self.call_later(0, self._table.finder.handle_loss, ActorAddress(old.node_id, STAGE_ACTOR_ID))
             if new is None:
                 actor_id = DISPATCHER_ACTOR_ID if old.role == ENTRY_ROLE else STAGE_ACTOR_ID
                 self._table.handle_loss(address := ActorAddress(old.node_id, actor_id))

@@ -191,12 +191,15 @@ class AttemptTable:
         limits: AdmissionLimits | None = None,
     ) -> Attempt:
         """With `standbys` None, the stages make no copies yet."""
+        stream.record_opening(reason)
         record, status, config = stream.record, view.status, stream.pool.node.config
         number, now = next(self._attempt_numbers), self._clock.now()
         attempt_id, count = f"{self._environment.node_id}:{number}", stream.uncached_count
         attempt = self.attempts[attempt_id] = Attempt(attempt_id, number, stream, view, reason, now, now, attempt_id)
         position_time_s = status.cost.estimate_position_time(view.sequence_count + 1)
-        offset_s = compute_queue_offset(count * position_time_s, stream.is_replay, stream.priority)
+        offset_s = compute_queue_offset(
+            count * position_time_s, stream.is_replay, stream.was_interrupted, stream.priority
+        )
         due_in_s, waited_s = stream.due_at + offset_s - view.received_at, now - stream.waiting_since
         prefill = Prefill(
             attempt_id, due_in_s, count, False, waited_s, False, count, 0, stream.priority, stream.is_replay
@@ -224,7 +227,12 @@ class AttemptTable:
             is_isolated=stream.history.is_isolated,
             cache_lifetime_s=get_lifetime_s(retention_s, record.is_stored),
         )
-        deadline = Deadline(stream.due_at - now, stream.due_at - stream.waiting_since, config.token_interval_target_s)
+        deadline = Deadline(
+            stream.due_at - now,
+            stream.due_at - stream.waiting_since,
+            config.token_interval_target_s,
+            stream.was_interrupted,
+        )
         prefix = None
         if not spec.is_private:
             prompt, lifetime_s = stream.packed_prompt, spec.cache_lifetime_s

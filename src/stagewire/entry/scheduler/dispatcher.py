@@ -336,7 +336,8 @@ class Dispatcher(Actor):
 
     def _handle_silence(self, view: PipelineView, fault: recovery.Fault, now: float) -> float:
         """Return when to look at `view` again: soon, while streams that are not yet overdue lack a hedge."""
-        if view.has_timed_out(now):
+        head = self.system.membership.get_member(view.head.node_id)
+        if view.has_timed_out(now) or (head is not None and not head.is_live):  # Only then can its hedges move.
             self._abandon_pipeline(view, AttemptReason.SILENCE)
         table = self._table
         for attempt in table.list_attempts(view):
@@ -375,10 +376,10 @@ class Dispatcher(Actor):
             for stream, action in decide_preemptions(unfinished, now) if unfinished else ():
                 table.apply_decision(stream, Decision(action))
         table.route_streams(streams)
-        for view, median in itertools.chain.from_iterable(map(recovery.iterate_medians, self._pools.values())):
+        for view, peers in itertools.chain.from_iterable(map(recovery.iterate_peers, self._pools.values())):
             attempts = [attempt for attempt in table.list_attempts(view) if attempt.stream.hedge is None]
             for attempt in attempts:
-                table.apply_decision(attempt.stream, recovery.decide_move(attempt, median, attempts, now))
+                table.apply_decision(attempt.stream, recovery.decide_move(attempt, peers, attempts, now))
         for stream in streams:
             if not stream.is_stopped:
                 stream.advance_timers(now, elapsed_s)

@@ -125,34 +125,42 @@ def _must_defer_attempt(stream: Stream, view: PipelineView, now: float) -> bool:
     return now - view.ready_since < rank * deferral_s
 
 
-def iterate_medians(pool: ModelPool) -> Iterator[tuple[PipelineView, PipelineView]]:
-    """Yield each pipeline that has attempts, and the median of the others. The fastest of many would be an outlier."""
+def iterate_peers(pool: ModelPool) -> Iterator[tuple[PipelineView, list[PipelineView]]]:
+    """Yield each pipeline that has attempts, and a sample of the others, fastest first."""
     used = [view for view in pool.node.index.used if view.is_responsive and view.wiring.fingerprint == pool.fingerprint]
     targets = pool.sample_recent_views() if used else []
     targets = sorted(targets, key=lambda view: view.next_token_time_s + view.backlog_count * view.position_time_s)
     for view in used:
         if others := [other for other in targets if other is not view]:
-            yield view, others[(len(others) - 1) // 2]
+            yield view, others
 
 
-def decide_move(attempt: Attempt, median: PipelineView, neighbors: list[Attempt], now: float) -> Decision | None:
-    """The evidence for a move grows with the median's ring time, and doubles with each move of the request (S8)."""
+def decide_move(attempt: Attempt, peers: list[PipelineView], neighbors: list[Attempt], now: float) -> Decision | None:
+    """The attempt is compared with the median of `peers`, because the fastest of many would be an outlier.
+
+    The evidence for a move grows with the median's ring time, and doubles with each move of the request (S8).
+    """
     stream, view, is_draining = attempt.stream, attempt.view, attempt.view.status.is_draining
+    median = peers[(len(peers) - 1) // 2]
     if not is_draining and _is_urgent_input(attempt):
         if now - attempt.slow_since < settings.URGENT_EVIDENCE_S:
             return None
         noise_s = settings.SERVICE_TIME_ERROR * estimate_next_token(view, stream, now, attempt).service_s
         return _decide_input_move(attempt, settings.URGENT_EVIDENCE_S * (1 + stream.move_count) + noise_s, now)
-    if stream.is_reserving or not (is_draining or _is_too_slow(attempt, median, now)):
-        return Decision(Action.STAY)
-    evidence_s = (
-        0.0 if is_draining else settings.MIN_EVIDENCE_S + settings.EVIDENCE_RING_TIMES * median.status.ring_time_s
+    # After a single fault only one pipeline is empty, and new requests fill it with no further pause.
+    is_crowded = _can_spread(attempt) and sum(_is_less_crowded(attempt, peer) for peer in peers) > max(
+        1, len(peers) / 6
     )
+    if stream.is_reserving or not (is_draining or is_crowded or _is_too_slow(attempt, median, now)):
+        return Decision(Action.STAY)
+    evidence_s = settings.MIN_EVIDENCE_S + settings.EVIDENCE_RING_TIMES * median.status.ring_time_s
+    if is_draining or is_crowded:
+        evidence_s = 0.0 if is_draining else settings.URGENT_EVIDENCE_S
     if now - attempt.slow_since < evidence_s * 2**stream.move_count:
         return None
     if not attempt.has_token:
         return _decide_input_move(attempt, -math.inf if is_draining else evidence_s, now)
-    views = [other for other in stream.list_alternatives() if is_draining or _has_much_slower_tokens(view, other)]
+    views = [other for other in stream.list_alternatives() if is_draining or _is_worth_move(attempt, other)]
     target = select_pipeline(stream, views, now)
     # One copy at a time, because the first moves may end the imbalance.
     must_wait = any(item.move_target and not item.has_complete_copies for item in neighbors)
@@ -167,7 +175,7 @@ def decide_prepared_move(attempt: Attempt, target: PipelineView) -> Decision | N
         return None
     if attempt.view.status.is_draining:
         return Decision(Action.MOVE)
-    return Decision(Action.MOVE, target) if target in views and _has_much_slower_tokens(attempt.view, target) else None
+    return Decision(Action.MOVE, target) if target in views and _is_worth_move(attempt, target) else None
 
 
 def _is_urgent_input(attempt: Attempt) -> bool:
@@ -208,6 +216,27 @@ def _decide_input_move(attempt: Attempt, min_gain_s: float, now: float) -> Decis
         if remaining_s - max(estimate.total_s, overtaken_wait_s - (now - stream.waiting_since)) > min_gain_s:
             return Decision(Action.MOVE, target)
     return Decision(Action.STAY)
+
+
+def _is_worth_move(attempt: Attempt, other: PipelineView) -> bool:
+    return _has_much_slower_tokens(attempt.view, other) or (_can_spread(attempt) and _is_less_crowded(attempt, other))
+
+
+def _can_spread(attempt: Attempt) -> bool:
+    """A fault has crowded its streams onto the surviving pipelines. Those that are cheap to copy move on."""
+    stream = attempt.stream
+    is_cheap = attempt.has_token and stream.position_count * attempt.view.status.cost.row_copy_s < NOTICEABLE_DELAY_S
+    return stream.was_interrupted and is_cheap and not stream.pool.node.is_starved
+
+
+def _is_less_crowded(attempt: Attempt, other: PipelineView) -> bool:
+    """Stream counts have no noise, so a smaller gain suffices than for a slow pipeline. It justifies no other site."""
+    view, ratio = attempt.view, settings.CROWDING_RATIO
+    return (
+        view.sequence_count > ratio * (other.sequence_count + 1)
+        and view.token_time_s > ratio * other.next_token_time_s
+        and other.wiring.site in (view.wiring.site, attempt.stream.pool.node.site)
+    )
 
 
 def _has_much_slower_tokens(view: PipelineView, other: PipelineView) -> bool:

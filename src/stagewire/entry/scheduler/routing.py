@@ -72,7 +72,7 @@ def estimate_next_token(
     priority = stream.priority
     stream_count = max(0, view.count_sequences(priority) - sum(item.priority >= priority for item in status.prefills))
     position_time_s = cost.estimate_position_time(stream_count, stream.position_count / 2)
-    offset_s = compute_queue_offset(own_count * position_time_s, stream.is_replay, priority)
+    offset_s = compute_queue_offset(own_count * position_time_s, stream.is_replay, stream.was_interrupted, priority)
     due_in_s = stream.due_at + offset_s - view.received_at
     restore_s = _estimate_restore(view, stream, stored_count, position_time_s)
     has_capacity = stream.count_new_blocks(view) <= status.free_block_count or not view.sequence_count

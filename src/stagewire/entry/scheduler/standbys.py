@@ -103,8 +103,10 @@ def _count_copies(stream: Stream, primary: PipelineView, kept_count: int) -> int
     """
     cost, count = primary.status.cost, 1
     used_share = 1 - primary.status.free_block_count / max(1, cost.kv_capacity)
-    is_new = stream.attempt is None and not stream.token_ids and stream.uncached_count > stream.stored_count
-    max_count = STANDBY_CANDIDATE_COUNT if is_new else min(max(kept_count, BASE_COPY_COUNT), STANDBY_CANDIDATE_COUNT)
+    if stream.attempt or stream.token_ids:
+        max_count = min(max(kept_count, BASE_COPY_COUNT), STANDBY_CANDIDATE_COUNT)
+    else:
+        max_count = STANDBY_CANDIDATE_COUNT if stream.uncached_count > stream.stored_count else BASE_COPY_COUNT
     copy_share = cost.row_copy_s / cost.predict_position_time()
     is_worth_two = stream.position_count >= MIN_COSTLY_POSITIONS and copy_share < MAX_SECOND_COPY_COST_SHARE
     while count < max_count and (count * copy_share < MAX_COPY_COST_SHARE or (count == 1 and is_worth_two)):

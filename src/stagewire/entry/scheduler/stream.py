@@ -204,7 +204,7 @@ class Stream:
         self.is_taken_over = bool(token_ids) or checkpoint.pipeline is not None
         self.reason = AttemptReason.TAKEOVER if self.is_taken_over else AttemptReason.NEW  # For the next attempt.
         self.history = AttemptHistory.from_summary(checkpoint.attempts, len(token_ids))
-        self.was_interrupted = False  # A fault has ended one of its attempts.
+        self.was_interrupted = False  # A fault has caused one of its attempts.
         self.hedge_count = self.move_count = self._bypass_count = 0
         self.detached_since = math.inf  # Since when it has had no client.
         self.is_preemptible = False  # It has no client, and yields its KV capacity.
@@ -362,9 +362,11 @@ class Stream:
     def wait(self, *, is_deferred: bool) -> None:
         self.state = StreamState.DEFERRED if is_deferred else StreamState.WAITING
 
+    def record_opening(self, reason: AttemptReason) -> None:
+        self.was_interrupted |= reason in _FAULT_REASONS
+
     def set_attempt(self, attempt: Attempt) -> None:
         self.state = StreamState.RESERVING if self.is_reserving else StreamState.RUNNING
-        self.was_interrupted |= attempt.reason in _FAULT_REASONS
         self.hedge_count -= attempt is self.hedge  # Only a hedge that was not needed uses the budget.
         self.attempt, self.hedge, self.pipeline = attempt, None, attempt.view.status.pipeline
         self._add_location(attempt.view.location)

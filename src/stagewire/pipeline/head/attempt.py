@@ -86,7 +86,9 @@ class HeadAttempt:
 
     def compute_deadline(self, position_time_s: float) -> float:
         own_time_s = (self.spec.input_count - self.start_position) * position_time_s
-        offset_s = compute_queue_offset(own_time_s, self.is_replay, self.priority)
+        offset_s = compute_queue_offset(
+            own_time_s, self.is_replay, self.request.deadline.was_interrupted, self.priority
+        )
         return self.opened_at + self.request.deadline.remaining_s + offset_s
 
     @property
