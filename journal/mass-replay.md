@@ -69,10 +69,31 @@ The last two rows are from a later base commit. Each change alters the random dr
 - **Replays waited behind each other while other pipelines ran prompts.** A move had to spare the prompts that it overtook, which had waited longer.
   With 49,500 positions on 4 pipelines, the last stream resumed after 33.8 s, for a bound of 21.4 s. A replay's move now considers only other replays.
   A run with 52,300 positions then took 25.3 s, for a bound of 21.7 s.
-- **Hedges.** The first pipeline to fall silent hedged to any other, so most hedges of a mass loss went to broken ones. A hedge now needs progress after
-  the latest fault, unless every other pipeline in use has shown it. Abandoned hedges fell from 14 and 25 to 1 and 3 in `random-cut`.
+- **Hedges.** The first pipeline to fall silent hedged to any other, so many hedges of a mass loss went to broken ones. A hedge now needs progress after
+  the latest fault, unless every other pipeline in use has shown it. Abandoned hedges in `random-cut` were 12 to 25 in four runs before, and 1 to 17 in four after.
 - **Failed: moving a hedge like a restarted input.** A stream's stored positions still describe its silent attempt, so every other pipeline seemed free.
   All eight hedges of a test moved together, and back. The longest pause was 11.6 s, where staying would have taken about 6 s.
+
+### Idle pipelines after the regrouping
+
+With prompts among the requests, the first pipelines still held 44 inputs for 2 s while six others idled. Seconds above the bound:
+
+| Code | with_prompts-4 | with_prompts-1 |
+|---|---|---|
+| Before | 4.1 | |
+| Interrupted prompts 10 s earlier in the queue | 4.0 | |
+| Interrupted prompts longest first, before new ones | 4.6 | 3.1 |
+| A silent pipeline with a dead member is given up, so that its hedges can move | 3.5 | 3.9 |
+| That, and longest first | 2.5 | 1.9 |
+| Only a dead first stage counts, and a fetch stops waiting for a source that is declared dead | 2.1 | 3.2 |
+| That, and longest first (chosen) | 1.0 | 1.0 |
+
+Two guesses at the queue's order came first, and gained nothing while the pipelines idled. The inputs were not opened, and so could not move: their stages
+waited 2 s for sources that had been suspects at the start. Giving up a pipeline whose first stage lives failed too, because its next status made it usable again.
+
+On 160 real machines, 10 s after a loss of 10%, the 8 surviving pipelines had 26 to 42 streams each and the 12 regrouped ones 2 to 6. A move needed twice the
+token time, which a long ring's latency hides. An interrupted stream now moves at 5/4 of both the stream count and the token time, once several pipelines are that much
+emptier. After a single fault nothing moves, because each move is another short pause.
 
 ### Regrouping
 
@@ -88,8 +109,6 @@ The 3.5 s are 1.1 s to the first suspicions, 0.8 s to the others, 1.1 s of verif
 need 1.7 s in any case. A shorter verification would risk false deaths on machines that stall for 0.5 s.
 
 ## What remains
-
-FINAL_TABLE
 
 - If the smaller side loses every block, the links bound its recovery. Prompts that were queued at the cut run after the replays, and can wait over 30 s.
 - The first pipeline that is ready still gets every stream. Their short replays take about 1 s.
