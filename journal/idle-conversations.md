@@ -51,3 +51,9 @@ of 0.4.3, which inflates its times.
 - The length limit of 4,096 tokens does not depend on the load. A limit of 1 s of predicted replay would include every chat
   prompt on saturated cores, and add work there.
 - The first test of a new entry node passed without the fix, because the request happened to open on a holder.
+
+## A drain ignored idle conversations
+
+A draining stage waited only for the blocks of running requests. In a rolling restart, the second holder could exit before it
+had restored the first one's copy, which lost 8 of 8 conversations in one run. The draining stage now offers each conversation to
+its other holder again. That one confirms it and restores a copy, or answers that it drains too.

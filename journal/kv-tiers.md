@@ -51,3 +51,14 @@ to 7.0 s, and its text equalled the uncached one.
 | 2,060 MiB resident under a budget of 1,100 | A replay beside surviving blocks held each block twice. The first guess, references from closed sequences, changed nothing. | The block store adopts the new buffer: 1,281 MiB. |
 | After one damaged block, the next turn missed again. | The later damaged blocks still counted as written. | A failed read erases the rest of its fetch. |
 | The first tests spilled almost nothing. | With rows of 256 bytes, an index entry is a seventh of its block, and the index is limited. | None. A disk gains little for such rows. |
+
+## Four times as much state as memory, with a loss every 15 s
+
+Two pipelines of two stages, 6 conversations of 100,000 tokens, 1,100 MiB each, and six kills: three more runs on 4 shared
+cores reused 79.9%, 87.5% and 88.1%. Later turns' first token had a median of 3.7 to 6.1 s.
+
+- The second run missed twice before any fault. Each stage counted the other stages' files as foreign, so four of them got 36%
+  of the free space, which was less than their state. They now get half. The third run had a fixed size, and missed only after faults.
+- Those misses followed the loss of both holders of one stage index, 16 s apart, and most found a partial copy. A stage's 4.9 GB need
+  410 MB/s to be restored in that time, and one fetch from disk alone ran at 400 to 550 MB/s. So this cluster, in which each
+  fault takes a quarter of all stages, is at the limit of its cores. A larger one did not fit the host's disk.
