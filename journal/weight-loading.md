@@ -47,10 +47,13 @@ covers exactly the wasteful case: a file of which a stage needs only a part has 
 replacement in a single pipeline, whose stage no peer has, downloads only its own bytes. A cold start still downloads
 whole files, twice for each stage and site. For one GGUF file that is all of it, and only the Hub could change that.
 
-- **A stale manifest** would serve the old model from the weight cache, under the old fingerprint. So a manifest counts
-  only while size and modification time agree. On the machine that wrote it the change time must agree too, because
-  reproducible images give every version of a file the same modification time. Files younger than the coarsest
-  timestamp are hashed after a wait, or not recorded.
+- **A stale manifest** would serve the old model from the weight cache, under the old fingerprint. The first version took
+  a file with the recorded size and modification time and another inode for a copy. An independent tester (a model)
+  replaced a file by one with the same normalized time, as reproducible images have, and got the old model's answers.
+  Now each machine records the inode and change time that it has seen, and hashes again when they differ. Only a file
+  that it has never seen can be a copy, and 64 spread chunks must match then. What remains is a small edit that keeps the
+  size and the time, made before that first sight. Closing that needs a hash of everything on each new machine. Files
+  younger than the coarsest timestamp are hashed after a wait, or not recorded.
 - **Reads are verified, not files.** Before, a file was hashed and then read again by the safetensors library, so damage
   between the two went unnoticed. That library cannot read from a buffer, so 20 lines now parse its header.
 

@@ -26,7 +26,7 @@ import filelock  # noqa: E402
 from huggingface_hub import constants  # noqa: E402
 from safetensors import numpy as safetensors_numpy  # noqa: E402
 
-from stagewire.model.llama import file_digests, packed_weights, precompilation, stage_loader  # noqa: E402
+from stagewire.model.llama import directory_manifest, file_digests, packed_weights, precompilation, stage_loader  # noqa: E402
 
 SIZE, STAGE_COUNT = 256, 3
 CONFIG = CONFIG_JSON | {
@@ -116,11 +116,17 @@ class Peer:
         return future
 
 
-def test_copy_of_a_directory_hashes_no_weights_and_reads_only_the_stage(tmp_path, hashed_sizes, expected_output):
+def test_copy_of_a_directory_hashes_no_weights_and_reads_only_the_stage(
+    tmp_path, hashed_sizes, expected_output, monkeypatch
+):
+    monkeypatch.setattr(directory_manifest, "SAMPLE_COUNT", 2)
     fingerprint = open_backend(write_model(tmp_path / "original")).fingerprint
     assert sum(hashed_sizes) > 3 * LAYER_BYTES
     hashed_sizes.clear()
-    backend = open_backend(shutil.copytree(tmp_path / "original", tmp_path / "copy"))
+    assert open_backend(shutil.copytree(tmp_path / "original", tmp_path / "copy")).fingerprint == fingerprint
+    assert sum(hashed_sizes) < 3 * file_digests.CHUNK_BYTES
+    hashed_sizes.clear()
+    backend = open_backend(tmp_path / "copy")
     assert backend.fingerprint == fingerprint and sum(hashed_sizes) < 1000
     assert compute_output(load_stage(backend)) == expected_output
     assert LAYER_BYTES < sum(hashed_sizes) < LAYER_BYTES + 2 * (len(LAYER_SHAPES) + 3) * file_digests.CHUNK_BYTES
@@ -145,9 +151,29 @@ def test_weights_that_change_with_the_same_size_and_time_get_another_fingerprint
     assert open_backend(tmp_path).fingerprint != fingerprint
 
 
-def test_damaged_manifest_is_computed_again(tmp_path):
+@pytest.mark.parametrize("opened_name", ["original", "copy", None])
+def test_file_that_is_replaced_by_one_of_the_same_size_and_time_gets_another_fingerprint(
+    tmp_path, monkeypatch, opened_name
+):
+    """In a directory that this machine has opened before, not even a sample is needed."""
+    fingerprint = open_backend(directory := write_model(tmp_path / "original")).fingerprint
+    if opened_name != "original":
+        directory = shutil.copytree(directory, tmp_path / "copy")
+    if opened_name:
+        assert open_backend(directory).fingerprint == fingerprint
+        monkeypatch.setattr(directory_manifest, "_has_sampled_chunks", lambda *arguments: True)
+    expected_fingerprint = open_backend(other := write_model(tmp_path / "other", seed=1)).fingerprint
+    stale_manifest = (directory / "model.stagewire-manifest").read_bytes()
+    (other / "model.safetensors").replace(directory / "model.safetensors")
+    for _ in range(2):
+        assert open_backend(directory).fingerprint == expected_fingerprint != fingerprint
+        (directory / "model.stagewire-manifest").write_bytes(stale_manifest)  # As in a read-only directory.
+
+
+def test_damaged_manifest_is_computed_again(tmp_path, cache_directory):
     fingerprint = open_backend(write_model(tmp_path)).fingerprint
-    damage_file(tmp_path / "model.stagewire-manifest", 60)
+    for path in (tmp_path / "model.stagewire-manifest", *cache_directory.glob("manifests/*[!k]")):
+        damage_file(path, 60)
     assert open_backend(tmp_path).fingerprint == fingerprint
 
 
