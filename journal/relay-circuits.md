@@ -63,7 +63,8 @@ which the stages could dial each other.
 
 With the default load and `--faults relay --seed 3`, there was no false death and no wrong token, but `verify` failed: a
 prompt of 4,086 tokens waited 42 s for its first token. After 17 s of prefill it was moved to another pipeline with the
-reason `rebalance`, and its prefill took 25 s more. That is not fixed.
+reason `rebalance`, and its prefill took 25 s more. That is not fixed. In the simulator such a move keeps the computed
+blocks, but detection, new connections and the window's slow start add 11 s. The 25 s were not reproduced.
 
 ## A mapped port beside a hidden node, and a port that closes
 
