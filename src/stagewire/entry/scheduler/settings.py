@@ -1,4 +1,4 @@
-"""The scheduler's thresholds. docs/scheduler.md has the rules that they belong to."""
+"""The scheduler's thresholds. docs/scheduler.md and the pages that it links have the rules that they belong to."""
 
 from stagewire.pipeline.cost import REPLAY_SHARE
 from stagewire.pipeline.messages import MAX_QUEUE_TIME_S, MAX_TOKEN_WAIT_S
