@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 from hosts_runner import LOG_FILE_NAME, RESULT_FILE_NAME, HostResult
 from hosts_timetable import STAGE_COUNT, Run
-from hosts_timing import describe_timing, list_placements
+from hosts_timing import count_new_positions, describe_timing, list_placements
 
 from stagewire.errors import UsageError
 from stagewire.launcher.event_logs import load_event_logs, select_events
@@ -70,7 +70,7 @@ def measure_window(streams, start, end):
         figures.token_count += int(is_inside.sum())
         if is_inside[0]:
             figures.first_tokens.append(times[0] - stream.sent_at)
-            figures.prompt_position_count += stream.prompt_tokens
+            figures.prompt_position_count += count_new_positions(stream)
         if not stream.is_successful:
             times = np.append(times, np.inf)
         if gaps := np.diff(times)[is_inside[: len(times) - 1]].tolist():

@@ -68,6 +68,11 @@ def format_hosts(hosts):
     return ", ".join(texts + [f"{name} {rate:.1f} MB/s" for name, rate in rates.items()])
 
 
+def count_new_positions(stream):
+    """A stream that did not complete has no usage, so its whole prompt counts."""
+    return stream.prompt_tokens - stream.cached_tokens
+
+
 def list_placements(stream, placements):
     """Yield each pipeline of the stream, with the start and the end of its stay."""
     events = placements.get(stream.request_id, [])
@@ -89,7 +94,7 @@ def measure_pipelines(run, hosts, streams, events, placements):
             start, end = max(started_at, run.window_start), min(ended_at, run.window_end)
             if start < end and (use := pipelines.get(number)):
                 use.token_rate += np.ptp(np.searchsorted(stream.token_times, [start, end])) / run.options.duration
-                use.position_rate += (start <= first_at < end) * stream.prompt_tokens / run.options.duration
+                use.position_rate += (start <= first_at < end) * count_new_positions(stream) / run.options.duration
                 use.prefilling_count += max(0.0, min(end, first_at) - start) / run.options.duration
                 use.decoding_count += max(0.0, end - max(start, first_at)) / run.options.duration
     return pipelines
@@ -144,7 +149,7 @@ def describe_first_tokens(label, streams, all_streams, pipelines, placements):
         stays = [stay for stay in list_placements(stream, placements) if stay[1] < first_at]
         if stays and (use := pipelines.get(stays[-1][0])):
             other_count = sum(
-                other.prompt_tokens
+                count_new_positions(other)
                 for other in all_streams
                 if stays[-1][1] < other.token_times[0] < first_at
                 and any(
@@ -152,7 +157,7 @@ def describe_first_tokens(label, streams, all_streams, pipelines, placements):
                     for number, start, end in list_placements(other, placements)
                 )
             )
-            counts = stream.prompt_tokens, other_count, len(stays) > 1
+            counts = count_new_positions(stream), other_count, len(stays) > 1
             rows.append((first_at - stream.sent_at, stays[0][1] - stream.sent_at, use.link_s, *counts))
     if rows:
         wait_s, admission_s, link_s, own_count, other_count, has_moved = np.array(rows).T

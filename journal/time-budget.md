@@ -79,3 +79,22 @@ spread less evenly, and the long prompts' own 3 s on the link remained. It was r
 
 The question: do conversations of 110,000 tokens, with KV rows of 8 KiB, survive the loss of a site over links with real delays and
 limited bandwidth? The simulator passes it, but has neither TCP nor the CPU time of a copy.
+
+One run of commit c201cca on 60 two-core machines: each site has 3 entry nodes, 2 pipelines and a client. The round trips are 85, 140
+and 200 ms, and a site sends at most 2 Gbit/s to another. 90 `chat` streams run beside 6 conversations of 70,000 to 143,000 tokens.
+`--site-count 3 --run now:warmup=270,duration=60,faults=kill:3:15+site-loss:1:60,restart=12,conversations=6,config.model...`.
+
+| | Measured | Limit |
+|---|---|---|
+| A conversation's first turn | 90 s, 105 s, and four over 120 s, when the load generator leaves | 88 s for 110,000 positions at 1,250 activations/s |
+| Later turns: reuse; first token p50 and maximum without a fault | 99.8 to 100%; 1.1 and 3.3 s | 0.7 s for 875 positions |
+| A stage is killed. Moved streams continue: 50%; 90%; last | 0.63; 1.29; 1.90 s | 0.27 s without a fault |
+| A site is lost | 0.89; 1.38; 3.06 s. The last had 143,000 tokens, and continued from its copy at another site. | |
+
+The running conversations survived. What the run showed beside that:
+
+- First turns got 429 about 450 times before they were accepted, because one takes a pipeline's links for over a minute.
+- Queued first turns were moved up to six times, some back within 5 s, and each move copies their blocks.
+- One cached turn went to a restarted, empty pipeline at another site, because two first turns were queued where its prefix was. It
+  was moved three times, and had its first token after 33.8 s.
+- `verify` cannot pass on this run, because of the turns that the load generator left, and seven prompts that were open at its end.
