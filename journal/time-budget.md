@@ -98,3 +98,7 @@ The running conversations survived. What the run showed beside that:
 - One cached turn went to a restarted, empty pipeline at another site, because two first turns were queued where its prefix was. It
   was moved three times, and had its first token after 33.8 s.
 - `verify` cannot pass on this run, because of the turns that the load generator left, and seven prompts that were open at its end.
+
+The third had a cause that can be read in the code: a fetch was priced at the rate of the target's own ring, wherever the blocks were.
+One from another site is now priced as an unmeasured link, 16 MB/s, where this run's cap allowed 31 MB/s for each stage. It has not run
+on real machines again.

@@ -1,6 +1,10 @@
 """Where a request and its KV copies are, in a cluster of several sites."""
 
+from stagewire.config import Config, ModelConfig
+from stagewire.entry.scheduler.routing import estimate_next_token
 from stagewire.model.interface import SamplingParams
+from stagewire.pipeline.cost import ASSUMED_LINK_BYTES_PER_S
+from stagewire.testing.simulation.cluster import SimulatedCluster
 from tests.support.pipelines import count_processed_positions, find_longest_gap, start_streams
 
 PROMPT_COUNT = 320
@@ -49,6 +53,26 @@ def test_requests_overflow_from_a_busy_site_and_keep_a_copy_there(cluster):
     remote = [attempt for attempt in list_attempts(entry) if attempt.view.wiring.site != "a"]
     assert 8 <= len(remote) < 16  # With no preference for the site, 16 would be remote.
     assert {list_copy_sites(attempt)[0] for attempt in remote} == {"a"}
+
+
+def test_fetch_from_another_site_is_priced_as_an_unmeasured_link():
+    row_bytes, prompt_count = 512, 8000
+    with SimulatedCluster(
+        config=Config(model=ModelConfig(stage_count=2, activation_bytes=1024, kv_bytes_per_token=row_bytes))
+    ) as cluster:
+        entry = start_sites(cluster, "abbcc")["a"]
+        client = cluster.submit_request(range(prompt_count), LONG_OUTPUT, entry=entry)
+        cluster.wait_until(lambda: len(client.stream.texts) > 100)
+        (attempt,) = list_attempts(entry)
+        stream, views = attempt.stream, entry.node.dispatcher.views.values()
+        source = next(view for view in views if view.wiring.site == "b")
+        stream.locations = {source.location: True}
+        times = {
+            view.wiring.site: estimate_next_token(view, stream, cluster.world.now).service_s
+            for view in views
+            if view is not source
+        }
+        assert times["c"] > prompt_count * row_bytes / ASSUMED_LINK_BYTES_PER_S > 2 * times["b"]
 
 
 def test_site_without_pipelines_uses_the_others(cluster):

@@ -125,8 +125,13 @@ def _estimate_restore(view: PipelineView, stream: Stream, stored_count: int, pos
     if is_complete or not stored_count:
         return 0.0
     cost, missing_share = view.status.cost, 1 if is_complete is None else 1 / 2
+    sites = {holder.wiring.site for holder in stream.pool.list_located(stream.locations)}
+    # The ring's own links say nothing about a link from another site.
+    slowdown = 1.0
+    if sites and view.wiring.site not in sites and cost.slowest_link_s:
+        slowdown = max(slowdown, 1 / (cost.get_assumed_rate() * cost.slowest_link_s))
     # A fetch may need new connections, and its messages wait for busy stages as a token does.
-    fetch_s = stored_count * cost.row_copy_s + SETUP_ROUND_TRIPS * cost.predict_round_trip()
+    fetch_s = stored_count * cost.row_copy_s * slowdown + SETUP_ROUND_TRIPS * cost.predict_round_trip()
     return missing_share * min(fetch_s, stored_count * position_time_s)
 
 
