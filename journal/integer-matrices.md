@@ -104,12 +104,44 @@ took it from 7.1 to 3.8 ns for each weight.
 
 ## Around the products
 
+The first three lines compare single runs, and the last alternating ones.
+
 | Change | Its own gain |
 |---|---|
 | Threads wake on disjoint cores | In half of Granite's passes through HTTP, two of the 4 threads had shared a core from start to end: 12 ms instead of 9.5. One stream went from 74 to 86 tokens/s. A benchmark without the entry node and the client does not show it. |
 | Equal passes of at most 128 rows, or 256 with experts | A chunk of 128 positions had been 120 rows and then 8, which took 36 ms beside 225. Granite's prompt went from 1,075 to 1,300 tokens/s, together with the line above. |
 | A row is quantized once for all its experts | Copying and quantizing went from 15% of a pass of 120 rows to 7%. |
 | A thread that waits for a step prefetches its next panels | 0 to 2% for one row, with 64 KiB to 1 MB. Dropped. |
+
+## Through HTTP
+
+`benchmarks/model_serving.py compare`, in tokens/s, with the entry nodes and the client on the same 4 cores. llama.cpp is
+the native build of `build_llama_cpp.sh`, with AMX. That script's program had died at its first AMX instruction, because
+GCC 12 dropped the stores to the tile configuration. conda-forge's build has no AVX, AMX or RPC code.
+
+| One process or stage | Load average | 1 stream | 16 streams | 1,000-token prompt |
+|---|---|---|---|---|
+| SmolLM2-1.7B, `int4` | 100-157 | 37.7; 34.0; 35.8 | 355; 302; 375 | 500; 463; 598 |
+| llama.cpp Q4_0 | | 32.6; 30.6; 31.6 | 130; 118; 124 | 168; 161; 173 |
+| llama.cpp Q4_K_M | | 17.9; 19.6; 17.8 | 106; 116; 109 | 147; 167; 148 |
+| SmolLM2-1.7B, `int4` | 57-99 | 37.3; 36.5; 34.6 | 336; 316; 306 | 551; 483; 453 |
+| llama.cpp Q4_0 | | 32.0; 26.0; 31.4 | 142; 112; 127 | 162; 146; 155 |
+| Granite, `int8` | 80-187 | 77.9; 78.0; 86.3 | 356; 343; 372 | 1,121; 1,121; 1,214 |
+| llama.cpp Q8_0 | | 43.2; 41.4; 44.8 | 102; 100; 109 | 170; 179; 180 |
+| Granite, `int4` | | 110; 112; 112 | 459; 432; 448 | 1,158; 1,015; 1,063 |
+| llama.cpp Q4_0 | | 63.6; 64.2; 75.8 | 125; 130; 142 | 173; 181; 193 |
+
+| 2 stages or RPC servers of 2 cores | Load average | 1 stream | 16 streams | 1,000-token prompt |
+|---|---|---|---|---|
+| SmolLM2-1.7B, `int4` | 17-41 | 20.2; 21.2; 21.2 | 196; 202; 188 | 410; 520; 366 |
+| llama.cpp Q4_0 | | 7.6; 10.2; 8.8 | 25; 27; 29 | 26; 26; 28 |
+| Granite, `int8` | 20-26 | 44.6; 43.2; 44.0 | 249; 235; 246 | 1,099; 1,192; 1,206 |
+| llama.cpp Q8_0 | | 21.0; 22.7; 18.7 | 55; 65; 55 | 78; 86; 64 |
+
+One stream of SmolLM2 misses its target of 1.2 times Q4_0, with a median of 1.14. Both read almost the same bytes for a
+token, 985 and 989 MB. At the 43 GB/s of the busy host that allows 44 tokens/s, of which llama.cpp reaches 72% and
+stagewire 82%. About 1 ms of each token is Python between the passes, and about 1 ms the steps between the products.
+Prefetching 4, 8 or 16 KiB ahead gave the same speed, and 2 or 64 KiB less.
 
 ## Equal bits
 
