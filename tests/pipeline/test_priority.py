@@ -123,3 +123,18 @@ def test_request_is_of_the_lowest_class_only_while_it_has_no_client():
         cluster.world.run_for(0.5)
         assert token_count + 20 < len(client.stream.texts) < token_count + 40
         assert run_loads(cluster, 2, left, users)[0] > 0.7 / IDLE_TOKEN_TIME_S
+
+
+@pytest.mark.extended
+def test_batch_streams_get_turns_in_time_while_a_higher_class_takes_turns_too():
+    model = replace(CONFIG.model, max_context_tokens=700, max_output_tokens=400)
+    budget_mib = 6 * 44 * (BLOCK_POSITIONS * model.kv_bytes_per_token + BLOCK_OVERHEAD_BYTES) / 2**20
+    config = replace(CONFIG, model=model, stage=StageConfig(kv_budget_mib=budget_mib))
+    with SimulatedCluster(config=config).start(2) as cluster:
+        flood, users = Load(cluster, Priority.BATCH, 6, 300, 400), Load(cluster, Priority.INTERACTIVE, 6, 300, 400)
+        run_loads(cluster, 4, flood)
+        run_loads(cluster, 4, users)
+        assert len(flood.accepted) == len(users.accepted) == 6
+        cluster.find_holder(0, 1).process.kill()
+        cluster.verify_completion(400)
+        assert find_longest_gap(cluster.clients) < 15

@@ -31,6 +31,7 @@ class HeadAttempt:
     priority: Priority = Priority.DEFAULT
     is_preemptible: bool = False  # It yields its KV capacity at once.
     readers: list[Reader] = field(default_factory=list)
+    is_overdue: bool = False  # Its stream has waited so long for a token that its input yields to no class.
     is_closed: bool = False
     has_token: bool = False
     has_end_token: bool = False
@@ -64,6 +65,10 @@ class HeadAttempt:
             self.is_preemptible = all(reader.is_preemptible for reader in self.readers)
 
     @property
+    def input_priority(self) -> Priority:
+        return Priority.INTERACTIVE if self.is_overdue else self.priority
+
+    @property
     def position_count(self) -> int:
         return self.spec.input_count + len(self.token_ids)
 
@@ -87,7 +92,7 @@ class HeadAttempt:
     def compute_deadline(self, position_time_s: float) -> float:
         own_time_s = (self.spec.input_count - self.start_position) * position_time_s
         offset_s = compute_queue_offset(
-            own_time_s, self.is_replay, self.request.deadline.was_interrupted, self.priority
+            own_time_s, self.is_replay, self.request.deadline.was_interrupted, self.input_priority
         )
         return self.opened_at + self.request.deadline.remaining_s + offset_s
 

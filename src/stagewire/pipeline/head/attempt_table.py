@@ -267,6 +267,7 @@ class HeadAttemptTable:
                 batcher.finish_batch(number, now)
                 for attempt in oldest.attempts:
                     self._end_attempt(attempt, EndReason.STALLED)
+        self._mark_overdue_attempts(now)
         self._preempt_for_copies()
         self._start_waiting_attempts()
 
@@ -311,6 +312,17 @@ class HeadAttemptTable:
         sequence_count = sum(item.priority >= attempt.priority for item in self.attempts.values())
         return has_blocks and backlog_count <= limits.backlog_count and sequence_count <= limits.sequence_count
 
+    def _mark_overdue_attempts(self, now: float) -> None:
+        """Only a higher class makes the mark necessary. Without one, it would reorder the inputs of one class."""
+        top_priority = max((attempt.priority for attempt in self.attempts.values()), default=Priority.BATCH)
+        for attempt in self.attempts.values():
+            if (
+                attempt.priority < top_priority
+                and attempt.is_replay
+                and not (attempt.has_token or attempt.is_preemptible)
+            ):
+                attempt.is_overdue = now - attempt.waiting_since > MAX_QUEUE_TIME_S
+
     def _start_followers(self) -> None:
         if self._waiting and any(attempt.base is not None for attempt in self._waiting):
             self._start_waiting_attempts()
@@ -343,7 +355,7 @@ class HeadAttemptTable:
             candidates = [item for item in candidates if not item.may_crash_stage]
         return min(
             candidates,
-            key=lambda item: (item.is_preemptible, item.waiting_since + CLASS_OFFSETS_S[item.priority]),
+            key=lambda item: (item.is_preemptible, item.waiting_since + CLASS_OFFSETS_S[item.input_priority]),
             default=None,
         )
 

@@ -185,10 +185,10 @@ class MicroBatcher:
         if self._prompts:
             self._prompts.sort(key=lambda attempt: attempt.compute_deadline(self.position_time_s))
             first = self._prompts[0]
-            self._is_input_yielding = first.priority < self._gate.top_priority and self._are_inputs_early()
+            self._is_input_yielding = first.input_priority < self._gate.top_priority and self._are_inputs_early()
             if self._is_input_yielding:
                 self._prefill_share = min(self._prefill_share, first.priority.min_share)
-            elif first.is_replay and first.priority >= self._gate.top_priority:
+            elif first.is_replay and first.input_priority >= self._gate.top_priority:
                 self._prefill_share = REPLAY_SHARE
             self._plan_prefill()
 
