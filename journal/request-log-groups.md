@@ -155,3 +155,60 @@ In the first `entry-kill` run, `durability` did not pass. On 7 cores that recurr
 at the end. The first replacement took 4.7 s to start, and the next kill came 1.7 s later, when 32 groups had changed their view.
 The others had then lost two of three disks, which needs `forget`. Release 0.4.3 passes there, because one disk may answer. A
 shorter repair would narrow this window, and five entry nodes close it.
+
+## What the repair waited for
+
+`benchmarks/request_log_repair.py` replaces one of three stores, with 512 ended and 128 running requests in 64 groups.
+
+| Wait | Change |
+|---|---|
+| A proposer sealed 8 groups at a time, and a store fetched for 4 | No limit on groups. 8 MiB may be in flight, and a sealed group's fetch waits for no other. |
+| Each running prompt crossed three links while its group was sealed, and was written twice on every member | It is copied before the seal, and only to a store that lacks it. Votes and staged rows refer to it by key and nonce. |
+| The new store's two bulk connections were opened one after the other, in three round trips each | Both open at the first contact. |
+| The second member started its own change after 1 s, and duelled with the first | That delay includes the round trips. |
+
+| Simulated, 400 ms and 64 Mbit/s: repair; longest read | Prompts of 4 KiB | Of 256 KiB, whose copy takes 4.3 s |
+|---|---|---|
+| 38c6a48 | 16.5; 3.4 s | 19.5; 6.4 s |
+| The first two changes | 6.4; 3.3 s | 10.4; 4.4 s |
+| All four | 3.9; 3.4 s | 7.2; 3.9 s |
+
+What remains is the copy and nine or ten round trips, five of them sealed. Digests in the votes would save two while no request ends, and about one
+under load, and were not built.
+
+On real processes whose event loops are never idle (`processes --busy`), alternating: 1.25, 1.26 and 1.25 s before, and 0.54, 0.49 and 0.52 s
+after. The longest read was 0.23 to 0.30 s in both. In one pair of `entry-kill` runs with 5 pipelines on 3 saturated cores, the last repair
+ended 5.7 s after the replacement's start before, and 0.43 s after. In a pair with 8 pipelines it was 1.7 s before, and 2.9 s after, of which
+2.35 s preceded the first change, and were not traced.
+
+**No repair can close the window.** In both pairs a replacement needed 6 to 23 s to start, and `entry-kill` killed
+the next node within 0.3 s of that. Both versions then need `forget`. Shrinking to two members 3 s after a death would pass,
+because the harness replaces a node at its address. It was rejected: rented machines return at new addresses, where it gains nothing,
+and a view of two is blocked if its other member dies during a restart.
+
+On 480 machines, a stream's end came 3.3 s after its last token. One cause, reproduced in the simulator: a call that met a sealed view waited
+for a silent member, although the others had refused it and the next view was known. It now ends at either event. An end still
+waits for the seal, and the seal for every new member, up to the 2 s after which that one counts as silent.
+
+## Full disks
+
+- **A full disk blocked its own view change,** in two ways. Tombstones could use all the reserve that a view change may use, and only
+  a view change drops them. It now has an eighth of its own. And staging duplicated every running prompt, so one that exceeded the
+  reserve left its group sealed: it could neither end nor be deleted. Staged rows now have no prompt. Tests: `test_full_disks.py`.
+- **`status` was healthy with no free byte,** in 2 of 9 runs. No write had failed: rows reused free pages, and the write-ahead log its
+  own blocks. A store is now full once that log has less room than the reserve. 0 of 9 runs were healthy then.
+
+## CPU time of a request
+
+Without batching, which is the usual case at 20 requests a second, a keyed request costs each member four commits and about 4.8 ms on a virtual
+machine. In a profile, 54% was the interpreter, spread thinly, 20% the kernel and 9% SQLite, so only the number of steps matters.
+`benchmarks/request_log.py accept-idempotent --client-count 1 --pause-ms 10`, alternating on a loaded host:
+
+| | A member's µs for each request |
+|---|---|
+| Four commits | 4,883; 4,601; 4,883 |
+| The decision shares the next commit | 4,381; 4,667; 4,147 |
+| It is also a message without a reply | 4,041; 4,205; 4,513. Within the noise, so not kept. |
+
+An earlier series gave 5,702; 5,184; 5,399 against 4,453; 4,700; 4,748 for the first two. Writing to only a majority would save two fifths in a
+group of five, but every request would then wait for the slowest of three chosen members, and not for the third fastest of five.
