@@ -57,3 +57,59 @@ driver therefore regenerates up to 0.1 s of tokens with 40 streams on that node,
 meanwhile, and the stream with the oldest token was as likely to be last as any. Releasing one resume in each iteration of the
 loop would fail on a busy loop, so any backlog leaves in eight. The first version waited after marking the node
 unreachable. A probe in flight then marked it healthy again, and the resume went back to it.
+
+## Results
+
+`chat`, 3 entry nodes, 120 streams, three faults of each kind in a run. The p99 fault gap is in milliseconds, from
+alternating runs with seeds in order. The client is the new one in every run. Every run passed `verify`.
+
+| 8 pipelines of 2 stages, 1 KiB activations, 4 cores of a loaded host | 38c6a48 | Attached |
+|---|---|---|
+| `entry-kill` | 365, 253, 402 | 216, 205, 165 |
+| `entry-silent-loss` | 568, 429, 334 | 282, 288, 275 |
+| Longest gap of the streams without a fault | 175, 162, 149 | 132, 133, 143 |
+
+| 8 pipelines of 8 stages, 32 virtual cores | Target | 0.4.3 | 514fd88 |
+|---|---|---|---|
+| Seconds for which the virtual cores waited for their host | | 803, 298, 391 | 571, 410, 14 |
+| `entry-kill` | 180 | 679, 467, 581 | 868, 443, 321 |
+| `entry-silent-loss` | 350 | 1,798, 589, 1,029 | 484, 835, 404 |
+| `kill` | 170 | 1,051, 183, 496 | 805, 209, 209 |
+| `silent-loss` | 250 | 835, 441, 323 | 392, 471, 257 |
+| Longest gap of the streams without a fault | | 715, 204, 496 | 535, 346, 237 |
+
+**No target is met in the second table,** and only its last run had its cores. Even there, streams without a fault paused for
+longer than two of the targets. An earlier series ran two such clusters at once, with waits of 65 to 960 s, and showed only the load.
+
+900 streams of one killed entry node, all resuming on one other: 3.0 and 3.8 s at 38c6a48, with 1,300 takeovers in the first run,
+against 1.9 and 3.0 s with 900. Runs on a quieter host gave 1.5 to 1.6 s. The target of 1 s is missed.
+
+## Where the time goes
+
+Median and maximum, in milliseconds after the fault, in that last run:
+
+| Step | `entry-kill` | `entry-silent-loss` | `kill` | `silent-loss` |
+|---|---|---|---|---|
+| Last token (median) | -43 | -44 | -14 | -20 |
+| The client has seen the reset | 55, 90 | | | |
+| Taken over, or new attempt | 150, 258 | 291, 337 | 36, 50 | 133, 176 |
+| Attached | 158, 263 | 302, 339 | | |
+| Next token | 163, 266 | 322, 344 | 135, 187 | 180, 219 |
+
+- **`entry-kill` is the CPU time of the resumes.** The attachment takes 8 ms. Before it, each resume costs the client
+  about 0.8 ms and the entry node 1 to 2 ms, and 40 to 70 arrive together. The profile is flat: the read, the query and the new
+  driver take 30%, HTTP 25%, the tokens of the streams that have resumed 15%, and garbage collection 5%. In the storm, the
+  client also needs 0.3 s before its first request arrives, and a token takes 0.14 s.
+- **A wrong guess:** that the read waits for the disk thread to get the interpreter lock. The main thread's CPU time and
+  its wait for a core add up to the wall time, so reads from memory would gain little.
+- **`entry-silent-loss` is detection.** The first resume came after 90 to 160 ms on the small cluster. Why it took twice as long
+  on the large one is not traced.
+- **`kill` is one lap.** The simulator has no CPU time, and gives at most 158 ms for `kill` and 250 ms for `silent-loss`
+  (8 pipelines, links of 4,000 activations/s, 10 faults each): up to 90 ms since the last token, and 30 to 85 ms for a replay
+  that waits for the running pass at each stage. Real processes add 36 ms until the attempt starts and about 50 ms to the lap.
+  Two things could shorten that, and were not tried: replays travel in chunks of 2 to 4 positions even when 20 arrive
+  together, and an idle pipeline attracts the streams although its copies are two blocks behind.
+- **The new request log and `kill`.** Three earlier pairs were slower than 0.4.3 (522, 281, 222 against 449, 235, 177 ms). No
+  step of a stage's failover calls the log, and the old report made that figure the longest gap of a stream's whole life.
+  With the new report, the two runs of the second seed had spanning gaps of 125/167/182 ms (p50/p90/maximum), against
+  130/154/183 ms in 0.4.3. So no difference shows, but this noise would hide one of 40 ms.
