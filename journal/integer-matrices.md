@@ -94,6 +94,7 @@ takes the head, `v_proj`, `k_proj` where query heads share it, and the outer `do
 
 On other text (Python's language reference, 1,020 positions), which played no part in the choice, Granite's divergences
 were 0.060 for `int4` and 0.0018 for `int8`, against 0.138 for Q4_0, 0.085 for Q4_K_M and 0.0028 for Q8_0.
+SmolLM2-1.7B's were 0.089 for `int4`, 0.115 for Q4_0 and 0.083 for Q4_K_M, so its lead over Q4_K_M did not carry over.
 
 A scale that keeps each group's mean product, instead of the least squared error, changed nothing (0.1166 and 0.1160).
 The prototype had 0.135 where this has 0.169, with nearly the same levels. Three early `down_proj` cause a
