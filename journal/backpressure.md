@@ -51,3 +51,21 @@ one call to the log. At 4% they are under 9 s. Within 5 s of the return of the C
 
 The price is a gap of several seconds in every stream of a starved node, and a lower rate at first: 2,500 tokens a second
 at 4%, against 3,000 before the collapse. At 1.5%, an acceptance takes 20 to 30 s.
+
+## Saturated hosts
+
+`benchmarks/saturation.py` at b287a74, with 480 stages, 8 entry nodes and 900 streams, one run each. The runs on 16 and 9
+cores shared one machine of 32. Every stream completed, and no node was declared dead.
+
+| Cores | Tokens for each stream | Tokens/s | Longest gap: p50; max (s) | Takeovers | Sockets | `verify` |
+|---|---|---|---|---|---|---|
+| 32 | 512 | 5,483 | 1.2; 2.9 | 0 | 23,953 | Passes |
+| 16 | 512 | 3,109 | 3.9; 5.9 | 0 | 28,650 | Passes |
+| 9 | 256 | 1,103 | 9.9; **60.3** | 134 | 63,768 | **Fails** the 30 s |
+
+On 9 cores, 250 attempts lost their link to stage 0, and 243 moved. The logs were not kept, so the cause is not known. The
+sockets suggest that handshakes time out and are repeated. A third of that cluster on 3 cores, with 160 tokens, passed
+with gaps of at most 7 s, so the cause grows with the number of peers and not only with the processes on a core.
+
+With 8 pipelines on one core, three runs made 36 to 38 tokens a second, against 40 to 41 at 38c6a48. Their latest first
+tokens came after 18, 20 and 29.9 s, against 19, 22 and 25 s. Other changes lie between those commits too.

@@ -39,11 +39,11 @@ def run_saturation(directory, pipeline_count, *arguments):
     return figures
 
 
-# These two marks cannot be strict, because the kernel's scheduling decides whether a run shows the symptom.
+# These marks cannot be strict, because the kernel's scheduling decides whether a run shows the symptom.
 @pytest.mark.xfail(
     strict=False,
     raises=KnownBugError,
-    reason="with 480 stage processes on one saturated host, some runs have too many sockets, a false death or a pause",
+    reason="with 480 stage processes on one saturated host, some runs have too many sockets or a false death",
 )
 @pytest.mark.full_size
 @pytest.mark.parametrize("core_count", [None, MIN_CORE_COUNT], ids=["all-cores", "16-cores"])
@@ -53,18 +53,23 @@ def test_480_unpinned_stages_complete_900_streams_and_create_no_work(tmp_path, c
     if get_core_count() == core_count:
         pytest.skip("the all-cores case covers this machine")
     figures = run_saturation(tmp_path, 60, "--entries", 8, "--cores", core_count or get_core_count())
-    assert figures["tokens_per_s"] > 0
-    assert figures["not_found_count"] == 0
-    assert set(figures["outcomes"]) <= {"completed", "unfinished", "stage_unavailable"}  # The last two are pauses.
-    required_promises = {"output", "epochs"}
-    if figures["completed_count"] == figures["accepted_count"]:  # An unfinished stream fails `durability` too.
-        required_promises.add("durability")
-    assert required_promises.isdisjoint(figures["verify"].split(","))
+    assert (figures["completed_count"], figures["not_found_count"], figures["verify"]) == (900, 0, "pass")
     with expect_symptom():
-        assert (figures["completed_count"], figures["verify"]) == (900, "pass")
         assert (figures["startup_false_death_count"], figures["false_death_count"]) == (0, 0)
         assert figures["planner_move_count"] == 0
         assert figures["peak_socket_count"] < 35_000
+
+
+@pytest.mark.xfail(strict=False, raises=KnownBugError, reason="with 480 stage processes on 9 cores, streams miss 30 s")
+@pytest.mark.full_size
+def test_480_unpinned_stages_on_9_cores_complete_900_streams(tmp_path):
+    if get_core_count() < 9:
+        pytest.skip(f"needs 9 cores, and {get_core_count()} are available")
+    figures = run_saturation(tmp_path, 60, "--entries", 8, "--cores", 9, "--output-tokens", 256, "--timeout", 400)
+    assert (figures["completed_count"], figures["not_found_count"]) == (900, 0)
+    assert figures["verify"] in ("pass", "resume")
+    with expect_symptom():
+        assert figures["verify"] == "pass"
 
 
 @pytest.mark.xfail(
