@@ -1,6 +1,7 @@
 """Real processes on too few cores, with no fault. Each test needs the machine to itself."""
 
 import json
+import os
 import subprocess
 import sys
 from contextlib import closing
@@ -61,6 +62,7 @@ def test_480_unpinned_stages_complete_900_streams_and_create_no_work(tmp_path, c
 
 
 @pytest.mark.xfail(strict=False, raises=KnownBugError, reason="with 480 stage processes on 9 cores, streams miss 30 s")
+@pytest.mark.skipif("TEST_9_CORES" not in os.environ, reason="takes 6 minutes: set TEST_9_CORES=1")
 @pytest.mark.full_size
 def test_480_unpinned_stages_on_9_cores_complete_900_streams(tmp_path):
     if get_core_count() < 9:
