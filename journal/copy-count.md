@@ -27,7 +27,9 @@ is `1 - (1 - p^h)^8`:
 | A copy on all five standby candidates | Chosen. Alone it gave 1.4 and 4.9 s on the larger side, and 21.4 and 21.7 s on the smaller. |
 
 A stage already has a connection to each candidate, and flushes its small copies to each together, so further copies add few
-frames. With the synthetic model each adds 1/256 to a link's bytes.
+frames. With the synthetic model each adds 1/256 to a link's bytes, and link-bound `chat` in the simulator fell from 1,610 to 1,577
+tokens/s. On real processes (6 pipelines of 2 stages on a loaded host, alternating), a hop took 206, 160 and 150 µs of CPU time with five copies,
+and 155, 157 and 154 µs with two. Both reached the compute bound.
 
 The count follows from costs, so a model with large rows keeps one copy, or two for a long context:
 

@@ -95,6 +95,12 @@ On 160 real machines, 10 s after a loss of 10%, the 8 surviving pipelines had 26
 token time, which a long ring's latency hides. An interrupted stream now moves at 5/4 of both the stream count and the token time, once several pipelines are that much
 emptier. After a single fault nothing moves, because each move is another short pause.
 
+### Long prompts that moved back and forth
+
+On 60 real machines, cold prompts of 70,000 to 100,000 tokens moved up to six times, some back within 5 s, and each move copied their blocks. The required
+gain was 1 to 3 s, on estimates of about 100 s. Every input's move now needs a quarter of its own time in addition, and the short evidence of an
+interrupted request applies only while its blocks are copied within that time. That has not been repeated on those machines.
+
 ### Regrouping
 
 Seconds from the cut of a random third of 96 idle stages until all possible pipelines work, for three seeds:
@@ -110,6 +116,16 @@ need 1.7 s in any case. A shorter verification would risk false deaths on machin
 
 ## What remains
 
+`python -m benchmarks.mass_faults random-cut --seeds 1 2 3`, in seconds:
+
+| | Larger side | Smaller side | Its replayed positions | Its bound, with no token on the links |
+|---|---|---|---|---|
+| Before, two seeds | 12.2, 13.9 | 27.0, 29.6 | 45,000, 47,000 | 19.9, 19.8 |
+| After | 4.1, 4.1, 3.9 | 4.4, 18.5, 25.5 | 500, 34,000, 52,000 | 3.9, 14.2, 20.9 |
+
+The test's eight cases take 14.3 to 24.0 s, which is 1.3 to 3.8 s above their bounds. The largest excess is one prompt of 4 s that runs last.
+
+- Abandoned hedges rose again in the last runs, to between 27 and 49. They were not traced.
 - If the smaller side loses every block, the links bound its recovery. Prompts that were queued at the cut run after the replays, and can wait over 30 s.
 - The first pipeline that is ready still gets every stream. Their short replays take about 1 s.
 - A link that answers many fetches measures only its share of the machine's uplink. The estimate stays low until the next prompt or an idle period.

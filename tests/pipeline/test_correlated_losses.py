@@ -8,6 +8,7 @@ from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.pipeline.stage_messages import StoreBlocks
 from stagewire.testing.simulation.cluster import SMALL_CONFIG, SimulatedCluster
 from tests.support.pipelines import count_processed_positions, find_longest_gap, intercept_bulk_frames, start_streams
+from tests.support.simulated_load import count_attempts
 
 PROMPT_COUNT = 640
 SMALL_ROW_CONFIG = replace(
@@ -78,6 +79,22 @@ def test_replay_starts_once_the_only_holder_is_declared_dead(monkeypatch):
             )
 
         cluster.wait_until(has_started, 4)
+
+
+@pytest.mark.parametrize(("row_bytes", "expected_count"), [(32, 1), (1024, 0)])
+def test_restarted_prompt_moves_for_a_small_gain_only_while_its_blocks_are_quick_to_copy(row_bytes, expected_count):
+    model = replace(SMALL_CONFIG.model, activation_bytes=4096, kv_bytes_per_token=row_bytes)
+    with SimulatedCluster(0, replace(SMALL_CONFIG, model=model)) as cluster:
+        cluster.limit_link_rate(250)
+        cluster.start(3).world.run_for(1)
+        client = cluster.submit_request([1] * 4000, SamplingParams(max_tokens=1))
+        cluster.world.run_for(0.3)
+        cluster.find_holder(get_attempt(client).view.status.pipeline, 1).process.kill()
+        cluster.world.run_for(3)
+        earlier_count = count_attempts(cluster)["rebalance"]
+        cluster.limit_link_rate(170, cluster.find_holder(get_attempt(client).view.status.pipeline, 0).host)
+        cluster.verify_completion()
+        assert count_attempts(cluster)["rebalance"] - earlier_count == expected_count
 
 
 @pytest.mark.parametrize(("lost_count", "max_stream_count"), [(3, 7), (1, 8)])

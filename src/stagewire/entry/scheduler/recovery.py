@@ -140,13 +140,12 @@ def decide_move(attempt: Attempt, peers: list[PipelineView], neighbors: list[Att
 
     The evidence for a move grows with the median's ring time, and doubles with each move of the request (S8).
     """
-    stream, view, is_draining = attempt.stream, attempt.view, attempt.view.status.is_draining
+    stream, is_draining = attempt.stream, attempt.view.status.is_draining
     median = peers[(len(peers) - 1) // 2]
     if not is_draining and _is_urgent_input(attempt):
         if now - attempt.slow_since < settings.URGENT_EVIDENCE_S:
             return None
-        noise_s = settings.SERVICE_TIME_ERROR * estimate_next_token(view, stream, now, attempt).service_s
-        return _decide_input_move(attempt, settings.URGENT_EVIDENCE_S * (1 + stream.move_count) + noise_s, now)
+        return _decide_input_move(attempt, settings.URGENT_EVIDENCE_S * (1 + stream.move_count), now)
     # After a single fault only one pipeline is empty, and new requests fill it with no further pause.
     is_crowded = _can_spread(attempt) and sum(_is_less_crowded(attempt, peer) for peer in peers) > max(
         1, len(peers) / 6
@@ -182,7 +181,7 @@ def _is_urgent_input(attempt: Attempt) -> bool:
     """An input that a fault has restarted was placed before its length and the regrouped pipelines were known."""
     stream = attempt.stream
     prefill = attempt.prefill if stream.was_interrupted and not (attempt.has_token or stream.is_detached) else None
-    return prefill is not None and prefill.is_opened and not stream.pool.node.is_starved
+    return prefill is not None and prefill.is_opened and _is_move_cheap(attempt)
 
 
 def _is_too_slow(attempt: Attempt, median: PipelineView, now: float) -> bool:
@@ -206,11 +205,15 @@ def _is_too_slow(attempt: Attempt, median: PipelineView, now: float) -> bool:
 
 
 def _decide_input_move(attempt: Attempt, min_gain_s: float, now: float) -> Decision:
-    """Move an attempt that has no token, if that shortens the longest wait that it affects by `min_gain_s`."""
+    """Move an attempt that has no token, if that shortens the longest wait that it affects by `min_gain_s`.
+
+    The gain must also exceed the error of its estimate, which grows with the input's length.
+    """
     stream, views = attempt.stream, attempt.stream.list_alternatives()
     if attempt.is_fetching and not attempt.view.status.is_draining:  # A new fetch would wait for the same sources.
         views = [other for other in views if stream.locations.get(other.location)]
-    remaining_s = estimate_next_token(attempt.view, stream, now, attempt).total_s
+    own = estimate_next_token(attempt.view, stream, now, attempt)
+    remaining_s, min_gain_s = own.total_s, min_gain_s + settings.SERVICE_TIME_ERROR * own.service_s
     for target, estimate, _ in rank_pipelines(stream, views, now) if remaining_s > min_gain_s else ():
         overtaken_wait_s = MAX_TOKEN_WAIT_S - estimate.slack_s  # The longest of the inputs that it would delay.
         if remaining_s - max(estimate.total_s, overtaken_wait_s - (now - stream.waiting_since)) > min_gain_s:
@@ -223,10 +226,14 @@ def _is_worth_move(attempt: Attempt, other: PipelineView) -> bool:
 
 
 def _can_spread(attempt: Attempt) -> bool:
-    """A fault has crowded its streams onto the surviving pipelines. Those that are cheap to copy move on."""
-    stream = attempt.stream
-    is_cheap = attempt.has_token and stream.position_count * attempt.view.status.cost.row_copy_s < NOTICEABLE_DELAY_S
-    return stream.was_interrupted and is_cheap and not stream.pool.node.is_starved
+    """A fault has crowded its streams onto the surviving pipelines."""
+    return attempt.stream.was_interrupted and attempt.has_token and _is_move_cheap(attempt)
+
+
+def _is_move_cheap(attempt: Attempt) -> bool:
+    """Short evidence justifies only a short copy, and no further work while this node is short of CPU time (S8)."""
+    copy_s = attempt.stream.stored_count * attempt.view.status.cost.row_copy_s
+    return copy_s < settings.URGENT_EVIDENCE_S and not attempt.stream.pool.node.is_starved
 
 
 def _is_less_crowded(attempt: Attempt, other: PipelineView) -> bool:

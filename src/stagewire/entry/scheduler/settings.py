@@ -68,7 +68,7 @@ MIN_EVIDENCE_S = 1.0  # A comparison of two pipelines must hold for this long, t
 EVIDENCE_RING_TIMES = 10  # Added to that before a move.
 URGENT_EVIDENCE_S = 0.25  # Replaces `MIN_EVIDENCE_S` for a request that a fault has interrupted.
 CROWDING_RATIO = 5 / 4  # Of two pipelines' stream counts and token times, at which an interrupted stream moves on.
-SERVICE_TIME_ERROR = 1 / 4  # The relative error of two pipelines' measured rates, which that move must also gain.
+SERVICE_TIME_ERROR = 1 / 4  # The relative error of two pipelines' measured rates, which an input's move must also gain.
 MAX_REGENERATION_TIME_S = 5.0  # A shorter one does not justify asking every pipeline for a lost node's tokens.
 
 # Faults that a request may cause
