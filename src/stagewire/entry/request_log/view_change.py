@@ -144,7 +144,8 @@ class ViewChanger:
         members = self._plan_members(view)
         proposers = self._list_peers(view.members) or self._list_peers(members)
         if not members or self._stores.local_peer not in proposers or not self._groups.can_change_view(view):
-            if change is not None and not change.failure_count:
+            # A promise must be remembered, or each reconnection would wait for its proposer again.
+            if change is not None and not change.failure_count and change.promise == NO_BALLOT:
                 del self._changes[view.group_id]
             return
         if change is None:
