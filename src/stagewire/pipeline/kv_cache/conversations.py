@@ -209,7 +209,9 @@ class ConversationKeeper:
 
     def _send_blocks(self, holding: _Holding, copy: _Copy, stored_count: int) -> None:
         if holding.copy is copy:
-            offset_s = self._finder.clock_offsets[copy.target]
+            if (offset_s := self._finder.clock_offsets.get(copy.target)) is None:  # The target died before its answer.
+                self._cancel_copy(holding)
+                return
             conversation = replace(holding.conversation.shift_times(offset_s), is_sender_leaving=self._is_leaving)
             transfer = copy.transfer = self._create_transfer(conversation, copy.target, TransferKind.IDLE_COPY)
             transfer.previous_key = conversation.keys[stored_count - 1] if stored_count else b""
