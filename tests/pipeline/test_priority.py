@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from stagewire.config import ComputeConfig, StageConfig
-from stagewire.model.interface import BLOCK_POSITIONS
+from stagewire.model.interface import BLOCK_POSITIONS, SamplingParams
 from stagewire.pipeline.kv_cache.budget import BLOCK_OVERHEAD_BYTES
 from stagewire.pipeline.messages import PROMISED_WAIT_S
 from stagewire.pipeline.priority import Priority
@@ -138,3 +138,14 @@ def test_batch_streams_get_turns_in_time_while_a_higher_class_takes_turns_too():
         cluster.find_holder(0, 1).process.kill()
         cluster.verify_completion(400)
         assert find_longest_gap(cluster.clients) < 15
+
+
+def test_batch_is_refused_for_a_while_after_a_higher_class():
+    with SimulatedCluster(config=CONFIG).start() as cluster:
+        entry, sampling = cluster.entries[0], SamplingParams(max_tokens=5, ignore_eos=True)
+        users = [cluster.submit_request(None, sampling, entry=entry) for _ in range(2 * STREAM_LIMIT)]
+        cluster.verify_completion()
+        batch = cluster.submit_request(None, sampling, entry=entry, priority=Priority.BATCH)
+        cluster.wait_until(lambda: batch.is_accepted or batch.error_codes)
+        assert any(client.error_codes for client in users) and batch.error_codes == ["overloaded"]
+        cluster.verify_completion(11)

@@ -124,6 +124,14 @@ class Arrival:
         return best, min(headroom_s, max(0.0, second.cost_s - best.cost_s) + best.view.token_time_s)
 
 
+def check_class(arrival: Arrival) -> Refuse | None:
+    """An accepted batch prompt must be in time, so the room that refusals of a higher class have made is not for it."""
+    remaining_s = arrival.stream.pool.refused_at + MAX_QUEUE_TIME_S - arrival.now
+    if arrival.stream.priority is Priority.BATCH and remaining_s > 0:
+        return Refuse("the cluster is refusing prompts of a higher priority class", remaining_s)
+    return None
+
+
 def check_memory(arrival: Arrival) -> Refuse | None:
     record, usage = arrival.stream.record, arrival.stream.pool.node.usage
     limit = settings.MAX_PROMPT_TOKENS * (1 - settings.RESERVE_FRACTION * any(usage.get_user_usage(record)))
@@ -233,7 +241,7 @@ def _compute_sequence_limit(arrival: Arrival, view: PipelineView) -> int:
     return view.count_sequences(arrival.stream.priority) + max(0, free_count - 1) // len(arrival.views)
 
 
-RULES = (check_memory, check_outage, check_streams, check_blocks, check_queue)
+RULES = (check_class, check_memory, check_outage, check_streams, check_blocks, check_queue)
 
 
 def decide_admission(arrival: Arrival) -> Admit | Wait | Refuse:

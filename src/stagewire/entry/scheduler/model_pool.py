@@ -144,6 +144,7 @@ class ModelPool:
     usage: UsageTable
     views: Sequence[PipelineView] = ()  # Of all its pipelines. No path that runs for each request or tick scans them.
     peak_ratio: float = 1.0  # Of the usable pipelines within `RECOVERY_TIME_S` to the present ones.
+    refused_at: float = -math.inf  # The last prompt of a class above batch.
     _peak_count: int = 0
     _peak_at: float = -math.inf
     _by_location: dict[Location, PipelineView] = field(default_factory=dict)
@@ -220,6 +221,10 @@ class ModelPool:
         others = (view for view in itertools.chain(reversed(index.unused), index.used) if view in members)
         sample += list(itertools.islice((view for view in others if view not in sample), SAMPLE_SIZE - len(sample)))
         return list(dict.fromkeys((*filter(members.__contains__, self.list_located(locations)), *sample)))
+
+    def record_refusal(self, priority: Priority, now: float) -> None:
+        if priority is not Priority.BATCH:
+            self.refused_at = now
 
     def update_peak(self, now: float) -> None:
         count = len(self.list_usable())

@@ -40,6 +40,7 @@ class Reservations:
             stream.set_postponement(admission.compute_postponement(stream, views))
             arrival = Arrival(stream, views, self._accepted, entry_count, remote_count or 0, self._clock.now())
             if isinstance(decision := admission.decide_admission(arrival), Refuse):
+                stream.pool.record_refusal(stream.priority, arrival.now)
                 raise create_refusal(*decision)
             stream.update_usage()
             if isinstance(decision, Wait):
