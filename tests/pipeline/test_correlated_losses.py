@@ -40,6 +40,7 @@ def test_copies_become_fewer_as_the_budget_fills(prompt_count, expected_count):
         assert len(get_attempt(client).standbys) == expected_count
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize(
     ("row_bytes", "prompt_count", "expected_count"), [(512, 40, 1), (512, 4096, 2), (4096, 4096, 1)]
 )
@@ -61,6 +62,7 @@ def test_hedges_go_only_to_pipelines_that_survived(seed=2):
         assert find_longest_gap(clients) < 0.4
 
 
+@pytest.mark.extended
 def test_replay_starts_once_the_only_holder_is_declared_dead(monkeypatch):
     """For a replay this long, a fetch waits 10 s for a silent source."""
     with SimulatedCluster(0, replace(SMALL_CONFIG, compute=ComputeConfig(5, 50))).start(2) as cluster:
@@ -81,6 +83,7 @@ def test_replay_starts_once_the_only_holder_is_declared_dead(monkeypatch):
         cluster.wait_until(has_started, 4)
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize(("row_bytes", "expected_count"), [(32, 1), (1024, 0)])
 def test_restarted_prompt_moves_for_a_small_gain_only_while_its_blocks_are_quick_to_copy(row_bytes, expected_count):
     model = replace(SMALL_CONFIG.model, activation_bytes=4096, kv_bytes_per_token=row_bytes)
@@ -97,6 +100,7 @@ def test_restarted_prompt_moves_for_a_small_gain_only_while_its_blocks_are_quick
         assert count_attempts(cluster)["rebalance"] - earlier_count == expected_count
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize(("lost_count", "max_stream_count"), [(3, 7), (1, 8)])
 def test_streams_spread_over_the_regrouped_pipelines_after_a_mass_loss_only(cluster, lost_count, max_stream_count):
     start_streams(cluster.start(6), 36, max_tokens=1000)
@@ -112,6 +116,7 @@ def test_streams_spread_over_the_regrouped_pipelines_after_a_mass_loss_only(clus
     assert len(cluster.world.get_events("attempt_started", reason="rebalance")) <= (20 if lost_count > 1 else 0)
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("waiting_prompt_count", [0, 4])
 def test_replays_spread_over_pipelines_that_return_later_and_the_longest_starts_first(waiting_prompt_count):
     prompt_counts = [*[200] * 8, 1600]

@@ -1,5 +1,7 @@
 """Where a request and its KV copies are, in a cluster of several sites."""
 
+import pytest
+
 from stagewire.config import Config, ModelConfig
 from stagewire.entry.scheduler.routing import estimate_next_token
 from stagewire.model.interface import SamplingParams
@@ -81,6 +83,7 @@ def test_site_without_pipelines_uses_the_others(cluster):
     assert {attempt.view.wiring.site for attempt in list_attempts(entry)} == {"b", "c"}
 
 
+@pytest.mark.extended
 def test_lost_site_interrupts_only_its_own_streams_and_the_others_restore_a_remote_copy(cluster):
     entries = start_sites(cluster, "aaabbbccc")
     sampling = SamplingParams(max_tokens=300, ignore_eos=True)
