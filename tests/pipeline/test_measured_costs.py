@@ -49,7 +49,7 @@ def test_slow_model_admits_only_what_it_can_serve_and_restarts_nothing():
     ("compute", "token_time_s"),
     [
         (ComputeConfig(delay_ms=0.5, prefill_delay_ms=0.005), 12 * 0.0005),
-        (ComputeConfig(delay_ms=500, prefill_delay_ms=5), 12 * 0.5),
+        pytest.param(ComputeConfig(delay_ms=500, prefill_delay_ms=5), 12 * 0.5, marks=pytest.mark.extended),
         (ComputeConfig(delay_ms=0.1, prefill_delay_ms=0.05, batch_delay_ms=20), 3 * 0.0204),
     ],
     ids=["fast", "slow", "fixed cost"],

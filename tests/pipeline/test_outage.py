@@ -59,6 +59,7 @@ def test_wait_for_a_backlog_is_not_a_stall():
         assert not cluster.world.get_events("request_taken_over")
 
 
+@pytest.mark.extended
 def test_streams_that_wait_for_kv_capacity_move_to_a_repaired_pipeline():
     config = replace(
         CONFIG,
@@ -78,6 +79,7 @@ def test_streams_that_wait_for_kv_capacity_move_to_a_repaired_pipeline():
         cluster.verify_completion(timeout_s=200)
 
 
+@pytest.mark.extended
 def test_prompt_leaves_the_replays_that_fill_the_first_pipeline_to_recover():
     model = replace(CONFIG.model, activation_bytes=65536, kv_bytes_per_token=16)
     with SimulatedCluster(config=replace(CONFIG, model=model, compute=ComputeConfig())) as cluster:

@@ -78,7 +78,8 @@ def list_slow_ids(cluster):
 
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize(
-    ("stage_index", "placement", "stream_count"), [(0, "free", 4), (1, "pinned", 1), (2, "stage", 4)]
+    ("stage_index", "placement", "stream_count"),
+    [(0, "free", 4), (1, "pinned", 1), pytest.param(2, "stage", 4, marks=pytest.mark.extended)],
 )
 def test_spare_replaces_the_slow_stage_of_the_only_pipeline(fault, stage_index, placement, stream_count, seed=0):
     with open_cluster(seed) as cluster:
@@ -144,7 +145,7 @@ def test_ejected_node_is_the_last_resort_until_its_verdict_expires(seed=0):
         cluster.wait_until(lambda: not get_advertisement(slow).slowness, MIN_EJECTION_TIME_S)
 
 
-@pytest.mark.parametrize("sender_index", [0, 1, 2])
+@pytest.mark.parametrize("sender_index", [0, *(pytest.param(index, marks=pytest.mark.extended) for index in (1, 2))])
 def test_spares_replace_a_member_whose_links_are_slow(sender_index, seed=0):
     with open_cluster(seed, stage_count=4, activation_bytes=2**14) as cluster:
         cluster.limit_link_rate(1900)

@@ -8,11 +8,12 @@ import subprocess
 import sys
 from pathlib import Path
 
-import filelock
 import numpy as np
 import pytest
 
 pytest.importorskip("numba")
+
+import filelock
 
 from stagewire.errors import UsageError
 from stagewire.model.llama import self_test
