@@ -86,3 +86,7 @@ The floor is the idle time. What remains is the batch share of 1/11, and the str
   pipeline's part of the free ones. The real burst got 36 streams, and the other key 0 of 38 refusals.
 - **A mass loss lowered the limit at once.** On 480 machines, 115 prompts got 429 in the 10 s until the survivors were
   regrouped. A lost pipeline now counts for 15 s. Only the simulator has checked this.
+- **Refusals made room for batch.** Beside an overload of interactive prompts, 7,000-token batch prompts took 43% of a pipeline, and
+  94 interactive requests completed instead of 162. A batch prompt that would be late got interactive ones refused, and the empty queue
+  admitted the next. Batch is now refused for 10 s after a higher class was. In one run, none was accepted during the overload, and 136
+  completed. The remainder went to the batch prompts that had been accepted before it.

@@ -190,6 +190,9 @@ On 480 machines, a stream's end came 3.3 s after its last token. One cause, repr
 for a silent member, although the others had refused it and the next view was known. It now ends at either event. An end still
 waits for the seal, and the seal for every new member, up to the 2 s after which that one counts as silent.
 
+With views that age after 5 s, seed 1000001 left a group of two sealed for 18 s after its partition had healed. Each reconnection forgot the
+promise of the failed change, and waited for its proposer again. A member now remembers it.
+
 ## Full disks
 
 - **A full disk blocked its own view change,** in two ways. Tombstones could use all the reserve that a view change may use, and only

@@ -63,7 +63,7 @@ def test_request_completes_with_no_client_when_its_acceptor_dies_after_the_200(t
         for entry in cluster.entries:
             with open_request(cluster, entry, f"orphan {len(records)}") as record:
                 fault = getattr(scenario.injector, fault_name)(entry)
-            assert record.accepted_at, (record.http_status, record.error_code)
+            assert record.accepted_at, (record.http_status, record.error_message)
             collect_detached_stream(cluster, record)
             records.append(record)
             fault.heal()
@@ -146,7 +146,7 @@ def test_entry_node_with_no_reachable_peer_accepts_nothing(tmp_path, cause):
             fault.heal()
         cluster.wait_until_ready(timeout_s=30)
         with open_request(cluster, entry, "accepted again") as record:
-            assert record.accepted_at, (record.http_status, record.error_code)
+            assert record.accepted_at, (record.http_status, record.error_message)
         collect_detached_stream(cluster, record)
     history, _ = verify_scenario(scenario, detached_streams=[record])
     print_measurement(
