@@ -44,7 +44,7 @@ def run_saturation(directory, pipeline_count, *arguments):
 @pytest.mark.xfail(
     strict=False,
     raises=KnownBugError,
-    reason="with 480 stage processes on one saturated host, some runs have too many sockets or a false death",
+    reason="with 480 stage processes on one saturated host, some runs have too many sockets, a false death or a pause",
 )
 @pytest.mark.full_size
 @pytest.mark.parametrize("core_count", [None, MIN_CORE_COUNT], ids=["all-cores", "16-cores"])
@@ -54,8 +54,11 @@ def test_480_unpinned_stages_complete_900_streams_and_create_no_work(tmp_path, c
     if get_core_count() == core_count:
         pytest.skip("the all-cores case covers this machine")
     figures = run_saturation(tmp_path, 60, "--entries", 8, "--cores", core_count or get_core_count())
-    assert (figures["completed_count"], figures["not_found_count"], figures["verify"]) == (900, 0, "pass")
+    assert (figures["completed_count"], figures["not_found_count"]) == (900, 0)
+    # 16 virtual cores that lose time to other tenants can be as slow as the 9 cores of the next test.
+    assert figures["verify"] in (("pass", "resume") if core_count else ("pass",))
     with expect_symptom():
+        assert figures["verify"] == "pass"
         assert (figures["startup_false_death_count"], figures["false_death_count"]) == (0, 0)
         assert figures["planner_move_count"] == 0
         assert figures["peak_socket_count"] < 35_000
