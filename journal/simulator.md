@@ -140,3 +140,10 @@ have only losses, and get no operator.
 
 No seed of 24 detects the removal of the marker: a restored store and one that missed a write must be the only two that
 answer. A scenario in `test_mutations.py` covers that.
+
+## A duplicate run counted as a leak
+
+Seed 223 reported a running request 40 s after its last client had finished. One key had been accepted in two groups, and the run that
+no client followed was a request without a client: it had waited for 250 s behind the others on a small KV budget, and was getting a
+token every 0.7 s. The leak check requires that every request has finished, but the run had waited only for those that clients knew.
+It now also waits for such a duplicate while that gains a token every 10 s. One that stands still is reported as before.

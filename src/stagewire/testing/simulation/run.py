@@ -159,6 +159,7 @@ class SeededRun:
         for client in self._workload.detached_clients:
             self._finish_detached_request(client)
         self._check_streams(healed_at)
+        self._finish_duplicate_runs()
         self._wait_for_no_violation(self._find_unsettled_state, _SETTLING_TIMEOUT_S)
         if not self._violations:
             self._world.run_for(max(0.0, healed_at + _RECONNECT_TIME_S - self._world.now))
@@ -228,6 +229,20 @@ class SeededRun:
             if self._world.now - progress_at > 3 * self.shape.config.entry.stall_timeout_s:
                 self._violations.append(f"I9: {client.request_id} has no client, no outcome and no progress")
             self._world.run_for(4 * _CHECK_INTERVAL_S)
+
+    def _finish_duplicate_runs(self) -> None:
+        """A key may run once in each group, and a client follows only one run. Wait while another gets tokens."""
+        client_ids = {client.request_id for client in self.cluster.clients}
+
+        def count_tokens() -> dict[str, int]:
+            streams = (stream for entry in self.cluster.entries for stream in entry.node.dispatcher.streams)
+            counts = ((stream.record.request_id, len(stream.token_ids)) for stream in streams)
+            return {request_id: count for request_id, count in counts if request_id not in client_ids}
+
+        deadline, previous_counts = self._world.now + _COMPLETION_TIMEOUT_S, dict[str, int]()
+        while (counts := count_tokens()) and counts != previous_counts and self._world.now < deadline:
+            previous_counts = counts
+            self._world.run_for(_SETTLING_TIMEOUT_S / 4)
 
     def _check_acceptance(self, client: SimulatedClient) -> None:
         disks = (machine.disk for machine in self.cluster.machines if isinstance(machine, EntryMachine))
