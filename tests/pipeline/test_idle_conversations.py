@@ -64,6 +64,23 @@ def test_copy_is_restored_after_any_kind_of_loss(fault):
         assert conversation.run_turn() == 0
 
 
+def test_copy_goes_to_another_stage_if_its_target_leaves_before_it_answers():
+    with SimulatedCluster(config=ONE_STAGE_CONFIG).start() as cluster:
+        conversation = start_conversation(cluster)
+        (holder,) = cluster.stages
+        target = cluster.start_stage(0, 1)
+        cluster.network.add_conditions(LinkConditions(delay_s=0.1), target.host)
+        cluster.wait_until(lambda: holder.node.stage.worker.table.finder._queries)
+        cluster.network.partition([holder.host], [target.host])  # The query gets no answer and no connection error.
+        target.drain()  # It is never suspected, which would cancel the copy earlier.
+        cluster.wait_until(lambda: not holder.node.stage.worker.table.finder._queries)
+        assert cluster.find_actor_failures() == []
+        replacement = cluster.start_stage(0, 2)
+        cluster.wait_until(lambda: list_held_conversations(replacement))
+        holder.process.kill()
+        assert conversation.run_turn() == 0
+
+
 @pytest.mark.parametrize("is_simultaneous", [False, True])
 def test_conversation_survives_the_drains_of_both_holders(is_simultaneous):
     with SimulatedCluster(config=ONE_STAGE_CONFIG).start(3) as cluster:
