@@ -155,7 +155,11 @@ def describe_events(run, events):
 
 
 def describe_phases(run, history, events, count_between):
-    faults = build_report(history, events).faults if run.phases else {}
+    if not run.phases:
+        return
+    report = build_report(history, events)
+    faults = report.faults
+    yield f"gaps that no fault is charged with: {format_percentiles(report.other_gap, 'p50', 'p99', 'max')}"
     for phase in run.phases:
         figures = measure_window(history.streams, phase.start, phase.end)
         touched = ""

@@ -115,7 +115,7 @@ def describe_pipelines(label, uses):
 
 
 def describe_phases(run, history, events, placements):
-    """Times are p50/p90/max in seconds."""
+    """Times are p50/p90/max in seconds. A gap belongs to the phase in which it ends."""
     first_epochs, last_epochs = {}, {}
     for event in select_events(events, "epoch_started"):
         if event["time"] < run.window_start:
@@ -129,7 +129,7 @@ def describe_phases(run, history, events, placements):
         gaps = defaultdict(list)
         for stream in history.accepted_streams:
             times = np.array(stream.token_times)
-            is_inside = (times[1:] >= phase.start) & (times[:-1] < phase.end)
+            is_inside = (times[1:] >= phase.start) & ((times[1:] < phase.end) | (phase is run.phases[-1]))
             if is_inside.any():
                 moves = [event["time"] for event in placements.get(stream.request_id, [])[1:]]
                 moves += [connection.opened_at for connection in stream.connections[1:]]

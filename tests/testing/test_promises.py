@@ -1,6 +1,7 @@
 import gzip
 import json
 import math
+import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -111,6 +112,20 @@ async def test_final_lookup_is_repeated_until_its_deadline(monkeypatch, failure_
     state = {"status": "completed", "text": "text", "pipeline": None}
     client = SimpleNamespace(get_request=AsyncMock(side_effect=[*[TimeoutError] * failure_count, state]))
     await recording.audit_request(client, stream := build_stream(), deadline)
+    assert stream.final_status == expected
+
+
+@pytest.mark.parametrize(
+    ("is_provisional", "age_s", "expected"), [(True, 0, "completed"), (True, 31, "running"), (False, 0, "running")]
+)
+async def test_final_lookup_awaits_the_outcome_only_of_a_recent_provisional_end(
+    monkeypatch, is_provisional, age_s, expected
+):
+    monkeypatch.setattr(recording, "AUDIT_RETRY_INTERVAL_S", 0)
+    states = [{"status": status, "text": "text", "pipeline": None} for status in ("running", "completed")]
+    stream = build_stream()
+    stream.is_provisional, stream.ended_at = is_provisional, time.time() - age_s
+    await recording.audit_request(SimpleNamespace(get_request=AsyncMock(side_effect=states)), stream, 0)
     assert stream.final_status == expected
 
 

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from stagewire.client import AsyncClient, ClientError, ProtocolError, StatusError, StreamError, TokenStream
+from stagewire.testing.checks import MAX_STALL_S
 from stagewire.testing.history import UNAVAILABLE_STATUS, StreamRecord
 
 LOOKUP_TIMEOUT_S = 10.0
@@ -49,13 +50,20 @@ async def record_stream(client: AsyncClient, record: StreamRecord, accepted: asy
 
 
 async def audit_request(client: AsyncClient, record: StreamRecord, retry_deadline: float) -> None:
-    """Record the final status of an ended request. Repeat a failed lookup until the monotonic `retry_deadline`."""
-    while not (status := await look_up_request(client, record)):
-        record.final_status = UNAVAILABLE_STATUS
-        if record.not_found_at is not None or time.monotonic() >= retry_deadline:
+    """Record the final status of an ended request. Repeat a failed lookup until the monotonic `retry_deadline`.
+
+    If the node that sent a provisional end is lost, another runs the request again, so its status follows later.
+    """
+    while True:
+        status = await look_up_request(client, record)
+        record.final_status = status or UNAVAILABLE_STATUS
+        if status is None:
+            is_pending = record.not_found_at is None and time.monotonic() < retry_deadline
+        else:
+            is_pending = status == "running" and record.is_provisional and time.time() < record.ended_at + MAX_STALL_S
+        if not is_pending:
             return
         await asyncio.sleep(AUDIT_RETRY_INTERVAL_S)
-    record.final_status = status
 
 
 async def look_up_request(client: AsyncClient, record: StreamRecord) -> str | None:
