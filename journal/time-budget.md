@@ -102,3 +102,70 @@ The running conversations survived. What the run showed beside that:
 The third had a cause that can be read in the code: a fetch was priced at the rate of the target's own ring, wherever the blocks were.
 One from another site is now priced as an unmeasured link, 16 MB/s, where this run's cap allowed 31 MB/s for each stage. It has not run
 on real machines again.
+
+The run's output and epochs passed `verify`. Its `resume` check also failed, on a first turn's 89 s without a token.
+
+## After the scheduler's speed work: commit c363228
+
+Three alternating pairs with 0.4.3 and one bare ring, on 495 other machines, whose links formed three groups. The window is 25 s,
+and the faults are `kill:3+entry-kill:1+mass-loss:1:14`. These machines lost less CPU time than those of the first table, so compare
+only within this one. The link survey ended before the load, after 28 to 35 s. Cells list the three runs.
+
+| | c363228 | Limit | 0.4.3 |
+|---|---|---|---|
+| The window's work takes | 25 s | 17.7, 18.3, 17.8 s of the devices; 14.8, 14.1, 12.5 s of the links | |
+| Tokens/s | 8,112, 8,351, 8,415 | 11,400 on the devices; 9,241 in the bare ring | 7,929, 8,510, 8,765 |
+| Start to a machine's first epoch, the worst run: 50%; 90%; last (s) | 5.2; 5.5; 5.9 | | 3.1; 3.5; 4.3 |
+| First token, typical (s) | 1.00, 0.91, 0.92 | 0.7 on a pipeline's slowest link | 1.11, 0.95, 0.89 |
+| First token, slowest 1% (s) | 4.5, 4.6, 4.2 | 2.7 for 4,100 positions | 6.0, 4.8, 3.8 |
+| A stream's token time: typical; slowest 1% (ms) | 103 to 106; 134 to 149 | 75 | 98 to 110; 129 to 150 |
+| Longest gap without a fault, slowest 1% (s) | 0.58, 0.66, 0.53 | | 0.70, 0.57, 0.54 |
+| 3 stages killed. Moved streams continue: 50% | 0.29, 0.32, 0.28 | 0.24 for the other streams | 0.26, 0.24, 0.29 |
+| 90% | 0.41, 0.37, 0.37 | 0.33 | 0.31, 0.30, 0.61 |
+| Last | 0.59, 0.45, 0.57 | | 0.41, 0.34, 0.69 |
+| An entry node killed: 50% | 0.29, 0.28, 0.30 | 0.22 | 0.37, 0.36, 0.42 |
+| 90% | 0.37, 0.56, 0.51 | 0.31 | 0.51, 0.49, 0.66 |
+| Last | 0.44, 0.68, 0.58 | | 0.71, 0.67, 2.03 |
+| 48 stages and an entry node paused: 50% | 0.55, 0.64, 0.49 | 0.29 | 0.56, 0.56, 0.55 |
+| 90% | 0.90, 1.02, 0.87 | 0.56 | 0.84, 0.86, 0.88 |
+| Last | 1.9, 2.3, 1.6 | | 6.0, 7.9, 3.5 |
+| Prompts that got 429 | 0, 0, 0 | | 102, 106, 102 |
+| Cores of all entry processes | 4.4, 4.6, 4.7 | | 4.9, 5.0, 5.0 |
+| CPU time for each position and stage (µs) | 279, 259, 262 | 60 in the bare ring | 262, 244, 244 |
+| `verify` | All pass | | Two pass. One had a prompt without a token 6 s after the load ended. |
+
+| Share of the time, second run | The 54 busiest pipelines | The other 6 | Entry machines |
+|---|---|---|---|
+| The device computes tokens; prompts | 72%; 4% | 41%; 1% | |
+| The device waits for the previous stage | 24% | 58% | |
+| A stage's link is the limit; the pipeline's worst link is | 8%; 31% | 5%; 15% | |
+| The process uses a core | 23% | 14% | 52% |
+| The host gives the cores to other tenants | 8% | 15% | 4% |
+| Waiting for the disk | 0% | 0% | 1% |
+
+The gain is the mass loss's tail, the entry node's loss and the 429s. Tokens/s and a stage's loss did not improve, and a hop costs 6 to 7%
+more CPU time in every pair, probably for five KV copies instead of two. The last pipelines are again those with more steal and a slowest
+link of 500 to 900 activations/s, against 1,400 to 1,700. A link's estimate is one sample, so the report's split of a slow first token
+can add up to more than the wait.
+
+**A random third of the machines and clients, cut off for 60 s** (one run; the cut took up to 5 s to reach all machines):
+
+| Longest gap (s) | Streams | 50% | 90% | Last | Simulator's last |
+|---|---|---|---|---|---|
+| Larger side | 615 | 6.5 | 8.2 | 11.1 | 4.1 |
+| Smaller side | 309 | 13.9 | 20.7 | 57.6, then 34.4, then 26.3 | 4.4 to 25.5 |
+
+No stream was lost or wrong, but **`verify` failed `resume`**. The three longest waits were among five streams that an entry node started
+from the client's POST alone, so it had found no record of their tokens. The worst one had 318 tokens to generate again. The other 304
+continued within 22.6 s. On the larger side, nearly all pipelines were rewired 3 to 5 s after the cut, and the streams that had to move
+then got their token within another second or two.
+
+## What stands in the way
+
+- **Tokens/s, at 1.4 times the limit.** The devices wait for laps, and the bare ring is only 10% faster. Drafts would put more tokens into a lap.
+- **First tokens** are within twice the time of their positions on the slowest of seven links, and that link is half as fast as the median.
+- **A single fault's gap** is within 0.1 s of the other streams' at the median. Their own tail comes from machines that stall for 0.1 to 0.5 s.
+- **A partition** waits for regrouping, then for replays. The client that only has text waits for regeneration, so the resume would have
+  to carry its token ids. The cut also caused 2,198 moves for balance, up to 12 of one stream in 10 s, and 592 for the planner's regrouping by
+  link rate, which began 6 s after the cut. Their cost was not isolated.
+- **Entry nodes** use 0.5 cores each, only 8% less than in 0.4.3, where one host had shown 27%. They write 10 MB/s to disk, twice as much as 0.4.3.
