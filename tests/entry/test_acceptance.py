@@ -207,6 +207,25 @@ def test_node_that_is_cut_off_while_it_waits_for_admission_names_the_missing_sto
         assert_refused(cluster, entry, "request", 5.5)
 
 
+@pytest.mark.parametrize("is_isolated", [False, True])
+def test_refusal_in_an_outage_is_429_only_if_a_majority_answers(is_isolated):
+    with EntryCluster().start() as cluster:
+        entry = cluster.entries[0]
+
+        async def refuse_in_outage(record, entry_count):
+            if is_isolated:
+                cluster.isolate_machines(entry)
+            await asyncio.sleep(0.2)
+            raise create_refusal("no pipeline is ready", is_outage=True)
+
+        entry.node.dispatcher.reserve_capacity = refuse_in_outage
+        if is_isolated:
+            assert_refused(cluster, entry, "request", 5.5)
+        else:
+            with pytest.raises(OverloadedError):
+                cluster.accept_request(entry, "request")
+
+
 @pytest.mark.parametrize(("lost_count", "may_exist"), [(0, False), (1, False), (2, False), (3, True)])
 def test_429_reports_whether_lost_stores_may_have_the_request(lost_count, may_exist):
     def refuse_request(record):

@@ -22,6 +22,10 @@ class OverloadedError(EntryError):
         self.retry_after_s = retry_after_s
 
 
+class OutageError(OverloadedError):
+    """This entry node can use no pipeline, which it cannot tell from being cut off."""
+
+
 class UnavailableError(EntryError):
     """This entry node cannot answer now. A retry, or another entry node, may succeed (HTTP 503)."""
 

@@ -12,6 +12,7 @@ from stagewire.config import Config
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import (
     EntryError,
+    OutageError,
     OverloadedError,
     UnavailableError,
 )
@@ -156,8 +157,11 @@ class EntryService:
         try:
             await self._dispatcher.reserve_capacity(record, len(self.log.stores.responsive_peers) + 1)
         except OverloadedError as error:
-            if self.log.has_majority(record.request_id):
-                raise
+            with suppress(UnavailableError):
+                if self.log.has_majority(record.request_id):
+                    if isinstance(error, OutageError):  # A pipeline counts as silent long before a store does.
+                        await self.log.read_request(record.request_id)
+                    raise
             message = "this entry node has lost contact with the others, so it cannot accept the request"
             raise UnavailableError("insufficient_entry_nodes", message) from error  # To it, the stages only seem busy.
 

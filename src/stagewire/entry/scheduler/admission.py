@@ -7,7 +7,7 @@ from functools import cached_property
 from operator import attrgetter, itemgetter
 from typing import NamedTuple
 
-from stagewire.entry.errors import OverloadedError
+from stagewire.entry.errors import OutageError, OverloadedError
 from stagewire.entry.scheduler import settings
 from stagewire.entry.scheduler.pipeline_view import PipelineView
 from stagewire.entry.scheduler.routing import (
@@ -44,8 +44,8 @@ class Refuse(NamedTuple):
     retry_after_s: float = 1.0
 
 
-def create_refusal(reason: str, retry_after_s: float = 1.0) -> OverloadedError:
-    return OverloadedError("overloaded", reason, max(1.0, retry_after_s))
+def create_refusal(reason: str, retry_after_s: float = 1.0, *, is_outage: bool = False) -> OverloadedError:
+    return (OutageError if is_outage else OverloadedError)("overloaded", reason, max(1.0, retry_after_s))
 
 
 @dataclass

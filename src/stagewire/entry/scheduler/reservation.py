@@ -41,7 +41,7 @@ class Reservations:
             arrival = Arrival(stream, views, self._accepted, entry_count, remote_count or 0, self._clock.now())
             if isinstance(decision := admission.decide_admission(arrival), Refuse):
                 stream.pool.record_refusal(stream.priority, arrival.now)
-                raise create_refusal(*decision)
+                raise create_refusal(*decision, is_outage=not views)
             stream.update_usage()
             if isinstance(decision, Wait):
                 await asyncio.sleep(decision.delay_s)
