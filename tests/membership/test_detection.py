@@ -205,6 +205,7 @@ def test_indirect_probes_bridge_a_cut_link(world, cluster):
     assert not world.get_events("member_suspected")
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize(("settings", "expects_deaths"), [(None, False), (PLAIN_SWIM_SETTINGS, True)])
 def test_relay_links_and_cpu_starvation_cause_false_deaths_only_in_plain_swim(world, settings, expects_deaths):
     cluster = MembershipCluster(world, settings=settings)

@@ -43,6 +43,7 @@ def test_the_sides_of_a_long_partition_merge_without_seeds_or_tombstones(world):
     cluster.wait_until_converged(8)
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("duration_s", [4, 7, 10, 14, 18, 23, 90])
 def test_healing_a_partition_kills_no_member_on_its_own_side(world, cluster, duration_s):
     nodes = cluster.preload_nodes(18)

@@ -59,6 +59,7 @@ def test_burst_on_every_entry_node_keeps_first_tokens_within_the_promise_and_lin
     assert cluster.world.now - started_at < 1.35 * sum(token_counts) / sum(rates)
 
 
+@pytest.mark.extended
 def test_burst_on_fast_links_is_not_refused(cluster):
     start_cluster(cluster, [3000, 3000])
     clients = submit_prompts(cluster, [row.prompt_tokens for row in sample_trace(0)[:30]])
@@ -102,6 +103,7 @@ def test_prompt_behind_a_long_backlog_is_refused_at_once_and_never_starts(cluste
     assert len(cluster.world.get_events("attempt_started")) == 1
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize(("token_counts", "max_wait_s"), [([40] * 6, 5), ([600], 10), ([700], 11)])
 def test_short_prompts_overtake_a_very_long_one(cluster, token_counts, max_wait_s):
     start_cluster(cluster, [300])
@@ -114,6 +116,7 @@ def test_short_prompts_overtake_a_very_long_one(cluster, token_counts, max_wait_
     assert list_first_token_waits(long_clients) == [pytest.approx(15_000 / 300, rel=0.15)]
 
 
+@pytest.mark.extended
 def test_prompt_leaves_a_pipeline_whose_prefill_is_blocked_while_decode_continues(cluster, monkeypatch):
     start_cluster(cluster, [300, 300])
     start_streams(cluster, 40, max_tokens=512)
@@ -135,6 +138,7 @@ def test_prompt_leaves_a_pipeline_that_turns_slow(cluster):
     assert max(list_first_token_waits(clients)) < 20
 
 
+@pytest.mark.extended
 def test_pipeline_that_was_slow_receives_prompts_again(cluster):
     _, slow_link = start_cluster(cluster, [300, 10])
     submit_prompts(cluster, [300] * 6)

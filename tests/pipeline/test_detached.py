@@ -67,6 +67,7 @@ def test_requests_that_lost_their_entry_node_are_not_abandoned_within_120_s():
         assert list_abandoned(cluster, clients)
 
 
+@pytest.mark.extended
 def test_requests_without_clients_complete_under_steady_load_on_a_small_kv_budget():
     model = replace(SMALL_CONFIG.model, max_context_tokens=140, max_output_tokens=100)
     config = replace(SMALL_CONFIG, model=model, stage=StageConfig(kv_budget_mib=0.01))  # It holds one request.

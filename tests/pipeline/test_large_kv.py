@@ -120,6 +120,7 @@ def test_distant_replacement_resumes_streams_within_few_round_trips(cluster):
     cluster.verify_completion()
 
 
+@pytest.mark.extended
 def test_stream_does_not_move_while_it_fetches_its_blocks(cluster):
     clients = start_streams(cluster.start(pipeline_count=1), 6, 4 * PROMPT_COUNT, 200)
     cluster.limit_link_rate(1200)

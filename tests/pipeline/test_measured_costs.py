@@ -72,6 +72,7 @@ def test_chunks_join_the_passes_of_tokens_if_the_fixed_cost_dominates():
         assert find_longest_gap(clients) < 2 * 3 * 0.0204
 
 
+@pytest.mark.extended
 def test_admission_reserves_kv_so_that_no_running_stream_is_evicted():
     model = ModelConfig(stage_count=2, activation_bytes=64, kv_bytes_per_token=16, max_context_tokens=3200)
     config = replace(SMALL_CONFIG, model=model, stage=StageConfig(kv_budget_mib=0.15))  # One maximum-length sequence.
@@ -84,6 +85,7 @@ def test_admission_reserves_kv_so_that_no_running_stream_is_evicted():
         assert max(list_first_token_waits(clients)) < 1
 
 
+@pytest.mark.extended
 def test_abandoned_streams_complete_without_displacing_new_ones(cluster):
     cluster.start()
     abandoned = []
@@ -103,6 +105,7 @@ def test_abandoned_streams_complete_without_displacing_new_ones(cluster):
     cluster.verify_completion(timeout_s=1)
 
 
+@pytest.mark.extended
 def test_bursts_of_long_prompts_do_not_delay_light_users():
     config = replace(SMALL_CONFIG, model=replace(SMALL_CONFIG.model, stage_count=2))
     with create_cluster(ComputeConfig(prefill_delay_ms=1), config).start(pipeline_count=2) as cluster:
@@ -118,6 +121,7 @@ def test_bursts_of_long_prompts_do_not_delay_light_users():
         assert max(list_first_token_waits(heavy)) < MAX_STALL_S
 
 
+@pytest.mark.extended
 def test_outage_accepts_only_what_can_start_in_time_afterwards(cluster):
     cluster.limit_link_rate(500)
     cluster.start(pipeline_count=3).world.run_for(1)
@@ -156,6 +160,7 @@ def test_request_runs_only_on_stages_that_know_all_of_its_sampling_fields(cluste
     assert {event["pipeline"] for event in cluster.world.get_events("attempt_started")} == {1}
 
 
+@pytest.mark.extended
 def test_streams_resume_from_broken_pipelines_without_a_replay(cluster):
     clients = start_streams(cluster.start(pipeline_count=4), 8, prompt_count=1000)
     for pipeline in range(3):

@@ -137,6 +137,7 @@ def test_request_that_breaks_the_model_fails_alone(cluster, monkeypatch):
     assert len(cluster.world.get_events("epoch_started")) == 3
 
 
+@pytest.mark.extended
 def test_entry_node_behind_its_client_adopts_a_peers_tokens_when_a_partition_heals(cluster):
     first, second, third = cluster.start(pipeline_count=2).entries
     client = cluster.submit_request(sampling=SamplingParams(max_tokens=4000, ignore_eos=True), entry=first)

@@ -72,6 +72,7 @@ def test_configured_token_interval_sets_the_share_of_prompts():
         assert cluster.world.now - started_at < 2 * 8000 * config.compute.prefill_delay_ms / 1000
 
 
+@pytest.mark.extended
 def test_short_replay_overtakes_decode_and_prefill(cluster):
     clients = start_streams(cluster.start(pipeline_count=2), 30)
     for first_token_id in (5000, 6000):

@@ -103,6 +103,7 @@ def test_lost_site_interrupts_only_its_own_streams_and_the_others_restore_a_remo
     assert find_longest_gap(clients["c"]) < 1
 
 
+@pytest.mark.extended
 def test_streams_of_a_site_that_is_cut_off_continue_from_its_own_copies(cluster):
     local = [cluster.start_entry(site="c") for _ in range(2)]
     for pipeline, site in enumerate("aabbcc"):

@@ -30,6 +30,7 @@ def test_streams_leave_a_stage_that_cannot_compute_and_a_spare_takes_its_name(cl
     assert cluster.find_holder(0, stage_index) is not stage
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("fault", ["set_failing", "set_hung"])
 def test_only_pipeline_continues_on_a_spare(cluster, fault):
     start_streams(cluster.start(spare_count=1), 6)
@@ -53,6 +54,7 @@ def test_without_a_spare_each_request_is_refused_at_the_stall_timeout(cluster, f
     cluster.wait_until(lambda: cluster.is_ready(1), 5)
 
 
+@pytest.mark.extended
 def test_stage_that_receives_no_activations_is_replaced(cluster):
     clients = start_streams(cluster.start(pipeline_count=2, spare_count=2), 12)
     stage = cluster.find_holder(0, 1)
@@ -78,6 +80,7 @@ def test_request_that_fails_everywhere_ejects_no_stage_however_often_it_is_retri
     assert not cluster.world.get_events("stage_failed")
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("pipeline_count", [1, 2, 3, 5])
 def test_request_that_hangs_everywhere_fails_alone_and_ejects_no_stage(cluster, monkeypatch, pipeline_count):
     def start_pass(device, forward_pass, start_pass=InlineDevice.start_pass):

@@ -32,6 +32,7 @@ def test_stream_leaves_a_slow_pipeline_only_after_its_copy_is_complete(cluster, 
     cluster.verify_completion()
 
 
+@pytest.mark.extended
 def test_stream_recovers_from_its_former_standby_while_the_new_copy_is_incomplete(cluster, resume_copies):
     def count_new_standbys():
         streams = (stream for entry in cluster.entries for stream in entry.node.dispatcher.streams)

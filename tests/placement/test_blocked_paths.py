@@ -40,6 +40,7 @@ def test_pipeline_is_not_ready_while_a_link_of_its_first_stage_drops_large_packe
         cluster.verify_completion(timeout_s=30)
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("stage_count", [1, 3])
 @pytest.mark.parametrize("fault", ["all", "tcp", "large_packets"])
 def test_first_stage_that_no_entry_node_reaches_is_replaced(drop_large_packets, fault, stage_count):

@@ -91,6 +91,7 @@ def test_load_that_raises_passes_the_name_to_another_spare_and_is_retried():
         cluster.wait_until(lambda: broken.node.check_health() is None, LOAD_RETRY_INTERVAL_S)
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("constraints", [(), (1,), (1, 0)])
 @pytest.mark.parametrize("load_time_s", [0, 100])
 def test_load_that_never_finishes_passes_the_name_to_another_spare(constraints, load_time_s):
@@ -129,6 +130,7 @@ def test_vacancy_continues_a_preload_of_its_stage_and_interrupts_any_other(stage
         assert loads == expected_loads
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("placement", ["pinned", "free"])
 @pytest.mark.parametrize("link", [(0, 1), (1, 2), (3, 0)])
 def test_one_end_of_a_blocked_link_is_replaced(placement, link, seed=0):
@@ -144,6 +146,7 @@ def test_one_end_of_a_blocked_link_is_replaced(placement, link, seed=0):
         assert_placement_is_stable(cluster)
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("placement", ["pinned", "free"])
 @pytest.mark.parametrize("stage_index", range(4))
 def test_node_without_working_connections_is_replaced_and_no_other(placement, stage_index, seed=0):

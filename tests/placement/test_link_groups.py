@@ -126,6 +126,7 @@ def count_local_pipelines(cluster, groups):
     return sum(hosts <= set(group) for hosts in pipelines for group in groups)
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("group_count", [1, 3])
 def test_cold_start_groups_free_nodes_by_link_rate(group_count, seed=0):
     with open_cluster(seed, stage_count=4, activation_bytes=ACTIVATION_BYTES) as cluster:
@@ -184,6 +185,7 @@ def test_whole_cluster_is_grouped_with_slow_senders(monkeypatch, seed):
     test_groups_are_found_with_the_noise_of_rented_machines(monkeypatch, seed, [47, 31, 18], 0.2)
 
 
+@pytest.mark.extended
 def test_groups_found_under_load_are_regrouped_through_live_migration(seed=0):
     with open_cluster(seed, stage_count=4, activation_bytes=ACTIVATION_BYTES) as cluster:
         groups = split_links(cluster, [f"stage-{index}" for index in range(24)], 2)
@@ -240,6 +242,7 @@ def test_confirmed_groups_survive_slow_probes(seed=0):
     assert len(new_groups) == 200
 
 
+@pytest.mark.extended
 def test_links_that_turn_slow_under_load_start_no_survey(seed=0):
     with open_cluster(seed, stage_count=4, activation_bytes=ACTIVATION_BYTES) as cluster:
         cluster.start(3, placement="free")
@@ -252,6 +255,7 @@ def test_links_that_turn_slow_under_load_start_no_survey(seed=0):
         assert count_probes(cluster) == probe_count
 
 
+@pytest.mark.extended
 def test_one_slow_host_starts_no_new_survey(seed=0):
     with open_cluster(seed, stage_count=4, activation_bytes=ACTIVATION_BYTES) as cluster:
         cluster.start(6, placement="free")
@@ -282,6 +286,7 @@ def test_rates_that_vary_at_random_move_nothing(seed=0):
         assert cluster.world.get_events("name_released") == []
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("is_planner_killed", [False, True])
 def test_groups_that_fresh_probes_contradict_move_nothing(monkeypatch, is_planner_killed, seed=0):
     with open_cluster(seed, stage_count=4, activation_bytes=ACTIVATION_BYTES) as cluster:

@@ -63,6 +63,7 @@ def test_survivors_regroup_within_their_sites(seed=0):
         cluster.wait_until(has_regrouped, 5)
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("placement", ["stage", "free"])
 def test_nodes_that_move_to_relay_links_are_concentrated(placement, seed=0):
     with open_cluster(seed, stage_count=4) as cluster:

@@ -117,6 +117,7 @@ def start_new_pipeline(cluster):
     cluster.wait_until(lambda: cluster.is_ready(2), 5)
 
 
+@pytest.mark.extended
 def test_requests_use_the_new_model_while_it_has_capacity(cluster):
     entry = cluster.start_entry()
     assert cluster.world.run_until(lambda: entry.is_started, 3, interval_s=0)
@@ -133,6 +134,7 @@ def test_requests_use_the_new_model_while_it_has_capacity(cluster):
     verify_clients(cluster)
 
 
+@pytest.mark.extended
 def test_last_pipeline_of_a_model_serves_until_its_requests_end(cluster):
     stage = cluster.find_holder(0, 1)
     clients = [submit_request(cluster, 512) for _ in range(12)]
@@ -147,6 +149,7 @@ def test_last_pipeline_of_a_model_serves_until_its_requests_end(cluster):
     verify_clients(cluster)
 
 
+@pytest.mark.extended
 def test_sigterm_ends_the_last_pipeline_of_a_model_within_25_s(cluster):
     stage = cluster.find_holder(0, 1)
     for _ in range(12):

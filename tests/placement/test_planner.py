@@ -88,6 +88,7 @@ def test_number_of_a_drained_pipeline_is_reused(seed=0):
         cluster.wait_until(lambda: get_ready_pipelines(cluster).keys() == {0}, 3)
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("placement", ["pinned", "stage", "free"])
 def test_full_capacity_returns_after_a_partition(placement, seed=0):
     with open_cluster(seed, pipeline_count=6) as cluster:

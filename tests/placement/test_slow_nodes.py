@@ -96,6 +96,7 @@ def test_spare_replaces_the_slow_stage_of_the_only_pipeline(fault, stage_index, 
         load.verify_completion()
 
 
+@pytest.mark.extended
 def test_streams_of_other_pipelines_do_not_notice_the_replacement(seed=0):
     with open_cluster(seed) as cluster:
         cluster.start(3, placement="free")
@@ -107,6 +108,7 @@ def test_streams_of_other_pipelines_do_not_notice_the_replacement(seed=0):
         assert get_longest_gap(cluster.clients) < 0.3
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("fault", ["20 times slower", "stuttering"])
 def test_slow_stage_without_a_spare_is_named_on_every_entry_node(fault):
     with ObservedCluster() as cluster:
@@ -125,6 +127,7 @@ def test_slow_stage_without_a_spare_is_named_on_every_entry_node(fault):
             assert len(cluster.world.get_events("member_speed_restored", member_id=slow.node_id)) == 1
 
 
+@pytest.mark.extended
 def test_ejected_node_is_the_last_resort_until_its_verdict_expires(seed=0):
     with open_cluster(seed) as cluster:
         cluster.start(placement="free")
@@ -168,6 +171,7 @@ def test_spare_replaces_a_distant_member(seed=0):
         load.verify_completion()
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize(("pause_count", "is_replaced"), [(2, False), (4, True)])
 def test_only_repeated_pauses_eject_a_node(pause_count, is_replaced, seed=0):
     with open_cluster(seed) as cluster:
@@ -225,6 +229,7 @@ def test_ejections_are_bounded(seed=0):
         assert sum(get_name(stage) is None for stage in slow_stages) == 2
 
 
+@pytest.mark.extended
 def test_saturated_cluster_with_link_groups_moves_nothing(seed=0):
     with open_cluster(seed, stage_count=4) as cluster:
         cluster.start(6, placement="free")

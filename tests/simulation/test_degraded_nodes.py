@@ -100,6 +100,7 @@ def test_pipeline_receives_requests_again_after_its_stage_was_slow_for_20_s(stre
         assert sum(attempt["pipeline"] == 1 for attempt in attempts) >= len(attempts) / 4 > 0
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("rewired_before_s", [None, 0.3, 3])
 @pytest.mark.parametrize("stage_index", [0, 2])
 def test_drain_with_15_s_of_notice_delays_no_stream(stage_index, rewired_before_s):
@@ -142,6 +143,7 @@ def test_drain_under_chat_load_onto_a_rewired_pipeline_delays_no_stream(seed):
         )  # The target for machines with such links.
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("has_distant_pipeline", [False, True])
 def test_entry_node_that_is_cut_off_for_1_s_leaves_its_streams_on_their_pipelines(has_distant_pipeline):
     with create_cluster(config=CONFIG) as cluster:

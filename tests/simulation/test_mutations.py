@@ -83,6 +83,7 @@ def test_scenario_detects_the_removal(monkeypatch, mutate, inject_fault, invaria
     assert find_violated_invariants(inject_fault, monkeypatch) == {invariant}
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize(
     ("mutate", "expected_text"),
     [

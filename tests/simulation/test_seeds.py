@@ -67,6 +67,7 @@ def test_seed_replays_exactly_in_a_process_with_other_hashes(seed, capsys):
         assert subprocess.check_output(command, env=os.environ | {"PYTHONHASHSEED": hash_seed}, text=True) == expected
 
 
+@pytest.mark.extended
 def test_command_runs_a_range_in_parallel():
     command = [sys.executable, "-m", "stagewire", "simulate", "--seeds", "0:2", "--jobs", "2"]
     assert subprocess.check_output(command, text=True).startswith("2 of 2 seeds passed")

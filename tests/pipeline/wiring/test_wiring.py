@@ -33,6 +33,7 @@ def test_commit_waits_only_for_absent_unreleased_leases(member_ids, releases, mu
     assert wait_s > 2.0 if must_wait else wait_s == 0
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("stage_index", range(3))
 @pytest.mark.parametrize("silent", [False, True])
 def test_streams_resume_when_a_replacement_joins_40_seconds_late(cluster, stage_index, silent):
@@ -68,6 +69,7 @@ def test_stage_that_resumes_after_its_replacement_processes_nothing(cluster):
     assert cluster.world.get_events("activation_rejected", node_id=paused.node_id, reason="stale_epoch")
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("stage_index", range(3))
 @pytest.mark.parametrize(("silent", "max_gap_s"), [(False, 2.5), (True, 4)])
 def test_a_spare_repairs_the_only_pipeline_within_seconds(cluster, stage_index, silent, max_gap_s):
@@ -146,6 +148,7 @@ def test_a_dead_or_frozen_member_is_no_blocked_link(cluster, fault):
     assert not cluster.world.run_until(lambda: coordinator.blocked_link, 20)
 
 
+@pytest.mark.extended
 def test_relay_links_and_starved_stages_change_no_holder_unless_swim_is_plain():
     def run_cluster(settings):
         with SimulatedCluster() as cluster:
@@ -175,6 +178,7 @@ def test_short_pause_causes_no_rewiring(cluster):
     assert len(cluster.world.get_events("attempt_started")) == 5
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("stage_index", range(3))
 def test_drained_stage_releases_its_lease_to_a_spare(cluster, stage_index):
     cluster.start(spare_count=1).world.run_for(3)
@@ -201,6 +205,7 @@ def test_blocked_link_is_reported_before_the_planner_repairs_it(seed):
         test_blocked_link_is_reported_and_its_member_replaced(cluster)
 
 
+@pytest.mark.extended
 @pytest.mark.parametrize("placement", ["pinned", "free"])
 def test_rewiring_does_not_extend_the_retention_of_a_tombstone(cluster, placement):
     cluster.membership_settings = MembershipSettings(tombstone_retention_s=60)
