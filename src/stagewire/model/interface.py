@@ -118,6 +118,55 @@ class StageModel(Protocol):
         """
 
 
+@runtime_checkable
+class DraftVerifier(Protocol):
+    """An optional part of a `StageModel`. A pipeline sends draft tokens only if all its stages have it."""
+
+    def truncate_cache(self, cache: KvCache, row_count: int) -> None:
+        """Discard the rows from `row_count` on. No block with such a row has been passed to or read from `cache`."""
+
+    def verify_drafts(
+        self, states: Sequence[SamplingState], activations: Sequence[memoryview], draft_ids: Sequence[Sequence[int]]
+    ) -> Sequence[list[Sample] | Future[list[Sample]]]:
+        """On the last stage, return each sequence's next samples, exactly as successive calls of `sample_tokens` would.
+
+        `activations[i]` concatenates the positions of the last token of `states[i]` and of each of `draft_ids[i]`,
+        which may be empty. Every sample but the last equals its draft. The runtime then appends all their tokens to
+        `token_ids`. A future is treated as in `sample_tokens`.
+        """
+
+
+class DraftSequence(Protocol):
+    """One sequence in a `Drafter`. Its methods are called on the event loop, and neither block nor raise."""
+
+    def request_drafts(self, new_ids: Sequence[int], max_count: int, min_probability: float) -> Future[list[int]]:
+        """Append the sampled tokens `new_ids`, and guess at most `max_count` tokens that follow them.
+
+        Drafting stops when the estimated probability that one more draft is accepted falls below `min_probability`.
+        The result is empty, and done at once, unless the drafter has processed nearly all earlier tokens. It is never
+        an error. The caller may cancel it.
+        """
+
+    def close(self) -> None:
+        """Discard all that the drafter holds of the sequence."""
+
+
+class Drafter(Protocol):
+    """A draft model on the first stage. It computes on its own thread, and no output depends on it."""
+
+    def open_sequence(self, sampling: SamplingParams, token_ids: Sequence[int], prompt_count: int) -> DraftSequence:
+        """Copy `token_ids`, and process them when the stage is idle."""
+
+
+@runtime_checkable
+class DraftingStage(Protocol):
+    """An optional part of the first stage's `StageModel`."""
+
+    @property
+    def drafter(self) -> Drafter | None:
+        """None without a draft model, while it loads, and after it has failed."""
+
+
 class Detokenizer(Protocol):
     def decode_token(self, token_id: int) -> str:
         """Return the text that the next output token adds. It is empty while a character is incomplete."""
