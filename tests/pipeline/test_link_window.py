@@ -7,7 +7,7 @@ import pytest
 
 from stagewire.config import Config, ModelConfig
 from stagewire.model.interface import SamplingParams
-from stagewire.pipeline.head.batcher import PREFILL_WINDOW_BYTES
+from stagewire.pipeline.head.prompt_pacer import PREFILL_WINDOW_BYTES
 from stagewire.pipeline.links.window import MAX_WINDOW_BYTES, DelayWindow
 from stagewire.pipeline.messages import BULK_LANES
 from stagewire.pipeline.stage import StageActor

@@ -126,7 +126,8 @@ class PipelineHead:
         if self.table is None:
             self.table = self._create_table(wiring, report)
         batcher = self.table.batcher
-        self._costs.record_prefill(batcher.finished_count, batcher.has_backlog, elapsed_s, batcher.oldest_chunk_size)
+        has_backlog = batcher.prompts.has_backlog
+        self._costs.record_prefill(batcher.finished_count, has_backlog, elapsed_s, batcher.oldest_chunk_size)
         status.cost = self.table.batcher.cost = self._costs.cost
         self.table.batcher.update_plan()
         self.table.batcher.send_batches()
@@ -202,7 +203,7 @@ class PipelineHead:
         block_interval_s = max(batcher.token_time_s * BLOCK_POSITIONS / 4, NOTICEABLE_DELAY_S / 2)
         copy_interval_s = batcher.token_time_s / 2 if copies_rows else block_interval_s
         return RingReport(
-            batcher.get_token_slack() / 2 / stage_count,
+            batcher.prompts.get_token_slack() / 2 / stage_count,
             copy_interval_s,
             copies_rows,
             PipelineCost(ring_time_s=cost.ring_time_s),
