@@ -136,6 +136,7 @@ class RingReport(msgspec.Struct, array_like=True):
     uncopied_request_ids: list[str] = msgspec.field(default_factory=list)  # A stage's KV copy is incomplete.
     stage_speeds: list[StageSpeed] = msgspec.field(default_factory=list)  # Of the stages so far.
     kv_usage: KvUsage = KvUsage()  # Likewise.
+    verifies_drafts: bool = True  # The model of each stage so far is a `DraftVerifier`.
 
 
 class EndReason(enum.StrEnum):

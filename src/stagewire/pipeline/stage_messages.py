@@ -7,8 +7,17 @@ import msgspec
 from stagewire.actor import Message
 from stagewire.pipeline.messages import EndReason, EpochMessage, Location, PositionRange, SequenceSpec, Token
 
-# Attempt id, first position, number of positions, and the token id of a decoded position (else 0).
-Segment = tuple[str, int, int, int]
+
+class DraftTokens(msgspec.Struct, array_like=True, gc=False):
+    """The tokens of a segment that has drafts or follows some. They replace all drafts from its first position on."""
+
+    token_ids: list[int]
+    committed_count: int  # The tokens of the positions before this one are known to be the sampler's.
+    number: int  # Counts the attempt's `DraftTokens` from 1.
+
+
+# Attempt id, first position, number of positions, and the tokens of decoded positions (else 0).
+Segment = tuple[str, int, int, int | DraftTokens]
 
 
 class OpenSequence(EpochMessage, tag="open_sequence"):

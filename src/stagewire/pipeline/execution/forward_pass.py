@@ -1,11 +1,20 @@
 """One occupation of a stage's device, and the calls of the model that it makes."""
 
 from concurrent.futures import Future
+from typing import cast
 
 import msgspec
 
-from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, Sample, SamplingState, StageModel
-from stagewire.pipeline.execution.sequence import Sequence
+from stagewire.model.interface import (
+    BLOCK_POSITIONS,
+    DraftVerifier,
+    KvBlock,
+    KvCache,
+    Sample,
+    SamplingState,
+    StageModel,
+)
+from stagewire.pipeline.execution.sequence import LateSample, Sequence
 from stagewire.pipeline.messages import Token
 from stagewire.pipeline.stage_messages import Batch
 
@@ -15,6 +24,10 @@ class LoadedModel(msgspec.Struct):
     is_first: bool
     is_last: bool
     activation_bytes: int
+    verifies_drafts: bool = False
+
+    def __post_init__(self) -> None:
+        self.verifies_drafts = isinstance(self.model, DraftVerifier)
 
 
 class StateUpdate(msgspec.Struct, gc=False):
@@ -39,7 +52,8 @@ class WorkItem(msgspec.Struct, eq=False, gc=False):
     updates: list[StateUpdate] | None = None
     tokens: list[Token] | None = None
     error: Exception | None = None
-    late_samples: tuple[tuple[Sequence, Future[Sample]], ...] = ()
+    late_samples: tuple[tuple[Sequence, LateSample], ...] = ()
+    has_drafts: bool = False  # Some segment has `DraftTokens`.
 
 
 class ForwardPass(msgspec.Struct, eq=False, gc=False):
@@ -73,16 +87,27 @@ class ForwardPass(msgspec.Struct, eq=False, gc=False):
         for sequence, segment in zip(sequences, segments, strict=True):
             caches.append(_restore_cache(model, sequence) if sequence.cache is None else sequence.cache)
             counts.append(segment[2])
+        if work.has_drafts:
+            for sequence, cache, segment in zip(sequences, caches, segments, strict=True):
+                if segment[1] in sequence.draft_positions:
+                    cast(DraftVerifier, model).truncate_cache(cache, segment[1])
         if (payload := work.payload) is None:
             token_ids: list[int] = []
-            for sequence, (_, position, count, _) in zip(sequences, segments, strict=True):
-                token_ids += sequence.chain.token_ids[position : position + count]
+            for sequence, (_, position, count, tokens) in zip(sequences, segments, strict=True):
+                if isinstance(tokens, int):
+                    token_ids += sequence.chain.token_ids[position : position + count]
+                else:
+                    token_ids += tokens.token_ids
             payload = work.payload = model.embed_tokens(token_ids)
         model.forward(caches, counts, payload)
-        for sequence, (_, position, count, _) in zip(sequences, segments, strict=True):
-            if self.reads_rows or position % BLOCK_POSITIONS + count >= BLOCK_POSITIONS:
+        for sequence, (_, start, count, tokens) in zip(sequences, segments, strict=True):
+            end = start + count
+            if not isinstance(tokens, int):  # Only the positions that this segment commits may be read (I6).
+                start = sequence.draft_positions.start if sequence.draft_positions else start
+                sequence.draft_positions, end = range(tokens.committed_count, end), tokens.committed_count
+            if self.reads_rows or start // BLOCK_POSITIONS < end // BLOCK_POSITIONS:
                 work.updates = work.updates or []
-                work.updates.append(self._read_state(sequence, position, position + count))
+                work.updates.append(self._read_state(sequence, start, end))
         if loaded.is_last:
             self._sample_tokens(work, payload)
 
@@ -98,8 +123,8 @@ class ForwardPass(msgspec.Struct, eq=False, gc=False):
 
     def _sample_tokens(self, work: WorkItem, payload: memoryview) -> None:
         size, offset = self.loaded.activation_bytes, 0
-        sequences, states, activations = [], [], []
-        for sequence, (_, position, count, _) in zip(work.sequences, work.batch.segments, strict=True):
+        sequences, states, activations, draft_ids = [], [], [], []
+        for sequence, (_, position, count, tokens) in zip(work.sequences, work.batch.segments, strict=True):
             offset += count * size
             if position + count >= sequence.input_count:
                 if (state := sequence.sampling_state) is None:
@@ -107,23 +132,31 @@ class ForwardPass(msgspec.Struct, eq=False, gc=False):
                     state = sequence.sampling_state = SamplingState(spec.sampling, token_ids, spec.prompt_count)
                 sequences.append(sequence)
                 states.append(state)
-                activations.append(payload[offset - size : offset])
-        work.tokens = []
-        samples = self.loaded.model.sample_tokens(states, activations) if states else []
+                draft_ids.append(() if isinstance(tokens, int) else tokens.token_ids[1:])
+                activations.append(payload[offset - (1 + len(draft_ids[-1])) * size : offset])
+        work.tokens, model = [], self.loaded.model
+        if not states:
+            return
+        samples = (
+            cast(DraftVerifier, model).verify_drafts(states, activations, draft_ids)
+            if any(draft_ids)
+            else model.sample_tokens(states, activations)
+        )
         for sequence, sample in zip(sequences, samples, strict=True):
             if isinstance(sample, Future):
                 work.late_samples += ((sequence, sample),)
             else:
-                work.tokens.append(record_sample(sequence, sample))
+                record_samples(sequence, sample, work.tokens)
 
 
-def record_sample(sequence: Sequence, sample: Sample) -> Token:
+def record_samples(sequence: Sequence, samples: Sample | list[Sample], tokens: list[Token]) -> None:
+    """Append `samples` to the sequence's sampling state, and to `tokens`."""
     state = sequence.sampling_state
     assert state is not None
-    token = sequence.spec.attempt_id, state.token_index, sample.token_id, sample.logprobs
-    if sample.token_id is not None:
-        state.token_ids.append(sample.token_id)
-    return token
+    for sample in samples if isinstance(samples, list) else (samples,):
+        tokens.append((sequence.spec.attempt_id, state.token_index, sample.token_id, sample.logprobs))
+        if sample.token_id is not None:
+            state.token_ids.append(sample.token_id)
 
 
 def _restore_cache(model: StageModel, sequence: Sequence) -> KvCache:

@@ -33,6 +33,7 @@ class StageReporter:
         report.stage_speeds.append(worker.speed_meter.measure_speed(cost.fixed_s + cost.token_s, link_s))
         report.kv_usage = report.kv_usage.add_stage(table.usage)
         report.is_stalled |= self._health.is_stalled
+        report.verifies_drafts &= worker.loaded is not None and worker.loaded.verifies_drafts
         if self.failure is not None:
             report.failures[wiring.stage] = self.failure
         if report.sampling_fields is not None:

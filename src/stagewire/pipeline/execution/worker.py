@@ -11,13 +11,21 @@ from stagewire.pipeline.execution.cost_model import average_overhead, predict_pa
 from stagewire.pipeline.execution.device import create_device
 from stagewire.pipeline.execution.forward_pass import ForwardPass, LoadedModel, WorkItem
 from stagewire.pipeline.execution.late_tokens import watch_late_samples
+from stagewire.pipeline.execution.rewinds import accept_drafts, is_duplicate
 from stagewire.pipeline.execution.sequence import NOT_STARTED, Sequence
 from stagewire.pipeline.execution.sequence_table import SequenceTable
 from stagewire.pipeline.execution.work_queue import WorkQueue
 from stagewire.pipeline.links.ring_links import RingLinks
 from stagewire.pipeline.messages import EndReason, PositionRange
 from stagewire.pipeline.speed import SpeedMeter
-from stagewire.pipeline.stage_messages import Batch, BatchFinished, CloseSequence, OpenSequence, SequenceFailed
+from stagewire.pipeline.stage_messages import (
+    Batch,
+    BatchFinished,
+    CloseSequence,
+    DraftTokens,
+    OpenSequence,
+    SequenceFailed,
+)
 from stagewire.pipeline.token_archive import record_token
 from stagewire.pipeline.wiring.fence import Wiring
 from stagewire.transport.event_log import RateLimitedLog
@@ -68,20 +76,27 @@ class Worker:
             self._reject_batch(batch, "stale_epoch" if wiring is None else "wrong_sender")
             return
         work = WorkItem(batch, [], payload, 0, 0, 0, self._clock.now())
-        for attempt_id, position, count, token_id in batch.segments:
+        for attempt_id, position, count, tokens in batch.segments:
             sequence = self.sequences.get(attempt_id)
-            if sequence is None or not sequence.is_next_position(position):
-                sequence = self._check_segment(wiring, attempt_id, position, count)
-                if sequence is None:
-                    continue
-            sequence.next_position = position + count
+            if isinstance(tokens, int):
+                if sequence is None or not sequence.is_next_position(position):
+                    sequence = self._check_segment(wiring, attempt_id, position, count, tokens)
+                    if sequence is None:
+                        continue
+                sequence.next_position = position + count
+                if position >= sequence.input_count:
+                    sequence.chain.token_ids.append(tokens)
+                    work.token_count += 1
+                else:
+                    work.position_count += count
+            elif sequence is not None and accept_drafts(sequence, position, tokens):
+                work.token_count += count
+                work.has_drafts = True
+            else:
+                self._check_segment(wiring, attempt_id, position, count, tokens)
+                continue
             work.sequences.append(sequence)
             work.context_count += position * count
-            if position >= sequence.input_count:
-                sequence.chain.token_ids.append(token_id)
-                work.token_count += 1
-            else:
-                work.position_count += count
         if len(work.sequences) < len(batch.segments):
             self._keep_segments(work, work.sequences)
         self._queue.add_work(work)
@@ -157,14 +172,16 @@ class Worker:
         if self._outputs:
             self._release_outputs()
 
-    def _check_segment(self, wiring: Wiring, attempt_id: str, position: int, count: int) -> Sequence | None:
+    def _check_segment(
+        self, wiring: Wiring, attempt_id: str, position: int, count: int, tokens: int | DraftTokens
+    ) -> Sequence | None:
         """Return the segment's sequence if the segment is its first, and else reject the segment."""
         sequence = self.sequences.get(attempt_id)
-        if sequence is not None and sequence.next_position == NOT_STARTED:
+        if sequence is not None and sequence.next_position == NOT_STARTED and isinstance(tokens, int):
             self.table.start_sequence(sequence, position)
             if position == sequence.next_position:
                 return sequence
-        if sequence is not None and position < sequence.next_position:
+        if sequence is not None and is_duplicate(sequence, position, tokens):
             reason = "duplicate"
         else:
             reason = EndReason.UNKNOWN_ATTEMPT if sequence is None else EndReason.GAP
