@@ -42,6 +42,7 @@ class LlamaCache:
         self._addresses = array.array("Q")
         for block in blocks:
             self._append_block(block)
+        self._shared_count = len(blocks)  # No block up to the last one that the caller has may change.
         self.row_count = len(blocks) * BLOCK_POSITIONS
         records = np.frombuffer(rows, layout.row_type).reshape(-1, layout.head_count)
         for start in range(0, len(records), BLOCK_POSITIONS):
@@ -52,6 +53,7 @@ class LlamaCache:
             self.row_count += len(block_records)
 
     def read_block(self, block_index: int) -> KvBlock:
+        self._shared_count = max(self._shared_count, block_index + 1)
         return self._blocks[block_index]
 
     def read_rows(self, start: int, stop: int) -> bytes:
@@ -65,6 +67,13 @@ class LlamaCache:
 
     def free(self) -> None:
         """The cache holds only host memory."""
+
+    def truncate_rows(self, row_count: int) -> None:
+        if not (min_count := self._shared_count * BLOCK_POSITIONS) <= row_count <= self.row_count:
+            raise ValueError(f"row_count is {row_count}, expected {min_count} (the shared rows) to {self.row_count}")
+        block_count = -(-row_count // BLOCK_POSITIONS)
+        del self._blocks[block_count:], self._addresses[block_count:]
+        self.row_count = row_count
 
     def reserve_rows(self, row_count: int) -> int:
         """Allocate blocks for `row_count` more rows. Return the address of the table of the blocks' addresses."""

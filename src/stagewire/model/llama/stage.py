@@ -1,5 +1,7 @@
 """A contiguous range of decoder layers, as a `StageModel`."""
 
+import itertools
+from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
 
@@ -11,6 +13,7 @@ from stagewire.model.llama.kv_cache import KvLayout, LlamaCache
 from stagewire.model.llama.layers import MAX_LOGIT_ROWS, Decoder, OutputHead
 from stagewire.model.llama.packed_weights import PackedWeights
 from stagewire.model.llama.sampling import TokenSampler
+from stagewire.model.llama.verification import Verification
 from stagewire.model.llama.weight_formats import WEIGHT_FORMATS
 from stagewire.model.llama.weights import TensorSource, WeightLoader
 
@@ -18,7 +21,7 @@ _TIED_NAMES = ["model.embed_tokens", "lm_head"]
 
 
 class LlamaStage:
-    """`forward`, `compute_logits` and `sample_tokens` share buffers, so only one thread at a time may call them.
+    """It is also a `DraftVerifier`. Its passes share buffers, so only one thread at a time may run them.
 
     Without `thread_count`, a pass uses as many of the process's cores as its size repays.
     """
@@ -69,16 +72,31 @@ class LlamaStage:
             cache.row_count += position_count
 
     def compute_logits(self, activations: Sequence[memoryview]) -> Iterator[Array]:
-        """Yield float32 logits for each activation. A row is valid until the next one is requested."""
-        for start in range(0, len(activations), MAX_LOGIT_ROWS):
-            hidden = np.frombuffer(b"".join(activations[start : start + MAX_LOGIT_ROWS]), ACTIVATION_TYPE)
-            yield from self._head.compute_logits(hidden.reshape(-1, self._hidden_size))
+        """Yield float32 logits for each position in `activations`. A row is valid until the next one is requested."""
+        hidden = np.frombuffer(b"".join(activations), ACTIVATION_TYPE).reshape(-1, self._hidden_size)
+        for start in range(0, len(hidden), MAX_LOGIT_ROWS):
+            yield from self._head.compute_logits(hidden[start : start + MAX_LOGIT_ROWS])
 
     def sample_tokens(
         self, states: Sequence[SamplingState], activations: Sequence[memoryview]
     ) -> list[Sample | Future[Sample]]:
         assert self._sampler is not None
         return list(map(self._sampler.start_sample, states, self.compute_logits(activations)))
+
+    def truncate_cache(self, cache: KvCache, row_count: int) -> None:
+        assert isinstance(cache, LlamaCache)
+        cache.truncate_rows(row_count)
+
+    def verify_drafts(
+        self, states: Sequence[SamplingState], activations: Sequence[memoryview], draft_ids: Sequence[Sequence[int]]
+    ) -> list[list[Sample] | Future[list[Sample]]]:
+        assert self._sampler is not None
+        all_rows, results = self.compute_logits(activations), []
+        for state, token_ids in zip(states, draft_ids, strict=True):
+            rows = itertools.islice(all_rows, 1 + len(token_ids))
+            results.append(Verification(self._sampler, state, token_ids).sample_rows(rows))
+            deque(rows, maxlen=0)  # Skips those after a mismatch.
+        return results
 
     def _split_batch(
         self, caches: Sequence[LlamaCache], position_counts: Sequence[int]
