@@ -64,7 +64,7 @@ async def test_proxy_forwards_conversation_headers(api, is_streaming):
 
 
 async def test_proxy_forwards_the_digest_of_a_resume(api, monkeypatch):
-    async def resume_request(request_id, owner, last_event_id, digest, rebuild_record, *, requires_client):
+    async def resume_request(request_id, owner, last_event_id, digest, rebuild_record, tokens, *, requires_client):
         digests.append(digest)
         return await api.service.find_request(request_id, owner)
 

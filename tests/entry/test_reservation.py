@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from stagewire.config import ComputeConfig
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.errors import OverloadedError
-from stagewire.entry.requests.messages import TokenRange
 from stagewire.entry.scheduler.settings import MAX_ADMISSION_WAIT_S
+from stagewire.entry.token_range import TokenRange
 from stagewire.pipeline.messages import OpenAttempt
 from stagewire.pipeline.priority import Priority
 from stagewire.testing.simulation.client import capture_response

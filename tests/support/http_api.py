@@ -134,8 +134,9 @@ class ScriptedService:
         return state
 
     async def resume_request(
-        self, request_id, principal, last_event_id=None, digest=None, rebuild_record=None, *, requires_client=False
+        self, request_id, principal, last_event_id=None, digest=None, rebuild_record=None, tokens=None, **options
     ):
+        self.client_tokens = tokens
         if self.has_majority:
             return await self.find_request(request_id, principal)
         if rebuild_record is None:

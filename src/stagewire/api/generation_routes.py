@@ -32,6 +32,7 @@ from stagewire.api.prompt_segments import PromptSegments
 from stagewire.api.render_queue import RenderQueue
 from stagewire.api.rendering import create_format, describe_request, find_last_event_id, is_event_unknown
 from stagewire.api.request_digest import DigestCodec, RequestOrigin
+from stagewire.api.resume_state import ResumeStateCodec, split_body
 from stagewire.api.sse import DIGEST_HEADER, FAILURE_SEQUENCE_NUMBER, parse_index, read_last_event_id
 from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, wait_for_outcome
 from stagewire.api.submission import create_record
@@ -43,6 +44,7 @@ from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.scheduler import ServedModel
 from stagewire.entry.tenancy.quotas import Quotas
 from stagewire.entry.tenancy.request_service import RecordBuilder
+from stagewire.entry.token_range import TokenRange
 from stagewire.pipeline.messages import is_private_namespace
 
 _KEY_PATTERN = re.compile(f"({'|'.join(REQUEST_ID_PREFIXES.values())})[0-9a-f]{{{2 * REQUEST_ID_BYTES}}}")
@@ -68,6 +70,7 @@ class _Submission(NamedTuple):
     record: RequestRecord | None  # None for a resume.
     rebuild_record: RecordBuilder | None = None
     segments: PromptSegments | None = None  # If set, it has the request's namespace.
+    client_tokens: TokenRange | None = None  # From a resume's signed state.
 
 
 class GenerationRoutes:
@@ -92,6 +95,7 @@ class GenerationRoutes:
         self._render_queue = RenderQueue()
         self._cache_generations = CacheGenerations(context.exchange, context.service.log)
         self._digest_codec = DigestCodec(context.get_cluster_keys)
+        self._resume_codec = ResumeStateCodec(context.get_cluster_keys)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -115,17 +119,18 @@ class GenerationRoutes:
         if last_event_id is not None and not is_idempotent:
             raise InvalidRequestError("Last-Event-ID", "A POST with `Last-Event-ID` requires `Idempotency-Key`.")
         is_resume = is_idempotent and (last_event_id is not None or bool(request.headers.get(DIGEST_HEADER)))
-        request_id, is_streaming, is_background, record, rebuild_record, segments = await self._read_submission(
-            request, endpoint, caller, is_resume
-        )
+        submission = await self._read_submission(request, endpoint, caller, is_resume)
+        request_id, is_streaming, is_background, record, rebuild_record, segments, tokens = submission
         if is_streaming:
             check_stream_framing(request)
         with self._quotas.attach_client(request_id, caller.owner):
             if record is None:
-                state = await self._resume_request(request, request_id, caller.owner, last_event_id, rebuild_record)
+                state = await self._resume_request(
+                    request, request_id, caller.owner, last_event_id, rebuild_record, tokens
+                )
             else:
                 state = await _shield_call(self._accept_request(record, is_idempotent, segments))
-        del record, rebuild_record, segments  # They hold the prompt and the body.
+        del submission, record, rebuild_record, segments, tokens  # They hold the prompt and the body.
         request_id = state.record.request_id
         with self._quotas.attach_client(request_id, caller.owner):
             timer = RequestTimer(self._latency, state, None if is_resume else arrived_at)
@@ -156,7 +161,8 @@ class GenerationRoutes:
         self, request: web.Request, endpoint: Endpoint, caller: Caller, is_resume: bool
     ) -> _Submission:
         idempotency_key = request.headers.get("Idempotency-Key")
-        async with self._body_reader.read_body(request) as body:
+        async with self._body_reader.read_body(request) as content:
+            body, resume_state = split_body(request.headers, content)
             key = await _run_for_body(
                 body, functools.partial(caller.create_request_id, endpoint, idempotency_key, body)
             )
@@ -180,7 +186,8 @@ class GenerationRoutes:
         if digest is None or origin is None or parse_request_id(origin.request_id)[0] != key:
             return _Submission(key, is_streaming, is_background, None)
         rebuild_record = functools.partial(self._rebuild_record, source, origin, digest)
-        return _Submission(origin.request_id, is_streaming, is_background, None, rebuild_record)
+        tokens = self._resume_codec.decode_state(resume_state, origin.request_id, digest)
+        return _Submission(origin.request_id, is_streaming, is_background, None, rebuild_record, None, tokens)
 
     async def _open_segments(self, source: _Source) -> PromptSegments | None:
         """A large body gets its namespace before it is tokenized, because the cached tokens belong to that."""
@@ -315,11 +322,12 @@ class GenerationRoutes:
         owner: str,
         last_event_id: int | None,
         rebuild_record: RecordBuilder | None = None,
+        client_tokens: TokenRange | None = None,
     ) -> RequestState:
         digest, _ = self._digest_codec.decode_header(request.headers.get(DIGEST_HEADER))
         try:
             return await _shield_call(
-                self._quotas.resume_request(request_id, owner, last_event_id, digest, rebuild_record)
+                self._quotas.resume_request(request_id, owner, last_event_id, digest, rebuild_record, client_tokens)
             )
         except UnavailableError as error:
             error.may_exist = True
@@ -336,7 +344,8 @@ class GenerationRoutes:
         output_format = create_format(state, last_event_id, starting_after)
         if last_event_id is not None:
             await self._render_queue.prepare_tokens(output_format, min(last_event_id + 1, len(state.texts)))
-        writer = SseWriter(request, state, output_format, last_event_id, timer)
+        signer = self._resume_codec.create_signer(request.headers, state)
+        writer = SseWriter(request, state, output_format, last_event_id, timer, signer)
         return await writer.send_response(self._flush_queue, self._digest_codec.encode_header(state))
 
     async def _parse_output(self, state: RequestState) -> OutputFormat:

@@ -10,6 +10,7 @@ from aiohttp import HttpVersion11, web
 from stagewire.api.errors import InvalidRequestError
 from stagewire.api.formats.interface import OutputFormat
 from stagewire.api.latency import RequestTimer
+from stagewire.api.resume_state import ResumeStateSigner
 from stagewire.api.sse import DIGEST_HEADER, KEEP_ALIVE_FRAME, KEEP_ALIVE_INTERVAL_S, SSE_HEADERS
 from stagewire.entry.records import Outcome
 from stagewire.entry.requests.request_state import RequestState, StreamCursor
@@ -57,6 +58,7 @@ class SseWriter:
         output_format: OutputFormat,
         last_event_id: int | None,
         timer: RequestTimer,
+        signer: ResumeStateSigner | None,
     ) -> None:
         if request.transport is None:
             raise ConnectionResetError("The client disconnected")
@@ -69,6 +71,7 @@ class SseWriter:
         self._render_token = output_format.render_token
         self._cursor = StreamCursor(state, last_event_id)
         self._timer = timer
+        self._signer = signer
         self._wakeup = asyncio.Event()
         self._written_at = monotonic()
 
@@ -117,7 +120,10 @@ class SseWriter:
         self._timer.record_progress(now)
         if not self._protocol.writing_paused:
             tokens = self._cursor.read_tokens(MAX_TOKENS_PER_WRITE)
-            self._write_frames(b"".join(starmap(self._render_token, tokens)), now)
+            frames = b"".join(starmap(self._render_token, tokens))
+            if frames and self._signer is not None:
+                frames += self._signer.render_frame(self._cursor.next_index)
+            self._write_frames(frames, now)
         if self._state.outcome is not None or self._state.is_detached or self._has_unsent_tokens():
             self._wakeup.set()
 

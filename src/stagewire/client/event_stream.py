@@ -14,7 +14,7 @@ import aiohttp
 import msgspec
 
 from stagewire.api.errors import ERASED_HEADER, IDEMPOTENCY_HEADER
-from stagewire.api.sse import DIGEST_HEADER
+from stagewire.api.sse import DIGEST_HEADER, RESUME_STATE_HEADER
 from stagewire.client.entry_monitor import CONNECTION_ERRORS, Entry, EntryMonitor, Health
 from stagewire.client.entry_pool import CALL_TIMEOUT_S, EntryPool, release_frames
 from stagewire.client.errors import ClientError, StatusError, UnreachableError
@@ -54,7 +54,8 @@ class EventStream:
     """Use it with `async with`, which returns once the request is accepted, and then with `async for`.
 
     While its entry node is suspected, a hedge resumes the stream on another. The first of the two to deliver is kept.
-    A resume repeats the POST, because a node can then continue it without a majority of the request's stores.
+    A resume repeats the POST, because a node can then continue it without a majority of the request's stores. It
+    appends the signed token ids, so that a node which lacks them does not generate them again.
     """
 
     def __init__(
@@ -77,6 +78,7 @@ class EventStream:
         self._retries = RetrySchedule(resume_timeout_s)
         self._submission = SubmissionRetry(resume_timeout_s, headers.get(IDEMPOTENCY_HEADER, ""))
         self._connection: _Connection | None = None
+        self._resume_state = b""  # The longest of the earlier connections.
         self._hedge: asyncio.Task[_Connection | None] | None = None
         self._last_entry: Entry | None = None
         # The query of a GET may set the first index, as `starting_after` does.
@@ -175,6 +177,9 @@ class EventStream:
             headers["Last-Event-ID"] = str(self.last_event_id)
         if digest := self.response_headers.get(DIGEST_HEADER):
             headers[DIGEST_HEADER] = digest
+        if body is not None:
+            resume_state = self._get_resume_state()
+            body, headers[RESUME_STATE_HEADER] = body + resume_state, str(len(resume_state))
         timeout = ResponseTimeout(self._pool.monitor, READ_TIMEOUT_S)
         # No keep-alive precedes the 200, and a new prompt may queue for the parser and the schema compiler.
         renewal = renew_timeout(self._pool, entry, timeout, READ_TIMEOUT_S)
@@ -208,6 +213,9 @@ class EventStream:
             return await self._open_connection(entry)
         return _Connection(entry, response, ConnectionRecord(entry.url, time.time()), self._pool.monitor)
 
+    def _get_resume_state(self) -> bytes:
+        return max(self._resume_state, self._connection.parser.get_resume_state() if self._connection else b"", key=len)
+
     def _adopt_connection(self, connection: _Connection) -> None:
         self.response_headers = connection.response.headers
         self.request_id = self.request_id or self.response_headers.get("X-Request-Id")
@@ -225,7 +233,7 @@ class EventStream:
             connection.response.release()
 
     def _handle_connection_loss(self, connection: _Connection, *, is_entry_lost: bool) -> None:
-        connection.record.lost_at = time.time()
+        connection.record.lost_at, self._resume_state = time.time(), self._get_resume_state()
         self._disconnect()
         if replacement := self._pop_hedge():
             self._adopt_connection(replacement)

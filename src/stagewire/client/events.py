@@ -2,6 +2,7 @@
 
 import msgspec
 
+from stagewire.api.sse import RESUME_STATE_PREFIX
 from stagewire.client.errors import ProtocolError
 
 MAX_EVENT_BYTES = 1 << 30  # A closing event of a response repeats all its logprobs, at up to 2 KB for each token.
@@ -29,6 +30,11 @@ class _SequencedData(msgspec.Struct):
 class EventParser:
     def __init__(self) -> None:
         self._remainder = bytearray()
+        self._state_pieces, self._state_signature = bytearray(), b""
+
+    def get_resume_state(self) -> bytes:
+        """Return the signed ids of the tokens so far, as in api/resume_state.py, or nothing."""
+        return b" ".join((self._state_pieces, self._state_signature)) if self._state_pieces else b""
 
     def parse_chunk(self, chunk: bytes) -> list[ServerEvent]:
         """Return the events that `chunk` completes."""
@@ -40,7 +46,14 @@ class EventParser:
             self._remainder += chunk
         if len(self._remainder) > MAX_EVENT_BYTES:
             raise ProtocolError(f"an event is longer than {MAX_EVENT_BYTES} bytes")
-        return [event for frame in frames if (event := _parse_frame(frame)).data]
+        events = []
+        for frame in frames:
+            if frame.startswith(RESUME_STATE_PREFIX):
+                piece, _, self._state_signature = frame.removeprefix(RESUME_STATE_PREFIX).partition(b" ")
+                self._state_pieces += piece
+            elif (event := _parse_frame(frame)).data:
+                events.append(event)
+        return events
 
 
 class EventOrder:

@@ -31,6 +31,7 @@ from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.scheduler import Dispatcher, ServedModel
 from stagewire.entry.tenancy.attached_clients import AttachedClients
 from stagewire.entry.tenancy.request_service import RecordBuilder
+from stagewire.entry.token_range import TokenRange
 
 DUPLICATE_CHECK_INTERVAL_S = 1.0
 
@@ -172,6 +173,7 @@ class EntryService:
         last_event_id: int | None = None,
         digest: str | None = None,
         rebuild_record: RecordBuilder | None = None,
+        client_tokens: TokenRange | None = None,
         *,
         requires_client: bool = False,
     ) -> RequestState:
@@ -180,7 +182,7 @@ class EntryService:
         `request_id` may be a key. `rebuild_record` returns the record with `digest` from the client's prompt. With it,
         the resume needs no majority. `Resume` describes the other arguments.
         """
-        resume = Resume(owner, last_event_id, digest, requires_client)
+        resume = Resume(owner, last_event_id, digest, requires_client, client_tokens)
         return await self._resumer.resume_request(request_id, resume, rebuild_record)
 
     async def has_request(self, key: str) -> bool:

@@ -15,11 +15,12 @@ from stagewire.entry.records import Outcome, RequestRecord, create_cancel_outcom
 from stagewire.entry.request_log.interface import StoredRequest
 from stagewire.entry.requests.context import RequestContext
 from stagewire.entry.requests.follower import is_advancing
-from stagewire.entry.requests.messages import DriverStatus, Progress, TokenRange
+from stagewire.entry.requests.messages import DriverStatus, Progress
 from stagewire.entry.requests.progress_query import KnownProgress, QueryTable
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.scheduler import Dispatcher, Stream
 from stagewire.entry.stall_timer import StallTimer
+from stagewire.entry.token_range import TokenRange
 from stagewire.model.interface import FinishReason
 
 MAX_TOKEN_LAG = 32  # A driver that is further behind another adopts its tokens.
@@ -296,8 +297,16 @@ class Driver:
             self._delivered_count = max(self._delivered_count, checkpoint.delivered_count)
             if self._should_yield(other, checkpoint) and token_lag >= -MAX_TOKEN_LAG:
                 self.release_request()
-            elif token_lag > MAX_TOKEN_LAG or (self._is_stalled() and (token_lag > 0 or tokens.finish_reason)):
-                self._restart_stream(tokens, checkpoint)
+            else:
+                self.adopt_tokens(tokens, checkpoint)
+
+    def adopt_tokens(self, tokens: TokenRange, checkpoint: Checkpoint) -> None:
+        """Continue after another driver's `tokens`, unless the present attempt will soon have them."""
+        token_lag = tokens.end_index - len(self.state.token_ids)
+        is_behind = token_lag > MAX_TOKEN_LAG or (self._is_stalled() and (token_lag > 0 or tokens.finish_reason))
+        is_running = self.proposal is None and self.phase in (Phase.UNCONFIRMED, Phase.RECORDED)
+        if is_behind and is_running and not self._tokens.conflicts_with(tokens):
+            self._restart_stream(tokens, checkpoint)
 
     def _should_yield(self, other: DriverStatus, checkpoint: Checkpoint) -> bool:
         status = self.get_status()

@@ -15,10 +15,11 @@ from stagewire.entry.requests.driver import Driver, Phase
 from stagewire.entry.requests.finish_reporter import FinishReporter
 from stagewire.entry.requests.follower import HEARTBEAT_INTERVAL_S
 from stagewire.entry.requests.follower_table import FollowerTable
-from stagewire.entry.requests.messages import Progress, ProgressBatch, TokenRange
+from stagewire.entry.requests.messages import Progress, ProgressBatch
 from stagewire.entry.requests.progress_query import QueryTable
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.entry.scheduler import Dispatcher
+from stagewire.entry.token_range import TokenRange
 from stagewire.transport.interface import NodeId, Timer
 
 # Between heartbeats, for all requests together. A takeover gets later tokens from stage 0, and recomputes them only if

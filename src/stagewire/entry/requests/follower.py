@@ -7,7 +7,8 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from stagewire.entry.checkpoint import Checkpoint
-from stagewire.entry.requests.messages import DriverReport, DriverStatus, TokenRange
+from stagewire.entry.requests.messages import DriverReport, DriverStatus
+from stagewire.entry.token_range import TokenRange
 from stagewire.transport.interface import NodeId
 
 HEARTBEAT_INTERVAL_S = 0.5

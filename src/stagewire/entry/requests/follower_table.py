@@ -20,9 +20,9 @@ from stagewire.entry.requests.messages import (
     Query,
     QueryReply,
     ResendTokens,
-    TokenRange,
 )
 from stagewire.entry.stall_timer import advance_checkpoint
+from stagewire.entry.token_range import TokenRange
 from stagewire.transport.interface import NodeId
 
 SILENT_DRIVER_TIMEOUT_S = 2.0

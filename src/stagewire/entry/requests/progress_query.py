@@ -12,7 +12,8 @@ from stagewire.actor import ActorAddress
 from stagewire.entry.checkpoint import Checkpoint
 from stagewire.entry.requests.context import RequestContext
 from stagewire.entry.requests.follower import age_report, choose_checkpoint
-from stagewire.entry.requests.messages import REQUEST_ACTOR_ID, DriverReport, Query, QueryBatch, QueryReply, TokenRange
+from stagewire.entry.requests.messages import REQUEST_ACTOR_ID, DriverReport, Query, QueryBatch, QueryReply
+from stagewire.entry.token_range import TokenRange
 from stagewire.transport.interface import NodeId
 
 QUERY_TIMEOUT_S = 1.0  # Plus `RequestContext.estimate_delay_s`.
@@ -64,10 +65,10 @@ class ProgressQuery:
                 async with asyncio.timeout(min(self._deadline, deadline) - self._context.clock.now()):
                     await self._is_complete.wait()
 
-    def merge_replies(self, digest: str) -> KnownProgress:
+    def merge_replies(self, digest: str, client_tokens: TokenRange | None = None) -> KnownProgress:
         """Use the replies so far, and only the tokens of the record with `digest`."""
         now = self._context.clock.now()
-        lists = [tokens for tokens in self._tokens.values() if tokens.digest == digest]
+        lists = [tokens for tokens in (*self._tokens.values(), client_tokens) if tokens and tokens.digest == digest]
         tokens = max(
             lists, key=lambda each: (each.end_index, bool(each.finish_reason)), default=TokenRange(digest)
         ).copy_range(0)

@@ -36,13 +36,13 @@ from stagewire.entry.requests.messages import (
     QueryBatch,
     QueryReplyBatch,
     ResendTokens,
-    TokenRange,
     split_batch,
 )
 from stagewire.entry.requests.progress_query import KnownProgress
 from stagewire.entry.requests.state_factory import StateFactory
 from stagewire.entry.scheduler import Dispatcher
 from stagewire.entry.stall_timer import advance_checkpoint
+from stagewire.entry.token_range import TokenRange
 
 SAVE_INTERVAL_S = 1.0
 PROGRESS_KEY = "progress"

@@ -24,6 +24,7 @@ from stagewire.entry.requests.time_slice import TimeSlice
 from stagewire.entry.scheduler import is_model_changing
 from stagewire.entry.tenancy.attached_clients import AttachedClients
 from stagewire.entry.tenancy.request_service import RecordBuilder
+from stagewire.entry.token_range import TokenRange
 from stagewire.membership import MemberRecord, MemberStatus
 from stagewire.pipeline.names import ENTRY_ROLE
 
@@ -38,6 +39,7 @@ class Resume:
     last_event_id: int | None = None
     digest: str | None = None  # Of the record that the client's tokens belong to.
     requires_client: bool = False  # A takeover needs a call in `AttachedClients`: a call outlives its connection.
+    client_tokens: TokenRange | None = None  # From index 0. The caller has verified that the request produced them.
 
 
 class Resumer:
@@ -129,6 +131,8 @@ class Resumer:
         self._state_factory.check_model(state.record)
         if resume.last_event_id is not None:
             state.client_token_count = max(state.client_token_count, resume.last_event_id + 1)
+        if resume.client_tokens is not None:
+            driver.adopt_tokens(resume.client_tokens, driver.update_state())
         with driver.expect_client():
             return state
 
@@ -177,7 +181,7 @@ class Resumer:
         if (driver := self._drivers.get(request_id)) is None:
             if resume.requires_client and not self._attached_clients.has_client(record):  # It stays an orphan (S8).
                 raise UnavailableError("client_disconnected", f"the client of request {request_id!r} has disconnected")
-            known = query.merge_replies(record.compute_digest())
+            known = query.merge_replies(record.compute_digest(), resume.client_tokens)
             if stored is not None and stored.status == "running" and actor.canceller.is_cancelling(request_id, known):
                 decided = await actor.canceller.cancel_request(stored, record)
                 return self._state_factory.create_final_state(*open_request(request_id, decided, resume.owner))

@@ -219,10 +219,11 @@ class Stream:
         self.prefix = PrefixMatch(unmatched_cause="no_namespace")  # Of its prompt, at its arrival.
         self.shared_prefix = PrefixMatch()  # That it has in common with a running request, at its admission.
         self.preferred_location: Location | None = None  # Where the requests that start with it go too.
-        if not token_ids and not is_private_namespace(self.cache_namespace, record.request_id):
+        has_locations = bool(token_ids) and checkpoint.pipeline is not None  # Tokens from a client come with none.
+        if not has_locations and not is_private_namespace(self.cache_namespace, record.request_id):
             self.prefix = pool.locations.prefixes.find_prefix(self.cache_namespace, self.packed_prompt, now)
             self.locations.update(pool.locations.iterate_prefix_locations(self.prefix))
-            self._stored_count = self.prefix.position_count
+            self._stored_count = max(self._stored_count, self.prefix.position_count)
         for location, is_complete in pool.locations.iterate_locations(checkpoint):
             self._add_location(location, is_complete)
 

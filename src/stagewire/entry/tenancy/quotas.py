@@ -26,6 +26,7 @@ from stagewire.entry.tenancy.abandonment import (
 from stagewire.entry.tenancy.key_policy import KeyPolicy
 from stagewire.entry.tenancy.peer_exchange import REPORT_TIMEOUT_S, PeerExchange
 from stagewire.entry.tenancy.request_service import ActiveRequest, RecordBuilder, RequestService, RequestT
+from stagewire.entry.token_range import TokenRange
 from stagewire.pipeline.messages import count_reserved_tokens
 from stagewire.transport.interface import Clock, NodeId
 
@@ -148,10 +149,11 @@ class Quotas(Generic[RequestT]):
         last_event_id: int | None,
         digest: str | None,
         rebuild_record: RecordBuilder | None = None,
+        client_tokens: TokenRange | None = None,
     ) -> RequestT:
         """As `EntryService.resume_request`. No limit refuses it."""
         state = await self._service.resume_request(
-            request_id, owner, last_event_id, digest, rebuild_record, requires_client=True
+            request_id, owner, last_event_id, digest, rebuild_record, client_tokens, requires_client=True
         )
         self._report_takeover(state)
         return state

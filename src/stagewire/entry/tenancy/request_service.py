@@ -5,6 +5,7 @@ from typing import Protocol, TypeVar
 
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.tenancy.attached_clients import AttachedClients
+from stagewire.entry.token_range import TokenRange
 
 
 class ActiveRequest(Protocol):
@@ -41,6 +42,7 @@ class RequestService(Protocol[RequestT]):
         last_event_id: int | None,
         digest: str | None,
         rebuild_record: RecordBuilder | None,
+        client_tokens: TokenRange | None,
         *,
         requires_client: bool,
     ) -> RequestT: ...

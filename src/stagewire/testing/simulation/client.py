@@ -14,6 +14,7 @@ from stagewire.entry.errors import EntryError, RequestErasedError, RequestNotFou
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.requests.driver import Phase
 from stagewire.entry.requests.request_state import RequestState, StreamCursor
+from stagewire.entry.token_range import TokenRange
 from stagewire.testing.history import StreamRecord
 from stagewire.testing.simulation.backend import FIRST_FAILING_TOKEN_ID
 from stagewire.testing.simulation.machine import EntryMachine
@@ -50,6 +51,7 @@ class SimulatedClient:
         self.has_expired = False  # A resume or a retry found it erased, so the client has stopped.
         self.is_provisional = False  # The end of the stream was marked as one that may differ from the status.
         self.resume_by_id_probability = 0.0  # Otherwise a resume carries the prompt and its digest.
+        self.has_resume_state = True  # A resume that carries the prompt also carries the token ids.
         self.reports = StatusReports()
         self.handle_tokens: Callable[[SimulatedClient], None] = lambda client: None
         self.handle_acceptance: Callable[[SimulatedClient], None] = lambda client: None
@@ -59,6 +61,7 @@ class SimulatedClient:
         self._connection_number = 0
         self._heard_at = 0.0
         self._digest, self._created_at = "", 0.0  # Of the accepted record.
+        self._tokens = TokenRange("")
         self._unsubscribe: Callable[[], object] | None = None
 
     @property
@@ -184,6 +187,8 @@ class SimulatedClient:
             resume = partial(entry.node.service.resume_request, last_event_id=last_event_id)
             if self._random.random() >= self.resume_by_id_probability:
                 resume = partial(resume, digest=self._digest, rebuild_record=self._rebuild_record)
+                if self.has_resume_state:
+                    resume = partial(resume, client_tokens=replace(self._tokens.copy_range(0), digest=self._digest))
             response = await self._call_service(entry, resume)
         else:
             response = await capture_response(self._submit_request(entry))
@@ -213,6 +218,8 @@ class SimulatedClient:
             stream.token_indexes.append(index)
             stream.token_times.append(now)
             stream.texts.append(text)
+            self._tokens.token_ids.append(state.token_ids[index])
+            self._tokens.logprobs.append(state.logprobs[index])
         self.handle_tokens(self)
         if outcome := state.outcome:
             self.is_provisional = state.is_provisional

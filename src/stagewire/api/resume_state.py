@@ -1,0 +1,91 @@
+"""Signed token ids that a resuming client keeps, so that a node which lacks them replays them as one prefill.
+
+A connection's frames are `:resume PIECE SIGNATURE`. The state is all of its pieces, a space, and the last signature. A
+piece lists tokens as `ID,` or `ID=HEX_LOGPROBS,`. The signature covers all pieces so far, the request's id and its
+content digest, so a client can return only a prefix of that request's own output.
+"""
+
+import functools
+import hashlib
+import hmac
+from collections.abc import Callable, Mapping
+
+from stagewire.api.errors import InvalidRequestError
+from stagewire.api.sse import MAX_RESUME_STATE_BYTES, RESUME_STATE_HEADER, RESUME_STATE_PREFIX, parse_index
+from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.token_range import TokenRange
+from stagewire.transport.keys import ClusterKeys, derive_key
+
+_SIGNATURE_BYTES = 16
+
+
+class ResumeStateSigner:
+    """Of one connection. Its first frame starts at token 0, so it needs nothing from earlier connections."""
+
+    def __init__(self, cluster_key: bytes, state: RequestState) -> None:
+        self._hash = _create_hash(cluster_key, state.record.request_id, state.digest)
+        self._token_ids, self._logprobs = state.token_ids, state.logprobs
+        self._has_logprobs = state.record.sampling.top_logprobs is not None
+        self._token_count = self._byte_count = 0
+
+    def render_frame(self, token_count: int) -> bytes:
+        """Return the frame that extends the state to `token_count` tokens, or nothing once it is too large."""
+        if self._byte_count > MAX_RESUME_STATE_BYTES:
+            return b""
+        indexes, self._token_count = slice(self._token_count, token_count), token_count
+        token_ids = self._token_ids[indexes]
+        if self._has_logprobs:
+            pairs = zip(token_ids, self._logprobs[indexes], strict=True)
+            piece = "".join(f"{token_id}={logprobs.hex()}," for token_id, logprobs in pairs).encode()
+        else:
+            piece = b"%d," * len(token_ids) % (*token_ids,)
+        self._byte_count += len(piece)
+        if self._byte_count > MAX_RESUME_STATE_BYTES:
+            return b""
+        self._hash.update(piece)
+        return b"%b%b %b\n\n" % (RESUME_STATE_PREFIX, piece, self._hash.hexdigest().encode())
+
+
+class ResumeStateCodec:
+    def __init__(self, get_keys: Callable[[], ClusterKeys]) -> None:
+        self._get_keys = get_keys
+
+    def create_signer(self, headers: Mapping[str, str], state: RequestState) -> ResumeStateSigner | None:
+        """Return None unless the client has asked for the state."""
+        return ResumeStateSigner(self._get_keys().primary_key, state) if RESUME_STATE_HEADER in headers else None
+
+    def decode_state(self, resume_state: bytes, request_id: str, digest: str) -> TokenRange | None:
+        """Return None unless an accepted key has signed it. The tokens are then generated again."""
+        pieces, _, signature = resume_state.partition(b" ")
+        for cluster_key in self._get_keys().accepted_keys if pieces else ():
+            state_hash = _create_hash(cluster_key, request_id, digest)
+            state_hash.update(pieces)
+            if hmac.compare_digest(signature, state_hash.hexdigest().encode()):
+                return _parse_tokens(pieces[:-1].decode().split(","), digest)
+        return None
+
+
+def split_body(headers: Mapping[str, str], content: bytes) -> tuple[bytes, bytes]:
+    """Return the request's original body, and the state that follows it."""
+    byte_count = parse_index(RESUME_STATE_HEADER, headers.get(RESUME_STATE_HEADER))
+    if byte_count > len(content):
+        message = f"`{RESUME_STATE_HEADER}` is {byte_count}, but the body has only {len(content)} bytes."
+        raise InvalidRequestError(RESUME_STATE_HEADER, message)
+    return (content[:-byte_count], content[-byte_count:]) if byte_count > 0 else (content, b"")
+
+
+def _parse_tokens(items: list[str], digest: str) -> TokenRange:
+    if "=" not in items[0]:
+        return TokenRange(digest, 0, list(map(int, items)))
+    pairs = [item.split("=") for item in items]
+    return TokenRange(digest, 0, [int(pair[0]) for pair in pairs], [bytes.fromhex(pair[1]) for pair in pairs])
+
+
+def _create_hash(cluster_key: bytes, request_id: str, digest: str) -> hashlib.blake2b:
+    prefix = f"{request_id} {digest} ".encode()
+    return hashlib.blake2b(prefix, key=_derive_signing_key(cluster_key), digest_size=_SIGNATURE_BYTES)
+
+
+@functools.lru_cache(maxsize=8)
+def _derive_signing_key(cluster_key: bytes) -> bytes:
+    return derive_key(cluster_key, b"resume state")
