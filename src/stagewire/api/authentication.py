@@ -15,6 +15,7 @@ from stagewire.api.api_keys import UNNAMED_KEY_NAME, ApiKey
 from stagewire.api.conversation_ids import read_conversation_headers
 from stagewire.api.errors import ApiError
 from stagewire.api.parsing import CacheFields, Endpoint
+from stagewire.api.trace_context import read_traceparent
 from stagewire.entry.records import format_owner
 from stagewire.errors import UsageError
 from stagewire.pipeline.priority import Priority
@@ -35,6 +36,7 @@ class Caller:
         self.owner = self.principal if self.name == UNNAMED_KEY_NAME else format_owner(self.principal, self.name)
         self.weight, self.priority = api_key.policy.weight, Priority.from_name(api_key.policy.priority)
         self.conversation_ids: frozenset[str] = frozenset()  # From the headers of one request.
+        self.traceparent = ""  # Likewise.
         self._is_personal = api_key.is_personal
 
     def create_cache_namespace(self, parsed: CacheFields, request_id: str) -> str:
@@ -90,9 +92,10 @@ class Authenticator:
             message = "The API key is missing or invalid. Send the header `Authorization: Bearer KEY`."
             raise ApiError(401, "invalid_api_key", message, headers={"WWW-Authenticate": "Bearer"})
         request[_KEY_NAME] = caller.name
-        if conversation_ids := read_conversation_headers(request.headers):
+        conversation_ids, traceparent = read_conversation_headers(request.headers), read_traceparent(request.headers)
+        if conversation_ids or traceparent:
             caller = copy.copy(caller)
-            caller.conversation_ids = conversation_ids
+            caller.conversation_ids, caller.traceparent = conversation_ids, traceparent
         return caller
 
 

@@ -1,5 +1,7 @@
 """Selects the output format of a request, and describes a request independently of its format."""
 
+import time
+
 import msgspec
 
 from stagewire.api.authentication import REQUEST_ID_PREFIXES
@@ -12,6 +14,7 @@ from stagewire.api.formats.structured_responses import StructuredResponseFormat
 from stagewire.api.parsing import Presentation, decode_presentation
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.timeline_report import build_report
 
 
 def find_last_event_id(record: RequestRecord, last_event_id: int | None, starting_after: int) -> int | None:
@@ -40,7 +43,7 @@ def create_format(state: RequestState, last_event_id: int | None = None, startin
 
 
 def describe_request(state: RequestState) -> dict[str, object]:
-    outcome = state.outcome
+    outcome, token_count, unix_time = state.outcome, len(state.texts) + state.undecoded_count, time.time()
     error = None
     if outcome is not None and outcome.status != "completed":
         code, message = get_error(outcome)
@@ -49,7 +52,7 @@ def describe_request(state: RequestState) -> dict[str, object]:
         "id": state.record.request_id,
         "status": state.status,
         "text": state.get_text(),
-        "token_count": len(state.texts) + state.undecoded_count,
+        "token_count": token_count,
         "finish_reason": outcome and outcome.finish_reason,
         "error": error,
         "recorded_on": state.recorded_on,
@@ -57,6 +60,9 @@ def describe_request(state: RequestState) -> dict[str, object]:
         "priority": state.record.priority.name.lower(),
         "seed": state.record.sampling.seed,
         "created_at": state.record.created_at,
+        "timeline": build_report(
+            state.record, state.timeline, token_count, state.cached_token_count, outcome, unix_time
+        ),
     }
 
 

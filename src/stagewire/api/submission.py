@@ -70,6 +70,7 @@ def create_record(
         is_background=parsed.presentation.background,
         has_random_id=not is_idempotent,
         has_date=parsed.has_date,
+        traceparent=caller.traceparent,
     )
     _check_decodable(record)
     return parsed, record

@@ -30,6 +30,7 @@ from stagewire.api.sse import (
     render_error_frames,
     render_response_error_frames,
 )
+from stagewire.api.trace_context import TRACEPARENT_HEADER, read_traceparent
 from stagewire.client.async_client import AsyncClient
 from stagewire.client.errors import ClientError, StatusError, UnreachableError
 from stagewire.client.event_stream import EventStream
@@ -60,6 +61,8 @@ class _Proxy:
         _check_header_encoding(request)
         path = str(request.rel_url)
         headers = {name: request.headers[name] for name in CONVERSATION_HEADERS if name in request.headers}
+        if traceparent := read_traceparent(request.headers):
+            headers[TRACEPARENT_HEADER] = traceparent
         api_key = read_bearer_token(request)
         idempotency_key = request.headers.get(IDEMPOTENCY_HEADER)
         async with contextlib.AsyncExitStack() as exit_stack:

@@ -37,9 +37,14 @@ class RequestRecord(msgspec.Struct, frozen=True):
     dropped_prompt_count: int = 0
     digest: str = ""  # Set by `drop_prompt`.
     priority: Priority = Priority.DEFAULT
+    traceparent: str = ""  # The caller's W3C Trace Context header, if it was valid.
 
     def count_prompt_tokens(self) -> int:
         return len(self.prompt_ids) or self.dropped_prompt_count
+
+    @property
+    def trace_id(self) -> str | None:
+        return get_trace_id(self.traceparent)
 
     def compute_digest(self) -> str:
         """Hash what determines the output. One body can give different records, as when a template prints the date."""
@@ -83,6 +88,10 @@ def load_record(data: bytes) -> RequestRecord:
 def format_owner(principal: str, key_name: str) -> str:
     """Return an owner of the requests of `principal`, and of those of every key named `key_name`."""
     return f"{principal}:{key_name}"
+
+
+def get_trace_id(traceparent: str) -> str | None:
+    return traceparent.split("-")[1] if traceparent else None
 
 
 def get_key_name(owner: str) -> str:

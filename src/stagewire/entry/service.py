@@ -209,7 +209,7 @@ class EntryService:
         reports = sorted(known.live_reports, key=lambda report: report.driver.is_stalled)
         state.status = reports[0].driver.status if reports else orphan_status
         state.pipeline, state.cached_token_count = known.checkpoint.pipeline, known.checkpoint.cached_token_count or 0
-        state.recorded_on = list(stored.recorded_on)
+        state.recorded_on, state.timeline = list(stored.recorded_on), known.timeline
         return state
 
     async def cancel_request(self, request_id: str, owner: str) -> RequestState:

@@ -19,6 +19,7 @@ class StageSpeed(msgspec.Struct, array_like=True, gc=False):
     mean_token_s: float = 0.0
     wait_s: float = 0.0  # How long a frame that arrives at a random time waits for the process to run.
     has_prefill: bool = False  # In the last window. Otherwise no traffic confirms `link_s`.
+    pause_s: float = 0.0  # The longest time for which the process did not run, in the last one to two windows.
 
 
 class SpeedMeter:
@@ -33,6 +34,7 @@ class SpeedMeter:
         self._window_s = self._wait_area = 0.0  # `_wait_area` is the integral of the wait over the window.
         self._history: deque[tuple[float, float]] = deque(maxlen=HISTORY_WINDOW_COUNT)
         self._is_ticking = self._has_heartbeat = False
+        self._pause_s = self._previous_pause_s = 0.0  # Of this window, and of the previous one.
 
     def record_pass(self, token_count: int, position_count: int, predicted_s: float, duration_s: float) -> None:
         """Called after each pass of real traffic."""
@@ -45,7 +47,8 @@ class SpeedMeter:
         self._has_heartbeat = True
         if not self._is_ticking and (self._busy_s or self._speed.mean_token_s):
             self._schedule_tick()
-        self._speed = msgspec.structs.replace(self._speed, token_s=token_s, link_s=link_s)
+        pause_s = max(self._pause_s, self._previous_pause_s)
+        self._speed = msgspec.structs.replace(self._speed, token_s=token_s, link_s=link_s, pause_s=pause_s)
         return self._speed
 
     def get_statistics(self) -> dict[str, float]:
@@ -59,6 +62,7 @@ class SpeedMeter:
         elapsed_s = self._clock.now() - scheduled_at
         self._window_s += elapsed_s
         self._wait_area += (elapsed_s - TICK_INTERVAL_S) ** 2 / 2
+        self._pause_s = max(self._pause_s, elapsed_s - TICK_INTERVAL_S)
         if self._speed.token_s:
             self._token_count += self._predicted_s / self._speed.token_s
         self._predicted_s = 0.0
@@ -70,6 +74,7 @@ class SpeedMeter:
 
     def _close_window(self) -> None:
         self._history.append((self._wait_area, self._window_s))
+        self._pause_s, self._previous_pause_s = 0.0, self._pause_s
         usual_area = sum(sorted(area for area, _ in self._history)[:-IGNORED_PAUSE_COUNT])
         self._speed = msgspec.structs.replace(
             self._speed,

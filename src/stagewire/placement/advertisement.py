@@ -12,6 +12,8 @@ from stagewire.transport.interface import NodeId
 
 MAX_FAILURE_BYTES = 200  # A member record fits in one datagram.
 
+SLOWNESS_TAG, UNAVAILABLE_TAG = "slowness", "unavailable"  # For readers that need only one field.
+
 
 class Advertisement(msgspec.Struct, frozen=True, omit_defaults=True):
     model_digest: str = msgspec.field(name="model")
@@ -23,7 +25,7 @@ class Advertisement(msgspec.Struct, frozen=True, omit_defaults=True):
     target_stage: int | None = None
     replaced_id: NodeId | None = msgspec.field(name="replaces", default=None)  # The target's holder, which must yield.
     # "draining", "releasing" (it moves its streams away before a planned move) or "yielding" (to its replacement).
-    unavailable_reason: str | None = msgspec.field(name="unavailable", default=None)
+    unavailable_reason: str | None = msgspec.field(name=UNAVAILABLE_TAG, default=None)
     loading_stage: int | None = msgspec.field(name="loading", default=None)
     load_progress: str | None = msgspec.field(name="progress", default=None)  # Of `format_load_progress`.
     load_time_s: float = msgspec.field(name="load_time", default=0.0)  # Of the last load that succeeded.

@@ -49,7 +49,7 @@ class Canceller:
         outcome = create_cancel_outcome(self._context.clock.get_unix_time(), cached_count)
         if known.tokens.finish_reason is not None:  # A client may have received that end.
             outcome = Outcome("completed", known.tokens.finish_reason, None, None, outcome.finished_at, cached_count)
-        return await table.decide_request(stored, record, outcome, known.tokens)
+        return await table.decide_request(stored, record, outcome, known.tokens, known.timeline)
 
     async def stop_request(self, message: CancelRequest) -> CancelReply:
         """One of several drivers proposes only if the caller has not done so in time."""

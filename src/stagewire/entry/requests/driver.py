@@ -18,7 +18,9 @@ from stagewire.entry.requests.follower import is_advancing
 from stagewire.entry.requests.messages import DriverStatus, Progress
 from stagewire.entry.requests.progress_query import KnownProgress, QueryTable
 from stagewire.entry.requests.request_state import RequestState
+from stagewire.entry.requests.timeline_recorder import TimelineRecorder
 from stagewire.entry.scheduler import Dispatcher, Stream
+from stagewire.entry.scheduler.stream import Attempt
 from stagewire.entry.stall_timer import StallTimer
 from stagewire.entry.token_range import TokenRange
 from stagewire.model.interface import FinishReason
@@ -55,7 +57,7 @@ class DriverOwner(Protocol):
     async def read_request(self, request_id: str) -> StoredRequest | None: ...
 
     async def decide_request(
-        self, stored: StoredRequest, record: RequestRecord, outcome: Outcome, tokens: TokenRange
+        self, stored: StoredRequest, record: RequestRecord, outcome: Outcome, tokens: TokenRange, timeline: bytes = b""
     ) -> StoredRequest | None: ...
 
 
@@ -84,6 +86,7 @@ class Driver:
         self._subscribe_deadline = 0.0
         self._waiting_client_count = 0
         self._first_token_at: float | None = None  # Unix seconds.
+        self.timeline = TimelineRecorder(table.context.actor.system.membership, record, state.timeline)
         self._stream = self._start_stream(checkpoint)
         self.update_state()
 
@@ -113,9 +116,19 @@ class Driver:
         token_at = self._table.token_times.get(self.state.record.fingerprint, -math.inf)
         return self._is_stalled() and self._context.clock.now() - token_at > TOKEN_MEMORY_S
 
+    @property
+    def uncached_count(self) -> int:
+        return self._stream.uncached_count
+
+    def handle_attempt(self, attempt: Attempt) -> None:
+        self.timeline.record_attempt(attempt)
+
     def handle_token(self, token_id: int, logprobs: bytes) -> None:
-        state = self.state
-        self._table.token_times[state.record.fingerprint] = self._context.clock.now()
+        state, timeline = self.state, self.timeline
+        now = self._table.token_times[state.record.fingerprint] = self._context.clock.now()
+        if now - timeline.token_at > timeline.max_wait_s:
+            timeline.record_token(len(state.token_ids), now)
+        timeline.token_at = now
         if state.pipeline != self._stream.pipeline:  # The next driver must know where to attach.
             self._table.announce_driver(self)
         if state.status != "running":
@@ -151,6 +164,7 @@ class Driver:
             cached_count = self.state.cached_token_count
             self.proposal = replace(outcome, cached_token_count=cached_count, first_token_at=self._first_token_at)
             self._tokens.finish_reason = outcome.finish_reason
+            self.timeline.finish_timeline(len(self.state.token_ids))
             self._stream.stop()
             if outcome.status == "cancelled":  # Whoever completes the cancel then has every delivered token.
                 self._table.announce_driver(self)
@@ -167,6 +181,7 @@ class Driver:
         """Continue with a request that a majority has recorded."""
         if self.phase is Phase.ACCEPTING:  # The stall timer starts at the acceptance.
             self._stall_timer.restore(Checkpoint(is_stalled=self._stall_timer.is_running))
+            self.timeline.record_acceptance()
         if self.phase in (Phase.ACCEPTING, Phase.UNCONFIRMED):
             self.phase, self._stored, self.state.recorded_on = Phase.RECORDED, stored, list(stored.recorded_on)
             self._table.announce_driver(self)
@@ -219,7 +234,8 @@ class Driver:
         is_stalled = self.is_node_stalled or self.has_ended.is_set() or self._is_refusing()
         status = "running" if self.state.outcome else self.state.status
         fingerprint, recorded_on = self.state.record.fingerprint, tuple(self.state.recorded_on)
-        return DriverStatus(self._context.node_id, status, is_stalled, self._has_local_client, fingerprint, recorded_on)
+        has_client, timeline = self._has_local_client, self.timeline.encode_timeline()
+        return DriverStatus(self._context.node_id, status, is_stalled, has_client, fingerprint, recorded_on, timeline)
 
     def resend_tokens(self) -> None:
         self._sent_token_count = 0
@@ -232,6 +248,8 @@ class Driver:
         stalled_s = self._stall_timer.recorded_s
         self._is_stall_timer_running = stalled_s > self._stalled_s_at_heartbeat
         self._stalled_s_at_heartbeat = stalled_s
+        if self.proposal is None:
+            self.timeline.update_timeline(len(self.state.token_ids))
 
     def pop_progress(self, *, is_heartbeat: bool = False) -> Progress:
         """Return what the members have not been sent."""
@@ -329,6 +347,7 @@ class Driver:
         if is_longer and self.state.outcome is None and not self._tokens.conflicts_with(tokens):
             new_tokens = tokens.copy_range(len(self.state.token_ids))
             self.state.append_tokens(new_tokens.token_ids, new_tokens.logprobs)
+            self.timeline.record_adoption(new_tokens.start_index)
 
     def _is_stalled(self) -> bool:
         return self.proposal is None and (self._is_stall_timer_running or self._stream.status == "paused")
@@ -370,8 +389,8 @@ class Driver:
             while self.phase is Phase.RECORDED:
                 assert self._stored is not None
                 try:
-                    tokens = self._tokens.copy_range(0)
-                    if await self._table.decide_request(self._stored, self.record, proposal, tokens) is None:
+                    tokens, timeline = self._tokens.copy_range(0), self.timeline.encode_timeline()
+                    if await self._table.decide_request(self._stored, self.record, proposal, tokens, timeline) is None:
                         self._publish_provisional(proposal)
                         self._handle_absence()
                     return
@@ -455,6 +474,8 @@ class Driver:
 
     def _remove_driver(self) -> None:
         self._table.remove_driver(self)
+        self.state.timeline = self.timeline.encode_timeline()
+        self.timeline.release_attempt()
         self.phase = Phase.REMOVED
         self.has_ended.set()
 

@@ -68,11 +68,12 @@ class DriverTable:
         return lookup
 
     async def decide_request(
-        self, stored: StoredRequest, record: RequestRecord, outcome: Outcome, tokens: TokenRange
+        self, stored: StoredRequest, record: RequestRecord, outcome: Outcome, tokens: TokenRange, timeline: bytes = b""
     ) -> StoredRequest | None:
         """Propose `outcome` with `tokens`, and return the decided request. Raises `UnavailableError`."""
         outcome = replace(outcome, proposer_id=self.context.node_id)
-        content = Content(encode_record(record.drop_prompt(tokens.digest)), outcome, tokens.token_ids, tokens.logprobs)
+        encoded_record = encode_record(record.drop_prompt(tokens.digest))
+        content = Content(encoded_record, outcome, tokens.token_ids, tokens.logprobs, timeline)
         retention_s = record.min_retention_s if record.min_retention_s < math.inf else self._retention_s
         lifetime_s = get_lifetime_s(retention_s, record.is_stored)
         return self.observe_request(await self.context.log.decide_request(stored, content, lifetime_s))

@@ -9,6 +9,7 @@ from stagewire.entry.records import Outcome, RequestRecord, load_record
 from stagewire.entry.request_log.interface import StoredRequest
 from stagewire.entry.requests.context import RequestContext
 from stagewire.entry.requests.messages import Claim, ClaimBatch, GrantBatch
+from stagewire.entry.timeline_report import build_report
 from stagewire.transport.interface import NodeId
 
 MAX_GRANT_COUNT = 10_000  # Of each kind.
@@ -21,6 +22,7 @@ class FinishedRequest:
     record: RequestRecord  # Without its prompt.
     outcome: Outcome
     token_ids: list[int]
+    timeline: bytes = b""  # Encoded.
 
 
 @dataclass(slots=True)
@@ -53,7 +55,7 @@ class FinishReporter:
         """Call it after this node has completed the decision of `stored`."""
         context, content = self._context, stored.content
         assert content.outcome is not None
-        request = FinishedRequest(load_record(content.record), content.outcome, content.token_ids)
+        request = FinishedRequest(load_record(content.record), content.outcome, content.token_ids, content.timeline)
         claim_id = context.actor.system.environment.random.getrandbits(63)
         is_proposer = content.outcome.proposer_id == context.node_id
         claim = Claim(stored.request_id, content.outcome.finished_at, is_proposer, claim_id)
@@ -112,6 +114,7 @@ class FinishReporter:
         # The client causes an abandonment, so no alert may fire.
         self.outcome_counts["abandoned" if outcome.error_code == ABANDONED else outcome.status] += 1
         first_token_at = outcome.first_token_at
+        report = build_report(record, request.timeline, len(request.token_ids), outcome.cached_token_count, outcome)
         self._context.actor.system.environment.log.write_event(
             "request_finished",
             request_id=record.request_id,
@@ -124,6 +127,9 @@ class FinishReporter:
             cached_tokens=outcome.cached_token_count,
             first_token_s=None if first_token_at is None else _get_elapsed_s(record.created_at, first_token_at),
             duration_s=_get_elapsed_s(record.created_at, outcome.finished_at),
+            longest_gap_s=report and report.longest_gap_s,
+            summary=report and report.summary,
+            trace_id=record.trace_id,
         )
         for callback in self.subscribers:
             callback(request)

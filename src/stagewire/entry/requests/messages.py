@@ -24,6 +24,7 @@ class DriverStatus(msgspec.Struct, array_like=True, gc=False):
     has_client: bool
     fingerprint: str  # Empty if the driver's node lacks the request's model.
     recorded_on: tuple[str, ...] = ()  # Empty unless the driver knows that a majority has recorded the request.
+    timeline: bytes = b""  # An encoded `Timeline`.
 
 
 class Progress(msgspec.Struct, array_like=True, gc=False):

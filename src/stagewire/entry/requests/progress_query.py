@@ -27,6 +27,8 @@ class KnownProgress:
     clients: set[tuple[NodeId, str]]  # The node and the owner of each recent resume. Not all need own the request.
     is_cancelling: bool
     has_majority: bool
+    timeline: bytes  # That of the most advanced driver.
+    silence_s: float  # Since that driver's last reported token.
 
 
 class ProgressQuery:
@@ -75,6 +77,8 @@ class ProgressQuery:
         reports = [age_report(report, now - time) for time, reply in self._replies for report in reply.reports or ()]
         reports.sort(key=lambda report: (report.is_live, -report.age_s))
         latest = list({report.driver.node_id: report for report in reports}.values())
+        timed = (report for report in latest if report.driver.timeline)
+        leader = max(timed, key=lambda report: (report.token_count, -report.age_s), default=None)
         return KnownProgress(
             tokens,
             choose_checkpoint(latest, tokens.end_index),
@@ -82,6 +86,8 @@ class ProgressQuery:
             {client for _, reply in self._replies for client in reply.clients},
             any(reply.is_cancelling for _, reply in self._replies),
             self.has_majority,
+            leader.driver.timeline if leader else b"",
+            leader.age_s + leader.checkpoint.waited_s if leader else 0.0,
         )
 
 

@@ -137,7 +137,9 @@ class RequestActor(Actor):
             state.append_tokens(stored.content.token_ids, stored.content.logprobs)  # From before an upgrade.
         else:
             state.append_tokens(known.tokens.token_ids, known.tokens.logprobs)
+        state.timeline = known.timeline
         driver = self.driver_table.start_driver(record, state, known.checkpoint, Phase.UNCONFIRMED)
+        driver.timeline.record_takeover(known.silence_s)
         if stored is None:
             self.driver_table.announce_driver(driver)
             self.spawn_task(driver.poll_log())

@@ -28,6 +28,7 @@ class RequestState:
         self.pipeline: int | None = None
         self.recorded_on: list[str] = []
         self.cached_token_count = 0
+        self.timeline = b""  # Encoded. While a driver runs, its recorder has a newer one.
         self.client_token_count = 0  # The most tokens that a client had received when it attached.
         self.is_detached = False  # This node stopped serving the request. Its clients must resume.
         self.subscribers: tuple[Callable[[], None], ...] = ()

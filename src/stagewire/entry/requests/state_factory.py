@@ -48,6 +48,7 @@ class StateFactory:
             if self.can_decode(record):
                 state.append_tokens(content.token_ids, content.logprobs)
             state.undecoded_count = len(content.token_ids) - len(state.token_ids)
+            state.timeline = content.timeline
             state.set_outcome(content.outcome)
         state.recorded_on = list(stored.recorded_on)
         return state

@@ -269,6 +269,9 @@ class Dispatcher(Actor):
         was_ready, pool = view.is_ready, self.get_pool(view.wiring.fingerprint)
         if status.epoch != view.status.epoch or not status.is_ready:
             self._abandon_pipeline(view, AttemptReason.PIPELINE_BROKEN)
+        for prefill in status.prefills:
+            if attempt := self.attempts.get(prefill.attempt_id):
+                attempt.record_prefill(prefill, self._clock.now())
         view.record_status(status, self._clock.now())
         if not status.intervals.is_close_to(self._node.intervals):
             self._request_status(view)

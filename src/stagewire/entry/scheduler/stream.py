@@ -75,6 +75,8 @@ class StreamListener(Protocol):
     @property
     def client_token_count(self) -> int: ...
 
+    def handle_attempt(self, attempt: "Attempt") -> None: ...
+
     def handle_token(self, token_id: int, logprobs: bytes) -> None: ...
 
     def handle_finish(self, finish_reason: FinishReason) -> None: ...
@@ -102,6 +104,7 @@ class Attempt:
     start_position: int | None = None  # None until every stage has opened it.
     has_token: bool = False
     has_queried_tokens: bool = False
+    queued_s: float = 0.0  # For which statuses showed its input behind other inputs, or without KV capacity.
 
     @property
     def prefill(self) -> Prefill | None:
@@ -143,6 +146,11 @@ class Attempt:
 
     def cancel_move(self, now: float) -> None:
         self.slow_since, self.move_target = now, None
+
+    def record_prefill(self, prefill: Prefill, now: float) -> None:
+        """Call it before `view` records the status that has `prefill`."""
+        if prefill.preceding_count or prefill.is_waiting_for_kv:
+            self.queued_s += now - max(self.opened_at, self.view.received_at)
 
     def record_query(self) -> None:
         self.has_queried_tokens = True
@@ -358,6 +366,8 @@ class Stream:
     def accept(self, listener: StreamListener, stall_timer: StallTimer) -> None:
         self.state = StreamState.RUNNING if self.attempt else StreamState.WAITING
         self._listener, self.stall_timer = listener, stall_timer
+        if self.attempt is not None:
+            listener.handle_attempt(self.attempt)
         self.update_usage()
 
     def wait(self, *, is_deferred: bool) -> None:
@@ -371,6 +381,8 @@ class Stream:
         self.hedge_count -= attempt is self.hedge  # Only a hedge that was not needed uses the budget.
         self.attempt, self.hedge, self.pipeline = attempt, None, attempt.view.status.pipeline
         self._add_location(attempt.view.location)
+        if self._listener is not None:
+            self._listener.handle_attempt(attempt)
         if self._checkpoint.epoch is not None:
             self._checkpoint = msgspec.structs.replace(self._checkpoint, epoch=None)
 

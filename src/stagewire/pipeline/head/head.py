@@ -226,6 +226,7 @@ class PipelineHead:
             is_advancing=is_advancing,
             blocked_link=self._status.blocked_link or self.coordinator.blocked_link,
             refusal=self.coordinator.refusal,
+            unreachable_id=self.coordinator.unreachable_id,
         )
         if table is None:
             self._publisher.publish_status(status, None, (), self._advanced_at)

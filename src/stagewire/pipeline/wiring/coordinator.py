@@ -23,7 +23,7 @@ from stagewire.pipeline.wiring.messages import (
     Stamp,
 )
 from stagewire.pipeline.wiring.participant import WiringParticipant
-from stagewire.transport.interface import Timer
+from stagewire.transport.interface import NodeId, Timer
 
 MIN_BACKOFF_S = 0.01
 MAX_BACKOFF_S = 2.0
@@ -63,6 +63,7 @@ class WiringCoordinator:
         self, context: StageContext, participant: WiringParticipant, pipeline: int, handle_commit: Callable[[], None]
     ) -> None:
         self.refusal: str | None = None
+        self.unreachable_id: NodeId | None = None  # The member whose lost connection ended the latest epoch.
         self._context = context
         self._clock = context.environment.clock
         self._participant = participant
@@ -171,6 +172,7 @@ class WiringCoordinator:
         elif message.unreachable is None:
             self._abort_epoch("member_left")
         else:
+            self.unreachable_id = message.unreachable
             self._abort_failed_epoch(proposal, "link_lost", (sender.node_id, message.unreachable))
 
     def _match_proposal(self, message: EpochMessage) -> Proposal | None:
@@ -229,7 +231,7 @@ class WiringCoordinator:
         commit = Commit(self._pipeline, proposal.epoch, proposal.holders, proposal.progress_at - proposal.proposed_at)
         proposal.is_committed, proposal.progress_at = True, self._clock.now()
         self._participant.handle_commit(actor.address, commit)
-        self._stamps = [None] * len(proposal.holders)
+        self._stamps, self.unreachable_id = [None] * len(proposal.holders), None
         self._handle_commit()
 
     def _set_timer(self, delay_s: float, callback: Callable[[], None]) -> None:
