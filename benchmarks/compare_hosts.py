@@ -2,6 +2,9 @@
 
 Start the same `run` command on every host, with only --host-index different, and the same COMPARE_HOSTS_SECRET in
 the environment. Then copy each host's output to DIRECTORY/HOST, and run `report DIRECTORY`.
+
+To test a power loss, cut an entry or stage host's power in an `external` phase, and start the same command there again.
+It rejoins the current run with the node's data directory. The output directory must keep its content.
 """
 
 import argparse
@@ -9,6 +12,7 @@ import json
 import os
 import signal
 import sys
+import time
 from pathlib import Path
 
 # The load generator and its subprocesses always come from this tree.
@@ -38,6 +42,7 @@ RUN_HELP = f"""The keys of --run and --defaults, with their defaults. Times are 
   stop=6          for the open streams after the load
   seed=0          of the requests and victims; each round adds 1
   conversations=0 of the `agent` workload, beside the `chat` streams. A multiple of --client-count
+  status_clients=0  on each client host: they submit, cancel and delete during the faults, and check every status
   config.SECTION.KEY=VALUE  a setting of the nodes, with a TOML value
   env.NAME=VALUE  an environment variable of the nodes"""
 
@@ -81,7 +86,7 @@ def execute_runs(arguments):
         directory.mkdir(parents=True, exist_ok=True)
     prepare_programs(runs, arguments.data_directory)
     ranking_path = arguments.data_directory / "link-ranking.json"
-    if arguments.rank_links:
+    if arguments.rank_links and time.time() < runs[0].started_at:
         ranking_path.write_text(json.dumps(rank_hosts(arguments)))
     is_ranking_needed = any(run.options.placement == "pinned" for run in runs) or ranking_path.exists()
     ranked_hosts = load_ranking(ranking_path, stage_hosts) if is_ranking_needed else stage_hosts

@@ -276,6 +276,8 @@ def summarize_run(directories, worst_count, has_timing):
     startup, count_between = describe_events(run, events)
     summary.details += [startup, f"fault-free: {count_between(run.window_start, run.window_end)}"]
     summary.details += describe_phases(run, history, events, count_between)
+    if status_counts := sum((Counter(result.status_counts) for result in results), Counter()):
+        summary.details.append("status clients: " + ", ".join(f"{name} {n}" for name, n in status_counts.items()))
     if run.options.conversations:
         summary.details += describe_conversations(run, history)
     summary.details += describe_worst_streams(run, history, events, placements, worst_count)

@@ -1,5 +1,6 @@
 """One host's part in one run of `compare_hosts.py`: its node or bare stage and its faults, or its share of the load."""
 
+import asyncio
 import contextlib
 import gzip
 import hashlib
@@ -18,6 +19,7 @@ from typing import Literal
 
 import msgspec
 import psutil
+from hosts_statuses import StatusClients
 from hosts_timetable import CLEANUP_S, STAGE_COUNT, Run, list_faults, sleep_until
 from prometheus_client.parser import text_string_to_metric_families
 
@@ -67,6 +69,7 @@ class HostResult(msgspec.Struct):
     counters: list[Counters] = []  # At the two ends of the fault-free window.
     faults: list[FaultRecord] = []
     errors: list[str] = []
+    status_counts: dict[str, int] = {}  # Of the `StatusClients`.
 
 
 def build_node_environment(source):
@@ -97,10 +100,12 @@ class HostRun:
         self.is_included = self.host in [*self.entry_hosts, *self.client_hosts, *ranked_hosts][: run.host_count]
         self.port = arguments.port + 1 + PORTS_PER_RUN * (run_index % PORT_CYCLE_RUN_COUNT)
         self.http_port, self.metrics_port = self.port + 1, self.port + 2
+        self.entry_urls = [f"http://{host}:{self.http_port}" for host in self.entry_hosts]
         self.metrics_host = "127.0.0.1" if arguments.listen_host == "0.0.0.0" else arguments.listen_host
         self.data_directory = arguments.data_directory / run.directory_name
         self.output_directory = arguments.output_directory / run.directory_name
-        self.log_path = self.data_directory / "events.log"
+        self.log_path = self.output_directory / "events.log"  # The data directory may lose its unsynced writes.
+        self.partial_path = self.output_directory / f"partial-{RESULT_FILE_NAME}"
         # Without a limit, enough spares would form a further pipeline.
         settings = run.options.config | ({"cluster.pipeline_count": run.pipeline_count} if run.options.spares else {})
         self.config_text = "".join(f"{key} = {value}\n" for key, value in settings.items())
@@ -114,34 +119,44 @@ class HostRun:
 
     def execute(self):
         """Return the errors. An error does not end the later runs."""
-        if not self.is_included or (self.run.is_bare and self.role != "stage"):
+        if not self.is_included or (self.run.is_bare and self.role != "stage") or time.time() > self.run.ended_at:
             return []
-        self.data_directory.mkdir()
-        self.output_directory.mkdir()
+        if is_rejoining := self.partial_path.exists():
+            self.result = msgspec.json.decode(gzip.decompress(self.partial_path.read_bytes()), type=HostResult)
+        self.data_directory.mkdir(exist_ok=is_rejoining)
+        self.output_directory.mkdir(exist_ok=is_rejoining)
         self.log_path.touch()
-        with ThreadPoolExecutor(1) as pool, contextlib.closing(ProcessGroup()) as self.process_group:
+        self.save_result()
+        joined_at = time.time()
+        with ThreadPoolExecutor(2) as pool, contextlib.closing(ProcessGroup()) as self.process_group:
             start = self.prepare_bare_stage() if self.run.is_bare else self.start_node
             sleep_until(self.run.started_at)
-            if (delay_s := time.time() - self.run.started_at) > 1:
+            if (delay_s := time.time() - self.run.started_at) > 1 and not is_rejoining:
                 self.result.errors.append(f"started {delay_s:.1f} s late")
-            load = pool.submit(self.run_load) if self.role == "client" else start()
-            for sample_at in (self.run.window_start, self.run.window_end):
+            loads = list(map(pool.submit, (self.run_load, self.check_statuses))) if self.role == "client" else start()
+            for sample_at in (self.run.window_start, self.run.window_end)[len(self.result.counters) :]:
                 sleep_until(sample_at)
                 self.result.counters.append(self.read_counters())
+                self.save_result()
             for fault_at, phase, victims in list_faults(
                 self.run, self.entry_hosts, self.stage_hosts, self.arguments.sites
             ):
-                if self.host in victims:
+                if self.host in victims and fault_at > joined_at:
                     sleep_until(fault_at)
                     self.inject_fault(phase)
+                    self.save_result()
             sleep_until(self.run.ended_at - CLEANUP_S / 2)
             self.check_exit()
-        if load and load.exception():
-            self.result.errors.append(f"load: {load.exception()!r}")
+        self.result.errors += [f"load: {load.exception()!r}" for load in loads or () if load.exception()]
         (self.output_directory / LOG_FILE_NAME).write_bytes(gzip.compress(self.log_path.read_bytes(), 6))
-        (self.output_directory / RESULT_FILE_NAME).write_bytes(gzip.compress(msgspec.json.encode(self.result)))
+        self.log_path.unlink()
+        self.save_result()
+        self.partial_path.rename(self.output_directory / RESULT_FILE_NAME)
         shutil.rmtree(self.data_directory)
         return self.result.errors
+
+    def save_result(self):
+        self.partial_path.write_bytes(gzip.compress(msgspec.json.encode(self.result)))
 
     def start_process(self, command, **options):
         with self.log_path.open("ab") as log_file:
@@ -221,7 +236,7 @@ class HostRun:
     def run_load(self):
         run = self.run
         load = LoadRun(
-            [f"http://{host}:{self.http_port}" for host in self.entry_hosts],
+            self.entry_urls,
             self.list_workloads()[self.client_hosts.index(self.host)],
             self.output_directory / COMPACT_HISTORY_FILE_NAME,
             config=parse_config(self.config_text),
@@ -243,6 +258,15 @@ class HostRun:
                         raise
                     time.sleep(0.2)
             sleep_until(run.load_end)
+
+    def check_statuses(self):
+        run = self.run
+        if run.options.status_clients:
+            clients = StatusClients(self.entry_urls, self.api_key, parse_config(self.config_text), self.host)
+            sleep_until(run.window_end)
+            asyncio.run(clients.run(run.options.status_clients, run.load_end, run.load_end + run.options.stop))
+            self.result.status_counts = {"accepted": len(clients.requests), **clients.counts}
+            self.result.errors += clients.violations
 
     def read_counters(self):
         times = psutil.cpu_times()

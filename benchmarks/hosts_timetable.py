@@ -42,6 +42,7 @@ class RunOptions(msgspec.Struct, forbid_unknown_fields=True):
     stop: Seconds = 6
     seed: Annotated[int, msgspec.Meta(ge=0)] = 0
     conversations: Annotated[int, msgspec.Meta(ge=0)] = 0
+    status_clients: Annotated[int, msgspec.Meta(ge=0)] = 0
     config: dict[str, str] = {}
     environment: dict[str, str] = {}
 

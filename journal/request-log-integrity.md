@@ -70,3 +70,8 @@ needs 80 to 100 µs more for each request, and the disk thread 70 µs more. The 
 the scan or the checksums in turn changed less than the noise between two runs. In isolation, for each request: a
 protocol check in `OutputText` 13 µs, the event 7, decoding `is_stored` 7, the content hash 4, the checksums 2, and the scan 0.8 for each
 page. These explain under a third, and no single cause was found, so nothing was changed.
+
+## Power losses on real machines
+
+The question for real machines: does every acknowledged acceptance, cancel, DELETE and outcome outlast the loss of all unsynced
+writes, on one entry node, on a majority and on all? A killed process keeps the page cache, so one host cannot show a missing fsync.
