@@ -75,3 +75,15 @@ page. These explain under a third, and no single cause was found, so nothing was
 
 The question for real machines: does every acknowledged acceptance, cancel, DELETE and outcome outlast the loss of all unsynced
 writes, on one entry node, on a majority and on all? A killed process keeps the page cache, so one host cannot show a missing fsync.
+
+Commit 10d3106 on 14 two-core machines: five entry nodes, one pipeline, 15 `chat` streams and `status_clients=12`. In 100 s, the power
+of one entry node was cut, then of all, of three, and three more times of all, the last 6 s after the restart before it. Every restart but
+one also lost `/dev/shm`, as a reboot does. The control preloads an `fsync` that does nothing, and has one loss of all.
+
+| | Accepted background requests | At the end | `verify` |
+|---|---|---|---|
+| Default | 1,777 | 996 completed, 412 cancelled, 369 deleted. No answer ever contradicted an earlier one. | Passes |
+| Without fsync | 626 | Every one is 503, and none is wrong | Durability is not shown |
+
+Streams paused for at most 7.5 s, which includes up to 3 s without power and the start of the harness and the node. The cut drops whole
+4 KiB blocks, so no torn page was tested.
