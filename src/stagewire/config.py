@@ -16,6 +16,7 @@ MAX_ACTIVATION_BYTES = 2**20
 MAX_STAGE_COUNT = 128
 MAX_CONFIG_FILE_CHARACTERS = 2**20
 SYNTHETIC_OUTPUT_TOKENS = 512
+MAX_DRAFT_TOKENS = 31  # With the sampled token, a lap then adds two KV blocks at most.
 
 # The upper bounds also exclude TOML's inf and nan.
 Count = Annotated[int, Meta(ge=1, le=2**24)]
@@ -43,6 +44,9 @@ class ModelConfig(msgspec.Struct, frozen=True):
     file: Name | None = None  # A GGUF file in the repository or the directory `name`.
     weight_cache_directory: Name | None = None
     weight_cache_mib: Annotated[float, Meta(ge=0, le=2**30)] | None = None  # None derives the limit. 0 keeps nothing.
+    # For `synthetic`: the share of right guesses of its draft model. 0 leaves only suffix drafts, and None no drafts.
+    # It is off because the gain is artificial. Set it to test rewinds under faults (journal/speculation.md).
+    draft_acceptance: Annotated[float, Meta(ge=0, le=1)] | None = None
 
     def get_output_limit(self, context_tokens: int) -> int:
         """Return the largest and default output limit of a model with a context of `context_tokens`."""
@@ -68,6 +72,7 @@ class StageConfig(msgspec.Struct, frozen=True):
     kv_budget_mib: Annotated[float, Meta(gt=0, le=2**24)] | None = None  # None derives the budget.
     kv_disk_mib: Annotated[float, Meta(ge=0, le=2**30)] | None = None  # 0 keeps blocks only in memory.
     kv_disk_directory: Name | None = None
+    max_draft_tokens: Annotated[int, Meta(ge=0, le=MAX_DRAFT_TOKENS)] = MAX_DRAFT_TOKENS  # In one lap of one stream.
 
 
 class Config(msgspec.Struct, frozen=True):

@@ -13,7 +13,8 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 from stagewire.config import ModelConfig
 from stagewire.errors import UsageError
 from stagewire.model.block_pool import PooledBlock, create_block
-from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, Sample, SamplingState
+from stagewire.model.interface import BLOCK_POSITIONS, KvBlock, KvCache, Sample, SamplingState, StageModel
+from stagewire.model.synthetic_drafts import SpeculativeStage, SyntheticDrafter
 from stagewire.model.synthetic_tokenizer import VOCABULARY_SIZE, SyntheticTokenizer
 
 _WORD = np.dtype("<u4")
@@ -24,7 +25,7 @@ _pack_key_into = struct.Struct("<Q").pack_into
 class SyntheticCache:
     """Complete blocks are shared with the caller of `read_block` and `create_cache`, never copied."""
 
-    __slots__ = ("blocks", "digest", "open_rows", "row_count")
+    __slots__ = ("_checkpoint", "blocks", "digest", "open_rows", "row_count")
 
     def __init__(self, blocks: Sequence[KvBlock]) -> None:
         self.blocks = list(blocks)
@@ -36,13 +37,14 @@ class SyntheticCache:
         for block in blocks[hashed_count:]:
             digest.update(block)
         self.digest: xxh3_64 = digest
+        self._checkpoint = len(blocks), digest.copy()  # The digest of so many blocks. No truncation reaches into them.
 
     def read_block(self, block_index: int) -> KvBlock:
         return self.blocks[block_index]
 
     def read_rows(self, start: int, stop: int) -> bytes:
-        first_position = len(self.blocks) * BLOCK_POSITIONS
-        return b"".join(self.open_rows[start - first_position : stop - first_position])
+        block_index, offset = divmod(start, BLOCK_POSITIONS)
+        return b"".join(self._list_rows(block_index)[offset : offset + stop - start])
 
     def free(self) -> None:
         """The cache holds only host memory."""
@@ -53,6 +55,22 @@ class SyntheticCache:
         self.open_rows.append(row)
         if len(self.open_rows) == BLOCK_POSITIONS:
             self._seal_block()
+
+    def truncate_rows(self, row_count: int) -> None:
+        (block_count, offset), (hashed_count, digest) = divmod(row_count, BLOCK_POSITIONS), self._checkpoint
+        self.open_rows = self._list_rows(block_count)[:offset]
+        del self.blocks[block_count:]
+        for block in self.blocks[hashed_count:]:
+            digest.update(block)
+        self._checkpoint, self.digest, self.row_count = (block_count, digest), digest.copy(), row_count
+        self.digest.update(b"".join(self.open_rows))
+
+    def _list_rows(self, block_index: int) -> list[bytes]:
+        if block_index == len(self.blocks):
+            return self.open_rows
+        data = bytes(memoryview(self.blocks[block_index]))
+        row_bytes = len(data) // BLOCK_POSITIONS
+        return [data[start : start + row_bytes] for start in range(0, len(data), row_bytes)]
 
     def _seal_block(self) -> None:
         block = create_block(self.open_rows)
@@ -148,8 +166,8 @@ class SyntheticBackend:
     def load_tokenizer(self) -> SyntheticTokenizer:
         return SyntheticTokenizer()
 
-    def load_stage(self, stage_index: int) -> SyntheticStage:
-        return SyntheticStage(self._config, stage_index)
+    def load_stage(self, stage_index: int) -> StageModel:
+        return self._add_drafts(SyntheticStage(self._config, stage_index), stage_index)
 
     def import_block(self, data: memoryview, previous: KvBlock | None) -> KvBlock:
         block = create_block([data])
@@ -157,6 +175,13 @@ class SyntheticBackend:
             digest.update(data)
             block.backend_state = digest
         return block
+
+    def _add_drafts(self, stage: SyntheticStage, stage_index: int) -> StageModel:
+        config, drafter = self._config, None
+        if config.draft_acceptance and stage_index == 0:
+            stages = [SyntheticStage(config, index) for index in range(config.stage_count)]
+            drafter = SyntheticDrafter(stages, config.draft_acceptance)
+        return stage if config.draft_acceptance is None else SpeculativeStage(stage, drafter)
 
 
 def _check_config(config: ModelConfig) -> None:

@@ -78,14 +78,14 @@ class PipelineCost(msgspec.Struct, array_like=True):
         self.kv_capacity = min(self.kv_capacity, kv_capacity) if self.stage_count else kv_capacity
         self.stage_count += 1
 
-    def predict_round_trip(self, token_count: int = 1, position_count: int = 0) -> float:
+    def predict_round_trip(self, token_count: float = 1, position_count: int = 0) -> float:
         """Return the seconds for one micro-batch to pass every stage of an otherwise idle pipeline."""
         total = self.total
         compute_s = total.fixed_s + token_count * total.token_s + position_count * total.position_s
         compute_s += total.predict_expert_time(token_count + position_count)
         return self.ring_time_s + compute_s + (token_count + position_count) * self.total_link_s
 
-    def predict_occupancy(self, token_count: int) -> float:
+    def predict_occupancy(self, token_count: float) -> float:
         """Return the seconds for which a micro-batch of decode tokens occupies the slowest stage or link."""
         slowest = self.slowest
         pass_s = slowest.fixed_s + token_count * slowest.token_s + slowest.predict_expert_time(token_count)

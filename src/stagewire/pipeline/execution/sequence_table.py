@@ -7,6 +7,7 @@ from functools import partial
 from stagewire.actor import ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
+from stagewire.pipeline.draft_counters import DraftCounters
 from stagewire.pipeline.execution.forward_pass import StateUpdate
 from stagewire.pipeline.execution.sequence import Sequence
 from stagewire.pipeline.kv_cache.block_chain import BlockChain
@@ -44,6 +45,7 @@ class SequenceTable:
         self.conversations = ConversationKeeper(context, self.manager, self.finder, self.sender)
         self.copies = StandbyCopies(context, links, self.finder, self.sender)
         self.archive = TokenArchive(context.environment.clock)
+        self.draft_counters = DraftCounters()
         self.usage = KvUsage()  # At the latest check.
         self._receiver = BlockReceiver(context.backend, self.manager)
         self._fetcher = BlockFetcher(context, self.manager, self.finder)
@@ -165,6 +167,7 @@ class SequenceTable:
             "kv_fetched_bytes_total": sent_bytes[TransferKind.FETCH],
             "kv_conversations": conversation_count,
             "kv_conversations_without_copy": uncopied_count,
+            **self.draft_counters.get_statistics(),
         }
 
     def has_movable_sequences(self) -> bool:

@@ -3,6 +3,7 @@
 import msgspec
 
 from stagewire.actor import ActorAddress
+from stagewire.config import MAX_DRAFT_TOKENS
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.context import StageContext
 from stagewire.pipeline.head.attempt import HeadAttempt, Reader
@@ -76,7 +77,10 @@ def _count_reserved_blocks(attempt: HeadAttempt) -> int:
 
 
 def _count_filled_blocks(attempt: HeadAttempt) -> int:
-    return count_blocks(attempt.position_count)
+    """Once it has sent drafts, any lap may add their rows. They stay within its reservation."""
+    if not attempt.draft_number:
+        return count_blocks(attempt.position_count)
+    return min(count_blocks(attempt.position_count + MAX_DRAFT_TOKENS), attempt.reserved_block_count)
 
 
 class HeadAttemptTable:
@@ -222,6 +226,7 @@ class HeadAttemptTable:
         batcher, now = self.batcher, self._clock.now()
         batcher.finish_batch(message.number, now)
         has_new_block = has_first_token = False
+        drafted: dict[HeadAttempt, None] = {}  # Each may have several tokens.
         for attempt_id, index, token_id, logprobs in message.tokens:
             if (attempt := self.attempts.get(attempt_id)) is None:
                 continue
@@ -231,15 +236,21 @@ class HeadAttemptTable:
             if not attempt.has_token:
                 attempt.has_token, attempt.first_token_at, has_first_token = True, now, True
                 self._announce_prefix(attempt)
+            if attempt.draft_ids:
+                drafted[attempt] = None
             if token_id is None or index + 1 >= attempt.spec.sampling.max_tokens:
                 attempt.has_end_token = token_id is None
                 self._remove_attempt(attempt, is_finished=True)
                 self._start_waiting_attempts()
                 continue
             attempt.next_token_id, attempt.is_held = token_id, index + 1 >= attempt.token_limit
-            if not attempt.is_held:
+            if not (attempt.is_held or attempt.draft_ids):
                 batcher.add_token(attempt)
             has_new_block |= attempt.position_count % BLOCK_POSITIONS == 1
+        for attempt in drafted:
+            batcher.drafts.finish_lap(attempt)
+            if not (attempt.is_held or attempt.is_closed):
+                batcher.add_token(attempt)
         if has_new_block:
             self._preempt_for_growth()
         self._start_followers()
@@ -263,6 +274,7 @@ class HeadAttemptTable:
             number, oldest = next(iter(batcher.in_flight.items()))
             position_count = sum(sent.position_count for sent in batcher.in_flight.values())
             work_s = batcher.token_time_s + batcher.cost.predict_round_trip(0, position_count)
+            work_s += batcher.drafts.threshold.predict_delay()
             if now - oldest.sent_at > MAX_TOKEN_WAIT_S + LOST_BATCH_FACTOR * work_s:
                 batcher.finish_batch(number, now)
                 for attempt in oldest.attempts:

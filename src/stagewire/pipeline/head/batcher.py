@@ -9,6 +9,7 @@ from stagewire.actor import MAILBOX_CAPACITY_BYTES, ActorAddress
 from stagewire.model.interface import BLOCK_POSITIONS
 from stagewire.pipeline.cost import FRAME_OVERHEAD_S, NOTICEABLE_DELAY_S, PipelineCost
 from stagewire.pipeline.head.attempt import HeadAttempt
+from stagewire.pipeline.head.draft_planner import DraftPlanner
 from stagewire.pipeline.head.prompt_pacer import DecodePlan, PromptPacer
 from stagewire.pipeline.head.sent_batch import SentBatch
 from stagewire.pipeline.head.token_gate import TokenGate
@@ -18,7 +19,7 @@ from stagewire.transport.interface import Clock
 
 # The decode lane carries both windows, and cannot overflow its mailbox.
 DECODE_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES // 2
-URGENT_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 8
+URGENT_WINDOW_BYTES = MAILBOX_CAPACITY_BYTES * 3 // 8  # For short replays. Drafts may use half of it.
 # What a standby can lack while its copy counts as complete. A replay this short delays other tokens very little.
 MAX_URGENT_POSITIONS = 3 * BLOCK_POSITIONS
 
@@ -30,12 +31,14 @@ class MicroBatcher:
         wiring: Wiring,
         cost: PipelineCost,
         accept_batch: Callable[[ActorAddress, Batch, None], None],
+        drafts: DraftPlanner,
     ) -> None:
         self.in_flight: dict[int, SentBatch] = {}  # By number, oldest first.
         self.cost = cost
         self.finished_count = 0  # Input positions. Short replays count, because they take the links from the others.
         self.token_time_s = 0.0  # Without prefill.
         self.prompts = PromptPacer(clock, cost)
+        self.drafts, drafts.handle_drafts = drafts, self._send_drafted_tokens
         self._clock = clock
         self._wiring = wiring
         self._accept_batch = accept_batch
@@ -74,16 +77,22 @@ class MicroBatcher:
         else:
             self.prompts.add_input(attempt)
         self.update_plan()
+        self.drafts.add_input(attempt)
 
     def add_token(self, attempt: HeadAttempt) -> None:
+        """Drafts lengthen every stream's lap, so only the highest class gets any."""
         if attempt not in self._streams:
             self._streams.add(attempt)
             self.update_plan()
-        if not self._gate.hold_token(attempt):
+        if self._gate.hold_token(attempt):
+            return
+        drafts = self.drafts
+        if not drafts.is_active or attempt.priority < self._gate.top_priority or drafts.choose_drafts(attempt):
             self._ready.append(attempt)
 
     def remove_attempt(self, attempt: HeadAttempt) -> None:
         self.prompts.remove_attempt(attempt)
+        self.drafts.remove_attempt(attempt)
         if attempt in self._ready:
             self._ready.remove(attempt)
         self._streams.discard(attempt)
@@ -91,9 +100,9 @@ class MicroBatcher:
 
     def collect_active_attempts(self) -> set[HeadAttempt]:
         """Return the attempts that have a micro-batch in flight, or that wait behind one."""
-        if not self.in_flight:
+        if not self.in_flight and not self.drafts.waiting:
             return set()
-        waiting = {*self._ready, *self.prompts.attempts, *self._gate.list_attempts()}
+        waiting = {*self._ready, *self.prompts.attempts, *self._gate.list_attempts(), *self.drafts.waiting}
         return waiting.union(*(sent.attempts for sent in self.in_flight.values()))
 
     def count_preceding_positions(self) -> dict[HeadAttempt, int]:
@@ -105,19 +114,22 @@ class MicroBatcher:
 
     def has_overdue_tokens(self, now: float) -> bool:
         oldest = next((sent for sent in self.in_flight.values() if not sent.is_bulk), None)
-        return oldest is not None and now - oldest.sent_at > self.token_time_s + NOTICEABLE_DELAY_S
+        lap_s = self.token_time_s + self.drafts.threshold.predict_delay()
+        return oldest is not None and now - oldest.sent_at > lap_s + NOTICEABLE_DELAY_S
 
     def finish_batch(self, number: int, now: float) -> None:
         if (sent := self.in_flight.pop(number, None)) is None:
             return
         self._decode_batch_count -= not sent.is_bulk
-        if now - sent.sent_at < self._min_round_trip_s and not sent.position_count:
+        if now - sent.sent_at < self._min_round_trip_s and not (sent.position_count or sent.draft_count):
             # A heartbeat takes each stage longer than a token does, so it overstates the latency between stages.
             cost, self._min_round_trip_s = self.cost, now - sent.sent_at
             latency_s = self._min_round_trip_s - cost.predict_round_trip(len(sent.segments)) + cost.ring_time_s
             cost.min_ring_time_s = min(cost.min_ring_time_s, max(latency_s, cost.stage_count * FRAME_OVERHEAD_S))
         if self.prompts.is_yielding and any(attempt.has_token for attempt in sent.attempts):
-            self.prompts.adapt_yielding_window(now - sent.sent_at, self._min_round_trip_s)
+            round_trip_s = now - sent.sent_at - self.drafts.threshold.predict_delay()
+            self.prompts.adapt_yielding_window(round_trip_s, self._min_round_trip_s)
+        self.drafts.threshold.in_flight_count -= sent.draft_count
         if sent.position_count:
             self.finished_count += sent.position_count
             if sent.is_bulk:
@@ -151,6 +163,11 @@ class MicroBatcher:
         self._ring_batch_count = max(1, round(cost.predict_round_trip() / cost.predict_occupancy(1)))
         decode = DecodePlan(stream_count, self._batch_size, self.token_time_s, self._gate.top_priority)
         self.prompts.update_plan(cost, decode)
+        self.drafts.update_plan(cost, stream_count, self._batch_size, self.token_time_s)
+
+    def _send_drafted_tokens(self, attempts: list[HeadAttempt]) -> None:
+        self._ready += attempts
+        self.send_batches()
 
     def _has_room_for_mixed_batch(self) -> bool:
         """A chunk that would add a pass to a full ring waits for the next tokens instead."""
@@ -171,17 +188,25 @@ class MicroBatcher:
         for _ in range(min(self._batch_size, len(ready))):
             attempt = ready[0]
             if attempt.has_token and not (sent.position_count and sent.attempts[0].spec.is_isolated):
-                sent.attempts.append(ready.popleft())
-                sent.segments.append((attempt.spec.attempt_id, attempt.sent_position, 1, attempt.next_token_id))
-                attempt.sent_position += 1
+                if attempt.draft_ids:
+                    del attempt.draft_ids[self._count_free_drafts(sent) :]
+                sent.add_token(ready.popleft())
                 continue
             # All chunks of one input use one lane, which keeps them in order.
-            free_count = min(self._urgent_size - sent.position_count, self._urgent_window - self._urgent_count)
+            free_count = min(self._urgent_size - sent.position_count, self._count_free_positions(sent))
             if sent.is_bulk or free_count <= 0 or not sent.can_add(attempt):
                 return
             if not sent.add_input(attempt, free_count):
                 return
             ready.popleft()
+
+    def _count_free_positions(self, sent: SentBatch) -> int:
+        """Return what remains of the urgent window once `sent` is in flight."""
+        used_count = self._urgent_count + self.drafts.threshold.in_flight_count
+        return self._urgent_window - used_count - sent.draft_count - (0 if sent.is_bulk else sent.position_count)
+
+    def _count_free_drafts(self, sent: SentBatch) -> int:
+        return max(0, self._count_free_positions(sent) - self._urgent_window // 2)
 
     def _start_batch(self, sent: SentBatch) -> None:
         number, wiring = self._batch_count, self._wiring
@@ -189,6 +214,7 @@ class MicroBatcher:
         if not sent.is_bulk:
             self._urgent_count += sent.position_count
             self._decode_batch_count += 1
+        self.drafts.threshold.in_flight_count += sent.draft_count
         self.in_flight[number] = sent
         share = self.prompts.share if sent.is_bulk else 0.0
         batch = Batch(wiring.pipeline, wiring.epoch, number, sent.segments, prefill_share=share)

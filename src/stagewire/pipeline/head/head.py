@@ -12,6 +12,7 @@ from stagewire.pipeline.execution.stage_report import StageReporter
 from stagewire.pipeline.head.attempt_table import HeadAttemptTable
 from stagewire.pipeline.head.batcher import MicroBatcher
 from stagewire.pipeline.head.cost_tracker import CostTracker
+from stagewire.pipeline.head.draft_planner import DraftPlanner
 from stagewire.pipeline.head.status_publisher import StatusPublisher
 from stagewire.pipeline.messages import (
     AttemptEnded,
@@ -129,6 +130,7 @@ class PipelineHead:
         has_backlog = batcher.prompts.has_backlog
         self._costs.record_prefill(batcher.finished_count, has_backlog, elapsed_s, batcher.oldest_chunk_size)
         status.cost = self.table.batcher.cost = self._costs.cost
+        self.table.batcher.drafts.is_supported = report.verifies_drafts
         self.table.batcher.update_plan()
         self.table.batcher.send_batches()
         status.is_draining, status.interval_s = heartbeat.is_draining, heartbeat.interval_s
@@ -154,7 +156,9 @@ class PipelineHead:
         self._publisher.announcement = WiringAnnouncement(
             wiring.pipeline, wiring.epoch, fingerprint, site, wiring.members, sampling_fields
         )
-        batcher = MicroBatcher(self._clock, wiring, report.cost, self._reporter.worker.accept_batch)
+        worker = self._reporter.worker
+        drafts = DraftPlanner(context.actor, context.config.stage.max_draft_tokens, worker)
+        batcher = MicroBatcher(self._clock, wiring, report.cost, worker.accept_batch, drafts)
         table = HeadAttemptTable(context, wiring, batcher, self.archive)
         table.outbox.intervals = self._publisher.intervals
         return table

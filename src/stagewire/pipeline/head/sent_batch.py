@@ -3,7 +3,7 @@
 import msgspec
 
 from stagewire.pipeline.head.attempt import HeadAttempt
-from stagewire.pipeline.stage_messages import Segment
+from stagewire.pipeline.stage_messages import DraftTokens, Segment
 
 
 class SentBatch(msgspec.Struct, gc=False):
@@ -12,9 +12,22 @@ class SentBatch(msgspec.Struct, gc=False):
     segments: list[Segment]
     position_count: int  # Of prompts and replays.
     is_bulk: bool
+    draft_count: int = 0
 
     def can_add(self, attempt: HeadAttempt) -> bool:
         return not self.attempts or not (attempt.spec.is_isolated or self.attempts[0].spec.is_isolated)
+
+    def add_token(self, attempt: HeadAttempt) -> None:
+        """Add the attempt's sampled token, and its drafts."""
+        position, count = attempt.sent_position, 1 + len(attempt.draft_ids)
+        tokens: int | DraftTokens = attempt.next_token_id
+        if count > 1 or attempt.has_uncommitted_rows:
+            attempt.draft_number, attempt.has_uncommitted_rows = attempt.draft_number + 1, count > 1
+            tokens = DraftTokens([attempt.next_token_id, *attempt.draft_ids], position + 1, attempt.draft_number)
+            self.draft_count += count - 1
+        self.attempts.append(attempt)
+        self.segments.append((attempt.spec.attempt_id, position, count, tokens))
+        attempt.sent_position += count
 
     def add_input(self, attempt: HeadAttempt, max_count: int) -> bool:
         """Add the attempt's next input positions, and return whether they are its last."""

@@ -4,7 +4,7 @@ import functools
 from collections.abc import Callable, Sequence
 
 from stagewire.config import ModelConfig
-from stagewire.model.interface import KvCache
+from stagewire.model.interface import KvCache, StageModel
 from stagewire.model.synthetic import SyntheticBackend, SyntheticCache, SyntheticStage
 
 # A prompt that starts with `FIRST_FAILING_TOKEN_ID + K` makes `forward` raise on stage K of every pipeline.
@@ -17,8 +17,8 @@ class SimulatedBackend(SyntheticBackend):
         self.is_failing = False  # While true, every forward pass raises.
         self.handle_pass: Callable[[int, SyntheticCache], None] | None = None  # Receives the stage index.
 
-    def load_stage(self, stage_index: int) -> SyntheticStage:
-        return _SimulatedStage(self._config, stage_index, self)
+    def load_stage(self, stage_index: int) -> StageModel:
+        return self._add_drafts(_SimulatedStage(self._config, stage_index, self), stage_index)
 
 
 class _SimulatedStage(SyntheticStage):

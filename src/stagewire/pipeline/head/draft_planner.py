@@ -1,0 +1,135 @@
+"""Chooses the draft tokens that follow a stream's token on its next lap (docs/speculation.md)."""
+
+import asyncio
+from array import array
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass
+
+from stagewire.actor import Actor
+from stagewire.config import MAX_DRAFT_TOKENS
+from stagewire.model.interface import Drafter, DraftSequence
+from stagewire.model.suffix_drafts import SuffixMatcher
+from stagewire.pipeline.cost import NOTICEABLE_DELAY_S, PipelineCost
+from stagewire.pipeline.execution.worker import Worker
+from stagewire.pipeline.head.attempt import HeadAttempt
+from stagewire.pipeline.head.draft_threshold import DraftThreshold
+from stagewire.transport.interface import Timer
+
+LAP_WEIGHT = 1 / 8  # Of a stream's latest lap in its averages.
+
+
+@dataclass(slots=True)
+class _Stream:
+    source: SuffixMatcher | DraftSequence
+    known_count: int  # Of the attempt's own tokens, which `source` has.
+    mean_draft_count: float = 0.0  # In one lap.
+    mean_accepted_count: float = 0.0
+
+
+class DraftPlanner:
+    def __init__(self, actor: Actor, max_count: int, worker: Worker) -> None:
+        self.threshold = DraftThreshold()
+        self.is_supported = False  # By the model of every stage.
+        self.is_active = False  # Otherwise not even a certain draft would pay, and streams cost nothing here.
+        self.max_count = max_count
+        self.waiting: dict[HeadAttempt, tuple[Future[list[int]], Timer]] = {}  # For the draft model.
+        self.handle_drafts: Callable[[list[HeadAttempt]], None] = lambda attempts: None  # Their wait has ended.
+        self._actor = actor
+        self._worker = worker
+        self._streams: dict[HeadAttempt, _Stream] = {}
+
+    def update_plan(self, cost: PipelineCost, stream_count: int, batch_size: int, lap_s: float) -> None:
+        self.threshold.update_plan(cost, stream_count, batch_size, lap_s)
+        is_enabled = self.is_supported and self.max_count > 0
+        self.is_active = is_enabled and self.threshold.compute_min_probability(0.0, 0.0) < 1
+
+    def add_input(self, attempt: HeadAttempt) -> None:
+        """The draft model processes the input while the pipeline does."""
+        if self.is_active and self._get_drafter() is not None:
+            self._get_stream(attempt)
+
+    def remove_attempt(self, attempt: HeadAttempt) -> None:
+        if attempt in self.waiting:
+            self._end_wait(attempt)
+        if (stream := self._streams.pop(attempt, None)) and not isinstance(stream.source, SuffixMatcher):
+            stream.source.close()
+
+    def choose_drafts(self, attempt: HeadAttempt) -> bool:
+        """Set `attempt.draft_ids` and return True, or else set them later and then call `handle_drafts`."""
+        stream = self._get_stream(attempt)
+        new_ids, stream.known_count = attempt.token_ids[stream.known_count :], len(attempt.token_ids)
+        min_probability = self.threshold.compute_min_probability(stream.mean_draft_count, stream.mean_accepted_count)
+        max_count = self._count_allowed_drafts(attempt) if min_probability < 1 else 0
+        stream.mean_draft_count *= 1 - LAP_WEIGHT
+        stream.mean_accepted_count *= 1 - LAP_WEIGHT
+        if isinstance(stream.source, SuffixMatcher):
+            stream.source.append_tokens(new_ids)
+            attempt.draft_ids = stream.source.propose_drafts(max_count, min_probability) if max_count else []
+            return True
+        future = stream.source.request_drafts(new_ids, max_count, min_probability)
+        if future.done():
+            attempt.draft_ids = future.result()
+            return True
+        self._wait_for_drafts(attempt, future)
+        return False
+
+    def finish_lap(self, attempt: HeadAttempt) -> None:
+        """Call it once `attempt` has all the tokens of a lap with drafts. Its next segment replaces the rest."""
+        draft_count, next_position = len(attempt.draft_ids), attempt.position_count - 1
+        accepted_count = max(0, draft_count - (attempt.sent_position - next_position))
+        attempt.draft_ids, attempt.sent_position = [], next_position
+        self._worker.table.draft_counters.record_lap(draft_count, accepted_count)
+        if stream := self._streams.get(attempt):
+            stream.mean_draft_count += LAP_WEIGHT * draft_count
+            stream.mean_accepted_count += LAP_WEIGHT * accepted_count
+
+    def _count_allowed_drafts(self, attempt: HeadAttempt) -> int:
+        """A resumed attempt first passes the positions that its predecessor may have had in flight.
+
+        Entry nodes blame a request for faults that recur with no token in between. With drafts, each retry would yield
+        one token and then reach the failing position again.
+        """
+        if attempt.is_replay and len(attempt.token_ids) <= MAX_DRAFT_TOKENS:
+            return 0
+        output_limit = min(attempt.spec.sampling.max_tokens, attempt.token_limit)
+        return max(0, min(self.max_count, output_limit - (attempt.position_count - attempt.spec.prompt_count) - 1))
+
+    def _get_drafter(self) -> Drafter | None:
+        loaded = self._worker.loaded
+        return getattr(loaded.model, "drafter", None) if loaded else None
+
+    def _get_stream(self, attempt: HeadAttempt) -> _Stream:
+        """A stream changes to the draft model once that has loaded."""
+        stream = self._streams.get(attempt)
+        if stream is not None and not isinstance(stream.source, SuffixMatcher):
+            return stream
+        if (drafter := self._get_drafter()) is not None or stream is None:
+            spec = attempt.spec
+            token_ids = array("I", spec.packed_token_ids) + attempt.token_ids
+            source = (
+                SuffixMatcher(token_ids)
+                if drafter is None
+                else drafter.open_sequence(spec.sampling, token_ids, spec.prompt_count)
+            )
+            stream = self._streams[attempt] = _Stream(source, len(attempt.token_ids))
+        return stream
+
+    def _wait_for_drafts(self, attempt: HeadAttempt, future: Future[list[int]]) -> None:
+        """A draft model that hangs costs each token one more lap at most."""
+        timeout_s = max(self.threshold.lap_s, NOTICEABLE_DELAY_S)
+        self.waiting[attempt] = future, self._actor.call_later(timeout_s, self._end_waits, attempt)
+        asyncio.wrap_future(future).add_done_callback(lambda _: self._actor.call_later(0, self._end_waits, None))
+
+    def _end_waits(self, late_attempt: HeadAttempt | None) -> None:
+        """Streams that were drafted together leave together, so that they can share a micro-batch."""
+        attempts = [item for item, (future, _) in self.waiting.items() if future.done() or item is late_attempt]
+        for attempt in attempts:
+            attempt.draft_ids = self._end_wait(attempt)
+        if attempts:
+            self.handle_drafts(attempts)
+
+    def _end_wait(self, attempt: HeadAttempt) -> list[int]:
+        future, timer = self.waiting.pop(attempt)
+        timer.cancel()
+        return future.result() if not future.cancel() and future.done() else []
