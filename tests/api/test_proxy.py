@@ -12,20 +12,10 @@ from stagewire.client import AsyncClient, proxy
 from stagewire.client.events import EventParser
 from stagewire.entry.errors import OverloadedError, UnavailableError
 from stagewire.entry.records import Outcome
-from tests.support.http_api import API_KEY, create_session, run_proxy_process, serve_scripted_api
+from tests.support.http_api import API_KEY, create_session, open_proxy_session, run_proxy_process, serve_scripted_api
 from tests.support.transport import wait_until
 
 BODY = {"prompt": "Hello", "max_tokens": 3, "stream": True}
-
-
-@contextlib.asynccontextmanager
-async def open_proxy_session(*urls, **options):
-    async with (
-        AsyncClient(urls, **options) as client,
-        proxy.serve_proxy(client, "127.0.0.1:0") as listener,
-        create_session(f"http://127.0.0.1:{listener.port}") as session,
-    ):
-        yield session
 
 
 async def describe_response(response):

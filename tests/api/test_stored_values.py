@@ -14,7 +14,7 @@ from stagewire.model.interface import SamplingParams
 
 @pytest.mark.parametrize("value", ["null", "NULL", "nan", "inf", 2**70, ["null"], {"null": "null"}])
 async def test_unusual_value_in_any_field_is_refused_or_stored_decodably(api, value):
-    for name in fields._FIELD_TYPES:
+    for name in fields.FIELD_TYPES:
         response = await api.session.post("/v1/responses", json={"input": "Hi", "max_tokens": 1, name: value})
         assert response.status in (200, 400, 404), name
         assert response.status == 200 or (await response.json())["error"]["param"] == name

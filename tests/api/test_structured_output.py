@@ -13,13 +13,13 @@ from openai.types.chat import ChatCompletion, ChatCompletionChunk
 from openai.types.responses import Response, ResponseStreamEvent
 
 from stagewire.api.parsing import Presentation
-from stagewire.api.rendering import create_format, find_last_event_id
-from stagewire.client.events import EventParser
+from stagewire.api.rendering import create_format
 from stagewire.entry.records import Outcome, RequestRecord
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.model.chat import Marker, OutputSyntax
 from stagewire.model.interface import SamplingParams
 from stagewire.model.logprobs import TokenLogprob, encode_logprobs
+from tests.support.answers import render_events
 
 PIECES = [
     *("<think>", "\nHm", "m", "</think>", "\n\n", "Su", "re.", "<tool_call>", '\n{"name": "f', '", "arguments": {"a'),
@@ -40,14 +40,6 @@ def create_state(endpoint, token_count=None, outcome=COMPLETED, syntax=SYNTAX, p
     if outcome:
         state.set_outcome(outcome)
     return state
-
-
-def render_events(state, last_event_id=None, starting_after=-1):
-    last_event_id = find_last_event_id(state.record, last_event_id, starting_after)
-    output_format = create_format(state, last_event_id, starting_after)
-    indexes = range(0 if last_event_id is None else last_event_id + 1, len(state.texts))
-    frames = [output_format.render_opening(), *(output_format.render_token(i, state.texts[i]) for i in indexes)]
-    return EventParser().parse_chunk(b"".join(frames) + output_format.render_ending(state.outcome))
 
 
 def test_chat_stream_accumulates_to_the_result():

@@ -15,6 +15,7 @@ from stagewire.api.authentication import Authenticator
 from stagewire.api.context import ApiContext
 from stagewire.api.parsing import parse_generation_request
 from stagewire.api.server import serve_api
+from stagewire.client import AsyncClient, proxy
 from stagewire.config import Config, ModelConfig
 from stagewire.entry.errors import RequestErasedError, RequestNotFoundError, UnavailableError
 from stagewire.entry.records import Outcome
@@ -226,6 +227,16 @@ async def serve_scripted_api(api_keys=(API_KEY, OTHER_API_KEY), address="127.0.0
 
 def create_session(url):
     return aiohttp.ClientSession(url, headers={"Authorization": f"Bearer {API_KEY}"})
+
+
+@contextlib.asynccontextmanager
+async def open_proxy_session(*urls, **options):
+    async with (
+        AsyncClient(urls, **options) as client,
+        proxy.serve_proxy(client, "127.0.0.1:0") as listener,
+        create_session(f"http://127.0.0.1:{listener.port}") as session,
+    ):
+        yield session
 
 
 def create_cluster(pipeline_count=1, **options):

@@ -139,18 +139,18 @@ class TinyModel:
         config = {"chat_template": template, "bos_token": bos_token, "eos_token": eos_token, **config}
         (directory / "tokenizer_config.json").write_text(json.dumps(config))
         (directory / "generation_config.json").write_text(json.dumps({"eos_token_id": self.eos_id}))
-        self.directory = directory
+        self.directory, self.config = directory, Config()
         self.load_files()
 
     def load_files(self):
         files = open_model_files(str(self.directory), None)
         self.tokenizer, self.sampler = TransformersTokenizer(files), load_sampler(files)
 
-    def parse_request(self, created_at=None, segment_cache=None, **body):
+    def parse_request(self, created_at=None, segment_cache=None, endpoint=None, **body):
         backend = SimpleNamespace(model_id="tiny", max_context_tokens=4096)
         encoded = json.dumps(body).encode()
         return parse_generation_request(
-            encoded, None, backend, self.tokenizer, Config(), created_at=created_at, segment_cache=segment_cache
+            encoded, endpoint, backend, self.tokenizer, self.config, created_at=created_at, segment_cache=segment_cache
         )
 
     def decode_prompt(self, **body):

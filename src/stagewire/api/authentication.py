@@ -20,8 +20,14 @@ from stagewire.entry.records import format_owner
 from stagewire.errors import UsageError
 from stagewire.pipeline.priority import Priority
 
-REQUEST_ID_PREFIXES: dict[Endpoint, str] = {"chat": "chatcmpl-", "completions": "cmpl-", "responses": "resp_"}
+REQUEST_ID_PREFIXES: dict[Endpoint, str] = {
+    "chat": "chatcmpl-",
+    "completions": "cmpl-",
+    "responses": "resp_",
+    "messages": "msg_",
+}
 REQUEST_ID_BYTES = 16
+API_KEY_HEADER = "X-Api-Key"  # Anthropic's clients send it instead of a bearer token.
 _KEY_NAME = web.RequestKey("key_name", str)
 
 
@@ -87,9 +93,9 @@ class Authenticator:
             check_local_origin(request)
             caller: Caller | None = self._anonymous_caller
         else:
-            caller = self._callers.get(_hash_header(read_bearer_token(request)))
+            caller = self._callers.get(_hash_header(read_api_key(request)))
         if caller is None:
-            message = "The API key is missing or invalid. Send the header `Authorization: Bearer KEY`."
+            message = "The API key is missing or invalid. Send `Authorization: Bearer KEY`, or `x-api-key: KEY`."
             raise ApiError(401, "invalid_api_key", message, headers={"WWW-Authenticate": "Bearer"})
         request[_KEY_NAME] = caller.name
         conversation_ids, traceparent = read_conversation_headers(request.headers), read_traceparent(request.headers)
@@ -104,9 +110,9 @@ def get_key_name(request: web.Request) -> str:
     return str(request.get(_KEY_NAME, ""))
 
 
-def read_bearer_token(request: web.Request) -> str:
+def read_api_key(request: web.Request) -> str:
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-    return token.strip() if scheme.lower() == "bearer" else ""
+    return token.strip() if scheme.lower() == "bearer" else request.headers.get(API_KEY_HEADER, "")
 
 
 def check_local_origin(request: web.Request) -> None:

@@ -1,4 +1,4 @@
-"""Errors that reach a client as an HTTP status and OpenAI's error body."""
+"""Errors that reach a client as an HTTP status, and OpenAI's or Anthropic's error body."""
 
 from collections.abc import Mapping
 
@@ -10,6 +10,7 @@ IDEMPOTENCY_HEADER = "Idempotency-Key"
 MAY_EXIST_HEADER = "X-Request-May-Exist"  # On a 408 or 503 after which an attempt of the prompt may still run.
 MAY_EXIST_HEADERS = {MAY_EXIST_HEADER: "true"}
 _ERROR_TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
+_MESSAGE_ERROR_TYPES = _ERROR_TYPES | {404: "not_found_error", 413: "request_too_large", 503: "overloaded_error"}
 
 
 class ApiError(Exception):
@@ -33,10 +34,13 @@ class ApiError(Exception):
         self.headers = headers or {}
         self.extra_fields = extra_fields or {}  # Of the body, beside `error`.
 
-    def render_body(self) -> bytes:
-        error_type = "server_error" if self.status >= 500 else _ERROR_TYPES.get(self.status, "invalid_request_error")
+    def render_body(self, path: str = "") -> bytes:
+        """`path` is that of the route. Anthropic's body also gets `param` and `code`, which its clients ignore."""
+        is_message = path.startswith("/v1/messages")
+        types, server_type = (_MESSAGE_ERROR_TYPES, "api_error") if is_message else (_ERROR_TYPES, "server_error")
+        error_type = types.get(self.status, server_type if self.status >= 500 else "invalid_request_error")
         error = {"message": self.message, "type": error_type, "param": self.parameter, "code": self.code}
-        return msgspec.json.encode({"error": error, **self.extra_fields})
+        return msgspec.json.encode({**({"type": "error"} if is_message else {}), "error": error, **self.extra_fields})
 
 
 class RefusalError(ApiError):
@@ -52,3 +56,16 @@ class RefusalError(ApiError):
 class InvalidRequestError(ApiError):
     def __init__(self, parameter: str | None, message: str, code: str = "invalid_value") -> None:
         super().__init__(400, code, message, parameter=parameter)
+
+
+class ContextLengthError(InvalidRequestError):
+    """LiteLLM recognizes OpenAI's sentence, LangChain the code in it, and Claude Code Anthropic's sentence."""
+
+    def __init__(self, name: str, min_token_count: int, context_tokens: int) -> None:
+        code = "context_length_exceeded"
+        message = (
+            f"This model's maximum context length is {context_tokens} tokens, with the output ({code}). "
+            f"In `{name}`, the prompt is too long: {min_token_count} tokens > {context_tokens - 1} maximum."
+        )
+        super().__init__(name, message, code)
+        self.min_token_count = min_token_count

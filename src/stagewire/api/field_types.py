@@ -9,6 +9,12 @@ from stagewire.model.chat import JsonObject, ResponseSchema
 
 ToolName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:/-]{1,128}\Z")]  # Nothing that JSON would escape.
 CallId = Annotated[str, Meta(max_length=512)]
+# Besides those with which this server's models can work, the Responses API has tools that the server runs or defines.
+_HOSTED_TOOL_TYPES = (
+    r"(web_search|computer)\w{0,32}|file_search|code_interpreter|image_generation|mcp|tool_search|(local_)?shell"
+    "|apply_patch|programmatic_tool_calling"
+)
+Verbosity = Literal["low", "medium", "high"]  # A hint that no chat template has.
 _SummaryLevel = Literal["auto", "concise", "detailed"]
 # All but the first describe items that no response has.
 Includable = Literal[
@@ -44,8 +50,19 @@ class ToolCallItem(msgspec.Struct):
     type: Literal["function"] | None = None
 
 
+_ItemType = Literal[
+    "message",
+    "reasoning",
+    "item_reference",
+    "function_call",
+    "function_call_output",
+    "custom_tool_call",
+    "custom_tool_call_output",
+]
+
+
 class InputItem(msgspec.Struct):
-    type: Literal["message", "function_call", "function_call_output", "reasoning", "item_reference"] | None = None
+    type: _ItemType | None = None
     id: str | None = None
     role: Literal["system", "developer", "user", "assistant", "tool", "function"] | None = None
     content: str | list[ContentPart] | UnsetType | None = UNSET
@@ -59,6 +76,8 @@ class InputItem(msgspec.Struct):
     call_id: CallId | None = None
     arguments: str | None = None
     output: str | list[ContentPart] | None = None
+    namespace: str | None = None
+    input: str | None = None  # Of a custom tool's call.
 
     def __post_init__(self) -> None:
         if self.type is None and self.role is None and self.content is UNSET and self.id is not None:
@@ -74,6 +93,8 @@ class InputItem(msgspec.Struct):
             raise ValueError("Only an assistant message can have `tool_calls` or `function_call`")
 
 
+IndexedItem = tuple[int, InputItem]  # With the index in the client's list that an error names.
+
 # By role, or else by type.
 _REQUIRED_ITEM_FIELDS: dict[str, tuple[str, ...]] = {
     "tool": ("tool_call_id",),
@@ -83,6 +104,8 @@ _REQUIRED_ITEM_FIELDS: dict[str, tuple[str, ...]] = {
     "item_reference": ("id",),
     "function_call": ("call_id", "name", "arguments"),
     "function_call_output": ("call_id", "output"),
+    "custom_tool_call": ("call_id", "name", "input"),
+    "custom_tool_call_output": ("call_id", "output"),
 }
 # Clients send back whole output items. The added fields describe an item, and are no input to any model.
 ACCEPTED_ITEM_FIELDS = frozenset(
@@ -101,13 +124,28 @@ class FunctionDefinition(msgspec.Struct):
     strict: bool | None = None
 
 
+class CustomFormat(msgspec.Struct):
+    type: Literal["text", "grammar"]
+    syntax: Literal["lark", "regex"] = "lark"
+    definition: str | None = None
+
+
 class ToolDefinition(FunctionDefinition, kw_only=True):
-    type: Literal["function"]
+    type: Annotated[str, Meta(pattern=rf"^(function|custom|namespace|{_HOSTED_TOOL_TYPES})\Z")]
     function: FunctionDefinition | None = None
+    format: CustomFormat | None = None  # Of a custom tool.
+    tools: "list[ToolDefinition]" = []  # Of a namespace.
+    namespace: ToolName | None = None  # In `allowed_tools`.
 
     def __post_init__(self) -> None:
-        if self.get_function().name is None:
+        if self.get_function().name is None and not self.is_hosted:
             raise ValueError("Object missing required field `name`")
+        if any(tool.type not in ("function", "custom") for tool in self.tools):
+            raise ValueError("A namespace can have only function and custom tools")
+
+    @property
+    def is_hosted(self) -> bool:
+        return self.type not in ("function", "custom", "namespace")
 
     def get_function(self) -> FunctionDefinition:
         return self.function or self
@@ -119,7 +157,8 @@ class AllowedTools(msgspec.Struct):
 
 
 class ToolSelection(AllowedTools, kw_only=True):
-    type: Literal["function", "allowed_tools"]
+    type: Annotated[str, Meta(pattern=rf"^(function|custom|allowed_tools|{_HOSTED_TOOL_TYPES})\Z")]
+    namespace: ToolName | None = None
     name: ToolName | None = None
     function: FunctionDefinition | None = None
     allowed_tools: AllowedTools | None = None
@@ -151,7 +190,7 @@ class ResponseFormat(SchemaDefinition, kw_only=True):
 
 class TextOptions(msgspec.Struct, forbid_unknown_fields=True):
     format: ResponseFormat | None = None
-    verbosity: Literal["medium"] | None = None
+    verbosity: Verbosity | None = None
 
 
 class ReasoningOptions(msgspec.Struct, forbid_unknown_fields=True):

@@ -4,7 +4,7 @@ import difflib
 import functools
 import re
 from collections.abc import Mapping
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, ClassVar, Literal, get_args
 
 import msgspec
 from msgspec import Meta
@@ -15,7 +15,7 @@ from stagewire.api.errors import InvalidRequestError
 from stagewire.api.json_depth import MAX_JSON_DEPTH, exceeds_depth
 from stagewire.pipeline.priority import PriorityName
 
-Endpoint = Literal["chat", "completions", "responses"]
+Endpoint = Literal["chat", "completions", "responses", "messages"]
 
 MAX_JSON_STRINGS = 65_536
 MAX_FIELD_COUNT = 128
@@ -25,6 +25,11 @@ _MAX_NAME_CHARACTERS = 64
 _MAX_NEUTRAL_VALUE_BYTES = 256
 _MAX_DETAIL_CHARACTERS = 200
 
+
+def create_list_type(tool_type: Any) -> Any:
+    return Annotated[list[tool_type], Meta(max_length=MAX_TOOL_COUNT)]
+
+
 _TokenLimit = Annotated[int, Meta(ge=1)]
 _ShortString = Annotated[str, Meta(max_length=512)]
 _Penalty = Annotated[float, Meta(ge=-2, le=2)]
@@ -32,26 +37,28 @@ _Probability = Annotated[float, Meta(ge=0, le=1)]
 _TopCount = Annotated[int, Meta(ge=0, le=20)]
 # These expand to many objects that contain no string, so their size is limited.
 _STRUCTURED_FIELD_TYPES: dict[str, Any] = {
-    "tools": Annotated[list[field_types.ToolDefinition], Meta(max_length=MAX_TOOL_COUNT)],
+    "tools": create_list_type(field_types.ToolDefinition),
     "tool_choice": Literal["none", "auto", "required"] | field_types.ToolSelection,
     "response_format": field_types.ResponseFormat,
     "text": field_types.TextOptions,
     "chat_template_kwargs": dict[str, Any],
     "logit_bias": dict[Annotated[int, Meta(ge=0)], Annotated[float, Meta(ge=-100, le=100)]],
 }
-_FIELD_TYPES: dict[str, Any] = {
+_STRUCTURED_FIELDS = frozenset([*_STRUCTURED_FIELD_TYPES, "output_config", "output_format"])
+FIELD_TYPES: dict[str, Any] = {
     **_STRUCTURED_FIELD_TYPES,
     "model": _ShortString,
-    "prompt": str | tuple[str],
+    "prompt": str | list[int | str | list[int]],
     "messages": list[field_types.InputItem],
     "input": str | list[field_types.InputItem],
     "instructions": str,
-    "max_tokens": _TokenLimit,
+    "max_tokens": Annotated[int, Meta(ge=0)],  # 0 only scores an echoed prompt.
     "max_completion_tokens": _TokenLimit,
     "max_output_tokens": _TokenLimit,
     "min_tokens": Annotated[int, Meta(ge=0)],
     "seed": int,
     "ignore_eos": bool,
+    "echo": bool,
     "temperature": Annotated[float, Meta(ge=0, le=2)],
     "top_p": _Probability,
     "top_k": Annotated[int, Meta(ge=-1, le=2**31)],
@@ -80,16 +87,15 @@ _FIELD_TYPES: dict[str, Any] = {
     "metadata": Annotated[dict[_ShortString, _ShortString], Meta(max_length=16)],
 }
 _FIELD_HINTS = {
-    "prompt": " Send one string.",
+    "prompt": " Send one string, or one list of token ids.",
     "messages": " Only text, function calls and their results are supported.",
     "input": " Only text, function calls and their results are supported.",
-    "tools": " Only function tools are supported.",
 }
 
 # Parameters of other servers that would change the answer, with the values, besides null, at which they do not.
 _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     **dict.fromkeys(["n", "best_of", "repeat_penalty", "length_penalty", "typical_p"], (1,)),
-    **dict.fromkeys(["echo", "use_beam_search", "continue_final_message"], (False,)),
+    **dict.fromkeys(["use_beam_search", "continue_final_message"], (False,)),
     **dict.fromkeys(["include_stop_str_in_output", "return_token_ids"], (False,)),
     **dict.fromkeys(["add_generation_prompt", "skip_special_tokens", "include_reasoning"], (True,)),
     **dict.fromkeys(["functions", "stop_token_ids", "bad_words", "documents", "context_management"], ([],)),
@@ -98,10 +104,10 @@ _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "structured_outputs": ({},),
     "n_predict": (-1,),
     "modalities": (["text"],),
-    "verbosity": ("medium",),
-    "truncation": ("disabled",),
+    "verbosity": get_args(field_types.Verbosity),
+    "truncation": ("disabled", "auto"),  # Either way, a prompt that exceeds the context is refused.
 }
-# Labels, and hints on speed or caching. `max_tool_calls` limits built-in tools, which are refused.
+# Labels, and hints on speed or caching. `max_tool_calls` limits hosted tools, which are not offered.
 _IGNORED_FIELDS = frozenset(
     [
         *("prediction", "keep_alive", "max_tool_calls", "cache_prompt", "cache_control"),
@@ -113,10 +119,23 @@ _IGNORED_FIELDS = frozenset(
 _OBJECT_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _ITEMS_DECODER = msgspec.json.Decoder(list[dict[str, msgspec.Raw]])
 _JSON_DECODER = msgspec.json.Decoder()
-# `strict=False` accepts 6.0 and "6" for an integer. With `| None`, it would also decode the string "null" as None.
-_FIELD_DECODERS = {name: msgspec.json.Decoder(field_type, strict=False) for name, field_type in _FIELD_TYPES.items()}
-_SCHEMA_KEY_PATTERN = re.compile(rb'"(?:tools|response_format|format)"|\\u00[5-7]')  # A key may have escapes.
+_SCHEMA_KEY_PATTERN = re.compile(rb'"(?:tools|(?:response_|output_)?format)"|\\u00[5-7]')  # A key may have escapes.
 _NULL = msgspec.Raw(b"null")
+
+
+class FieldTable:
+    """The top-level fields of one API. `hints` end the error message of an invalid value."""
+
+    def __init__(
+        self,
+        types: Mapping[str, Any],
+        neutral_values: Mapping[str, tuple[object, ...]] = {},
+        ignored_names: frozenset[str] = frozenset(),
+        hints: Mapping[str, str] = {},
+    ) -> None:
+        # `strict=False` accepts 6.0 and "6" for an integer. With `| None`, it would also decode "null" as None.
+        self.decoders = {name: msgspec.json.Decoder(field_type, strict=False) for name, field_type in types.items()}
+        self.neutral_values, self.ignored_names, self.hints = neutral_values, ignored_names, hints
 
 
 class RequestFields:
@@ -124,6 +143,8 @@ class RequestFields:
 
     Decoding only into typed values, each of which contains a string, bounds the memory that a body can expand to.
     """
+
+    _table: ClassVar = FieldTable(FIELD_TYPES, _NEUTRAL_VALUES, _IGNORED_FIELDS, _FIELD_HINTS)
 
     def __init__(self, body: bytes) -> None:
         quote_count = body.count(b'"') if len(body) > 2 * MAX_JSON_STRINGS else 0
@@ -144,15 +165,20 @@ class RequestFields:
         return name in self._values
 
     def read_value(self, name: str, default: object = None) -> Any:
-        """Return the field as its type in `_FIELD_TYPES`, or `default` if it is absent."""
+        """Return the field as its type in `_table`, or `default` if it is absent."""
         if name not in self._values:
             return default
-        return self._decode_value(name, _FIELD_DECODERS[name])
+        return self._decode_value(name, self._table.decoders[name])
 
     def read_json(self, name: str) -> object:
         """Return the field as the client sent it, if it is valid."""
         self.read_value(name)
         return self._decode_value(name, _JSON_DECODER)
+
+    def count_numbers(self, name: str) -> int:
+        """Return the length of a list of numbers without decoding it, or 0 if the field has a string."""
+        value = bytes(self._values[name])
+        return 0 if b'"' in value else value.count(b",") + 1
 
     def read_conversation_ids(self) -> frozenset[str]:
         return decode_conversation_ids(self._values)
@@ -169,6 +195,12 @@ class RequestFields:
                     raise InvalidRequestError(name, message, "unsupported_parameter")
         return items
 
+    def read_history(self, name: str) -> list[field_types.IndexedItem]:
+        return list(enumerate(self.read_items(name)))
+
+    def check_generation(self) -> None:
+        """Refuse a body whose tokens can be counted, but which cannot be answered."""
+
     def replace_items(self, name: str, replacements: Mapping[int, field_types.InputItem]) -> bytes:
         """Return the body with `replacements`, by index, in the list `name`. Call `read_items` first."""
         items = [replacements.get(index, item) for index, item in enumerate(self._decode_value(name, _ITEMS_DECODER))]
@@ -176,15 +208,16 @@ class RequestFields:
 
     def check_supported(self) -> None:
         """Refuse every field that is neither honoured nor known to leave the answer unchanged."""
+        table = self._table
         for name, value in self._values.items():
-            if name in _NEUTRAL_VALUES:
-                if not _is_neutral(value, _NEUTRAL_VALUES[name]):
-                    allowed = " or ".join(msgspec.json.encode(item).decode() for item in (*_NEUTRAL_VALUES[name], None))
+            if neutral_values := table.neutral_values.get(name):
+                if not _is_neutral(value, neutral_values):
+                    allowed = " or ".join(msgspec.json.encode(item).decode() for item in (*neutral_values, None))
                     message = f"`{name}` is not supported. Omit it, or set it to {allowed}."
                     raise InvalidRequestError(name, message, "unsupported_parameter")
-            elif name not in _FIELD_TYPES and name not in _IGNORED_FIELDS:
+            elif name not in table.decoders and name not in table.ignored_names:
                 name = name[:_MAX_NAME_CHARACTERS]
-                hint = f"Did you mean `{match}`?" if (match := _find_similar_name(name)) else "Omit it."
+                hint = f"Did you mean `{match}`?" if (match := _find_similar_name(name, table)) else "Omit it."
                 raise InvalidRequestError(name, f"Unknown parameter `{name}`. {hint}", "unknown_parameter")
 
     def refuse_fields(self, names: tuple[str, ...], reason: str) -> None:
@@ -194,7 +227,7 @@ class RequestFields:
                 raise create_unsupported_error(name, reason)
 
     def _decode_value(self, name: str, decoder: msgspec.json.Decoder[Any]) -> Any:
-        if name in _STRUCTURED_FIELD_TYPES:
+        if name in _STRUCTURED_FIELDS:
             if len(self._values[name]) > MAX_STRUCTURED_FIELD_BYTES:
                 raise InvalidRequestError(name, f"`{name}` is longer than {MAX_STRUCTURED_FIELD_BYTES} bytes.")
             if exceeds_depth(bytes(self._values[name]), MAX_JSON_DEPTH):
@@ -203,7 +236,7 @@ class RequestFields:
             return decoder.decode(self._values[name])
         except (UnicodeError, msgspec.DecodeError, RecursionError) as error:
             detail = str(error).replace("`$", f"`{name}")[:_MAX_DETAIL_CHARACTERS]
-            raise InvalidRequestError(name, f"Invalid `{name}`: {detail}.{_FIELD_HINTS.get(name, '')}") from None
+            raise InvalidRequestError(name, f"Invalid `{name}`: {detail}.{self._table.hints.get(name, '')}") from None
 
 
 def may_have_schema(body: bytes) -> bool:
@@ -225,5 +258,5 @@ def _is_neutral(raw_value: msgspec.Raw, neutral_values: tuple[object, ...]) -> b
 
 
 @functools.lru_cache(maxsize=1024)
-def _find_similar_name(name: str) -> str | None:
-    return next(iter(difflib.get_close_matches(name.strip().lower(), list(_FIELD_TYPES), n=1, cutoff=0.88)), None)
+def _find_similar_name(name: str, table: FieldTable) -> str | None:
+    return next(iter(difflib.get_close_matches(name.strip().lower(), list(table.decoders), n=1, cutoff=0.88)), None)

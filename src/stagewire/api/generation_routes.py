@@ -27,6 +27,7 @@ from stagewire.api.fields import RequestFields, may_have_schema
 from stagewire.api.formats.interface import OutputFormat, get_error, get_provisional_fields
 from stagewire.api.item_references import resolve_references
 from stagewire.api.latency import LatencyMetrics, RequestTimer
+from stagewire.api.message_fields import read_fields
 from stagewire.api.parsing import Endpoint, ParsedRequest, read_cache_fields
 from stagewire.api.prompt_segments import PromptSegments
 from stagewire.api.render_queue import RenderQueue
@@ -36,6 +37,7 @@ from stagewire.api.resume_state import ResumeStateCodec, split_body
 from stagewire.api.sse import DIGEST_HEADER, FAILURE_SEQUENCE_NUMBER, parse_index, read_last_event_id
 from stagewire.api.streaming import FlushQueue, SseWriter, check_stream_framing, wait_for_outcome
 from stagewire.api.submission import create_record
+from stagewire.api.tokenizer_routes import TokenizerRoutes
 from stagewire.entry.errors import EntryError, OverloadedError, UnavailableError
 from stagewire.entry.records import RequestRecord
 from stagewire.entry.request_log.ids import parse_request_id
@@ -102,6 +104,8 @@ class GenerationRoutes:
             web.post("/v1/chat/completions", functools.partial(self._submit_request, "chat")),
             web.post("/v1/completions", functools.partial(self._submit_request, "completions")),
             web.post("/v1/responses", functools.partial(self._submit_request, "responses")),
+            web.post("/v1/messages", functools.partial(self._submit_request, "messages")),
+            *TokenizerRoutes(self._context, self._body_reader, self._run_parser).list_routes(),
             web.get("/v1/responses/{id}", self._get_response, allow_head=False),
             web.post("/v1/responses/{id}/cancel", self._cancel_response),
             web.delete("/v1/responses/{id}", functools.partial(self._delete_request, "response")),
@@ -193,7 +197,9 @@ class GenerationRoutes:
         """A large body gets its namespace before it is tokenized, because the cached tokens belong to that."""
         if len(source.body) <= SMALL_BODY_BYTES:
             return None
-        fields = await self._run_parser(source.caller, lambda: read_cache_fields(RequestFields(source.body)))
+        fields = await self._run_parser(
+            source.caller, lambda: read_cache_fields(read_fields(source.body, source.endpoint))
+        )
         scope = source.caller.create_cache_namespace(fields, source.key)
         namespace = await self._cache_generations.resolve_scope(scope, source.key)
         return PromptSegments(self._context.segment_store, namespace)

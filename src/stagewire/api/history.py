@@ -6,23 +6,23 @@ Most templates print no ids, so only its position tells the model which call a r
 import itertools
 from collections.abc import Iterator
 
+import msgspec
 from msgspec import UnsetType
 
 from stagewire.api.errors import InvalidRequestError
-from stagewire.api.field_types import ContentPart, InputItem
+from stagewire.api.field_types import ContentPart, IndexedItem, InputItem
+from stagewire.api.tools import CUSTOM_INPUT_KEY, qualify_name
 from stagewire.model.chat import ChatMessage, ToolCall
 
 REFERENCE_REMEDY = "Send the item itself. The Vercel AI SDK does so with `providerOptions: {openai: {store: false}}`."
 _MAX_ID_CHARACTERS = 64  # In an error message.
-
-_IndexedItem = tuple[int, InputItem]
 
 
 def create_reference_error(reason: str, code: str = "invalid_value") -> InvalidRequestError:
     return InvalidRequestError("input", f"{reason} {REFERENCE_REMEDY}", code)
 
 
-def normalize_history(items: list[InputItem], name: str) -> list[ChatMessage]:
+def normalize_history(items: list[IndexedItem], name: str) -> list[ChatMessage]:
     """`name` is the field that has `items`. Raises `InvalidRequestError` unless each call has exactly one result."""
     messages: list[ChatMessage] = []  # With a placeholder for each result that is still missing.
     open_calls: dict[str, tuple[int, int]] = {}  # By id: the index of the call's item, and that of its placeholder.
@@ -54,9 +54,9 @@ def normalize_history(items: list[InputItem], name: str) -> list[ChatMessage]:
     return messages
 
 
-def _group_turns(items: list[InputItem]) -> Iterator[list[_IndexedItem]]:
+def _group_turns(items: list[IndexedItem]) -> Iterator[list[IndexedItem]]:
     """The Responses API splits an assistant's turn into items with a `type`. A chat message is a whole turn."""
-    for is_assistant, group in itertools.groupby(enumerate(items), lambda pair: _is_assistant_item(pair[1])):
+    for is_assistant, group in itertools.groupby(items, lambda pair: _is_assistant_item(pair[1])):
         run = list(group)
         if is_assistant and any(item.type for _, item in run):
             yield run
@@ -65,11 +65,11 @@ def _group_turns(items: list[InputItem]) -> Iterator[list[_IndexedItem]]:
 
 
 def _is_assistant_item(item: InputItem) -> bool:
-    return item.type in ("function_call", "reasoning") or item.role == "assistant"
+    return item.type in ("function_call", "custom_tool_call", "reasoning") or item.role == "assistant"
 
 
 def _convert_result(item: InputItem) -> ChatMessage | None:
-    if item.type == "function_call_output":
+    if item.type in ("function_call_output", "custom_tool_call_output"):
         return ChatMessage("tool", _join_parts(item.output), tool_call_id=item.call_id or "")
     if item.role not in ("tool", "function"):
         return None
@@ -99,8 +99,10 @@ def _merge_items(items: list[InputItem]) -> ChatMessage | None:
 
 
 def _list_calls(item: InputItem) -> list[ToolCall]:
-    if item.type == "function_call":
-        return [ToolCall(item.call_id or "", item.name or "", item.arguments or "")]
+    if item.type in ("function_call", "custom_tool_call"):
+        is_custom = item.type == "custom_tool_call"
+        arguments = msgspec.json.encode({CUSTOM_INPUT_KEY: item.input}).decode() if is_custom else item.arguments
+        return [ToolCall(item.call_id or "", qualify_name(item.namespace, item.name), arguments or "")]
     calls = [ToolCall(call.id, call.function.name, call.function.arguments) for call in item.tool_calls or ()]
     if function := item.function_call:  # This deprecated form has no id. Its result has the function's name.
         calls.append(ToolCall(function.name, function.name, function.arguments))

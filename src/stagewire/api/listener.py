@@ -128,7 +128,7 @@ def _render_error(request: web.Request, error: Exception, translate_error: Error
     elif not isinstance(error, ApiError):
         error = translate_error(error)
     headers = {"Content-Type": "application/json", **error.headers}
-    return web.Response(status=error.status, body=error.render_body(), headers=headers)
+    return web.Response(status=error.status, body=error.render_body(request.path), headers=headers)
 
 
 @contextlib.asynccontextmanager

@@ -1,15 +1,19 @@
 """Turns the body of a generation request into prompt tokens and sampling parameters."""
 
 import hashlib
+from typing import Any
 
 import msgspec
 
+from stagewire.api.echo import apply_echo
 from stagewire.api.errors import ApiError, InvalidRequestError
 from stagewire.api.field_types import StreamOptions
 from stagewire.api.fields import MAX_STRUCTURED_FIELD_BYTES, Endpoint, RequestFields, create_unsupported_error
 from stagewire.api.json_depth import MAX_JSON_DEPTH, exceeds_depth
-from stagewire.api.prompts import PROMPT_FIELDS, UNSUPPORTED_BY_MODEL, encode_prompt
+from stagewire.api.message_fields import read_fields
+from stagewire.api.prompts import PROMPT_FIELDS, UNSUPPORTED_BY_MODEL, encode_prompt, read_prompt_text
 from stagewire.api.service_tiers import TIER_NAMES, read_max_priority
+from stagewire.api.tools import ToolOrigin, read_tools
 from stagewire.config import Config, ModelConfig
 from stagewire.model.chat import (
     GrammarCompilation,
@@ -28,6 +32,7 @@ __all__ = [
     "Endpoint",
     "ParsedRequest",
     "Presentation",
+    "check_fields",
     "check_model_id",
     "decode_presentation",
     "parse_generation_request",
@@ -56,6 +61,8 @@ class Presentation(msgspec.Struct, frozen=True, omit_defaults=True):
     metadata: dict[str, str] = {}
     syntax: OutputSyntax | None = None  # None means that the output is only content, with no logprobs.
     echoed_fields: dict[str, object] = {}  # Of the request, for the Responses API's response object.
+    tool_origins: dict[str, ToolOrigin] = {}  # As `OfferedTools.origins`.
+    echoed_texts: list[str] = []  # As `EchoedRequest.texts`.
 
     def describe_tier(self, priority: Priority) -> dict[str, str]:
         return {"service_tier": TIER_NAMES[priority]} if self.reports_tier else {}
@@ -78,6 +85,7 @@ class ParsedRequest(CacheFields, frozen=True):
     is_stored: bool
     has_date: bool
     max_priority: Priority
+    has_token_ids: bool = False  # The client has tokenized the prompt.
     compile_grammar: GrammarCompilation | None = None  # If set, its result must replace `sampling.grammar`.
 
 
@@ -98,10 +106,9 @@ def parse_generation_request(
     The default seed derives from `request_id`, and is 0 without one. A chat template's date is that of `created_at`.
     Unless `is_compilation_deferred`, the call blocks while a schema compiles.
     """
-    fields = RequestFields(body)
-    endpoint = _select_endpoint(fields, endpoint)
-    check_model_id(fields.read_value("model") or backend.model_id, backend, config.model.aliases)
-    fields.check_supported()
+    fields = read_fields(body, endpoint)
+    endpoint = check_fields(fields, endpoint, backend, config)
+    fields.check_generation()
     prompt = encode_prompt(
         fields, endpoint, tokenizer, backend.max_context_tokens, created_at, is_compilation_deferred, segment_cache
     )
@@ -111,17 +118,30 @@ def parse_generation_request(
     sampling = _read_sampling(fields, prompt, max_tokens, tokenizer, request_id)
     _check_sampling(fields, sampling, tokenizer)
     syntax = prompt.syntax or (None if sampling.top_logprobs is None else OutputSyntax())
+    prompt_ids, sampling, echoed_texts = apply_echo(fields, prompt, sampling, tokenizer)
+    if not sampling.max_tokens:
+        message = "`max_tokens` must be at least 1, unless `echo` and `logprobs` score a prompt of several tokens."
+        raise InvalidRequestError("max_tokens", message)
     return ParsedRequest(
-        prompt_ids=prompt.token_ids,
+        prompt_ids=prompt_ids,
         sampling=sampling,
-        presentation=_read_presentation(fields, endpoint, backend.model_id, syntax),
+        presentation=_read_presentation(fields, endpoint, backend.model_id, syntax, echoed_texts),
         is_streaming=fields.read_value("stream", False),
         **msgspec.structs.asdict(read_cache_fields(fields)),
         is_stored=fields.read_value("store", True),
         has_date=prompt.has_date,
         max_priority=read_max_priority(fields),
+        has_token_ids=endpoint == "completions" and read_prompt_text(fields) is None,
         compile_grammar=prompt.compile_grammar,
     )
+
+
+def check_fields(fields: RequestFields, endpoint: Endpoint | None, backend: ModelBackend, config: Config) -> Endpoint:
+    """Check the names of the fields, and the model. Return `endpoint`, or else that of the prompt field."""
+    endpoint = _select_endpoint(fields, endpoint)
+    check_model_id(fields.read_value("model") or backend.model_id, backend, config.model.aliases)
+    fields.check_supported()
+    return endpoint
 
 
 def read_cache_fields(fields: RequestFields) -> CacheFields:
@@ -161,7 +181,7 @@ def _select_endpoint(fields: RequestFields, endpoint: Endpoint | None) -> Endpoi
 
 
 def _read_presentation(
-    fields: RequestFields, endpoint: Endpoint, model_id: str, syntax: OutputSyntax | None
+    fields: RequestFields, endpoint: Endpoint, model_id: str, syntax: OutputSyntax | None, echoed_texts: list[str]
 ) -> Presentation:
     options = fields.read_value("stream_options", StreamOptions())
     is_response = endpoint == "responses"
@@ -178,8 +198,19 @@ def _read_presentation(
         reports_tier="service_tier" in fields,
         metadata=fields.read_value("metadata", {}) if is_response else {},
         syntax=syntax,
-        echoed_fields={name: fields.read_json(name) for name in _ECHOED_FIELDS if is_response and name in fields},
+        echoed_fields=_read_echoed_fields(fields) if is_response else {},
+        tool_origins=read_tools(fields).origins if is_response else {},
+        echoed_texts=echoed_texts,
     )
+
+
+def _read_echoed_fields(fields: RequestFields) -> dict[str, object]:
+    """Hosted tools are omitted: the model is not offered them, and they may have credentials."""
+    values: dict[str, Any] = {name: fields.read_json(name) for name in _ECHOED_FIELDS if name in fields}
+    if "tools" in values:
+        pairs = zip(values["tools"], fields.read_value("tools"), strict=True)
+        values["tools"] = [value for value, definition in pairs if not definition.is_hosted]
+    return values
 
 
 def _check_instruction_length(fields: RequestFields, prompt_tokens: int) -> None:

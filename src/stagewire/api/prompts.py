@@ -8,13 +8,19 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from stagewire.api.conversation import read_conversation, read_response_schema
-from stagewire.api.errors import RETRY_HEADERS, ApiError, InvalidRequestError
+from stagewire.api.errors import RETRY_HEADERS, ApiError, ContextLengthError, InvalidRequestError
 from stagewire.api.fields import Endpoint, RequestFields, create_unsupported_error
+from stagewire.api.token_ids import read_token_ids
 from stagewire.model.chat import Conversation, GrammarCompilation, InputError, Prompt, SegmentCache, is_chat_tokenizer
 from stagewire.model.interface import Tokenizer
 from stagewire.model.synthetic_tokenizer import SyntheticTokenizer
 
-PROMPT_FIELDS: dict[Endpoint, str] = {"chat": "messages", "responses": "input", "completions": "prompt"}
+PROMPT_FIELDS: dict[Endpoint, str] = {
+    "chat": "messages",
+    "responses": "input",
+    "completions": "prompt",
+    "messages": "messages",
+}
 UNSUPPORTED_BY_MODEL = "by this model"
 
 _CHAT_FIELDS = ("instructions", "tools", "chat_template_kwargs", "enable_thinking")
@@ -23,8 +29,7 @@ _MAX_EXTRA_TOKENS_PER_SLICE = 32  # Special tokens, and the pieces of a word tha
 _MAX_UNCHECKED_CHARACTERS_PER_TOKEN = 8
 _FIELD_SYNONYMS = {
     "messages": ("input",),
-    "response_format": ("text",),
-    "reasoning_effort": ("reasoning", "enable_thinking"),
+    "response_format": ("text", "output_format", "output_config"),
 }
 
 
@@ -60,13 +65,6 @@ def encode_prompt(
     return prompt.attach_grammar(compile_grammar if is_compilation_deferred else compile_grammar())
 
 
-def create_context_error(name: str, context_tokens: int, detail: str) -> InvalidRequestError:
-    """LiteLLM recognizes the first sentence, which is OpenAI's, and LangChain looks for the code in the message."""
-    code = "context_length_exceeded"
-    message = f"This model's maximum context length is {context_tokens} tokens, with the output ({code}). {detail}"
-    return InvalidRequestError(name, message, code)
-
-
 @contextlib.contextmanager
 def _translate_input_errors(fields: RequestFields, name: str) -> Iterator[None]:
     """`name` is the field to report if the error names none."""
@@ -97,15 +95,27 @@ def _encode_text(fields: RequestFields, tokenizer: Tokenizer, context_tokens: in
     for name in ("reasoning", "reasoning_effort", "tool_choice"):
         if name in fields and fields.read_value(name) not in ("none", "auto"):
             raise create_unsupported_error(name, reason)
-    value = fields.read_value("prompt")
-    text = value if isinstance(value, str) else value[0]
-    _check_prompt_text("prompt", text, tokenizer, context_tokens)
+    if (text := read_prompt_text(fields)) is None:
+        token_ids = read_token_ids(fields, "prompt", tokenizer, context_tokens)
+    else:
+        _check_prompt_text("prompt", text, tokenizer, context_tokens)
+        token_ids = tokenizer.encode_text(text)
     schema = read_response_schema(fields)
     if is_chat_tokenizer(tokenizer):
-        return tokenizer.encode_completion(text, schema)
+        return tokenizer.create_completion(token_ids, schema)
     if schema is not None:
         raise InputError("response_format", "it writes only plain text")
-    return Prompt(tokenizer.encode_text(text))
+    return Prompt(token_ids)
+
+
+def read_prompt_text(fields: RequestFields) -> str | None:
+    """Return None if `prompt` is neither a string nor a list of one."""
+    if fields.count_numbers("prompt"):
+        return None
+    value = fields.read_value("prompt")
+    if isinstance(value, list) and len(value) == 1:
+        [value] = value
+    return value if isinstance(value, str) else None
 
 
 def _encode_conversation(conversation: Conversation, tokenizer: Tokenizer) -> Prompt:
@@ -115,8 +125,6 @@ def _encode_conversation(conversation: Conversation, tokenizer: Tokenizer) -> Pr
         raise InputError("tools", "it writes only plain text")
     if conversation.response_schema is not None:
         raise InputError("response_format", "it writes only plain text")
-    if conversation.reasoning_effort not in (None, "none"):
-        raise InputError("reasoning_effort", "it has no reasoning")
     if conversation.template_variables not in ({}, {"enable_thinking": False}):
         raise InputError("chat_template_kwargs", "it has no chat template")
     if any(message.tool_calls or message.role == "tool" for message in conversation.messages):
@@ -136,9 +144,13 @@ def _join_conversation(conversation: Conversation) -> str:
 
 
 def _check_prompt_text(name: str, text: str, tokenizer: Tokenizer, context_tokens: int) -> None:
-    """Refuse empty text, and refuse oversized text after tokenizing only about one context of it."""
     if not text or text.isspace():
         raise InvalidRequestError(name, f"`{name}` is empty.", "empty_prompt")
+    check_text_length(name, text, tokenizer, context_tokens)
+
+
+def check_text_length(name: str, text: str, tokenizer: Tokenizer, context_tokens: int) -> None:
+    """Refuse oversized text after tokenizing only about one context of it."""
     if len(text) <= _MAX_UNCHECKED_CHARACTERS_PER_TOKEN * context_tokens:
         return
     min_token_count = 0
@@ -150,4 +162,4 @@ def _check_prompt_text(name: str, text: str, tokenizer: Tokenizer, context_token
 
 def _check_prompt_length(name: str, token_count: int, context_tokens: int) -> None:
     if token_count >= context_tokens:
-        raise create_context_error(name, context_tokens, f"`{name}` has at least {token_count} tokens.")
+        raise ContextLengthError(name, token_count, context_tokens)

@@ -7,7 +7,9 @@ import msgspec
 from stagewire.api.authentication import REQUEST_ID_PREFIXES
 from stagewire.api.errors import ApiError
 from stagewire.api.formats.completions import CompletionFormat
+from stagewire.api.formats.echo_completions import EchoCompletionFormat
 from stagewire.api.formats.interface import OutputFormat, get_error
+from stagewire.api.formats.messages import MessageFormat
 from stagewire.api.formats.responses import FIRST_TOKEN_SEQUENCE_NUMBER, ResponseFormat
 from stagewire.api.formats.structured_completions import StructuredCompletionFormat
 from stagewire.api.formats.structured_responses import StructuredResponseFormat
@@ -33,6 +35,10 @@ def create_format(state: RequestState, last_event_id: int | None = None, startin
     """Return the format for a client that has the token `last_event_id` and the Responses event `starting_after`."""
     presentation = _read_presentation(state.record)
     syntax = presentation.syntax
+    if presentation.endpoint == "messages":
+        return MessageFormat(state, presentation, last_event_id)
+    if presentation.echoed_texts:
+        return EchoCompletionFormat(state, presentation)
     if presentation.endpoint != "responses":
         return (
             StructuredCompletionFormat(state, presentation, syntax) if syntax else CompletionFormat(state, presentation)

@@ -43,6 +43,12 @@ def render_response_error_frames(code: str, message: str, extra_fields: Mapping[
     return render_error_frames(code, message, {**fields, **(extra_fields or {})})
 
 
+def render_message_error_frames(code: str, message: str, extra_fields: Mapping[str, object] | None = None) -> bytes:
+    """Return the Messages API's `error` event, followed by `[DONE]`. Its clients stop reading at the error."""
+    error = {"type": "api_error", "message": message, "code": code}
+    return render_error_frames(code, message, {"type": "error", "error": error, **(extra_fields or {})})
+
+
 def parse_index(name: str, value: str | None) -> int:
     """Return -1, the index before the first, if `value` is absent."""
     if value and not _INDEX_PATTERN.fullmatch(value):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from stagewire.api.authentication import Caller
 from stagewire.api.context import ApiContext
 from stagewire.api.errors import RETRY_HEADERS, ApiError, InvalidRequestError
+from stagewire.api.fields import RequestFields
 from stagewire.api.parsing import Endpoint, ParsedRequest, decode_presentation, parse_generation_request
 from stagewire.api.prompt_segments import PromptSegments
 from stagewire.entry.records import RequestRecord, encode_record
@@ -53,6 +54,8 @@ def create_record(
     if model in retiring_models:
         message = "The last pipeline that can serve this request is shutting down."
         raise ApiError(503, "model_retiring", message, parameter="model", headers=RETRY_HEADERS)
+    if parsed.has_token_ids and len(context.models) > 1:
+        _check_shared_tokenizer(context.models, model, RequestFields(body).read_value("model"))
     record = RequestRecord(
         request_id=request_id,
         principal=caller.principal,
@@ -74,6 +77,14 @@ def create_record(
     )
     _check_decodable(record)
     return parsed, record
+
+
+def _check_shared_tokenizer(models: Sequence[ServedModel], model: ServedModel, model_id: str | None) -> None:
+    """During a model change, the client cannot know which model with `model_id` will read its token ids."""
+    others = (other for other in models if other is not model and (not model_id or model_id in other.ids))
+    if not all(model.backend.shares_tokenizer(other.backend.fingerprint) for other in others):
+        message = "`prompt` has token ids, but `model` names two models whose tokenizers may differ. Send its text."
+        raise InvalidRequestError("prompt", message, "ambiguous_token_ids")
 
 
 def _check_decodable(record: RequestRecord) -> None:

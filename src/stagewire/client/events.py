@@ -7,8 +7,10 @@ from stagewire.client.errors import ProtocolError
 
 MAX_EVENT_BYTES = 1 << 30  # A closing event of a response repeats all its logprobs, at up to 2 KB for each token.
 DONE_DATA = b"[DONE]"
-# These open a response or an item of the Responses API. A caller needs the id in them while a request is paused.
+_MESSAGE_START, _MESSAGE_STOP = b"message_start", b"message_stop"  # The Messages API has no `[DONE]` after a success.
+# These open a message, a response or one of its items. A caller needs the id in them while a request is paused.
 _OPENING_EVENT_NAMES = (
+    _MESSAGE_START,
     b"response.created",
     b"response.in_progress",
     b"response.output_item.added",
@@ -79,7 +81,7 @@ class EventOrder:
                     self.error = ProtocolError(f"received token {event.event_id}, expected {expected_id}")
                     break
                 self.last_event_id = event.event_id
-            elif event.data == DONE_DATA:
+            elif event.data == DONE_DATA or event.name == _MESSAGE_STOP:
                 self.is_done = True
             elif event.name in _OPENING_EVENT_NAMES:
                 if (sequence_number := _read_sequence_number(event)) <= self._passed_sequence_number:
@@ -97,6 +99,8 @@ class EventOrder:
 
 
 def _read_sequence_number(event: ServerEvent) -> int:
+    if event.name == _MESSAGE_START:
+        return 0
     try:
         return msgspec.json.decode(event.data, type=_SequencedData).sequence_number
     except msgspec.DecodeError as error:

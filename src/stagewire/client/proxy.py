@@ -1,4 +1,4 @@
-"""A stateless HTTP proxy that gives an unmodified OpenAI client the failover of `AsyncClient`."""
+"""A stateless HTTP proxy that gives an unmodified OpenAI or Anthropic client the failover of `AsyncClient`."""
 
 import asyncio
 import contextlib
@@ -9,7 +9,7 @@ from time import monotonic
 import msgspec
 from aiohttp import HttpVersion11, web
 
-from stagewire.api.authentication import REQUEST_ID_PREFIXES, check_local_origin, read_bearer_token
+from stagewire.api.authentication import API_KEY_HEADER, REQUEST_ID_PREFIXES, check_local_origin, read_api_key
 from stagewire.api.body_reader import BodyReader
 from stagewire.api.conversation_ids import CONVERSATION_HEADERS
 from stagewire.api.errors import (
@@ -28,6 +28,7 @@ from stagewire.api.sse import (
     SSE_HEADERS,
     read_last_event_id,
     render_error_frames,
+    render_message_error_frames,
     render_response_error_frames,
 )
 from stagewire.api.trace_context import TRACEPARENT_HEADER, read_traceparent
@@ -39,6 +40,10 @@ _FORWARDED_HEADERS = (
     *("Content-Type", "X-Request-Id", DIGEST_HEADER, ERASED_HEADER, MAY_EXIST_HEADER, IDEMPOTENCY_HEADER),
     *("Retry-After", "x-should-retry", "WWW-Authenticate", "Allow"),
 )
+_ERROR_RENDERERS = {
+    REQUEST_ID_PREFIXES["responses"]: render_response_error_frames,
+    REQUEST_ID_PREFIXES["messages"]: render_message_error_frames,
+}
 _KEY_CHECK_INTERVAL_S = 5.0
 # A non-streaming request's body is kept until its answer. This fits 1,024 prompts of 32,768 tokens at 8 bytes a token.
 _BODY_BUDGET_BYTES = 256 * 2**20
@@ -63,7 +68,7 @@ class _Proxy:
         headers = {name: request.headers[name] for name in CONVERSATION_HEADERS if name in request.headers}
         if traceparent := read_traceparent(request.headers):
             headers[TRACEPARENT_HEADER] = traceparent
-        api_key = read_bearer_token(request)
+        api_key = read_api_key(request)
         idempotency_key = request.headers.get(IDEMPOTENCY_HEADER)
         async with contextlib.AsyncExitStack() as exit_stack:
             async with self._body_reader.read_body(request) as content:
@@ -141,7 +146,7 @@ class _ForwardedError(ApiError):
         )
         self._body = error.body
 
-    def render_body(self) -> bytes:
+    def render_body(self, path: str = "") -> bytes:
         return self._body
 
 
@@ -153,6 +158,8 @@ async def serve_proxy(client: AsyncClient, http_address: str) -> AsyncIterator[L
         web.get("/v1/{path:.+}", proxy.forward_request, allow_head=False),
         web.post("/v1/{path:.+}", proxy.forward_request),
         web.delete("/v1/{path:.+}", proxy.forward_request),
+        web.post("/{path:(de)?tokenize}", proxy.forward_request),
+        web.get("/tokenizer_info", proxy.forward_request),
         web.get("/health", proxy.forward_request),
         web.get("/live", proxy.check_liveness),
     ]
@@ -185,8 +192,8 @@ async def _relay_stream(request: web.Request, stream: EventStream) -> web.Stream
             await write_frames(b"".join([event.raw for event in events]))
     except ClientError as error:
         failure = _translate_error(error)
-        is_response = (stream.request_id or "").startswith(REQUEST_ID_PREFIXES["responses"])
-        render_frames = render_response_error_frames if is_response else render_error_frames
+        renderers = (item for prefix, item in _ERROR_RENDERERS.items() if (stream.request_id or "").startswith(prefix))
+        render_frames = next(renderers, render_error_frames)
         await write_frames(render_frames(failure.code, failure.message))
     finally:
         keep_alive_task.cancel()
@@ -195,7 +202,7 @@ async def _relay_stream(request: web.Request, stream: EventStream) -> web.Stream
 
 def _check_header_encoding(request: web.Request) -> None:
     """aiohttp cannot send bytes that are not UTF-8, and dropping them would make different keys equal."""
-    for name in ("Authorization", IDEMPOTENCY_HEADER, DIGEST_HEADER, *CONVERSATION_HEADERS):
+    for name in ("Authorization", API_KEY_HEADER, IDEMPOTENCY_HEADER, DIGEST_HEADER, *CONVERSATION_HEADERS):
         try:
             request.headers.get(name, "").encode()
         except UnicodeError:

@@ -1,6 +1,6 @@
 """A conversation with tools, and the optional part of a tokenizer that turns it into a prompt."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal, Protocol, TypeGuard
 
 import msgspec
@@ -9,7 +9,7 @@ from stagewire.model.interface import Tokenizer
 
 JsonObject = dict[str, Any]
 TagFormat = Literal["parameter", "arg_key"]  # Named after the tag of a key.
-InputName = Literal["messages", "tools", "response_format", "chat_template_kwargs", "reasoning_effort"]
+InputName = Literal["messages", "tools", "response_format", "chat_template_kwargs"]
 
 
 class GrammarCompilation(Protocol):
@@ -93,7 +93,7 @@ class Conversation(msgspec.Struct, frozen=True):
     tool_choice: ToolChoice = ToolChoice()
     response_schema: ResponseSchema | None = None
     template_variables: JsonObject = {}
-    reasoning_effort: str | None = None
+    reasoning_effort: str | None = None  # A hint, which a template may lack.
     created_at: float | None = None  # Unix seconds, for templates that print the date. None is now.
     segment_cache: SegmentCache | None = None  # A tokenizer may ignore it.
 
@@ -175,7 +175,17 @@ class ChatTokenizer(Tokenizer, Protocol):
 
     def encode_conversation(self, conversation: Conversation) -> Prompt: ...
 
-    def encode_completion(self, text: str, schema: ResponseSchema | None) -> Prompt: ...
+    def create_completion(self, token_ids: list[int], schema: ResponseSchema | None) -> Prompt: ...
+
+    def encode_continuation(self, text: str) -> list[int]:
+        """Unlike `encode_text`, add no token for the start or the end of a sequence."""
+
+    def decode_ids(self, token_ids: list[int]) -> str:
+        """Unlike a detokenizer, spell out the special tokens."""
+
+    @property
+    def description(self) -> Mapping[str, str]:
+        """`chat_template`, and the text of `eos_token` and the other named tokens."""
 
 
 def find_special_tokens(tokenizer: Tokenizer, texts: Iterable[str]) -> tuple[tuple[int, str], ...]:

@@ -37,6 +37,10 @@ class SamplingParams(msgspec.Struct, frozen=True, omit_defaults=True):
     end_token_ids: tuple[int, ...] = ()  # They end the sequence too, like the model's own end of sequence.
     # The sampler returns it instead of a token with which `grammar` would scale a number, and the request fails.
     scaling_token_id: int | None = None
+    # The first output tokens, which the sampler only scores. They have no text, and the other fields treat them as
+    # part of the prompt, except that `max_tokens` and `stop_start_index` count them. An end of sequence after them is
+    # returned as a token, so that its logprob follows theirs.
+    forced_token_ids: tuple[int, ...] = ()
 
 
 class KvBlock(Protocol):

@@ -20,18 +20,20 @@ class OutputText:
         self.withheld_counts: dict[int, int] = {}
         self.omitted_indexes: set[int] = set()  # Of the special tokens, which add no text to any later token either.
         self.is_stopped = False  # A stop string matched, or `error_message` is set.
+        self.stop_string: str | None = None  # The one that matched.
         self.error_message: str | None = None  # The text is unusable, so the request must not complete.
         self._detokenizer = detokenizer
-        self._stop_strings = [stop for stop in sampling.stop if stop]
+        self._stop_strings = {stop: stop for stop in sampling.stop if stop}  # Each spelling, with the request's.
         # While stop strings are matched, one character stands for each special token that they spell.
         self._placeholders: dict[int, str] = {}
         variants = self._stop_strings
         for index, (token_id, text) in enumerate(sorted(sampling.stop_tokens, key=lambda item: -len(item[1]))):
             self._placeholders[token_id] = chr(_FIRST_PLACEHOLDER + index)
-            variants = [stop.replace(text, self._placeholders[token_id]) for stop in variants]
-        self._stop_strings += [stop for stop in variants if stop not in sampling.stop]
+            variants = {key.replace(text, self._placeholders[token_id]): stop for key, stop in variants.items()}
+        self._stop_strings |= variants
         self._stop_start_index = sampling.stop_start_index
         self._last_index = sampling.max_tokens - 1
+        self._forced_count = len(sampling.forced_token_ids)
         self._held_text = ""
         self._scaling_token_id = sampling.scaling_token_id
         reasoning_ids: tuple[int | None, int | None] = sampling.reasoning_token_ids or (None, None)
@@ -43,6 +45,9 @@ class OutputText:
         self._blank_text = ""  # It is withheld until a token shows whether it belongs to the answer.
 
     def append_token(self, token_id: int) -> None:
+        if len(self.texts) < self._forced_count:
+            self.texts.append("")
+            return
         text = ""
         if token_id == self._scaling_token_id and not self.is_stopped:
             self.error_message, self.is_stopped = _SCALING_MESSAGE, True
@@ -120,8 +125,15 @@ class OutputText:
         return len(text)
 
     def _find_stop_string(self, text: str) -> int | None:
-        """Return the index of the first stop string in `text` that ends after its prefix `_held_text`."""
+        """Return the index of the first stop string in `text` that ends after its prefix `_held_text`.
+
+        This sets `stop_string`.
+        """
         if len(self.texts) < self._stop_start_index:
             return None
-        indexes = (text.find(stop, max(0, len(self._held_text) - len(stop) + 1)) for stop in self._stop_strings)
-        return min((index for index in indexes if index >= 0), default=None)
+        held_count = len(self._held_text)
+        matches = (
+            (text.find(key, max(0, held_count - len(key) + 1)), stop) for key, stop in self._stop_strings.items()
+        )
+        index, self.stop_string = min((match for match in matches if match[0] >= 0), default=(None, None))
+        return index

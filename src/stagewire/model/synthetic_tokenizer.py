@@ -14,6 +14,8 @@ _MAX_PIECE_CHARACTERS = 8
 
 
 class SyntheticTokenizer:
+    vocabulary_size = VOCABULARY_SIZE + _UNKNOWN_PIECE_ID_COUNT  # Of prompts. An output has only the first ids.
+
     def __init__(self) -> None:
         words = [first + second + third for first in _SYLLABLES for second in _SYLLABLES for third in _SYLLABLES]
         self._token_ids = {word: token_id for token_id, word in enumerate(words)}

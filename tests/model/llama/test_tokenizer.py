@@ -129,9 +129,6 @@ def test_reasoning_can_be_disabled(tmp_path, fields):
 @pytest.mark.parametrize(
     ("family", "name", "value"),
     [
-        ("qwen", "reasoning_effort", "high"),
-        ("plain", "enable_thinking", True),
-        ("plain", "reasoning", {"effort": "medium"}),
         ("plain", "chat_template_kwargs", {"messages": []}),
         ("plain", "logit_bias", {"100000": 1}),
     ],

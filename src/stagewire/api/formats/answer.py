@@ -31,5 +31,5 @@ class Answer:
         has_ended, self._has_ended = self._has_ended, True
         return [] if has_ended else self.parser.parse_ending(self._state.final_text)
 
-    def derive_call_id(self, item_index: int) -> str:
-        return "call_" + hashlib.sha256(f"{self._state.record.request_id}/{item_index}".encode()).hexdigest()[:24]
+    def derive_call_id(self, item_index: int, prefix: str = "call_") -> str:
+        return prefix + hashlib.sha256(f"{self._state.record.request_id}/{item_index}".encode()).hexdigest()[:24]

@@ -52,7 +52,7 @@ class CompletionFormat:
         delta = self._build_final_delta()
         if not self._state.texts:
             delta = {"role": "assistant", "content": "", **delta}
-        choice = self._build_choice({"delta": delta} if self._is_chat else {"text": self._state.final_text})
+        choice = self._build_choice({"delta": delta} if self._is_chat else {"text": self._get_final_text()})
         frames = render_data_frame({**envelope, "choices": [choice]})
         if self._presentation.include_usage:
             frames += render_data_frame({**envelope, "choices": [], "usage": self._build_usage()})
@@ -61,9 +61,15 @@ class CompletionFormat:
     def build_result(self) -> dict[str, Any]:
         result = {**self._envelope, **get_provisional_fields(self._state), "usage": self._build_usage()}
         if not self._is_chat:
-            return {**result, "choices": [self._build_choice({"text": self._state.get_text()})]}
+            return {**result, "choices": [self._build_choice({"text": self._get_text()})]}
         message = {"role": "assistant", **self._build_message(), "refusal": None}
         return {**result, "object": "chat.completion", "choices": [self._build_choice({"message": message})]}
+
+    def _get_text(self) -> str:
+        return self._state.get_text()
+
+    def _get_final_text(self) -> str:
+        return self._state.final_text
 
     def _build_final_delta(self) -> dict[str, object]:
         return {"content": self._state.final_text} if self._state.final_text else {}

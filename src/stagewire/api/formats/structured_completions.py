@@ -98,7 +98,7 @@ class StructuredCompletionFormat(CompletionFormat):
             return self._prepared_logprobs[index]
         return (describe_logprobs if self._is_chat else label_logprobs)(self._state.logprobs[index])
 
-    def _build_logprobs(self, indexes: Sequence[int]) -> dict[str, object] | None:
+    def _build_logprobs(self, indexes: Sequence[int]) -> dict[str, Any] | None:
         if self._state.record.sampling.top_logprobs is None:
             return None
         if self._is_chat:

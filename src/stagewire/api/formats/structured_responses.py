@@ -6,20 +6,23 @@ A token's event follows the events that open and close items, so a sequence numb
 from collections import defaultdict
 
 from stagewire.api.formats.answer import Answer
+from stagewire.api.formats.custom_input import CustomInputReader
 from stagewire.api.formats.responses import Event, ResponseFormat, build_message, format_item_id, list_message_events
 from stagewire.api.parsing import Presentation
+from stagewire.api.tools import ToolOrigin
 from stagewire.entry.records import Outcome
 from stagewire.entry.requests.request_state import RequestState
 from stagewire.model.chat import OutputSyntax
 from stagewire.model.logprobs import describe_logprobs
 from stagewire.model.output_parser import Delta
 
-_ID_PREFIXES = {"reasoning": "rs_", "content": "msg_", "call": "fc_"}
+_ID_PREFIXES = {"reasoning": "rs_", "content": "msg_", "call": "fc_", "custom_call": "ctc_"}
 _LARGE_FIELDS = ("instructions", "tools", "tool_choice", "text")
 _EVENT_PREFIXES = {
     "reasoning": "response.reasoning_text",
     "content": "response.output_text",
     "call": "response.function_call_arguments",
+    "custom_call": "response.custom_tool_call_input",
 }
 
 
@@ -39,6 +42,7 @@ class StructuredResponseFormat(ResponseFormat):
         self._sequence_number = self._opening_event_count  # Of the next event.
         self._open_count = 0  # Items that have been added.
         self._logprobs: dict[int, list[dict[str, object]]] = defaultdict(list)  # By the index of a content item.
+        self._custom_inputs: dict[int, CustomInputReader] = defaultdict(CustomInputReader)  # By the index of a call.
 
     def prepare_tokens(self, token_count: int) -> None:
         self._parse_tokens(token_count)
@@ -96,7 +100,8 @@ class StructuredResponseFormat(ResponseFormat):
                 events += self._list_item_events(item_index - 1, "completed")[1] if item_index else []
                 events += self._list_item_events(item_index, "in_progress")[0]
                 self._open_count += 1
-            kind = self._answer.items[item_index].kind
+            if (kind := self._get_kind(item_index)) == "custom_call":
+                text = self._custom_inputs[item_index].read_arguments(text)
             fields = {**self._locate_item(item_index), "delta": text}
             if kind == "content":
                 fields["logprobs"] = self._take_unsent_logprobs(item_index)
@@ -116,18 +121,28 @@ class StructuredResponseFormat(ResponseFormat):
         item, location = self._answer.items[index], self._locate_item(index)
         if item.kind == "content":
             return list_message_events(location, status, item.get_text(), self._logprobs[index])
-        fields = {"name": item.name, "arguments": item.get_text()} if item.kind == "call" else {"text": item.get_text()}
+        kind, final_item = self._get_kind(index), self._build_item(index, status)
+        names = {"call": ("name", "arguments"), "custom_call": ("input",)}.get(kind, ())
+        fields = {name: final_item[name] for name in names} or {"text": item.get_text()}
         return [("response.output_item.added", {"output_index": index, "item": self._build_item(index, None)})], [
-            (f"{_EVENT_PREFIXES[item.kind]}.done", {**location, **fields}),
-            ("response.output_item.done", {"output_index": index, "item": self._build_item(index, status)}),
+            (f"{_EVENT_PREFIXES[kind]}.done", {**location, **fields}),
+            ("response.output_item.done", {"output_index": index, "item": final_item}),
         ]
+
+    def _get_origin(self, index: int) -> ToolOrigin:
+        name = self._answer.items[index].name
+        return self._presentation.tool_origins.get(name) or ToolOrigin(name)
+
+    def _get_kind(self, index: int) -> str:
+        kind = self._answer.items[index].kind
+        return "custom_call" if kind == "call" and self._get_origin(index).is_custom else kind
 
     def _locate_item(self, index: int) -> dict[str, object]:
         location = {"item_id": self._derive_item_id(index), "output_index": index}
         return location if self._answer.items[index].kind == "call" else {**location, "content_index": 0}
 
     def _derive_item_id(self, index: int) -> str:
-        return format_item_id(self._state.record.request_id, _ID_PREFIXES[self._answer.items[index].kind], index)
+        return format_item_id(self._state.record.request_id, _ID_PREFIXES[self._get_kind(index)], index)
 
     def _build_item(self, index: int, status: str | None) -> dict[str, object]:
         """A `status` of None gives the item before its first delta."""
@@ -139,5 +154,11 @@ class StructuredResponseFormat(ResponseFormat):
         if item.kind == "reasoning":
             content = [{"type": "reasoning_text", "text": text}]
             return {**common_fields, "type": "reasoning", "summary": [], "content": content}
-        call_id = self._answer.derive_call_id(index)
-        return {**common_fields, "type": "function_call", "call_id": call_id, "name": item.name, "arguments": text}
+        origin = self._get_origin(index)
+        call = {"call_id": self._answer.derive_call_id(index), "name": origin.name}
+        if origin.namespace is not None:
+            call["namespace"] = origin.namespace
+        if origin.is_custom:
+            text = "".join(self._custom_inputs[index].texts) if status else ""
+            return {**common_fields, "type": "custom_tool_call", **call, "input": text}
+        return {**common_fields, "type": "function_call", **call, "arguments": text}

@@ -68,7 +68,7 @@ class ChatFormat:
         note = {"role": "system", "content": "probe-note"}
         texts = (template.probe_chat(chat) for chat in ([note, *opening], [*opening, *endings[1], note, question]))
         self._keeps_one_system_message = any(
-            text and not ("probe-text" in text and "probe-note" in text) for text in texts
+            (text or self._has_system_role) and not ("probe-text" in text and "probe-note" in text) for text in texts
         )
         text = template.probe_chat([question, *list_probe_messages("probe-first", "probe-second")])
         self._writes_parallel_calls = "probe-first" in text and "probe-second" in text
@@ -162,10 +162,8 @@ class ChatFormat:
         variables: JsonObject = {}
         if effort is not None and "reasoning_effort" in names:
             variables["reasoning_effort"] = effort
-        elif effort in ("none", "medium") and "enable_thinking" in names:
-            variables["enable_thinking"] = effort == "medium"
-        elif effort not in (None, "medium" if self._reasoning_markers else "none"):
-            raise InputError("reasoning_effort", f"the model's chat template has no setting for the effort {effort!r}")
+        elif effort is not None and "enable_thinking" in names:
+            variables["enable_thinking"] = effort != "none"
         return variables | conversation.template_variables
 
     def _select_syntax(self, conversation: Conversation, prompt_text: str) -> OutputSyntax:

@@ -33,7 +33,7 @@ class _History:
 
     def __init__(self, state: SamplingState, token_count: int) -> None:
         self._sampling = sampling = state.sampling
-        self._position = state.prompt_count
+        self._position = state.prompt_count + len(sampling.forced_token_ids)
         self.masks: SequenceMasks | None = None
         self._output_counts: dict[int, int] = {}
         self._is_seen = np.zeros(token_count if sampling.repetition_penalty != 1 else 0, np.bool_)
@@ -74,6 +74,8 @@ class TokenSampler:
         """Return a future if the grammar's mask is not ready, or has failed. `logits` may be modified."""
         if not np.isfinite(logits).all():
             raise FloatingPointError(f"the logits of token {state.token_index} are not finite")
+        if state.sampling.forced_token_ids and (sample := self._find_forced_sample(state, logits)):
+            return sample
         if not state.sampling.grammar:
             return self._select_sample(state, logits, None)
         if state.token_index and state.token_ids[-1] == state.sampling.scaling_token_id:
@@ -102,9 +104,20 @@ class TokenSampler:
         result.add_done_callback(lambda done: done.cancelled() and masks.next_mask.cancel())
         return result.result() if result.done() and result.exception() is None else result
 
+    def _find_forced_sample(self, state: SamplingState, logits: Logits) -> Sample | None:
+        sampling, answer_index = state.sampling, _get_answer_index(state)
+        if answer_index < 0:
+            token_id = sampling.forced_token_ids[state.token_index]
+            return Sample(token_id, self._compute_logprobs(logits, token_id, sampling.top_logprobs or 0))
+        return Sample(None) if answer_index and self._is_end_token(sampling, state.token_ids[-1]) else None
+
+    def _is_end_token(self, sampling: SamplingParams, token_id: int) -> bool:
+        end_ids = self._tokenizer.eos_tokens if self._tokenizer and sampling.grammar else self._eos_token_ids
+        return (token_id in end_ids or token_id in sampling.end_token_ids) and not sampling.ignore_eos
+
     def _select_sample(self, state: SamplingState, logits: Logits, mask: bytes | None) -> Sample:
         """Logprobs describe `logits` before any parameter is applied."""
-        sampling, token_index = state.sampling, state.token_index
+        sampling, token_index = state.sampling, _get_answer_index(state)
         model_logits = logits if sampling.top_logprobs is None else logits.copy()
         self._adjust_logits(state, logits)
         if mask is not None and not self._apply_mask(state, logits, mask):
@@ -112,8 +125,7 @@ class TokenSampler:
             assert token_id is not None
         else:
             token_id = select_token(logits, sampling, token_index)
-            end_ids = self._tokenizer.eos_tokens if self._tokenizer and sampling.grammar else self._eos_token_ids
-            if (token_id in end_ids or token_id in sampling.end_token_ids) and not sampling.ignore_eos:
+            if self._is_end_token(sampling, token_id) and not sampling.forced_token_ids:
                 return Sample(None)
         if sampling.top_logprobs is None:
             return Sample(token_id)
@@ -141,7 +153,7 @@ class TokenSampler:
             history = _get_history(state, len(logits))
             history.read_tokens(state.token_ids)
             history.apply_penalties(logits)
-        if state.token_index < sampling.min_tokens:
+        if _get_answer_index(state) < sampling.min_tokens:
             logits[[*self._eos_token_ids, *sampling.end_token_ids]] = -np.inf
 
     def _compute_logprobs(self, logits: Logits, token_id: int, top_count: int) -> bytes:
@@ -163,6 +175,11 @@ class TokenSampler:
                 for token_id in token_ids
             ]
         )
+
+
+def _get_answer_index(state: SamplingState) -> int:
+    """Return the index of the next token among those that are not forced."""
+    return state.token_index - len(state.sampling.forced_token_ids)
 
 
 def _get_history(state: SamplingState, token_count: int) -> _History:

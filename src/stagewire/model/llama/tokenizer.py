@@ -19,6 +19,7 @@ from stagewire.model.llama.control_tokens import ChatEncoder
 from stagewire.model.llama.files import ModelFiles
 from stagewire.model.llama.grammar import GrammarSource
 from stagewire.model.llama.grammar_process import GrammarCompiler
+from stagewire.model.llama.tokenizer_config import get_special_tokens, read_tokenizer_config
 from stagewire.model.llama.vocabulary import find_further_end_tokens, load_encoder, read_eos_token_ids
 
 _REPLACEMENT_CHARACTER = "\ufffd"
@@ -77,15 +78,25 @@ class TransformersTokenizer:
         self._grammar_compiler = GrammarCompiler(encoder, self._eos_token_ids)
         self.has_token_bytes = self._grammar_compiler.has_token_bytes
         chat_encoder = ChatEncoder(encoder)
+        templates = load_chat_templates(files)
         self._chat_formats = {
             name: ChatFormat(template, encoder, chat_encoder, self._grammar_compiler)
-            for name, template in load_chat_templates(files).items()
+            for name, template in templates.items()
         }
+        self.description = get_special_tokens(read_tokenizer_config(files))
+        if "default" in templates:
+            self.description["chat_template"] = templates["default"].source
 
     def encode_text(self, text: str) -> list[int]:
         """A plain prompt has no template, so the control tokens that it spells out are control tokens."""
         # Unlike encode, encode_batch_fast releases the GIL.
         return list(self._encoder.encode_batch_fast([text], add_special_tokens=bool(text))[0].ids)
+
+    def encode_continuation(self, text: str) -> list[int]:
+        return list(self._encoder.encode_batch_fast([text], add_special_tokens=False)[0].ids)
+
+    def decode_ids(self, token_ids: list[int]) -> str:
+        return str(self._encoder.decode_batch([token_ids], skip_special_tokens=False)[0])  # It releases the GIL.
 
     def encode_chat(self, messages: Sequence[Mapping[str, str]]) -> list[int]:
         return self.encode_conversation(Conversation(msgspec.convert(messages, list[ChatMessage]))).token_ids
@@ -97,8 +108,8 @@ class TransformersTokenizer:
             raise InputError("messages", "the model has no chat template: use /v1/completions")
         return self._attach_end_tokens(chat_format.encode_conversation(conversation))
 
-    def encode_completion(self, text: str, schema: ResponseSchema | None) -> Prompt:
-        prompt = self._attach_end_tokens(Prompt(self.encode_text(text)))
+    def create_completion(self, token_ids: list[int], schema: ResponseSchema | None) -> Prompt:
+        prompt = self._attach_end_tokens(Prompt(token_ids))
         return prompt if schema is None else self._grammar_compiler.constrain_prompt(prompt, GrammarSource(schema))
 
     def _attach_end_tokens(self, prompt: Prompt) -> Prompt:

@@ -1,0 +1,163 @@
+"""Presents a body of Anthropic's Messages API as the fields of an OpenAI request, so that one parser reads both."""
+
+import functools
+from collections.abc import Iterable, Iterator
+from typing import Any, ClassVar
+
+from stagewire.api import message_types as types
+from stagewire.api.errors import InvalidRequestError
+from stagewire.api.field_types import IndexedItem, InputItem, ResponseFormat, ToolDefinition, ToolSelection
+from stagewire.api.fields import FIELD_TYPES, Endpoint, FieldTable, RequestFields, create_list_type
+
+_SHARED_FIELDS = (
+    *("model", "max_tokens", "stream", "temperature", "top_p", "top_k", "service_tier"),
+    *("seed", "min_tokens", "ignore_eos", "priority", "cache_salt", "store", "chat_template_kwargs"),
+)
+_BLOCK_TYPES: dict[str, tuple[type, ...]] = {
+    "system": (types.TextBlock, types.ToolChangeBlock),
+    "user": (types.TextBlock, types.ToolChangeBlock, types.ToolResultBlock),
+    "assistant": (types.TextBlock, types.ThinkingBlock, types.RedactedThinkingBlock, types.ToolUseBlock),
+}
+# Claude Code sends this header as a block of `system`. Its value can change with each turn, and so would the prefix.
+_BILLING_HEADER = "x-anthropic-billing-header:"
+
+
+class MessageFields(RequestFields):
+    """`in` refers to the client's fields, so that errors name those. `read_value` takes OpenAI's names."""
+
+    _table: ClassVar = FieldTable(
+        types={
+            **{name: FIELD_TYPES[name] for name in _SHARED_FIELDS},
+            "messages": list[types.Message],
+            "system": str | list[types.TextBlock],
+            "tools": create_list_type(types.Tool),
+            "tool_choice": types.ToolChoice,
+            "thinking": types.Thinking,
+            "output_config": types.OutputConfig,
+            "output_format": types.OutputFormat,
+            "stop_sequences": FIELD_TYPES["stop"],
+            "metadata": types.Metadata,
+        },
+        neutral_values={"mcp_servers": ([],)},
+        # `context_management` only permits the server to shorten the prompt.
+        ignored_names=frozenset(["cache_control", "context_management", "speed", "diagnostics"]),
+        hints={"messages": " Only text, thinking, tool calls and their results are supported."},
+    )
+
+    def read_value(self, name: str, default: object = None) -> Any:
+        convert_value = _CONVERSIONS.get(name)
+        if convert_value is not None:
+            return default if (value := convert_value(self)) is None else value
+        return self._read_sent_value(name, default) if name in _SHARED_FIELDS else default
+
+    def read_history(self, name: str) -> list[IndexedItem]:
+        """Consecutive messages of one role are one turn, in which results precede the text."""
+        items: list[IndexedItem] = []
+        texts: list[str] = []
+        for index, message in enumerate(self._messages):
+            for block in message.list_blocks():
+                if not isinstance(block, _BLOCK_TYPES[message.role]):
+                    reason = f"has the role {message.role!r}, so it cannot have a `{block.__struct_config__.tag}` block"
+                    raise InvalidRequestError(name, f"`{name}[{index}]` {reason}.")
+                if isinstance(block, types.TextBlock):
+                    texts.append(block.text)
+                elif (item := _convert_block(block)) is not None:
+                    items.append((index, item))
+            is_turn_end = index + 1 == len(self._messages) or self._messages[index + 1].role != message.role
+            if is_turn_end and texts:
+                items.append((index, InputItem("message", role=message.role, content="\n".join(texts))))
+                texts = []
+        return items
+
+    def check_generation(self) -> None:
+        if self._messages and self._messages[-1].role == "assistant":
+            message = "`messages` must not end with an assistant message: the model cannot continue one."
+            raise InvalidRequestError("messages", message, "unsupported_parameter")
+
+    def _read_sent_value(self, name: str, default: object = None) -> Any:
+        return super().read_value(name, default)
+
+    @functools.cached_property
+    def _messages(self) -> list[types.Message]:
+        return list(self._read_sent_value("messages"))
+
+    def _convert_system(self) -> str:
+        system: str | list[types.TextBlock] = self._read_sent_value("system", "")
+        if isinstance(system, str):
+            return system
+        return "\n".join(block.text for block in system if not block.text.startswith(_BILLING_HEADER))
+
+    def _convert_tools(self) -> list[ToolDefinition]:
+        """A deferred tool is offered once the history refers to it, or at once if only a hosted search could do so."""
+        tools: list[types.Tool] = self._read_sent_value("tools", [])
+        has_hosted_search = any((tool.type or "").startswith("tool_search_tool") for tool in tools)
+        is_offered = {tool.name: has_hosted_search or not tool.defer_loading for tool in tools}
+        is_offered.update(_list_tool_changes(self._messages))
+        is_offered[self._get_tool_choice().name] = True
+        return [
+            ToolDefinition(tool.name, tool.description, tool.input_schema, tool.strict, type="function")
+            for tool in tools
+            if is_offered[tool.name] and not tool.is_hosted
+        ]
+
+    def _get_tool_choice(self) -> types.ToolChoice:
+        choice: types.ToolChoice = self._read_sent_value("tool_choice", types.ToolChoice("auto"))
+        return choice
+
+    def _convert_tool_choice(self) -> str | ToolSelection:
+        if (choice := self._get_tool_choice()).type == "tool":
+            return ToolSelection(type="function", name=choice.name)
+        return "required" if choice.type == "any" else choice.type
+
+    def _convert_effort(self) -> str:
+        """Without `thinking`, programs expect the answer in the first block."""
+        if self._read_sent_value("thinking", types.Thinking("disabled")).type == "disabled":
+            return "none"
+        return self._read_sent_value("output_config", types.OutputConfig()).effort or "medium"
+
+    def _convert_format(self) -> ResponseFormat | None:
+        config = self._read_sent_value("output_config", types.OutputConfig())
+        if (output_format := config.format or self._read_sent_value("output_format")) is None:
+            return None
+        return ResponseFormat(output_format.schema, type="json_schema")
+
+
+_CONVERSIONS: dict[str, Any] = {
+    "instructions": MessageFields._convert_system,
+    "tools": MessageFields._convert_tools,
+    "tool_choice": MessageFields._convert_tool_choice,
+    "parallel_tool_calls": lambda fields: not fields._get_tool_choice().disable_parallel_tool_use,
+    "reasoning_effort": MessageFields._convert_effort,
+    "response_format": MessageFields._convert_format,
+    "stop": lambda fields: fields._read_sent_value("stop_sequences"),
+    "user": lambda fields: fields._read_sent_value("metadata", types.Metadata()).user_id,
+}
+
+
+def read_fields(body: bytes, endpoint: Endpoint | None) -> RequestFields:
+    return MessageFields(body) if endpoint == "messages" else RequestFields(body)
+
+
+def _convert_block(block: types.Block) -> InputItem | None:
+    if isinstance(block, types.ThinkingBlock):
+        return InputItem("reasoning", content=block.thinking)
+    if isinstance(block, types.ToolUseBlock):
+        return InputItem("function_call", name=block.name, call_id=block.id, arguments=bytes(block.input).decode())
+    if not isinstance(block, types.ToolResultBlock):
+        return None
+    text = block.content if isinstance(block.content, str) else "\n".join(map(_describe_part, block.content or ()))
+    # No chat template has a flag for a failed call.
+    return InputItem("function_call_output", call_id=block.tool_use_id, output="Error: " * bool(block.is_error) + text)
+
+
+def _describe_part(part: types.TextBlock | types.ToolReferenceBlock) -> str:
+    return part.text if isinstance(part, types.TextBlock) else f"The tool {part.tool_name} is now available."
+
+
+def _list_tool_changes(messages: Iterable[types.Message]) -> Iterator[tuple[str, bool]]:
+    """Yield the name of each tool that the history loads or removes, and whether it is offered from then on."""
+    for block in (block for message in messages for block in message.list_blocks()):
+        if isinstance(block, types.ToolChangeBlock):
+            yield block.tool.name, isinstance(block, types.ToolAdditionBlock)
+        elif isinstance(block, types.ToolResultBlock) and isinstance(block.content, list):
+            yield from ((part.tool_name, True) for part in block.content if isinstance(part, types.ToolReferenceBlock))
