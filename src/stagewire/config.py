@@ -42,6 +42,7 @@ class ModelConfig(msgspec.Struct, frozen=True):
     aliases: tuple[Name, ...] = ()  # Further ids of the model in the HTTP API.
     weight_format: Literal["checkpoint", "int8", "int4"] = "checkpoint"  # For `transformers`.
     file: Name | None = None  # A GGUF file in the repository or the directory `name`.
+    draft: Name | None = None  # For `transformers`: a small model with the same tokenizer, named like `name`.
     weight_cache_directory: Name | None = None
     weight_cache_mib: Annotated[float, Meta(ge=0, le=2**30)] | None = None  # None derives the limit. 0 keeps nothing.
     # For `synthetic`: the share of right guesses of its draft model. 0 leaves only suffix drafts, and None no drafts.

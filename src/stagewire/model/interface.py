@@ -147,8 +147,8 @@ class DraftSequence(Protocol):
         """Append the sampled tokens `new_ids`, and guess at most `max_count` tokens that follow them.
 
         Drafting stops when the estimated probability that one more draft is accepted falls below `min_probability`.
-        The result is empty, and done at once, unless the drafter has processed nearly all earlier tokens. It is never
-        an error. The caller may cancel it.
+        Until the drafter has processed nearly all earlier tokens, the result is done at once, with suffix drafts at
+        most. It is never an error. The caller may cancel it.
         """
 
     def close(self) -> None:
@@ -159,7 +159,7 @@ class Drafter(Protocol):
     """A draft model on the first stage. It computes on its own thread, and no output depends on it."""
 
     def open_sequence(self, sampling: SamplingParams, token_ids: Sequence[int], prompt_count: int) -> DraftSequence:
-        """Copy `token_ids`, and process them when the stage is idle."""
+        """Copy `token_ids`. They are processed when the stage is idle, once drafts have been requested."""
 
 
 @runtime_checkable

@@ -36,7 +36,7 @@ class ReferenceModel:
     """All stages of one model. An instance must not be used by two threads at once."""
 
     def __init__(self, config: ModelConfig) -> None:
-        self.backend = create_backend(config)
+        self.backend = create_backend(msgspec.structs.replace(config, draft=None))
         self.tokenizer = self.backend.load_tokenizer()
         self._stages = [self.backend.load_stage(stage_index) for stage_index in range(config.stage_count)]
 

@@ -189,6 +189,7 @@ def _check_config(config: ModelConfig) -> None:
     is_real_by_key = {
         "name": config.name is not None and ("/" in config.name or os.path.isdir(config.name)),
         "revision": config.revision is not None,
+        "draft": config.draft is not None,
         "weight_format": config.weight_format != "checkpoint",
     }
     if key := next((key for key, is_real in is_real_by_key.items() if is_real), None):

@@ -4,6 +4,9 @@ import contextlib
 import contextvars
 import threading
 import weakref
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
 
 from stagewire.config import ModelConfig
 from stagewire.errors import UsageError
@@ -20,8 +23,13 @@ from stagewire.model.llama.load_monitor import LoadMonitor, LoadSupersededError,
 from stagewire.model.llama.model_source import get_stored_files, open_model_files
 from stagewire.model.llama.packed_weights import PackedWeights
 from stagewire.model.llama.tokenizer import TransformersTokenizer
+from stagewire.model.llama.vocabulary import read_eos_token_ids
 from stagewire.model.llama.weight_cache import WeightCache
 from stagewire.model.weight_sharing import LoadProgress, WeightPeers
+
+if TYPE_CHECKING:
+    from stagewire.model.llama.drafting.draft_model import DraftModel
+    from stagewire.model.llama.stage import LlamaStage
 
 
 class TransformersBackend:
@@ -37,7 +45,7 @@ class TransformersBackend:
         self._stage_layers = architecture.split_layers(config.stage_count)
         self.model_id = config.name
         self.hub_commit = stored.identity if isinstance(stored := get_stored_files(files), HubFiles) else None
-        self._weight_format = config.weight_format
+        self._config = config
         self.activation_bytes = architecture.hidden_size * ACTIVATION_TYPE.itemsize
         self.kv_bytes_per_token = KvLayout(architecture, max(map(len, self._stage_layers))).row_bytes
         self.max_context_tokens = min(config.max_context_tokens, architecture.max_context_tokens)
@@ -65,15 +73,34 @@ class TransformersBackend:
         raise LoadSupersededError  # The traceback of the first error refers to the weights.
 
     def _load_stage(self, stage_index: int, monitor: LoadMonitor) -> StageModel:
-        from stagewire.model.llama.stage_loader import StageLoader, StageSpec  # Entry nodes do not need numba.
+        from stagewire.model.llama.drafting.loading import start_drafter  # Entry nodes do not need numba.
 
         current_monitor.set(monitor)
-        layers, features = self._stage_layers[stage_index], self._fingerprints.features
-        spec = StageSpec(self.fingerprint, self._architecture, stage_index, layers, self._weight_format, features)
-        stage = StageLoader(spec, self._files, self._cache, self._peers).load_stage()
+        stage = self._read_stage(stage_index)
         self._loaded_weights[stage.weights.key] = stage.weights
         release_free_memory()  # Compiling and loading leave tens of MiB.
+        if stage_index == 0 and self._config.draft:
+            start_drafter(stage, self._load_draft_model)
         return stage
+
+    def _read_stage(self, stage_index: int, *, is_draft: bool = False) -> "LlamaStage":
+        from stagewire.model.llama.stage_loader import StageLoader, StageSpec
+
+        layers, features = self._stage_layers[stage_index], self._fingerprints.features
+        weight_format = self._config.weight_format
+        spec = StageSpec(self.fingerprint, self._architecture, stage_index, layers, weight_format, features, is_draft)
+        return StageLoader(spec, self._files, self._cache, self._peers).load_stage()
+
+    def _load_draft_model(self) -> "DraftModel":
+        """It has the model's weight format, whose kernels are compiled already."""
+        from stagewire.model.llama.drafting.draft_model import DraftModel
+        from stagewire.model.llama.drafting.loading import check_vocabularies
+        from stagewire.model.llama.sampling import TokenSampler
+
+        config = replace(self._config, name=self._config.draft, revision=None, file=None, stage_count=1)
+        check_vocabularies(self._files, (draft := TransformersBackend(config))._files)
+        stage, sampler = draft._read_stage(0, is_draft=True), TokenSampler(read_eos_token_ids(self._files))
+        return DraftModel(stage, draft._architecture, sampler, self._architecture.vocab_size)
 
     def connect_peers(self, peers: WeightPeers) -> None:
         self._peers = peers

@@ -1,13 +1,15 @@
 """A contiguous range of decoder layers, as a `StageModel`."""
 
 import itertools
+import math
+import time
 from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
 
 import numpy as np
 
-from stagewire.model.interface import KvBlock, KvCache, Sample, SamplingState
+from stagewire.model.interface import Drafter, KvBlock, KvCache, Sample, SamplingState
 from stagewire.model.llama.architecture import ACTIVATION_TYPE, Architecture, Array
 from stagewire.model.llama.kv_cache import KvLayout, LlamaCache
 from stagewire.model.llama.layers import MAX_LOGIT_ROWS, Decoder, OutputHead
@@ -20,8 +22,12 @@ from stagewire.model.llama.weights import TensorSource, WeightLoader
 _TIED_NAMES = ["model.embed_tokens", "lm_head"]
 
 
+class StageActivity:
+    idle_since = 0.0  # By `time.monotonic`. It is infinite during a pass.
+
+
 class LlamaStage:
-    """It is also a `DraftVerifier`. Its passes share buffers, so only one thread at a time may run them.
+    """It is also a `DraftVerifier` and a `DraftingStage`. Its passes share buffers, so only one may run at a time.
 
     Without `thread_count`, a pass uses as many of the process's cores as its size repays.
     """
@@ -36,6 +42,8 @@ class LlamaStage:
         thread_count: int | None = None,
         weights: PackedWeights | None = None,
     ) -> None:
+        self.drafter: Drafter | None = None
+        self.activity = StageActivity()
         self.expert_usage = architecture.compute_expert_usage(layer_indexes)
         self._hidden_size = architecture.hidden_size
         self._embedding_multiplier = np.float32(architecture.multipliers.embedding)
@@ -65,9 +73,13 @@ class LlamaStage:
     def forward(self, caches: Sequence[KvCache], position_counts: Sequence[int], activations: memoryview) -> None:
         hidden = np.frombuffer(activations, ACTIVATION_TYPE).reshape(sum(position_counts), self._hidden_size)
         llama_caches = [cache for cache in caches if isinstance(cache, LlamaCache)]
-        for segments, positions in self._split_batch(llama_caches, position_counts):
-            self._decoder.transform_rows(hidden[: len(positions)], segments, positions)
-            hidden = hidden[len(positions) :]
+        self.activity.idle_since = math.inf
+        try:
+            for segments, positions in self._split_batch(llama_caches, position_counts):
+                self._decoder.transform_rows(hidden[: len(positions)], segments, positions)
+                hidden = hidden[len(positions) :]
+        finally:
+            self.activity.idle_since = time.monotonic()
         for cache, position_count in zip(llama_caches, position_counts, strict=True):
             cache.row_count += position_count
 

@@ -49,6 +49,7 @@ class StageSpec(msgspec.Struct, frozen=True):
     layers: range
     weight_format: str
     features: Sequence[str]  # Of the self-test.
+    is_draft: bool = False  # No output depends on it, so it needs neither the self-test nor a sampler of its own.
 
 
 class StageLoader:
@@ -132,6 +133,8 @@ class StageLoader:
 
     def _prepare_stage(self) -> TokenSampler | None:
         spec, monitor = self._spec, current_monitor.get()
+        if spec.is_draft:
+            return None
         token = current_monitor.set(LoadMonitor())  # The self-test loads models of its own.
         with compile_in_parallel(spec.weight_format, spec.features):
             check_arithmetic(spec.weight_format, spec.features)

@@ -1,0 +1,1 @@
+"""The draft model of `model.draft`, which runs on stage 0."""
