@@ -18,13 +18,13 @@ from stagewire.pipeline.head.shared_prefixes import (
     sum_blocks,
 )
 from stagewire.pipeline.head.token_outbox import TokenOutbox
+from stagewire.pipeline.head.turns import has_finished_turn, list_turn_victims
 from stagewire.pipeline.kv_cache.block_fetcher import MAX_FETCH_SILENCE_S
 from stagewire.pipeline.messages import (
     CLASS_OFFSETS_S,
     MAX_QUEUE_TIME_S,
     MAX_RUNNING_ATTEMPTS,
     MAX_TOKEN_WAIT_S,
-    PROMISED_WAIT_S,
     AdmissionLimits,
     AttemptEnded,
     CachedPrefix,
@@ -60,16 +60,6 @@ from stagewire.pipeline.wiring.fence import Wiring
 # reader, and otherwise pauses, as its entry node may only be slow.
 CREDIT_TIMEOUT_S = 5.0
 LOST_BATCH_FACTOR = 20  # Multiples of the time that all work in flight needs, after which a micro-batch is lost.
-MIN_DECODE_FACTOR = 2  # An attempt decodes for this multiple of its `setup_s` before another may preempt it.
-MIN_DUE_DECODE_FACTOR = 1 / 2  # Of its measured setup, if only that gives the other a token within `PROMISED_WAIT_S`.
-PREEMPTION_MARGIN_S = 2.0  # Before `PROMISED_WAIT_S`.
-
-
-def _has_finished_turn(attempt: HeadAttempt, now: float, is_other_due: bool) -> bool:
-    decode_s, measured_setup_s = now - attempt.first_token_at, attempt.first_token_at - attempt.started_at
-    if is_other_due and decode_s >= MIN_DUE_DECODE_FACTOR * measured_setup_s:
-        return True
-    return decode_s >= MIN_DECODE_FACTOR * attempt.setup_s
 
 
 def _count_reserved_blocks(attempt: HeadAttempt) -> int:
@@ -422,14 +412,10 @@ class HeadAttemptTable:
         running, now = self._list_running_attempts(), self._clock.now()
         victims = [attempt for attempt in running if attempt.is_preemptible]
         if not victims and waiting.priority is not Priority.BATCH:
-            victims = [
-                item for item in running if item.priority is Priority.BATCH and _has_finished_turn(item, now, False)
-            ]
-        if not victims and now - waiting.waiting_since > MAX_QUEUE_TIME_S:
+            victims = [item for item in running if item.priority is Priority.BATCH and has_finished_turn(item, now)]
+        if not victims:
             position_time_s = self.batcher.cost.estimate_position_time(len(running) - 1, waiting.remaining_count / 2)
-            pause_s = now - waiting.waiting_since + waiting.remaining_count * position_time_s
-            is_due = PROMISED_WAIT_S - PREEMPTION_MARGIN_S <= pause_s < PROMISED_WAIT_S
-            victims = [attempt for attempt in running if _has_finished_turn(attempt, now, is_due)]
+            victims = list_turn_victims(waiting, self._waiting, running, position_time_s, now)
         return min(victims, key=lambda attempt: attempt.priority, default=None)
 
     def _end_attempt(self, attempt: HeadAttempt, reason: EndReason, positions: PositionRange | None = None) -> None:
