@@ -85,7 +85,8 @@ class Authenticator:
         self.is_key_required |= bool(api_keys)
         self.policies = {api_key.name: api_key.policy for api_key in api_keys}
         # The lookup is by digest, so its duration reveals nothing about a key's characters.
-        self._callers = {_hash_header(api_key.token): Caller(api_key) for api_key in api_keys}
+        self._api_keys = {_hash_header(api_key.token): api_key for api_key in api_keys}
+        self._callers: dict[bytes, Caller] = {}  # Created on first use, because a reload must not block the event loop.
 
     def identify_caller(self, request: web.Request) -> Caller:
         """Return the caller, or raise `ApiError`."""
@@ -93,7 +94,7 @@ class Authenticator:
             check_local_origin(request)
             caller: Caller | None = self._anonymous_caller
         else:
-            caller = self._callers.get(_hash_header(read_api_key(request)))
+            caller = self._find_caller(read_api_key(request))
         if caller is None:
             message = "The API key is missing or invalid. Send `Authorization: Bearer KEY`, or `x-api-key: KEY`."
             raise ApiError(401, "invalid_api_key", message, headers={"WWW-Authenticate": "Bearer"})
@@ -103,6 +104,12 @@ class Authenticator:
             caller = copy.copy(caller)
             caller.conversation_ids, caller.traceparent = conversation_ids, traceparent
         return caller
+
+    def _find_caller(self, token: str) -> Caller | None:
+        digest = _hash_header(token)
+        if digest not in self._callers and (api_key := self._api_keys.get(digest)):
+            self._callers[digest] = Caller(api_key)
+        return self._callers.get(digest)
 
 
 def get_key_name(request: web.Request) -> str:

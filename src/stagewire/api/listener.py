@@ -25,6 +25,7 @@ _SHUTDOWN_TIMEOUT_S = 0.2
 _DRAIN_POLL_INTERVAL_S = 0.05
 
 ErrorTranslator = Callable[[Exception], ApiError]
+ErrorObserver = Callable[[web.Request, ApiError], None]
 ResponseObserver = Callable[[web.Request, web.StreamResponse], Awaitable[None]]
 
 
@@ -120,13 +121,17 @@ class Listener:
             self._opening_sockets.pop(client_socket, None)
 
 
-def _render_error(request: web.Request, error: Exception, translate_error: ErrorTranslator) -> web.Response:
+def _render_error(
+    request: web.Request, error: Exception, translate_error: ErrorTranslator, observe_error: ErrorObserver | None
+) -> web.Response:
     if isinstance(error, web.HTTPException):
         headers = {"Allow": error.headers["Allow"]} if "Allow" in error.headers else {}
         message = f"{error.reason}: {request.method} {request.path!r}."
         error = ApiError(error.status, "unknown_route", message, headers=headers)
     elif not isinstance(error, ApiError):
         error = translate_error(error)
+    if observe_error is not None:
+        observe_error(request, error)
     headers = {"Content-Type": "application/json", **error.headers}
     return web.Response(status=error.status, body=error.render_body(request.path), headers=headers)
 
@@ -139,6 +144,7 @@ async def serve_routes(
     *,
     certificate: ServerCertificate | None = None,
     observe_response: ResponseObserver | None = None,
+    observe_error: ErrorObserver | None = None,
 ) -> AsyncIterator[Listener]:
     """Serve until the block exits. `translate_error` maps exceptions other than `ApiError`."""
     pacer = ReadPacer()
@@ -156,7 +162,7 @@ async def serve_routes(
             connection.abort_connection()
             return web.Response()
         except Exception as error:
-            response = _render_error(request, error, translate_error)
+            response = _render_error(request, error, translate_error, observe_error)
             error.__traceback__ = error.__context__ = None  # Frees the body without waiting for the cycle collector.
             if request.writer.output_size:
                 connection.abort_connection()

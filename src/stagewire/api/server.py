@@ -17,7 +17,9 @@ from stagewire.api.latency import LatencyMetrics
 from stagewire.api.listener import serve_routes
 from stagewire.api.metrics import PROCESS_REGISTRY
 from stagewire.api.node_routes import NodeRoutes
+from stagewire.api.refusal_log import RefusalLog
 from stagewire.api.sockets import is_loopback_address
+from stagewire.api.tracing import export_traces
 from stagewire.api.usage_metrics import UsageMetrics
 from stagewire.entry.errors import EntryError, OverloadedError, RequestErasedError, RequestNotFoundError
 from stagewire.entry.tenancy.quotas import Quotas
@@ -42,7 +44,8 @@ async def serve_api(
     context.service.subscribe_finished(usage.count_tokens)
     quotas = Quotas(context.service, context.exchange, lambda: authenticator.policies, environment.clock)
     context.dispatcher.share_usage(context.exchange)
-    with contextlib.ExitStack() as cleanup:
+    async with contextlib.AsyncExitStack() as cleanup:
+        await cleanup.enter_async_context(export_traces(environment, context.service.subscribe_finished))
         # With one thread, only one large body is expanded in memory at a time.
         parser_executor = cleanup.enter_context(ThreadPoolExecutor(max_workers=1, thread_name_prefix="request-parser"))
         node_routes = NodeRoutes(context, authenticator, latency)
@@ -56,7 +59,12 @@ async def serve_api(
             *node_routes.list_routes(),
         ]
         async with serve_routes(
-            routes, http_address, translate_error, certificate=certificate, observe_response=usage.count_response
+            routes,
+            http_address,
+            translate_error,
+            certificate=certificate,
+            observe_response=usage.count_response,
+            observe_error=RefusalLog(environment).record_refusal,
         ) as listener:
             yield listener.port
 

@@ -31,18 +31,26 @@ def run_drain(
     seeds: Annotated[
         str | None, typer.Option(metavar="HOST:PORT,...", help="The --listen addresses of some nodes.")
     ] = None,
+    timeout: Annotated[
+        float | None,
+        typer.Option(
+            metavar="SECONDS", help="Reset an entry node's remaining streams after this time. Default: never."
+        ),
+    ] = None,
 ) -> None:
     """Move a node's work elsewhere, and wait until it has stopped. Requires STAGEWIRE_CLUSTER_KEY.
 
     A node id or a name is looked up through --seeds.
     """
+    if timeout is not None and not timeout >= 0:
+        raise UsageError(f"--timeout must be at least 0 seconds, but is {timeout:g}")
     seed_addresses = [] if seeds is None else parse_seeds(seeds)
     if _is_address(target):
         parse_address(target)
     elif not seed_addresses:
         raise UsageError(f"{target!r} is not HOST:PORT, so --seeds is required to look it up")
     try:
-        run_event_loop(_drain_node(target, seed_addresses))
+        run_event_loop(_drain_node(target, seed_addresses, timeout))
     except ControlError as error:
         raise SystemExit(f"error: {error}") from error
 
@@ -51,7 +59,7 @@ def _is_address(target: str) -> bool:
     return ":" in target
 
 
-async def _drain_node(target: str, seeds: list[Address]) -> None:
+async def _drain_node(target: str, seeds: list[Address], stream_timeout_s: float | None) -> None:
     notice_at = time.monotonic() + DELAY_NOTICE_INTERVAL_S
 
     def print_delay(reason: str) -> None:
@@ -62,7 +70,7 @@ async def _drain_node(target: str, seeds: list[Address]) -> None:
 
     async with open_operator_environment() as environment:
         address = dial_address = target
-        node_id, request = None, StartDrain()
+        node_id, request = None, StartDrain(None, stream_timeout_s)
         if _is_address(target):
             await _check_single_node(environment.network, target)
         else:
@@ -71,7 +79,7 @@ async def _drain_node(target: str, seeds: list[Address]) -> None:
             if member.routes.accepts_connections:
                 dial_address, node_id = member.address, member.node_id
             else:
-                request = StartDrain(member.node_id)
+                request = StartDrain(member.node_id, stream_timeout_s)
         _, reply = await call_node(
             environment.network, await resolve_address(dial_address), node_id, request, EXIT_TIMEOUT_S, print_delay
         )

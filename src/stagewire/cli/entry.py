@@ -5,7 +5,7 @@ import gc
 import ipaddress
 from pathlib import Path
 
-from stagewire.api.api_keys import API_KEYS_VARIABLE, load_api_keys
+from stagewire.api.api_keys import API_KEYS_VARIABLE, load_api_keys, reload_api_keys
 from stagewire.api.authentication import Authenticator
 from stagewire.api.certificate import ServerCertificate
 from stagewire.api.context import ApiContext
@@ -115,12 +115,14 @@ def _load_certificate(certificate_path: Path | None, key_path: Path | None) -> S
     return ServerCertificate(certificate_path, key_path)
 
 
-def _reload_secrets(node: EntryNode, authenticator: Authenticator, certificate: ServerCertificate | None) -> list[str]:
+async def _reload_secrets(
+    node: EntryNode, authenticator: Authenticator, certificate: ServerCertificate | None
+) -> list[str]:
     """Read the API keys and the certificate again, and return the names of those whose file is invalid."""
     log, failed_secrets = node.environment.log, []
     if authenticator.is_key_required:
         try:
-            api_keys = load_api_keys()
+            api_keys = await reload_api_keys()
             authenticator.set_keys(api_keys)
             log.write_event("api_keys_reloaded", key_count=len(api_keys))
         except UsageError as error:

@@ -6,7 +6,7 @@ import gc
 import os
 import signal
 import threading
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any
 
 from stagewire.api.health import FAILED_RELOADS_TAG, publish_tag
@@ -38,25 +38,30 @@ async def start_node(
     node: Node,
     metrics_address: str | None,
     cleanup: contextlib.AsyncExitStack,
-    reload_secrets: Callable[[], list[str]] = list,
+    reload_secrets: Callable[[], Awaitable[list[str]]] | None = None,
 ) -> None:
     """Install the signal handlers, serve the metrics and join the cluster.
 
     SIGHUP calls `reload_secrets`, which returns the names of the secrets that it could not reload.
     """
-    loop = asyncio.get_running_loop()
+    loop, reload_requested = asyncio.get_running_loop(), asyncio.Event()
 
     def handle_interrupt() -> None:
         node.control.drain_requested.set()
         signal.signal(signal.SIGINT, signal.SIG_DFL)  # A second Ctrl-C ends the process at once.
 
-    def handle_hangup() -> None:
-        failed_secrets = [] if reload_cluster_keys(node.environment) else ["cluster_keys"]
-        publish_tag(node.membership, FAILED_RELOADS_TAG, " ".join(failed_secrets + reload_secrets()))
+    async def serve_reloads() -> None:
+        """A signal during a reload causes one more, so the newest files apply."""
+        while await reload_requested.wait():
+            reload_requested.clear()
+            failed_secrets = [] if reload_cluster_keys(node.environment) else ["cluster_keys"]
+            failed_secrets += await reload_secrets() if reload_secrets else []
+            publish_tag(node.membership, FAILED_RELOADS_TAG, " ".join(failed_secrets))
 
+    cleanup.callback(asyncio.create_task(serve_reloads()).cancel)
     loop.add_signal_handler(signal.SIGINT, handle_interrupt)
     loop.add_signal_handler(signal.SIGTERM, node.control.drain_requested.set)
-    loop.add_signal_handler(signal.SIGHUP, handle_hangup)
+    loop.add_signal_handler(signal.SIGHUP, reload_requested.set)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])  # Delivers one that arrived since `main` blocked it.
     cleanup.callback(signal.signal, signal.SIGHUP, signal.SIG_IGN)
     log_unhandled_exceptions(node.environment)

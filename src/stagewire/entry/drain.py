@@ -9,7 +9,7 @@ from stagewire.entry.requests.follower import is_advancing
 from stagewire.entry.requests.request_actor import RequestActor
 
 DRAIN_TIMEOUT_S = 20.0
-STREAM_DRAIN_TIMEOUT_S = 18.0
+STREAM_DRAIN_TIMEOUT_S = 18.0  # After SIGTERM, whose sender soon kills the process.
 SAVE_TIMEOUT_S = 1.0
 POLL_INTERVAL_S = 0.02
 REPORT_INTERVAL_S = 1.0
@@ -19,10 +19,14 @@ class EntryDrain:
     def __init__(self, actor: RequestActor) -> None:
         self._actor = actor
         self._log, self._clock = actor.log, actor.context.clock
-        self._started_at = math.inf
+        self._stream_deadline = math.inf
+
+    def limit_stream_wait(self, timeout_s: float) -> None:
+        """Reset the attached streams after `timeout_s`, unless an earlier call has set an earlier deadline."""
+        self._stream_deadline = min(self._stream_deadline, self._clock.now() + timeout_s)
 
     async def wait_until_dispensable(self, report_delay: Callable[[str], None]) -> None:
-        """Wait, with no timeout, until no group needs this store. The node serves until another store is writable."""
+        """Wait until no group needs this store and no stream is attached. It serves until another store is writable."""
         report_at, stores = self._clock.now(), self._log.stores
         while True:
             has_successor = any(peer is not stores.local_peer for peer in stores.list_writable_stores())
@@ -41,6 +45,7 @@ class EntryDrain:
 
         A client that is receiving tokens may first finish its stream, because it may be unable to resume.
         """
+        self.limit_stream_wait(STREAM_DRAIN_TIMEOUT_S)
         actor, deadline = self._actor, self._clock.now() + DRAIN_TIMEOUT_S
         while True:
             self._advance_drain(may_return=True)
@@ -59,17 +64,18 @@ class EntryDrain:
 
     def _advance_drain(self, *, may_return: bool) -> None:
         if not self._actor.is_draining:
-            self._actor.is_draining, self._started_at = True, self._clock.now()
+            self._actor.is_draining = True
             self._log.begin_drain(may_return=may_return)
         self._actor.driver_table.release_requests(keep_streaming=self._may_streams_continue())
 
     def _may_streams_continue(self) -> bool:
-        return self._clock.now() - self._started_at < STREAM_DRAIN_TIMEOUT_S
+        return self._clock.now() < self._stream_deadline
 
     def _describe_pending_work(self) -> str | None:
         table, follower_table = self._actor.driver_table, self._actor.follower_table
         if table.drivers or table.finish_reporter.has_recent_claims:
-            return "its streams have not ended yet"
+            remedy = "wait, or run `stagewire drain --timeout SECONDS` to reset them"
+            return f"its streams have not ended yet ({len(table.drivers)} left); {remedy}"
         request_ids = filter(self._log.is_needed_by_request, self._log.unfinished_ids)
         followers = filter(None, map(follower_table.followers.get, request_ids))
         reports = (report for follower in followers for report in follower_table.list_reports(follower))

@@ -20,6 +20,7 @@ _CAUSE_PHRASES = {
     "entry_paused": "was paused or got no CPU time",
     "entry_left": "was lost or drained, or the client left it",
     "other_prompts": "the pipeline computed other requests' prompts",
+    "no_pipeline": "no pipeline could continue the request",
     # The reasons of an attempt, for a cause that names no node.
     "takeover": "another entry node took the request over",
     "silence": "the pipeline showed no progress",
@@ -120,7 +121,7 @@ def _describe_gap(gap: Gap, timeline: Timeline) -> Span:
     attempt, cause = earlier[-1] if earlier else None, gap.cause
     if within and (within[0].cause or not (cause and cause.node_id)):
         cause = _get_attempt_cause(within[0])
-    description = f"no token after token {gap.token_index}"
+    description = f"no token after token {gap.token_index}" if gap.token_index else "no progress"
     if cause is not None:
         description += f", because {_describe_cause(cause, attempt.pipeline if attempt else None)}"
     return _create_span("gap", gap.start_s, gap.end_s, description, attempt, cause)

@@ -26,6 +26,7 @@ class FoundMember(msgspec.Struct, tag=True):
 
 class StartDrain(msgspec.Struct, tag=True):
     node_id: NodeId | None = None  # Another node, which the operator cannot dial.
+    stream_timeout_s: float | None = None  # For the streams that are attached to an entry node.
 
 
 class DrainDelayed(msgspec.Struct, tag=True):
@@ -86,6 +87,7 @@ class ControlServer:
     ) -> None:
         self.drain_requested = asyncio.Event()
         self.forget_stores: Callable[[list[Address]], Awaitable[ForgetFinished]] | None = None  # On an entry node.
+        self.limit_stream_wait: Callable[[float], None] = lambda timeout_s: None  # Likewise.
         self._forget_tasks: set[asyncio.Task[None]] = set()
         self._membership = membership
         self._registry = registry
@@ -102,9 +104,11 @@ class ControlServer:
             connection.send_frame(msgspec.msgpack.encode(FoundMember(member if member and member.is_live else None)))
             connection.close()
         elif isinstance(request, StartDrain) and request.node_id is not None:
-            self._forward_drain(connection, request.node_id)
+            self._forward_drain(connection, request.node_id, request.stream_timeout_s)
         elif isinstance(request, StartDrain) and len(self._drain_waiters) < MAX_DRAIN_WAITERS:
             self._drain_waiters[connection] = None
+            if request.stream_timeout_s is not None:
+                self.limit_stream_wait(request.stream_timeout_s)
             self._drain_task = self._drain_task or asyncio.create_task(self._request_drain())
         elif isinstance(request, ForgetStores):
             self._forget_tasks.add(task := asyncio.create_task(self._answer_forget(connection, request)))
@@ -138,7 +142,7 @@ class ControlServer:
         finally:
             connection.close()
 
-    def _forward_drain(self, connection: Connection, node_id: NodeId) -> None:
+    def _forward_drain(self, connection: Connection, node_id: NodeId, stream_timeout_s: float | None) -> None:
         member = self._membership.get_member(node_id)
         if member is None or connection in self._forwarded_connections:
             connection.abort()
@@ -146,7 +150,7 @@ class ControlServer:
             return
         handler = _ForwardingHandler(self, connection)
         forwarded_connection = self._membership.router.connect(member.address, node_id, CONTROL_SERVICE, handler)
-        forwarded_connection.send_frame(msgspec.msgpack.encode(StartDrain()))
+        forwarded_connection.send_frame(msgspec.msgpack.encode(StartDrain(None, stream_timeout_s)))
         self._forwarded_connections[connection] = forwarded_connection
 
     async def _request_drain(self) -> None:

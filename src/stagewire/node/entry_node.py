@@ -48,7 +48,7 @@ class EntryNode(Node):
             self.service.list_silent_holder_addresses,
         )
         self._drain = EntryDrain(self.service.actor)
-        self.control.forget_stores = self.forget_stores
+        self.control.forget_stores, self.control.limit_stream_wait = self.forget_stores, self._drain.limit_stream_wait
         self.exchange = PeerExchange(self.system)
         self.segment_store = SegmentStore(self.system)
         self.planner = Planner(

@@ -10,7 +10,7 @@ from stagewire.entry.requests.timeline_causes import (
     find_paused_stage,
     find_slow_stage,
 )
-from stagewire.entry.scheduler.stream import Attempt
+from stagewire.entry.scheduler.stream import Attempt, AttemptReason
 from stagewire.entry.timeline import Cause, Gap, TimedAttempt, Timeline, decode_timeline, encode_timeline
 from stagewire.membership import Membership
 from stagewire.pipeline.cost import NOTICEABLE_DELAY_S
@@ -97,7 +97,9 @@ class TimelineRecorder:
     def update_timeline(self, token_count: int) -> None:
         """Call it periodically. It adds the wait for the next token, and the causes that have become known."""
         now = self._clock.now()
-        if token_count and now - self.token_at > self._get_min_gap_s():
+        if not token_count and self._get_interruption() is None:  # Prefill is no gap.
+            self.token_at = now
+        elif now - self.token_at > self._get_min_gap_s():
             self._record_wait(token_count, now)
         self._copy_queue_time()
         self._continue_searches(now)
@@ -138,10 +140,18 @@ class TimelineRecorder:
             cause = find_paused_stage(self._membership, ring, gap.duration_s)
             if explains_gap(ring.view.index.late_s - late_s, gap.duration_s):
                 cause = Cause("entry_paused", local.node_id, local.qualified_address)
+            elif gap is self._timeline.gaps[-1] and (reason := self._get_interruption()):
+                cause = find_failover_cause(self._membership, ring, reason)
+                gap.cause = Cause("no_pipeline")
             gap.cause = cause or gap.cause
             return cause is not None
 
         self._start_search(search_cause, GAP_EVIDENCE_TIMEOUT_S)
+
+    def _get_interruption(self) -> AttemptReason | None:
+        """Return why the latest attempt ended, while the request waits for another."""
+        stream = self._attempt and self._attempt.stream
+        return stream.reason if stream and stream.attempt is None and not stream.is_stopped else None
 
     def _start_search(self, search_cause: Callable[[], bool], timeout_s: float) -> None:
         if not search_cause():
